@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/backup"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -181,8 +182,8 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 		c.Sync(func(err error) { reply(c.View().Settings(), err) })
 	case command == admin.ListMembers:
 		c.Sync(func(err error) { reply(c.listMembers(), err) })
-	case isBackupCommand(command):
-		c.backupCommand(command, body, done)
+	case backup.IsCommand(command):
+		c.backups.Command(command, body, done)
 	case command == admin.VouchNode:
 		c.vouch(body, func(err error) { reply(struct{}{}, err) })
 	case command == admin.RebuildCatalog:

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/core/cluster/backup"
 	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
@@ -68,7 +69,7 @@ type Cluster struct {
 	asks      asks
 	surveyor  surveyor
 	disk      diskWatch
-	backups   backups
+	backups   *backup.Service
 	census    topology.Census
 	readiness readiness
 }
@@ -200,9 +201,9 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 	case kindCondition:
 		decode(c, body, func(m *condition) { c.onCondition(from, m) })
 	case kindBackupOrder:
-		decode(c, body, func(m *backupOrder) { c.onBackupOrder(from, m) })
+		decode(c, body, func(m *backup.Order) { c.backups.OnOrder(from, m) })
 	case kindBackupReply:
-		decode(c, body, c.onBackupReply)
+		decode(c, body, c.backups.OnReply)
 	case kindHello, kindReferral, kindStranger, kindRefused, kindInquiry, kindTestimony:
 	}
 }
@@ -257,7 +258,7 @@ func (c *Cluster) Tick() {
 	c.tickReadiness()
 	c.tickAsks()
 	c.tickSurvey()
-	c.tickBackups()
+	c.backups.Tick()
 	c.tickRenewal()
 	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
 		catalogLeadership.tick()

@@ -298,7 +298,7 @@ func (s *seeker) enter(state *catalog.State, branchID uint64, founded bool) {
 		}
 		c.me, c.seeker, c.joinedAt, c.copy.saved = me, nil, c.awake, state.Version
 		c.adopt(state)
-		c.log.Info("joined the cluster", "cluster", clusterName(state.Cluster), "nodes", len(state.Members), "founder", founded)
+		c.log.Info("joined the cluster", "cluster", catalog.ClusterName(state.Cluster), "nodes", len(state.Members), "founder", founded)
 		for _, member := range state.Members {
 			if founded && NodeID(member.ID) != me.ID {
 				c.offerNews(NodeID(member.ID), 0)
@@ -331,8 +331,6 @@ func (c *Cluster) mustCall(id NodeID) bool {
 	standsIn := c.version() < wire.Version3 && (len(c.state.Members) <= topology.SmallCluster || c.catalogReplica != nil)
 	return standsIn && !c.peers.Get(id).Watched
 }
-
-func clusterName(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 // greet is a member's answer to a hello.
 func (c *Cluster) greet(fromAddr string, m *hello) {

@@ -35,8 +35,8 @@ const (
 	kindHandover                    // leaders, as they should be
 	kindSurvey                      // survey
 	kindCondition                   // condition
-	kindBackupOrder                 // backupOrder
-	kindBackupReply                 // backupReply
+	kindBackupOrder                 // backup.Order
+	kindBackupReply                 // backup.Reply
 	kindRefused                     // nothing: its stamp shows what was wrong with the receiver's
 	kindTiming                      // liveness.Timing
 	kindSuccession                  // succession

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/backup"
 	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
@@ -88,6 +89,7 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 	c := &Cluster{env: e, config: config, app: app, log: config.Log, folder: f, boot: e.Random() | 1, lastTick: e.Now()}
 	c.peers = liveness.New(e, watcher{c}, c.log)
 	c.asks.lastID, c.surveyor.lastID = e.Random()>>2, e.Random()>>2
+	c.backups = backup.New(e, backupNode{c})
 	state, err := c.loadFolder(damage)
 	if err != nil {
 		return nil, err

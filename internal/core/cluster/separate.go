@@ -136,7 +136,7 @@ func (c *Cluster) mirrorDir(me identity) string {
 	if name == 0 || c.config.MemoryDir == "" {
 		return c.config.MemoryDir
 	}
-	return c.folder.fs.PathJoin(c.config.MemoryDir, clusterName(name))
+	return c.folder.fs.PathJoin(c.config.MemoryDir, catalog.ClusterName(name))
 }
 
 // refuseRunningOriginal keeps a copy from starting on the machine where its original runs, or

@@ -361,7 +361,7 @@ func (s *settler) save() {
 			return
 		}
 		if me.Branch != c.me.Branch {
-			c.log.Info("the nodes have all moved or been copied, and from now on ignore the folders that were left behind", "branch", clusterName(me.branchID()))
+			c.log.Info("the nodes have all moved or been copied, and from now on ignore the folders that were left behind", "branch", catalog.ClusterName(me.branchID()))
 		}
 		c.me.Branch, c.me.Copy, c.me.Marked, c.settler = me.Branch, nil, max(c.me.Marked, me.Marked), nil
 		c.findPeers(s)

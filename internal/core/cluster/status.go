@@ -147,7 +147,7 @@ func (c *Cluster) endSurvey() {
 }
 
 func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
-	status := &admin.Status{Cluster: clusterName(c.state.Cluster), ClusterVersion: c.version()}
+	status := &admin.Status{Cluster: catalog.ClusterName(c.state.Cluster), ClusterVersion: c.version()}
 	if restoring := c.View().Restoring; restoring != nil {
 		status.Restoring = restoring.Message
 	}

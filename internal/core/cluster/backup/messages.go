@@ -1,25 +1,25 @@
-package cluster
+package backup
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-// backupStep says what a backupOrder asks for.
-type backupStep uint8
+// orderStep says what a Order asks for.
+type orderStep uint8
 
 const (
-	stepPrepare backupStep = iota + 1
-	stepFreeze             // → Shards, Freeze
-	stepCapture            // Freeze
-	stepRead               // Shard, Number → Chunk
+	stepPrepare orderStep = iota + 1
+	stepFreeze            // → Shards, Freeze
+	stepCapture           // Freeze
+	stepRead              // Shard, Number → Chunk
 	stepKeep
 	stepEnd
 )
 
-// backupOrder goes from the node that a backup's client uses to one that has its shards.
-type backupOrder struct {
+// Order goes from the node that a backup's client uses to one that has its shards.
+type Order struct {
 	// ID is zero if no reply is wanted.
 	ID     uint64
 	Backup uint64
-	Step   backupStep
+	Step   orderStep
 	Freeze uint64
 	Shard  uint32
 	Number uint64
@@ -27,7 +27,8 @@ type backupOrder struct {
 	Origin, Holder uint64
 }
 
-type backupReply struct {
+// Reply answers an Order.
+type Reply struct {
 	ID uint64
 	// Origin repeats the order's.
 	Origin uint64

@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"encoding/json"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// cutting is one try at catching the cluster at one instant.
+//
+// The catalog is read before the shards freeze and again after they all have. If its
+// spaces and settings are the same both times, it had them at that instant too.
+type cutting struct {
+	s    *Service
+	id   uint64
+	done func(reply []byte, err error) // nil once called
+	// supports is the client's. An older one would label the backup with its own format, which
+	// an older program would then restore without the parts that it does not know.
+	supports  uint32
+	seekUntil time.Duration
+
+	nodes []consensus.NodeID
+	// freezes are the nodes' Reply.Freeze.
+	freezes map[consensus.NodeID]uint64
+	backup  admin.Backup
+}
+
+func (k *cutting) start() {
+	leaders := map[consensus.NodeID]bool{}
+	for shard := range k.s.node.Catalog().Shards {
+		node, ok := k.s.node.Leader(shard)
+		leaders[node] = true
+		if !ok {
+			k.seekLeaders(shard)
+			return
+		}
+	}
+	k.nodes, k.freezes = slices.Sorted(maps.Keys(leaders)), map[consensus.NodeID]uint64{}
+	k.backup.Pin = admin.BackupPin{ID: k.id, Holders: make([]uint64, k.s.node.Catalog().Shards)}
+	k.round(stepPrepare, nil, func() {
+		k.readCatalog(func(catalog admin.BackupCatalog) {
+			k.backup.Catalog = catalog
+			k.round(stepFreeze, k.noteFrozen, k.capture)
+		})
+	})
+}
+
+func (k *cutting) seekLeaders(lacking uint32) {
+	if k.s.node.Awake() >= k.seekUntil {
+		k.lackLeader(lacking)
+		return
+	}
+	for shard := range k.s.node.Catalog().Shards {
+		if node, known := k.s.node.Leader(shard); !known || k.s.node.IsDown(node) {
+			k.s.node.Refresh(shard)
+		}
+	}
+	k.s.seeking = append(k.s.seeking, k)
+}
+
+// noteFrozen may hear of one shard from two nodes. The deposed one then fails its capture.
+func (k *cutting) noteFrozen(node consensus.NodeID, m *Reply) {
+	k.freezes[node] = m.Freeze
+	for _, shard := range m.Shards {
+		k.backup.Pin.Holders[shard] = uint64(node)
+	}
+}
+
+func (k *cutting) capture() {
+	if shard := slices.Index(k.backup.Pin.Holders, 0); shard >= 0 {
+		k.lackLeader(uint32(shard))
+		return
+	}
+	arrive := k.after(2, func() { k.finish(json.Marshal(k.backup)) })
+	k.round(stepCapture, nil, arrive)
+	k.readCatalog(func(catalog admin.BackupCatalog) {
+		if reflect.DeepEqual(catalog, k.backup.Catalog) {
+			arrive()
+		} else {
+			k.finish(nil, errcode.New(errcode.Overloaded, "a space or token changed at that moment"))
+		}
+	})
+}
+
+// round has every node take a step, and calls next if all succeed.
+func (k *cutting) round(step orderStep, each func(consensus.NodeID, *Reply), next func()) {
+	arrive := k.after(len(k.nodes), next)
+	for _, node := range k.nodes {
+		k.s.order(node, Order{Backup: k.id, Step: step, Freeze: k.freezes[node]}, func(m *Reply, err error) {
+			if err != nil {
+				k.finish(nil, err)
+			} else if each != nil {
+				each(node, m)
+			}
+			arrive()
+		})
+	}
+}
+
+// after returns a function whose count'th call runs next, unless the try has failed.
+func (k *cutting) after(count int, next func()) func() {
+	return func() {
+		count--
+		if count == 0 && k.done != nil {
+			next()
+		}
+	}
+}
+
+func (k *cutting) readCatalog(next func(admin.BackupCatalog)) {
+	k.s.node.Sync(func(err error) {
+		if err != nil {
+			k.finish(nil, err)
+			return
+		}
+		view, state := k.s.node.View(), k.s.node.Catalog()
+		if view.ClusterVersion > k.supports {
+			k.finish(nil, errcode.New(errcode.Version, "the cluster has version %d; take the backup with a newer program", view.ClusterVersion))
+			return
+		}
+		next(admin.BackupCatalog{
+			Cluster: catalog.ClusterName(state.Cluster), ClusterVersion: view.ClusterVersion, Replicas: state.Replicas,
+			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.Settings(),
+		})
+	})
+}
+
+func (k *cutting) lackLeader(shard uint32) {
+	k.finish(nil, errcode.New(errcode.Unavailable, "shard %d has no leader; see `shardline status`", shard))
+}
+
+func (k *cutting) finish(reply []byte, err error) {
+	done := k.done
+	k.done = nil
+	if done == nil {
+		return
+	}
+	if err != nil {
+		k.s.notify(k.nodes, k.id, stepEnd)
+		for shard := range k.s.node.Catalog().Shards {
+			k.s.node.Refresh(shard)
+		}
+	}
+	done(reply, err)
+}

@@ -1,0 +1,29 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/cluster/backup"
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// backupNode is the Cluster as its backup.Service sees it.
+type backupNode struct{ *Cluster }
+
+func (n backupNode) Awake() time.Duration    { return n.awake }
+func (n backupNode) Catalog() *catalog.State { return n.state }
+func (n backupNode) AddrOf(id NodeID) string { return n.addrOf(id) }
+func (n backupNode) IsDown(id NodeID) bool   { return n.peers.IsDown(id) }
+
+func (n backupNode) PrepareCut(done func(error)) (*consensus.Cut, error) {
+	return n.host.PrepareCut(done)
+}
+
+func (n backupNode) SendOrder(to NodeID, m *backup.Order) { n.post(to, kindBackupOrder, m) }
+
+func (n backupNode) SendReply(to NodeID, lane env.Lane, m *backup.Reply) {
+	n.transmit(to, lane, wire.Append(n.seal(kindBackupReply, to, m.Msgsize()), m))
+}
