@@ -75,7 +75,7 @@ func TestANodeThatCannotReachTheCatalogCallsNoTokenWrong(t *testing.T) {
 
 func TestAWorkerCannotActAsAPeer(t *testing.T) {
 	f := startSecure(t, 1)
-	const body = `{"version":1,"addr":"127.0.0.1:1"}`
+	const body = `{"version":1,"addr":"127.0.0.1:1","to":"listener"}`
 	greeting := append([]byte(wire.PeerPreamble+"\x00\x00\x00"), append([]byte{byte(len(body))}, body...)...)
 	answer := func(config *tls.Config) string {
 		c := f.dial(0, config)
@@ -97,7 +97,7 @@ func TestAWorkerCannotActAsAPeer(t *testing.T) {
 	noCertificate := f.tls.Clone()
 	noCertificate.NextProtos = []string{auth.PeerProtocol}
 
-	require.Equal(t, `{"version":1}`, answer(peerOf(f.folder)))
+	require.Equal(t, `{"version":1,"supports":4}`, answer(peerOf(f.folder)))
 	require.Contains(t, answer(nil), "needs TLS")
 	require.Contains(t, answer(f.tls), "a node's certificate")
 	require.Equal(t, "hung up", answer(noCertificate))

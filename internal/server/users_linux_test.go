@@ -56,7 +56,7 @@ func TestANodeWithoutCredentialsServesOnlyItsOwnUser(t *testing.T) {
 		require.Equal(t, want, statusForOtherUser(t, addr, path), path)
 	}
 
-	const greeting = `{"version":1,"addr":"127.0.0.1:1"}`
+	const greeting = `{"version":1,"addr":"127.0.0.1:1","to":"listener"}`
 	for name, opening := range map[string][]byte{
 		"client": wire.AppendFrame([]byte(wire.ClientPreamble), &wire.Hello{Version: wire.Version, Client: 1}),
 		"peer":   []byte(wire.PeerPreamble + "\x00\x00\x00" + string(rune(len(greeting))) + greeting),

@@ -18,12 +18,23 @@ const (
 	Version3 = 3
 	// Version4 is what release 0.4 follows. docs/formats.md lists what each version adds.
 	Version4 = 4
+	// OldestVersion is the lowest cluster version at which this build serves. It raises older data to that as it opens them.
+	OldestVersion = Version3
 	// LatestVersion is the highest cluster version that this build can follow.
 	LatestVersion = Version4
 )
 
 // OrVersion1 reads a cluster version from a field that release 0.1 leaves out.
 func OrVersion1(version uint32) uint32 { return max(version, Version1) }
+
+// CheckRelease refuses the libraries of release 0.2, which name their machine and process, but follow neither resends nor receipts.
+// Those of 0.1 say no more than any small client of the protocol does, and are served as such.
+func (h *Hello) CheckRelease() error {
+	if h.Machine != "" && h.Process != 0 && !h.Resends && !h.Receipts {
+		return errcode.New(errcode.Version, "this cluster no longer serves the libraries and commands of release 0.2; upgrade them")
+	}
+	return nil
+}
 
 // CheckVersion refuses a request that has a range or a Set, or is an OpTop, unless the cluster's version has those.
 func (r *Request) CheckVersion(version uint32) error {

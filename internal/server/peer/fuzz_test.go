@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func FuzzGreeting(f *testing.F) {
@@ -18,7 +20,7 @@ func FuzzGreeting(f *testing.F) {
 		require.NoError(t, writeGreeting(&written, "", g))
 		again, err := readGreeting(&written)
 		require.NoError(t, err)
-		g.Version = Version
+		g.Version, g.Supports = Version, wire.LatestVersion
 		require.Equal(t, g, again)
 	})
 }

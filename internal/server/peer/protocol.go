@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Version is the peer protocol that this build speaks.
@@ -37,8 +38,10 @@ type greeting struct {
 	// Addr is the dialler's advertised address.
 	Addr string   `json:"addr,omitempty"`
 	Lane env.Lane `json:"lane,omitempty"`
-	// To is the address that was dialled. Releases before 0.3 leave it out.
+	// To is the address that was dialled.
 	To string `json:"to,omitempty"`
+	// Supports is the highest cluster version that the sender follows. Releases before 0.4 leave it out.
+	Supports uint32 `json:"supports,omitempty"`
 	// Refusal is why the listener hangs up.
 	Refusal string `json:"refusal,omitempty"`
 }
@@ -48,7 +51,7 @@ func appendFrame(dst, msg []byte) []byte {
 }
 
 func writeGreeting(w io.Writer, preamble string, g greeting) error {
-	g.Version = Version
+	g.Version, g.Supports = Version, wire.LatestVersion
 	body, err := json.Marshal(g)
 	if err == nil {
 		_, err = w.Write(appendFrame([]byte(preamble), body))

@@ -18,7 +18,7 @@ func TestALoopThatMissesItsTickKeepsSendingPulses(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, conn.Close()) }()
 	require.NoError(t, conn.SetDeadline(time.Now().Add(maxWait)))
-	require.NoError(t, writeGreeting(conn, wire.PeerPreamble, greeting{Addr: "dialler", Lane: env.Fast}))
+	require.NoError(t, writeGreeting(conn, wire.PeerPreamble, greeting{Addr: "dialler", Lane: env.Fast, To: "listener"}))
 	_, err = readGreeting(conn)
 	require.NoError(t, err)
 

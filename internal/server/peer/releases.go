@@ -1,0 +1,48 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// UpgradeAdvice says how to get from release 0.1 or 0.2 to this one.
+const UpgradeAdvice = "to upgrade from release 0.1 or 0.2, stop every node, and then start them all with the new program"
+
+// inquiryTime bounds RunsEarlierRelease. A machine that is switched off delays a start by that much.
+const inquiryTime = 3 * time.Second
+
+// isFromOldRelease reports whether a dialler runs release 0.1 or 0.2, which do not say what they have dialled.
+func (g greeting) isFromOldRelease() bool { return g.To == "" }
+
+// refuseOldRelease returns what to tell such a node, whose log shows it.
+func (m *Mesh) refuseOldRelease(addr string) string {
+	m.oldReleaseNotes.Do(func() {
+		m.config.Log.Error("refusing a node that runs release 0.1 or 0.2; "+UpgradeAdvice, "node", addr)
+	})
+	return "this node cannot run beside one of release 0.1 or 0.2; " + UpgradeAdvice
+}
+
+// RunsEarlierRelease reports whether a node of a release before 0.4 answers at addr. Its greeting
+// has no address, so every release answers with a refusal, and keeps no link.
+func RunsEarlierRelease(ctx context.Context, config Config, addr string) bool {
+	ctx, cancel := context.WithTimeout(ctx, inquiryTime)
+	defer cancel()
+	raw, err := (&net.Dialer{}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return false
+	}
+	context.AfterFunc(ctx, func() { _ = raw.Close() }) // Nothing is left to send.
+	conn := raw
+	if config.TLS != nil {
+		conn = tls.Client(raw, config.TLS())
+	}
+	if writeGreeting(conn, wire.PeerPreamble, greeting{}) != nil {
+		return false
+	}
+	answer, err := readGreeting(conn)
+	return err == nil && answer.Version == Version && answer.Supports == 0
+}
