@@ -24,7 +24,7 @@ type (
 // a first field, such as "job", to the one field that places those tuples, which
 // spreads them over all shards. It may be nil.
 func (c *Client) CreateSpace(ctx context.Context, name string, keys map[string]int) (space SpaceInfo, err error) {
-	c.session.ForgetSpace(name)
+	c.space.Session.ForgetSpace(name)
 	err = c.Admin(ctx, admin.CreateSpace, admin.Space{Name: name, Keys: keys}, &space)
 	return space, err
 }
@@ -42,8 +42,8 @@ func (c *Client) EmptySpace(ctx context.Context, name string) error {
 
 // endSpace goes by ID, so that a resend cannot hit a later space of the same name.
 func (c *Client) endSpace(ctx context.Context, command, name string) error {
-	defer c.session.ForgetSpace(name)
-	id, err := c.session.LookUpSpace(ctx, name)
+	defer c.space.Session.ForgetSpace(name)
+	id, err := c.space.Session.LookUpSpace(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -71,5 +71,5 @@ func (c *Client) Bags(ctx context.Context) (bags Bags, err error) {
 // Admin runs an administrative command, such as "node.drain". The request is sent
 // as JSON and the answer is decoded into reply. Either may be nil.
 func (c *Client) Admin(ctx context.Context, command string, request, reply any) error {
-	return c.session.Admin(ctx, command, request, reply)
+	return c.space.Session.Admin(ctx, command, request, reply)
 }

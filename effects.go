@@ -1,8 +1,9 @@
 package shardline
 
 import (
-	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/limits"
+	"context"
+	"time"
+
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -17,33 +18,73 @@ type Effects struct {
 	Updates []Update
 }
 
-// encodedEffects is Effects as a request carries them.
-type encodedEffects struct {
-	tuples  []byte
-	updates []wire.Update
+// Scheduled is a result with its own priority and delay.
+type Scheduled struct {
+	Tuple    Tuple
+	Priority int
+	Delay    time.Duration
 }
 
-// encodeEffects gives the Outs and Batch the usual schedule.
-func (e *encoder) encodeEffects(effects *Effects, usual wire.Schedule) (encodedEffects, error) {
-	if len(effects.Updates) > limits.Updates {
-		return encodedEffects{}, errcode.New(errcode.TooLarge, "%d updates are more than the limit of %d", len(effects.Updates), limits.Updates)
-	}
-	encoded := encodedEffects{e.encodeAll(effects.Outs, effects.Batch), e.encodeUpdates(effects.Updates)}
-	if len(effects.Scheduled) > 0 || usual != (wire.Schedule{}) {
-		encoded.tuples = e.encodeScheduled(encoded.tuples, usual, effects.Scheduled)
-	}
-	return encoded, e.err
+// Update changes the oldest match of a pattern in one step. The pattern must name
+// one shard: a value first, no [Any], and in a keyed space the key. An update cannot
+// change a field's type or the fields that place the tuple. Fields count from 0.
+type Update struct {
+	kind                       wire.UpdateKind
+	field                      int
+	pattern                    Pattern
+	delta                      any
+	operand, expected, initial Tuple
 }
 
-func (e encodedEffects) size() int {
-	size := len(e.tuples)
-	for i := range e.updates {
-		size += e.updates[i].Size()
-	}
-	return size
+// Add adds delta, an integer or a float, to a field of the same type.
+func Add(p Pattern, field int, delta any) Update {
+	return Update{kind: wire.Add, pattern: p, field: field, delta: delta}
 }
 
-// group describes these effects and their claims in a settle.
-func (e encodedEffects) group(ending wire.Ending, secrets []uint64) wire.Group {
-	return wire.Group{Ending: ending, Claims: secrets, TupleBytes: uint32(len(e.tuples)), Updates: uint32(len(e.updates))}
+// KeepMax replaces the match with t if t's field is higher.
+func KeepMax(p Pattern, field int, t Tuple) Update {
+	return Update{kind: wire.KeepMax, pattern: p, field: field, operand: t}
+}
+
+// KeepMin replaces the match with t if t's field is lower.
+func KeepMin(p Pattern, field int, t Tuple) Update {
+	return Update{kind: wire.KeepMin, pattern: p, field: field, operand: t}
+}
+
+// Swap replaces the match with next if it equals expected.
+func Swap(p Pattern, expected, next Tuple) Update {
+	return Update{kind: wire.Swap, pattern: p, expected: expected, operand: next}
+}
+
+// Set replaces the match with t, or stores t if there is none. Readers find the old tuple
+// or the new one, and never none or both. The tuple must match p.
+func Set(p Pattern, t Tuple) Update {
+	return Update{kind: wire.Set, pattern: p, operand: t, initial: t}
+}
+
+// OrCreate returns an update that, when there is no match, starts from initial
+// instead of waiting. The updates of a finish need it, except a [Set].
+func (u Update) OrCreate(initial Tuple) Update {
+	u.initial = initial
+	return u
+}
+
+// Update applies u, waiting for a match unless u has [Update.OrCreate]. It returns
+// the tuple as it now stands, and whether u changed it.
+func (c *Client) Update(ctx context.Context, u Update, opts ...Option) (t Tuple, changed bool, err error) {
+	e := newEncoder()
+	defer e.Release()
+	request := wire.Request{Op: wire.OpUpdate, Updates: e.encodeUpdates([]Update{u})}
+	if e.err != nil {
+		return nil, false, e.err
+	}
+	if err := applyOptions(&request, opts); err != nil {
+		return nil, false, err
+	}
+	reply, err := c.space.Call(ctx, &request)
+	if err != nil {
+		return nil, false, err
+	}
+	t, err = decodeOne(reply.Tuples)
+	return t, reply.Changed, err
 }

@@ -59,15 +59,12 @@ func (c *Client) heldPage(ctx context.Context, request *wire.Request, p Pattern)
 		if err != nil {
 			return nil, err
 		}
-		if err := c.session.Require(ctx, wire.Version2); err != nil {
-			return nil, err
-		}
 		request.Pattern = pattern.Encoded
-		if request.Space, err = c.session.SpaceID(ctx, c.space); err != nil {
+		if request.Space, err = c.space.Session.SpaceID(ctx, c.space.Name); err != nil {
 			return nil, err
 		}
 	}
-	reply, err := c.session.Call(ctx, request)
+	reply, err := c.space.Session.Call(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +101,7 @@ func (c *Client) TakeBack(ctx context.Context, jobs ...HeldJob) (taken int, err 
 		for ; len(jobs) > 0 && len(request.Groups) < limits.BatchClaims && jobs[0].space == request.Space && jobs[0].claim.Shard == request.Shard; jobs = jobs[1:] {
 			request.Groups = append(request.Groups, wire.Group{Ending: wire.EndTakeBack, Claims: []uint64{jobs[0].claim.Secret}})
 		}
-		reply, err := c.session.Call(ctx, &request)
+		reply, err := c.space.Session.Call(ctx, &request)
 		switch {
 		case err == nil:
 			taken += len(request.Groups) - len(reply.Refusals)

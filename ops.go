@@ -23,7 +23,7 @@ func (c *Client) OutMany(ctx context.Context, tuples []Tuple, opts ...Option) er
 
 func (c *Client) out(ctx context.Context, tuples []Tuple, batch *Batch, opts []Option) error {
 	e := newEncoder()
-	defer e.release()
+	defer e.Release()
 	request := wire.Request{Op: wire.OpOut, Tuples: e.encodeAll(tuples, batch)}
 	if e.err != nil || len(request.Tuples) == 0 {
 		return e.err
@@ -31,10 +31,7 @@ func (c *Client) out(ctx context.Context, tuples []Tuple, batch *Batch, opts []O
 	if err := applyOptions(&request, opts); err != nil {
 		return err
 	}
-	if err := requireSchedules(ctx, c.session, &request); err != nil {
-		return err
-	}
-	_, err := c.call(ctx, &request)
+	_, err := c.space.Call(ctx, &request)
 	return err
 }
 
@@ -93,7 +90,7 @@ func (c *Client) takeMany(ctx context.Context, op wire.Op, p Pattern, n int, opt
 // match runs a request that carries a pattern.
 func (c *Client) match(ctx context.Context, request *wire.Request, p Pattern, opts []Option) (wire.Reply, error) {
 	e := newEncoder()
-	defer e.release()
+	defer e.Release()
 	request.Pattern = e.encode(p)
 	if e.err != nil {
 		return wire.Reply{}, e.err
@@ -101,7 +98,7 @@ func (c *Client) match(ctx context.Context, request *wire.Request, p Pattern, op
 	if err := applyOptions(request, opts); err != nil {
 		return wire.Reply{}, err
 	}
-	return c.call(ctx, request)
+	return c.space.Call(ctx, request)
 }
 
 // batchMax turns "up to n" into a request's Max.
@@ -146,4 +143,56 @@ func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
 		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after putting back %d jobs: %v", moved, errcode.OfLaterStep(err)), ctx.Err())
 	}
 	return moved, err
+}
+
+// Cancel removes every waiting or delayed match, and returns how many. Claimed jobs run on,
+// and parked ones stay. It is safe to repeat.
+func (c *Client) Cancel(ctx context.Context, p Pattern) (removed int, err error) {
+	// Delayed matches go first, so that none escapes by falling due.
+	areas := []wire.Area{wire.Delayed, wire.Waiting}
+	for space := uint64(0); len(areas) > 0 && err == nil; {
+		var reply wire.Reply
+		request := wire.Request{Op: wire.OpInp, Space: space, Area: areas[0], Max: limits.BatchTuples, Discard: true}
+		reply, err = c.match(ctx, &request, p, nil)
+		space = request.Space
+		if reply.Count == 0 {
+			areas = areas[1:]
+		}
+		removed += int(reply.Count)
+	}
+	if err != nil && removed > 0 {
+		// The error's own code could promise that nothing changed.
+		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after removing %d tuples: %v", removed, errcode.OfLaterStep(err)), ctx.Err())
+	}
+	return removed, err
+}
+
+// Move gives every waiting match the priority of [WithPriority], or puts it in the space of [ToSpace], or
+// both, and returns how many it changed. It ends when none is left to change. Each tuple moves exactly
+// once, so a call that was cut short can be repeated. If it fails after moving some, the error is [ErrOutcomeUnknown].
+func (c *Client) Move(ctx context.Context, p Pattern, opts ...Option) (int, error) {
+	o := gather(opts)
+	if o.name != "" {
+		return 0, errcode.New(errcode.Invalid, "Move is safe to repeat, and takes no ID")
+	}
+	pattern, err := parsePattern(p)
+	if err != nil {
+		return 0, err
+	}
+	request := wire.Request{Op: wire.OpMove, Pattern: pattern.Encoded}
+	if err := o.apply(&request); err != nil {
+		return 0, err
+	}
+	if err := c.space.AwaitLoops(ctx, &request); err != nil {
+		return 0, err
+	}
+	if request.Space, err = c.space.Session.SpaceID(ctx, c.space.Name); err != nil {
+		return 0, err
+	}
+	if o.toSpace != "" {
+		if request.ToSpace, err = c.space.Session.LookUpSpace(ctx, o.toSpace); err != nil {
+			return 0, err
+		}
+	}
+	return c.space.Session.Move(ctx, request, func() {})
 }

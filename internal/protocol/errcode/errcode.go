@@ -56,6 +56,9 @@ func (e *Error) Is(target error) bool {
 	return ok && other.Code == e.Code
 }
 
+// Is reports whether err, or any error that it wraps, has this code.
+func Is(err error, code Code) bool { return errors.Is(err, &Error{Code: code}) }
+
 // From returns the Error inside err, or wraps err's text in one with the code Invalid.
 func From(err error) *Error {
 	if known, ok := errors.AsType[*Error](err); ok {

@@ -7,6 +7,8 @@ var aheadOnly = []string{"--workloads=ahead", "--jobs=2000"}
 // aheadBriefly is for a bug that only the final audit reports.
 var aheadBriefly = append([]string{"--duration=20s"}, aheadOnly...)
 
+const loopDir = "internal/client/loop/"
+
 const claimsFile = "internal/core/shard/machine/claims.go"
 
 func inSimulatedLoops(says string) goTest {
@@ -17,43 +19,43 @@ func inSimulatedLoops(says string) goTest {
 var libraryBugs = []Bug{
 	{
 		Name:  "batch-gives-a-job-its-neighbours-results",
-		edits: []edit{{"loop_settle.go", "s.secrets[len(s.secrets)-1:]))", "s.secrets[len(s.secrets)-1:]))\nslices.Reverse(s.secrets)"}},
+		edits: []edit{{loopDir + "settle.go", "s.secrets[len(s.secrets)-1:]))", "s.secrets[len(s.secrets)-1:]))\nslices.Reverse(s.secrets)"}},
 		flags: aheadOnly, breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{
 		Name:  "loop-ignores-a-refusal",
-		edits: []edit{{"loop_settle.go", "errs[refusal.Index] = refusalError(refusal)", ""}},
+		edits: []edit{{loopDir + "settle.go", "errs[refusal.Index] = claimed.RefusalError(refusal)", ""}},
 		flags: aheadOnly, breaks: []verdict.Promise{verdict.OneResult, verdict.Linearizable},
 	},
 	{
 		Name:  "handler-misses-its-pending-updates",
-		edits: []edit{{"loop_visibility.go", "summary.note(u.Pattern)", "_ = u"}},
+		edits: []edit{{loopDir + "visibility.go", "summary.note(u.Pattern)", "_ = u"}},
 		flags: aheadOnly, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{
 		Name:  "finish-many-ignores-a-lost-claim",
-		edits: []edit{{"finish_many.go", "if len(reply.Refusals) > 0 {", "if len(reply.Refusals) > 1 {"}},
+		edits: []edit{{"claim.go", "if len(reply.Refusals) > 0 {", "if len(reply.Refusals) > 1 {"}},
 		flags: aheadOnly, breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{
 		Name:  "claim-gets-its-neighbours-read",
-		edits: []edit{{"reads.go", "slices.Clone(reads[earlier])", "slices.Clone(reads[i-1])"}},
+		edits: []edit{{"internal/client/claimed/reads.go", "slices.Clone(reads[earlier])", "slices.Clone(reads[i-1])"}},
 		flags: aheadOnly, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{
 		Name:  "loop-trusts-a-replayed-claim",
-		edits: []edit{{"loop.go", "ConnectionAge() < now-sentAt", "ConnectionAge() < 0"}},
-		test:  goTest{".", "TestAClaimWhoseReplyCameTooLateNeverStarts", "started after another worker had done it"},
+		edits: []edit{{loopDir + "loop.go", "ConnectionAge() < now-sentAt", "ConnectionAge() < 0"}},
+		test:  goTest{"./test", "TestAClaimWhoseReplyCameTooLateNeverStarts", "started after another worker had done it"},
 	},
 	{
 		Name:  "unstarted-job-costs-a-try",
-		edits: []edit{{"loop_ahead.go", "kind: wire.EndReturn}", "kind: wire.EndFail}"}, {"loop_settle.go", "if e.kind == wire.EndReturn {", "if e.kind != wire.EndFinish {"}},
+		edits: []edit{{loopDir + "ahead.go", "kind: wire.EndReturn}", "kind: wire.EndFail}"}, {loopDir + "settle.go", "if e.kind == wire.EndReturn {", "if e.kind != wire.EndFinish {"}},
 		flags: aheadBriefly, breaks: []verdict.Promise{verdict.FairTries},
 	},
 	{
 		Name:  "loop-starts-a-lost-job",
-		edits: []edit{{"loop_ahead.go", " || now-p.stock[0].arrived >= p.loop.startLimit", ""}, {"loop_suspects.go", " || clock()-claim.arrived > l.startLimit", ""}},
-		test:  goTest{".", "TestAWorkerThatIsCutOffStartsNoLostJob", "started after another worker had done it"},
+		edits: []edit{{loopDir + "ahead.go", " || now-p.stock[0].Arrived >= p.loop.startLimit", ""}, {loopDir + "suspects.go", " || clock()-claim.Arrived > l.startLimit", ""}},
+		test:  goTest{"./test", "TestAWorkerThatIsCutOffStartsNoLostJob", "started after another worker had done it"},
 	},
 	{
 		Name:  "finish-waits-behind-a-long-job",

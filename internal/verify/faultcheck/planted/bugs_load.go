@@ -15,7 +15,7 @@ var loadBugs = []Bug{
 	{
 		// Only moves of many tuples stall, and for less than the time that all their tuples have together.
 		Name: "library-move-stalls-before-its-end",
-		edits: []edit{{"schedule.go", "return c.session.Move(ctx, request, func() {})", `moved, err := c.session.Move(ctx, request, func() {})
+		edits: []edit{{"ops.go", "return c.space.Session.Move(ctx, request, func() {})", `moved, err := c.space.Session.Move(ctx, request, func() {})
 			if _, isBrief := ctx.Deadline(); moved >= 60 && !isBrief {
 				time.Sleep(8 * time.Second)
 			}

@@ -1,0 +1,105 @@
+// Package claimed has claimed jobs as the protocol knows them: their terms, their reads, and the
+// requests that end them. The Go library's Claim and its worker loop are both built on it.
+package claimed
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Job is a job that is held under a lease.
+type Job struct {
+	Tuple []any
+	// Failures is how many earlier tries of this job failed or ran out.
+	Failures int
+	Priority int
+	// Reads has a match for each read of the terms, or nil if it had none.
+	Reads [][]any
+
+	ID    wire.ClaimID
+	Terms *Terms
+	// Unread is the reads that the node left to the library.
+	Unread ReadSet
+	// Losses is how often the job was lost beside others.
+	Losses int
+	// Streak last passed the job over, when the cluster's clock read PassedOver. It is 0 if none has.
+	Streak, PassedOver uint64
+	// Size is the encoded job's.
+	Size int
+	// Requested is when a loop asked for the job, and Arrived is when it got it. The reads were made in between.
+	Requested, Arrived time.Duration
+}
+
+// Terms is what a chain of claims has in common.
+type Terms struct {
+	Session *session.Session
+	Space   uint64
+	Pattern []byte // nil for a resumed claim
+	Lease   *wire.Lease
+	Reads   *ReadPlan
+}
+
+// Request returns a request that claims on these terms.
+func (t *Terms) Request(op wire.Op) wire.Request {
+	return wire.Request{Op: op, Space: t.Space, Pattern: t.Pattern, Lease: t.Lease, Reads: t.Reads.Encoded()}
+}
+
+// Decode returns the claims of a reply that should have some.
+func (t *Terms) Decode(reply *wire.Reply) (claims []Job, err error) {
+	if len(reply.Claims) == 0 {
+		return nil, errcode.New(errcode.Invalid, "the node answered a claim without one")
+	}
+	claims = make([]Job, len(reply.Claims))
+	batch, notes := reply.Tuples, Notes(reply.Notes)
+	for i, id := range reply.Claims {
+		note := notes.Next(i)
+		claims[i] = Job{Failures: int(note.Failures), Priority: int(reply.Priority), ID: id, Terms: t, Losses: int(note.Losses)}
+		claims[i].Streak, claims[i].PassedOver = note.Streak, note.PassedOver
+		before := len(batch)
+		if claims[i].Tuple, batch, err = tuple.Decode(batch); err != nil {
+			return nil, err
+		}
+		claims[i].Size = before - len(batch)
+	}
+	return claims, t.Reads.decode(reply.Reads, claims)
+}
+
+// Notes walks a reply's notes beside its tuples.
+type Notes []wire.Note
+
+// Next returns the note of tuple i, or a zero one. Calls go in the order of i.
+func (n *Notes) Next(i int) (note wire.Note) {
+	if len(*n) > 0 && int((*n)[0].Index) == i {
+		note, *n = (*n)[0], (*n)[1:]
+	}
+	return note
+}
+
+// Call makes a request about the job's claim.
+func (c *Job) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
+	request.Space, request.Claim = c.Terms.Space, &c.ID
+	return c.Terms.Session.Call(ctx, request)
+}
+
+// Finish makes a request that ends the claim with these effects.
+func (c *Job) Finish(ctx context.Context, request *wire.Request, effects Effects) (wire.Reply, error) {
+	request.Tuples, request.Updates = effects.Tuples, effects.Updates
+	return c.Call(ctx, request)
+}
+
+// FitError returns as much of a reason as a cluster keeps.
+func FitError(reason string) string {
+	return strings.ToValidUTF8(reason[:min(len(reason), limits.ErrorBytes)], "")
+}
+
+// RefusalError returns the error of one group of a settle.
+func RefusalError(refusal wire.Refusal) error {
+	return &errcode.Error{Code: errcode.Code(refusal.Code), Message: refusal.Message}
+}

@@ -1,0 +1,190 @@
+package claimed
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// JobField stands for one of the claimed job's fields in the pattern of a read.
+type JobField struct{ index int }
+
+// Field stands for the job's field i, counted from 0.
+func Field(i int) JobField { return JobField{i} }
+
+// ReadPlan is the reads that each job brings. A nil plan has none.
+type ReadPlan struct {
+	patterns  [][]any
+	templates [][]byte
+	// jobFields is how many fields a job must have.
+	jobFields int
+	err       error
+}
+
+// NewReadPlan returns the plan that reads these patterns. Check reports what is wrong with them.
+func NewReadPlan[P ~[]any](patterns []P) *ReadPlan {
+	if len(patterns) == 0 {
+		return nil
+	}
+	if len(patterns) > limits.Reads {
+		return &ReadPlan{err: errcode.New(errcode.TooLarge, "%d reads are more than the limit of %d", len(patterns), limits.Reads)}
+	}
+	plan := &ReadPlan{}
+	for i, p := range patterns {
+		if err := plan.add(p); err != nil {
+			return &ReadPlan{err: fmt.Errorf("read %d: %w", i, err)}
+		}
+	}
+	return plan
+}
+
+func (r *ReadPlan) add(p []any) error {
+	encoded, err := tuple.Append(nil, fillIn(p, func(int) any { return tuple.Any })...)
+	if err != nil {
+		return err
+	}
+	parsed, err := tuple.ParsePattern(encoded)
+	if err != nil {
+		return err
+	}
+	template := msgp.AppendArrayHeader(nil, uint32(len(p)))
+	for i, value := range p {
+		switch field, ok := value.(JobField); {
+		case !ok:
+			template = parsed.Fields[i].Append(template)
+		case field.index < 0 || field.index >= limits.Fields:
+			return errcode.New(errcode.Invalid, "no job has a field %d", field.index)
+		default:
+			template, r.jobFields = wire.AppendJobField(template, field.index), max(r.jobFields, field.index+1)
+		}
+	}
+	r.patterns, r.templates = append(r.patterns, slices.Clone(p)), append(r.templates, template)
+	return nil
+}
+
+// fillIn returns p with a value in place of each [Field].
+func fillIn(p []any, valueOf func(jobField int) any) []any {
+	filled := slices.Clone(p)
+	for i, value := range p {
+		if field, ok := value.(JobField); ok {
+			filled[i] = valueOf(field.index)
+		}
+	}
+	return filled
+}
+
+// Check refuses a plan that cannot serve the matches of jobs.
+func (r *ReadPlan) Check(jobs []any) error {
+	switch {
+	case r == nil:
+		return nil
+	case r.jobFields > len(jobs):
+		return errcode.New(errcode.Invalid, "a read uses field %d of a job that has %d fields, counted from 0", r.jobFields-1, len(jobs))
+	}
+	return r.err
+}
+
+// Encoded returns the plan as a request carries it.
+func (r *ReadPlan) Encoded() [][]byte {
+	if r == nil {
+		return nil
+	}
+	return r.templates
+}
+
+// ReadSet has bit i set for a claim's read i.
+type ReadSet uint16
+
+// decode gives each claim its share of a reply's reads, and notes those that the node did not make.
+func (r *ReadPlan) decode(encoded []byte, claims []Job) (err error) {
+	if r == nil {
+		return nil
+	}
+	each := len(r.templates)
+	reads := make([][]any, each*len(claims))
+	for i := range reads {
+		claim, position := &claims[i/each], i%each
+		claim.Reads = reads[i-position : i+1 : i+1]
+		unread := false
+		switch msgp.NextType(encoded) {
+		case msgp.InvalidType:
+			unread = true
+		case msgp.BoolType:
+			unread, encoded = true, encoded[1:]
+		case msgp.NilType:
+			encoded = encoded[1:]
+		case msgp.ArrayType:
+			reads[i], encoded, err = tuple.Decode(encoded)
+		default:
+			var earlier uint
+			if earlier, encoded, err = msgp.ReadUintBytes(encoded); err != nil || earlier >= uint(i) {
+				return errcode.New(errcode.Invalid, "the node answered with a malformed read")
+			}
+			reads[i], unread = slices.Clone(reads[earlier]), claims[int(earlier)/each].Unread&(1<<(int(earlier)%each)) != 0
+		}
+		if err != nil {
+			return err
+		}
+		if unread {
+			claim.Unread |= 1 << position
+		}
+	}
+	return nil
+}
+
+// CompleteReads makes the reads that the claims still lack, all at once and each distinct one once. Op is rd or rdp.
+func (t *Terms) CompleteReads(ctx context.Context, op wire.Op, claims []Job) error {
+	if !slices.ContainsFunc(claims, func(c Job) bool { return c.Unread != 0 }) {
+		return nil
+	}
+	wanted := map[string][]*[]any{}
+	for i := range claims {
+		claim := &claims[i]
+		for position, p := range t.Reads.patterns {
+			if claim.Unread&(1<<position) == 0 {
+				continue
+			}
+			pattern, err := tuple.Append(nil, fillIn(p, func(field int) any { return claim.Tuple[field] })...)
+			if err != nil {
+				return fmt.Errorf("read %d: %w", position, err)
+			}
+			wanted[string(pattern)] = append(wanted[string(pattern)], &claim.Reads[position])
+		}
+		claim.Unread = 0
+	}
+	if t.Lease != nil && t.Lease.Detached { // the caller cannot renew claims that it has not got yet
+		ids := make([]wire.ClaimID, len(claims))
+		for i := range claims {
+			ids[i] = claims[i].ID
+		}
+		defer t.Session.KeepRenewing(ctx, t.Space, t.Lease, ids)()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	started := make(map[string]session.Awaited, len(wanted))
+	for pattern := range wanted {
+		started[pattern] = t.Session.Start(ctx, wire.Request{Op: op, Space: t.Space, Pattern: []byte(pattern)})
+	}
+	for pattern, await := range started {
+		reply, err := await()
+		var found []any
+		if err == nil && reply.Count > 0 {
+			found, _, err = tuple.Decode(reply.Tuples)
+		}
+		if err != nil {
+			return err
+		}
+		for _, read := range wanted[pattern] {
+			*read = slices.Clone(found)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package loop
+
+import (
+	"math"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/depth"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Config says what a loop works on, and how. Its caller has checked it.
+type Config struct {
+	// Stages are those that must be done for the campaign to be. The loop claims matches of the last.
+	Stages []*tuple.Pattern
+	// Pattern is the last stage, as values.
+	Pattern []any
+	Lease   wire.Lease
+	Reads   *claimed.ReadPlan
+	Handle  Handler
+	// Observe is told what becomes of each job, unless it is nil.
+	Observe func(Report)
+
+	// Slots is how many jobs run at once, and at least 1.
+	Slots int
+	// Ahead is the most unstarted jobs that the loop holds. If it is nil, the loop decides.
+	Ahead *int
+	// UntilDone ends the loop with the campaign.
+	UntilDone bool
+	// IdleLimit ends the loop after this long without a job, unless it is 0.
+	IdleLimit time.Duration
+}
+
+// aheadLimit returns the most unstarted jobs that a loop may hold.
+func (c *Config) aheadLimit() int {
+	switch {
+	case c.Lease.Detached:
+		return 0
+	case c.Ahead != nil:
+		return *c.Ahead
+	case c.Lease.MaxAgeMillis > 0 || c.Lease.Tries == 1:
+		return 0
+	default:
+		return depth.Most
+	}
+}
+
+// fromMillis returns a time of a lease, or about the longest duration if it is longer.
+func fromMillis(millis uint64) time.Duration {
+	return time.Duration(min(millis, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+}

@@ -1,0 +1,138 @@
+package loop
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// These are the ways in which a slot ends a job's claim by a request of its own, and reports that.
+
+// finish stores a job's effects, and keeps them while the cluster cannot. It may claim the slot's next job.
+func (l *loop) finish(claim *claimed.Job, effects claimed.Effects, claimNext bool) (next *claimed.Job, err error) {
+	if claim.Terms.Lease.Shared != processIsShared() { // another loop has started or ended
+		terms := *claim.Terms
+		terms.Lease = l.nextLease()
+		claim = &claimed.Job{Tuple: claim.Tuple, Failures: claim.Failures, ID: claim.ID, Terms: &terms}
+	}
+	for tries := 0; ; tries++ {
+		sentAt := clock()
+		if claimNext && l.claiming.Err() == nil {
+			next, err = claim.FinishAndClaimUnread(l.ending, effects, false)
+		} else {
+			_, err = claim.Finish(l.ending, &wire.Request{Op: wire.OpFinish}, effects)
+		}
+		if !l.passing(err) || l.working.Err() != nil {
+			return l.receive(next, sentAt), err
+		}
+		if heldUp := err; tries == 0 {
+			// The observer's own calls may wait for this very finish.
+			l.background.Go(func() { l.report(claim, JobHeldUp, heldUp) })
+		}
+		pace.Sleep(l.working, retryPause)
+	}
+}
+
+// conclude accounts for a job whose finish returned err.
+func (l *loop) conclude(claim *claimed.Job, run jobRun, err error) (health.Verdict, error) {
+	if err != nil {
+		return l.blame(claim, run, err, "its results were refused")
+	}
+	l.health.Finished(health.Success{
+		Job: func() uint64 { return hashJob(claim.Tuple) }, Retried: claim.Failures > 0 || claim.Streak != 0, Streak: claim.Streak, Started: run.started, Took: run.took,
+	})
+	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
+}
+
+// blame ends a claim after a request for its job returned err. That is a failure only if the request was bad.
+func (l *loop) blame(claim *claimed.Job, run jobRun, err error, what string) (health.Verdict, error) {
+	if reactionTo(err) == failsJob {
+		return l.charge(claim, run, fmt.Errorf("%s: %w", what, err))
+	}
+	return health.Verdict{}, l.giveUp(claim, err)
+}
+
+// giveUp ends a claim that cause kept from starting or finishing, through no fault of its
+// job. It returns cause if the loop cannot go on.
+func (l *loop) giveUp(claim *claimed.Job, cause error) error {
+	if claimIsGone(cause) {
+		return l.ended(claim, JobLost, nil, cause)
+	}
+	// A live connection would hold the job forever. If a finish did take effect, this is refused.
+	releaseErr := l.insistOnRelease(claim)
+	l.letGo(claim, releaseErr)
+	if releaseErr == nil {
+		l.report(claim, JobReleased, nil)
+	}
+	if errors.Is(cause, errNoTurn) || releaseErr == nil && l.passing(cause) || releaseErr == nil && l.working.Err() != nil {
+		return nil
+	}
+	return cause
+}
+
+func (l *loop) release(claim *claimed.Job, cause error) error {
+	return l.ended(claim, JobReleased, cause, l.insistOnRelease(claim))
+}
+
+func (l *loop) insistOnRelease(claim *claimed.Job) error {
+	return l.insist(l.ending, func() error {
+		_, err := claim.Call(l.ending, &wire.Request{Op: wire.OpRelease})
+		return err
+	})
+}
+
+// interrupt releases a job that met the loop's deadline. It may do so every time, so its shard counts how often.
+func (l *loop) interrupt(claim *claimed.Job, cause error) error {
+	reply, err := claim.Call(l.ending, &wire.Request{Op: wire.OpRelease, Interrupted: true, Error: claimed.FitError(describeFailure(cause))})
+	if reply.Changed {
+		return l.ended(claim, JobParked, cause, err)
+	}
+	return l.ended(claim, JobReleased, nil, err)
+}
+
+func (l *loop) fail(claim *claimed.Job, cause error, delay time.Duration) error {
+	var parked bool
+	err := l.insist(l.ending, func() error {
+		reply, err := claim.Call(l.ending, &wire.Request{Op: wire.OpFail, Error: claimed.FitError(describeFailure(cause)), DelayMillis: delayMillis(delay)})
+		parked = reply.Changed
+		return err
+	})
+	if parked {
+		return l.ended(claim, JobParked, cause, err)
+	}
+	return l.ended(claim, JobFailed, cause, err)
+}
+
+// ended reports a job whose claim was ended by a call that returned callErr.
+func (l *loop) ended(claim *claimed.Job, outcome Outcome, cause, callErr error) error {
+	l.letGo(claim, callErr)
+	switch {
+	case claimIsGone(callErr):
+		l.report(claim, JobLost, callErr)
+	case callErr != nil:
+		return callErr
+	default:
+		l.report(claim, outcome, cause)
+	}
+	return nil
+}
+
+// letGo stops counting a claim whose last call returned callErr. If that may have left it
+// standing, the client releases it when it can, since its connection may outlive the loop.
+func (l *loop) letGo(claim *claimed.Job, callErr error) {
+	l.hold(-1)
+	if callErr != nil && !claimIsGone(callErr) {
+		claim.Terms.Session.Abandon(claim.Terms.Space, []wire.ClaimID{claim.ID})
+	}
+}
+
+func (l *loop) report(claim *claimed.Job, outcome Outcome, cause error) {
+	if l.Observe != nil {
+		l.Observe(Report{claim.Tuple, claim.Failures, outcome, cause})
+	}
+}

@@ -1,0 +1,67 @@
+package loop
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// The reasons for which a loop ends by itself. The library documents them under the same names.
+var (
+	ErrWorkerBroken = errors.New("this worker seems broken")
+	ErrJobsLeft     = errors.New("jobs are left that differ from the pattern only by int against float")
+	ErrNoJobs       = errors.New("the pattern has never had a job")
+)
+
+// reaction is what a loop does when one of its own requests fails. Python's loops do the same, since
+// both are held to testdata/vectors/loop_errors.json.
+type reaction uint8
+
+const (
+	// ends is for what no waiting mends. It also follows the next two if the request was about no job.
+	ends reaction = iota
+	failsJob
+	dropsJob
+	// waits repeats the request. That is safe even if it has run: a claim ends only once, and one that nobody has runs out.
+	waits
+)
+
+var reactions = map[errcode.Code]reaction{
+	errcode.Overloaded: waits, errcode.DiskFull: waits, errcode.Unavailable: waits,
+	errcode.OutcomeUnknown: waits, errcode.Timeout: waits, errcode.ScanLost: waits,
+	errcode.ClaimLost: dropsJob, errcode.NoSpace: dropsJob,
+	errcode.Invalid: failsJob, errcode.TooLarge: failsJob, errcode.Overflow: failsJob,
+}
+
+func reactionTo(err error) reaction {
+	// A closed client's error has the code of an outage.
+	if known, ok := errors.AsType[*errcode.Error](err); ok && known != session.ErrClosed {
+		return reactions[known.Code]
+	}
+	return ends
+}
+
+// claimIsGone reports whether err says that a claim needs no ending.
+func claimIsGone(err error) bool { return reactionTo(err) == dropsJob }
+
+// passing reports whether a request that returned err is worth repeating.
+func (l *loop) passing(err error) bool {
+	return reactionTo(err) == waits && !l.space.Session.HasEnded()
+}
+
+// insist repeats a request for as long as its errors are passing, or until ctx ends.
+func (l *loop) insist(ctx context.Context, request func() error) error {
+	for {
+		if err := request(); !l.passing(err) || !pace.Sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+// isClustersTrouble reports whether a handler's error is the cluster's fault. A time-out of the handler's own is not.
+func isClustersTrouble(err error) bool {
+	return reactionTo(err) == waits && !errcode.Is(err, errcode.Timeout)
+}

@@ -1,0 +1,244 @@
+package loop
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+const (
+	// censusWait bounds the count that helps to judge a failure.
+	censusWait = 10 * time.Second
+	// A failed job is delayed for firstBackOff before its next try, and twice as long after each further one.
+	firstBackOff, longestBackOff = 200 * time.Millisecond, 2 * time.Second
+	// headlineBytes is how much of a long error's beginning is kept with its end.
+	headlineBytes = 512
+)
+
+var hostName = sync.OnceValue(func() string {
+	name, _ := os.Hostname() // it is only for people to read
+	return name
+})
+
+// describeFailure returns the first line of an error, the host, and as much of the error's end as a cluster keeps.
+func describeFailure(cause error) string {
+	headline, rest, _ := strings.Cut(cause.Error(), "\n")
+	if len(headline) > headlineBytes {
+		headline, rest = headline[:headlineBytes], cause.Error()[headlineBytes:]
+	}
+	heading := headline + "\non host " + hostName() + "\n"
+	return strings.TrimSpace(heading + rest[max(len(heading)+len(rest)-limits.ErrorBytes, 0):])
+}
+
+// charge ends the claim of a job that failed, at the cost that the worker's record calls for.
+func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdict, error) {
+	if l.ahead != nil {
+		l.ahead.update(func(time.Duration) { l.ahead.failing = true })
+	}
+	failure := l.noteFailure(claim, run, cause)
+	verdict := l.health.Failed(failure, l.census)
+	l.health.Witness(failure, l.tally)
+	if !verdict.CostsTry {
+		return verdict, l.passOver(claim, cause, verdict)
+	}
+	return verdict, l.fail(claim, cause, l.delay(max(l.backOff(claim), verdict.Delay)))
+}
+
+// passOver hands a failed job back at no cost.
+func (l *loop) passOver(claim *claimed.Job, cause error, verdict health.Verdict) error {
+	err := l.insist(l.ending, func() error {
+		_, err := claim.Call(l.ending, &wire.Request{Op: wire.OpRelease, Streak: verdict.Streak, DelayMillis: delayMillis(l.delay(verdict.Delay))})
+		return err
+	})
+	return l.ended(claim, JobReleased, cause, err)
+}
+
+// backOff returns how long a failed job is delayed, since it will then be the next to be served.
+func (l *loop) backOff(claim *claimed.Job) time.Duration {
+	if l.isLastTry(claim) {
+		return 0
+	}
+	return min(firstBackOff<<min(claim.Failures, 8), longestBackOff)
+}
+
+// delay keeps the loop from being idle while a failed job is delayed, and returns that delay.
+func (l *loop) delay(delay time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backOffEnd = max(l.backOffEnd, clock()+delay)
+	return delay
+}
+
+func delayMillis(delay time.Duration) uint64 {
+	return uint64((delay + time.Millisecond - 1).Milliseconds())
+}
+
+func (l *loop) isLastTry(claim *claimed.Job) bool {
+	return claim.Failures+1 >= int(cmp.Or(l.Lease.Tries, limits.DefaultTries))
+}
+
+// noteFailure keeps a failure's cause for the loop's error, and describes the failure for its record.
+func (l *loop) noteFailure(claim *claimed.Job, run jobRun, cause error) health.Failure {
+	l.lastFailure.Store(&cause)
+	markAge := l.space.Session.ClusterClock() - time.Duration(claim.PassedOver)*time.Millisecond
+	return health.Failure{
+		Job:      hashJob(claim.Tuple),
+		New:      claim.Failures == 0,
+		LastTry:  l.isLastTry(claim),
+		Urgent:   claim.Priority > 0,
+		TimedOut: errors.Is(cause, context.DeadlineExceeded),
+		Mark:     health.Mark{Streak: claim.Streak, At: clock() - markAge},
+		Started:  run.started,
+		Took:     run.took,
+	}
+}
+
+func (l *loop) count(ctx context.Context) (wire.Reply, error) {
+	return l.space.Call(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
+}
+
+// census counts the campaign's jobs, or returns nil.
+func (l *loop) census() *health.Census {
+	ctx, cancel := context.WithTimeout(l.working, censusWait)
+	defer cancel()
+	l.drain(ctx)
+	own := l.hold(0)
+	counts, err := l.count(ctx)
+	if err != nil {
+		return nil
+	}
+	c := &health.Census{Waiting: int64(counts.Count), Claimed: int64(counts.Claimed), Parked: int64(counts.Parked), At: time.Now()}
+	c.Own = max(own, l.hold(0)) + int64(counts.Delayed)
+	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.othersWait(ctx)
+	return c
+}
+
+// tally counts the campaign, or returns nil. A count of a full bag may be a long search.
+func (l *loop) tally(unlessWaiting bool) *health.Tally {
+	ctx, cancel := context.WithTimeout(l.working, censusWait)
+	defer cancel()
+	if unlessWaiting {
+		if found, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded}); err != nil || found.Count > 0 {
+			return nil
+		}
+	}
+	counts, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
+	if err != nil {
+		return nil
+	}
+	t := &health.Tally{Left: int64(counts.Count + counts.Claimed), Fresh: int64(counts.Count), Parked: int64(counts.Parked)}
+	if t.Left < health.ManyJobs || t.Fresh >= health.ManyJobs {
+		return t
+	}
+	for request := (wire.Request{Op: wire.OpHeld, Pattern: l.jobs.Encoded}); ; {
+		page, _ := l.space.callAtOnce(ctx, &request) // a failure has no claims
+		for _, held := range page.Held {
+			if held.Failures == 0 && t.Fresh < health.ManyJobs {
+				t.Fresh++
+			}
+		}
+		if request.Cursor = page.Cursor; len(page.Cursor) == 0 || t.Fresh >= health.ManyJobs {
+			return t
+		}
+	}
+}
+
+// othersWait reports whether more claims are blocked on the loop's pattern than its own.
+func (l *loop) othersWait(ctx context.Context) bool {
+	own := l.blocked.Load()
+	bags, space, _ := l.space.listBags(ctx) // without an answer, nobody is known to wait
+	var waiters uint64
+	for _, blocked := range bags.Blocked {
+		if blocked.Space == space && bytes.Equal(blocked.Pattern, l.jobs.Encoded) {
+			waiters += blocked.Waiters
+		}
+	}
+	return waiters > uint64(max(own, l.blocked.Load()))
+}
+
+// obey slows a slot down, or returns the error that stops the loop. The slot holds no claim.
+func (l *loop) obey(verdict health.Verdict) error {
+	if !verdict.Broken {
+		pace.Sleep(l.claiming, verdict.Pause)
+		return nil
+	}
+	// A job that is still running may yet show that the worker is healthy.
+	seat := seat{crew: l.crew}
+	if !seat.take(l.working, wholeCrew) {
+		return nil
+	}
+	defer seat.leave()
+	if !l.health.Broken() {
+		return nil
+	}
+	err := l.brokenError()
+	l.stopClaiming(err) // before the other slots can start a job
+	return err
+}
+
+// checkRecord returns an error if the campaign is over only because the jobs that failed here were
+// done by others, or parked.
+func (l *loop) checkRecord() error {
+	if l.health.Disproved(0, 0) {
+		if c := l.census(); c != nil && l.health.Disproved(c.Waiting+c.Claimed, c.Parked) {
+			return l.brokenError()
+		}
+	}
+	var inDoubt bool
+	err := l.insist(l.working, func() (err error) {
+		inDoubt, err = l.endsInDoubt(l.health.Doubts())
+		return err
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("could not tell whether the jobs that failed here last are parked: %w", errcode.OfLaterStep(err))
+	case inDoubt:
+		return l.withLastFailure(", or the last jobs are bad: they failed one after another and are parked")
+	default:
+		return nil
+	}
+}
+
+func (l *loop) endsInDoubt(doubts health.Doubts) (bool, error) {
+	if doubts.MostParked >= 0 {
+		if counts, err := l.count(l.working); err != nil || int64(counts.Parked) > doubts.MostParked {
+			return true, err
+		}
+	}
+	if len(doubts.Jobs) <= doubts.Tolerated {
+		return false, nil
+	}
+	parked := 0
+	for job, err := range l.space.scan(l.working, wire.Parked, l.jobs.Encoded) {
+		if err == nil && doubts.Jobs[maphash.Bytes(jobSeed, job)] {
+			parked++
+		}
+		if err != nil || parked > doubts.Tolerated {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func (l *loop) brokenError() error {
+	return l.withLastFailure(fmt.Sprintf(": it failed %d jobs in a row, and has left them for other workers", l.health.Streak()))
+}
+
+func (l *loop) withLastFailure(sequel string) error {
+	// The cause is kept as text, because its code would say something false about the loop.
+	return fmt.Errorf("%w%s. The last failure: %s", ErrWorkerBroken, sequel, (*l.lastFailure.Load()).Error())
+}

@@ -1,0 +1,79 @@
+package loop
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+)
+
+// Handler does one job. An error fails the job, and comes without results.
+type Handler func(ctx context.Context, job []any) (Results, error)
+
+// Results is what a handler has made of a job.
+type Results interface {
+	// Encoded returns the effects for the job's finish, or why they cannot be encoded.
+	Encoded() (claimed.Effects, error)
+	// Release tells the handler that the loop no longer needs the effects' memory.
+	Release()
+}
+
+// Report says what became of a job that the loop claimed.
+type Report struct {
+	Job      []any
+	Failures int
+	Outcome  Outcome
+	Err      error
+}
+
+// Outcome is what became of a job.
+type Outcome int
+
+// The outcomes, which the library documents under the same names.
+const (
+	JobFinished Outcome = iota
+	JobFailed
+	JobParked
+	JobReleased
+	JobLost
+	JobHeldUp
+)
+
+// Abort marks a handler's error as the worker's fault and not the job's.
+func Abort(err error) error { return abortError{err} }
+
+type abortError struct{ error }
+
+func (e abortError) Unwrap() error { return e.error }
+
+// handling is a handler's context.
+type handling struct {
+	context.Context
+	loop  *loop
+	claim *claimed.Job
+	slot  int
+	// heldUp counts the handler's calls that wait for the pipeline.
+	heldUp atomic.Int32
+}
+
+type handlingKey struct{}
+
+func (h *handling) Value(key any) any {
+	if key == (handlingKey{}) {
+		return h
+	}
+	return h.Context.Value(key)
+}
+
+func handlingOf(ctx context.Context) *handling {
+	h, _ := ctx.Value(handlingKey{}).(*handling)
+	return h
+}
+
+// JobOf returns the job and the slot that a [Handler] was given ctx for. Without a handler, the job is nil.
+func JobOf(ctx context.Context) (job *claimed.Job, slot int) {
+	if h := handlingOf(ctx); h != nil {
+		return h.claim, h.slot
+	}
+	return nil, 0
+}

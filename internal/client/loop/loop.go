@@ -1,0 +1,370 @@
+// Package loop is the worker loop behind the Go library's Work and `shardline work`. It knows jobs and
+// their effects only as the protocol does, so it needs a session and a handler, and nothing of the library.
+//
+// This file has the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
+// settle.go and visibility.go. The policy is in failures.go, suspects.go and done.go. Decisions that need
+// neither a clock nor a connection are in packages depth and health, where the simulation can drive them.
+package loop
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+const (
+	// lastCallWait is how long a loop that was told to stop tries to end its claims.
+	lastCallWait = 12 * time.Second
+	// retryPause follows a refusal that will pass.
+	retryPause = time.Second
+	// emptiedPause follows the news that the space was emptied.
+	emptiedPause = 50 * time.Millisecond
+	// stackBytes is how much of a panic's stack is kept with its job.
+	stackBytes = 3000
+)
+
+// loop is one call of Run.
+type loop struct {
+	Config
+	space  *Space
+	jobs   *tuple.Pattern // the last stage
+	health *health.Record
+	// slotHealth judges a failure before health does.
+	slotHealth *health.Slots
+	crew       *crew
+	// startLimit is how long after its arrival a job may start unchecked. Within a lease, it cannot have run out.
+	startLimit time.Duration
+	// patience is how long a job with a maximum age may wait for its turn, and then for its reads. It is 0 for other jobs.
+	patience time.Duration
+	// ahead is nil if the loop holds one job at a time.
+	ahead *pipeline
+	// background has the goroutines that end claims beside the slots.
+	background sync.WaitGroup
+
+	// The loop stops in three steps, each with a context. When claiming ends, the jobs in
+	// hand go on. When working ends, their handlers are cancelled. When ending does, the
+	// loop stops trying to end their claims.
+	claiming, working, ending context.Context
+	stopClaiming              context.CancelCauseFunc
+	stopWorking               context.CancelFunc
+
+	// unclaimed ends with the loop's first claim, or when claiming does.
+	unclaimed context.Context
+	noteClaim context.CancelFunc
+
+	blocked     atomic.Int64 // the slots that wait for a claim
+	running     atomic.Int64 // the slots that are in the handler
+	heldUp      atomic.Int64 // those of them with a call that waits for the pipeline
+	lastFailure atomic.Pointer[error]
+
+	mu   sync.Mutex
+	held int64 // the claims that have not ended
+	idle idleSpell
+	// backOffEnd is when the jobs that failed here will all be due again. The loop is not idle before.
+	backOffEnd time.Duration
+	err        error // the first error, which Work returns
+}
+
+// Run works until ctx ends, or until the loop ends by itself.
+func Run(ctx context.Context, space *Space, config Config) error {
+	l := &loop{
+		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
+		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots),
+	}
+	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
+	l.startLimit = min(oldestStart, lease)
+	l.patience = min(fromMillis(l.Lease.MaxAgeMillis)/4, lease)
+	if limit := l.aheadLimit(); limit > 0 {
+		if l.Lease.MaxAgeMillis > 0 { // the time in stock is not the job's
+			l.Lease.MaxAgeMillis += uint64(oldestStart.Milliseconds())
+		}
+		l.ahead = newPipeline(l, limit)
+	}
+	return l.run(ctx)
+}
+
+func (l *loop) run(ctx context.Context) error {
+	if h := handlingOf(ctx); h != nil {
+		h.loop.drain(ctx) // all that this loop does is that handler's own call
+	}
+	var stopEnding context.CancelFunc
+	l.working, l.stopWorking = context.WithCancel(ctx)
+	l.claiming, l.stopClaiming = context.WithCancelCause(l.working)
+	l.unclaimed, l.noteClaim = context.WithCancel(l.claiming)
+	l.ending, stopEnding = pace.Outlive(l.working, lastCallWait)
+	defer stopEnding()
+	atOnce := l.Slots
+	if l.ahead != nil {
+		atOnce++
+	}
+	l.crew = joinCrew(l.space.Name, l.jobs.Encoded, atOnce)
+	defer l.crew.leave(atOnce)
+	if l.ahead != nil {
+		defer l.ahead.timer.Stop()
+		defer l.space.pipelines.add(l.ahead)()
+		context.AfterFunc(l.claiming, func() { l.ahead.update(l.ahead.halt) })
+	}
+	l.hold(0)
+	defer l.hold(1) // which stops the idle timer
+
+	var others sync.WaitGroup
+	windDown := func() {
+		others.Wait()
+		l.drain(context.WithoutCancel(ctx)) // its requests end with l.ending
+		l.background.Wait()
+	}
+	defer windDown() // after a panic
+	defer l.stopWorking()
+	if l.UntilDone {
+		others.Go(func() { l.stopClaiming(cmp.Or(l.awaitDone(l.claiming), errDone)) })
+	}
+	for slot := 1; slot < l.Slots; slot++ {
+		others.Go(func() { l.serve(slot) })
+	}
+	l.serve(0) // here, so that a lone handler's panic reaches the caller
+	windDown()
+
+	switch cause := context.Cause(l.claiming); {
+	case l.err != nil:
+		return l.err
+	case errors.Is(cause, errDone):
+		return l.checkRecord()
+	case errors.Is(cause, ErrWorkerBroken):
+		return cause
+	case ctx.Err() != nil && l.UntilDone:
+		return fmt.Errorf("stopped before the campaign was done: %w", errcode.OfLaterStep(session.TimedOut(ctx.Err())))
+	case ctx.Err() != nil:
+		return nil
+	default:
+		return cause
+	}
+}
+
+// drain waits until the loop holds no claim but those of its slots, or until ctx ends.
+func (l *loop) drain(ctx context.Context) {
+	if l.ahead != nil {
+		_ = l.ahead.drain(ctx) // only ctx's error
+	}
+}
+
+// serve runs one job after another in a slot.
+func (l *loop) serve(slot int) {
+	for l.crew.awaitOpen(l.claiming) {
+		claim, err := l.claim()
+		switch {
+		case err == nil:
+			l.stopOn(l.runChain(claim, slot))
+		case l.claiming.Err() != nil:
+			return
+		case l.passing(err):
+			pace.Sleep(l.claiming, retryPause)
+		case !l.spaceWasEmptied(err):
+			l.stopOn(err)
+		}
+	}
+}
+
+// stopOn stops every slot if there is an error. Work returns the first.
+func (l *loop) stopOn(err error) {
+	if err == nil {
+		return
+	}
+	l.mu.Lock()
+	l.err = cmp.Or(l.err, err)
+	l.mu.Unlock()
+	l.stopWorking()
+}
+
+// spaceWasEmptied reports whether err only says that the loop's space has a new ID.
+func (l *loop) spaceWasEmptied(err error) bool {
+	if !errcode.Is(err, errcode.NoSpace) {
+		return false
+	}
+	_, err = l.space.Session.LookUpSpace(l.claiming, l.space.Name)
+	// The pause covers a node that learns of the new ID later than its shards.
+	return !errcode.Is(err, errcode.NoSpace) && pace.Sleep(l.claiming, emptiedPause) || l.claiming.Err() != nil
+}
+
+// nextLease returns the terms of the loop's next claim.
+func (l *loop) nextLease() *wire.Lease {
+	lease := l.Lease
+	lease.Shared = processIsShared()
+	return &lease
+}
+
+// claim returns a job from the stock, or waits for one from the bag.
+func (l *loop) claim() (*claimed.Job, error) {
+	if l.ahead != nil {
+		if claim := l.ahead.next(); claim != nil {
+			return claim, nil
+		}
+	}
+	l.blocked.Add(1)
+	defer l.blocked.Add(-1)
+	terms := &claimed.Terms{Session: l.space.Session, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
+	request, sentAt := terms.Request(wire.OpClaim), clock()
+	reply, err := l.space.callAtOnce(l.claiming, &request)
+	if err != nil {
+		return nil, err
+	}
+	terms.Space = request.Space
+	claims, err := terms.Decode(&reply)
+	if err != nil {
+		return nil, err
+	}
+	l.noteClaim()
+	if l.ahead != nil {
+		l.ahead.resumeIfAstray(&claims[0])
+	}
+	return l.receive(&claims[0], sentAt), nil
+}
+
+// arrival returns the time from which to reckon the age of claims that have just come. A request
+// that was sent again on a new connection may get its first answer, whose claims may have run out since.
+func (l *loop) arrival(sentAt time.Duration) time.Duration {
+	now := clock()
+	if l.space.Session.ConnectionAge() < now-sentAt {
+		return sentAt
+	}
+	return now
+}
+
+// receive counts a claim that has just reached a slot.
+func (l *loop) receive(claim *claimed.Job, sentAt time.Duration) *claimed.Job {
+	if claim != nil {
+		claim.Requested, claim.Arrived = sentAt, l.arrival(sentAt)
+		l.hold(1)
+	}
+	return claim
+}
+
+// runChain runs a job, and each job that its slot has at hand afterwards.
+func (l *loop) runChain(claim *claimed.Job, slot int) error {
+	verdict, err := l.runAdmitted(claim, slot)
+	if err != nil {
+		return err
+	}
+	return l.obey(verdict)
+}
+
+func (l *loop) runAdmitted(claim *claimed.Job, slot int) (verdict health.Verdict, err error) {
+	seat := seat{crew: l.crew}
+	defer seat.leave()
+	for claim != nil {
+		if err := l.beforeAged(func(ctx context.Context) error { return l.admit(ctx, claim, &seat) }); err != nil {
+			return verdict, l.giveUp(claim, err)
+		}
+		claim, verdict, err = l.runJob(claim, slot)
+	}
+	return verdict, err
+}
+
+// beforeAged runs a wait that comes before a job's start. It returns errNoTurn if that would use up the job's maximum age.
+func (l *loop) beforeAged(wait func(context.Context) error) error {
+	if l.patience == 0 {
+		return wait(l.working)
+	}
+	ctx, cancel := context.WithTimeout(l.working, l.patience)
+	defer cancel()
+	err := wait(ctx)
+	if err != nil && ctx.Err() != nil {
+		return errNoTurn
+	}
+	return err
+}
+
+// hold changes the number of claims that have not ended, and returns it.
+func (l *loop) hold(change int64) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.held += change
+	switch {
+	case l.IdleLimit == 0:
+	case l.held == 0:
+		l.idleFor(l.IdleLimit + max(l.backOffEnd-clock(), 0))
+	default:
+		l.idle.end()
+	}
+	return l.held
+}
+
+// jobRun is when a job started by the clock, and how long it took.
+type jobRun struct{ started, took time.Duration }
+
+// runJob runs a job and sees to the end of its claim. It returns the next job if it has one
+// at hand, and a verdict if the job failed. An error is the loop's, not the job's.
+func (l *loop) runJob(claim *claimed.Job, slot int) (next *claimed.Job, verdict health.Verdict, err error) {
+	started := clock()
+	awaitReads := func(ctx context.Context) error {
+		return l.insist(ctx, func() error { return awaitReads(ctx, claim, started) })
+	}
+	if err := l.beforeAged(awaitReads); err != nil {
+		verdict, err = l.blame(claim, jobRun{started: started}, err, "its reads were refused")
+		return nil, verdict, err
+	}
+	results, err := l.callHandler(claim, slot)
+	run := jobRun{started, clock() - started}
+	if err != nil {
+		verdict, err = l.handlerFailed(claim, slot, run, err)
+		return nil, verdict, err
+	}
+	l.slotHealth.Succeeded(slot, run.took, func() uint64 { return hashJob(claim.Tuple) })
+	defer results.Release()
+	encoded, err := results.Encoded()
+	if err == nil {
+		if l.ahead != nil && l.ahead.finish(claim, encoded, run) {
+			return l.ahead.next(), verdict, nil
+		}
+		next, err = l.finish(claim, encoded, true)
+	}
+	verdict, err = l.conclude(claim, run, err)
+	if l.ahead != nil && next != nil && next.Losses < suspectLosses {
+		l.ahead.resume(next)
+	}
+	return next, verdict, err
+}
+
+func (l *loop) callHandler(claim *claimed.Job, slot int) (Results, error) {
+	l.running.Add(1)
+	defer func() {
+		l.running.Add(-1)
+		if panicked := recover(); panicked != nil {
+			_ = l.fail(claim, fmt.Errorf("panic: %v\n%.*s", panicked, stackBytes, debug.Stack()), 0) // the lease covers a failure here
+			l.stopWorking()
+			l.drain(l.ending) // the panic may end the process
+			panic(panicked)
+		}
+	}()
+	h := &handling{Context: l.working, loop: l, claim: claim, slot: slot}
+	return l.Handle(h, claim.Tuple)
+}
+
+func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause error) (verdict health.Verdict, err error) {
+	_, aborted := errors.AsType[abortError](cause)
+	switch {
+	case errors.Is(l.working.Err(), context.DeadlineExceeded):
+		return verdict, l.interrupt(claim, cause)
+	case l.working.Err() != nil:
+		return verdict, l.release(claim, nil)
+	case aborted:
+		return verdict, cmp.Or(l.release(claim, nil), cause)
+	case isClustersTrouble(cause):
+		return health.Verdict{Pause: retryPause}, l.release(claim, cause)
+	default:
+		return l.chargeInSlot(claim, slot, run, cause)
+	}
+}

@@ -1,0 +1,36 @@
+package loop
+
+import (
+	"errors"
+	"fmt"
+	"hash/maphash"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+var jobSeed = maphash.MakeSeed()
+
+// hashJob tells a loop's jobs apart in its health records.
+func hashJob(job []any) uint64 {
+	encoded, _ := tuple.Append(nil, job...) // it came from the cluster
+	return maphash.Bytes(jobSeed, encoded)
+}
+
+// chargeInSlot is charge, except that a failure costs nothing if its slot seems to be at fault.
+func (l *loop) chargeInSlot(claim *claimed.Job, slot int, run jobRun, cause error) (health.Verdict, error) {
+	if _, tooSoon := errors.AsType[health.TooSoon](cause); tooSoon {
+		return health.Verdict{}, l.release(claim, cause)
+	}
+	verdict, doubted := l.slotHealth.Failed(slot, run.took, hashJob(claim.Tuple))
+	if !doubted {
+		return l.charge(claim, run, cause)
+	}
+	if verdict.Broken {
+		l.stopClaiming(fmt.Errorf("%w: its slot %d fails every job while its other slots succeed. The last failure: %s",
+			ErrWorkerBroken, slot, cause.Error()))
+	}
+	verdict = l.health.FailedInSlot(l.noteFailure(claim, run, cause), verdict)
+	return health.Verdict{Pause: verdict.Pause}, l.passOver(claim, cause, verdict)
+}

@@ -1,0 +1,154 @@
+package loop
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A job that kills its process takes the jobs beside it along. So a process that may hold
+// several marks its claims as shared, and losing one costs no try. A job that was lost in
+// that way too often is a suspect. It runs alone, where losing it does cost a try.
+
+const (
+	// suspectLosses is how many losses make a job a suspect.
+	suspectLosses = 2
+	// turnWait is how long a claimed job waits for its turn before it is left to other workers.
+	turnWait = time.Minute
+	// wholeCrew is the room that a job takes to run alone. Any other job takes 1.
+	wholeCrew = math.MaxInt32
+)
+
+var errNoTurn = errors.New("the job's turn did not come")
+
+// crew is the loops of this process that work on one pattern. A suspect runs apart from
+// their jobs only, because its handler may be waiting for a loop of another pattern.
+type crew struct {
+	key   crewKey
+	room  *semaphore.Weighted
+	loops int // guarded by crews.mu
+	// loners counts those who have the whole room or wait for it.
+	loners atomic.Int32
+}
+
+type crewKey struct{ space, pattern string }
+
+// crews belongs to the process and not to a client, since the process is what a job kills.
+var crews struct {
+	mu    sync.Mutex
+	byKey map[crewKey]*crew
+	slots atomic.Int64
+}
+
+func joinCrew(space string, pattern []byte, slots int) *crew {
+	crews.mu.Lock()
+	defer crews.mu.Unlock()
+	if crews.byKey == nil {
+		crews.byKey = map[crewKey]*crew{}
+	}
+	key := crewKey{space, string(pattern)}
+	c := crews.byKey[key]
+	if c == nil {
+		c = &crew{key: key, room: semaphore.NewWeighted(wholeCrew)}
+		crews.byKey[key] = c
+	}
+	c.loops++
+	crews.slots.Add(int64(slots))
+	return c
+}
+
+func (c *crew) leave(slots int) {
+	crews.mu.Lock()
+	defer crews.mu.Unlock()
+	crews.slots.Add(-int64(slots))
+	c.loops--
+	if c.loops == 0 {
+		delete(crews.byKey, c.key)
+	}
+}
+
+// processIsShared reports whether this process may hold several jobs at once.
+func processIsShared() bool { return crews.slots.Load() > 1 }
+
+// awaitOpen waits until no job runs alone or waits to. It reports false if ctx has ended.
+func (c *crew) awaitOpen(ctx context.Context) bool {
+	if c.room.Acquire(ctx, 1) != nil {
+		return false
+	}
+	c.room.Release(1)
+	return true
+}
+
+// closed reports whether a job runs alone or waits to.
+func (c *crew) closed() bool { return c.loners.Load() > 0 }
+
+// seat is the room that one slot has taken. A slot keeps it from job to job, because all the
+// loops of a process would otherwise meet at the crew's lock.
+type seat struct {
+	crew *crew
+	room int64
+}
+
+// take takes room in the order of arrival. It gives up after turnWait, or when ctx ends.
+func (s *seat) take(ctx context.Context, room int64) (ok bool) {
+	if s.room == 1 && room == 1 && !s.crew.closed() && ctx.Err() == nil {
+		return true
+	}
+	s.leave()
+	if room == wholeCrew {
+		s.crew.loners.Add(1)
+	}
+	if ctx.Err() == nil && s.crew.room.TryAcquire(room) {
+		s.room = room
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, turnWait)
+	defer cancel()
+	if s.crew.room.Acquire(ctx, room) == nil {
+		s.room = room
+	} else if room == wholeCrew {
+		s.crew.loners.Add(-1)
+	}
+	return s.room > 0
+}
+
+func (s *seat) leave() {
+	if s.room == wholeCrew {
+		s.crew.loners.Add(-1)
+	}
+	if s.room > 0 {
+		s.crew.room.Release(s.room)
+	}
+	s.room = 0
+}
+
+// admit waits until a job may start.
+func (l *loop) admit(ctx context.Context, claim *claimed.Job, seat *seat) error {
+	room := int64(1)
+	if claim.Losses >= suspectLosses {
+		room = wholeCrew
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, turnWait) // a finish may wait for a shard that is down
+		defer cancel()
+		l.drain(ctx)
+	}
+	if !seat.take(ctx, room) {
+		return errNoTurn
+	}
+	// A job that waited long for its turn or its reply may have been lost meanwhile.
+	if room == wholeCrew || clock()-claim.Arrived > l.startLimit {
+		return l.insist(ctx, func() error {
+			_, err := claim.Call(ctx, &wire.Request{Op: wire.OpRenew, Alone: room == wholeCrew})
+			return err
+		})
+	}
+	return nil
+}
