@@ -11,7 +11,7 @@ import pytest
 import shardline
 from driven import Driven
 from proxy import Proxy
-from shardline._neighbours import neighbours
+from shardline._jobs.process_jobs import neighbours
 from support import ROOT
 
 

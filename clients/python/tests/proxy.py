@@ -8,7 +8,7 @@ from functools import partial
 
 import msgpack
 
-from shardline import _wire
+from shardline._transport import wire
 
 
 class Proxy:
@@ -55,7 +55,7 @@ class Proxy:
         while not self.requests.empty():
             self.requests.get()
         for _ in range(count):
-            self.await_request(_wire.PING)
+            self.await_request(wire.PING)
 
     def _accept(self):
         with suppress(OSError):
@@ -69,7 +69,7 @@ class Proxy:
                 for sock in client, node:
                     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self._sockets += client, node
-                node.sendall(client.recv(len(_wire.PREAMBLE), socket.MSG_WAITALL))
+                node.sendall(client.recv(len(wire.PREAMBLE), socket.MSG_WAITALL))
                 pass_request = partial(self._pass_request, client)
                 for way in (client, node, pass_request), (node, client, self._pass_reply):
                     threading.Thread(target=self._pump, args=way, daemon=True).start()
@@ -78,7 +78,7 @@ class Proxy:
         self.requests.put(request)
         reply = self.answer(request)
         if reply:
-            client.sendall(_wire.frame({"slot": request["slot"], "seq": request["seq"], **reply}))
+            client.sendall(wire.frame({"slot": request["slot"], "seq": request["seq"], **reply}))
         return reply is None
 
     def _pass_reply(self, reply):
@@ -94,7 +94,7 @@ class Proxy:
             while header := frames.read(4):
                 message = msgpack.unpackb(frames.read(int.from_bytes(header, "big")))
                 if passes(message):
-                    sink.sendall(_wire.frame(message))
+                    sink.sendall(wire.frame(message))
         # Closing ends no connection of which a forked child has a copy.
         for sock in source, sink:
             with suppress(OSError):

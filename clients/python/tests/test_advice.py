@@ -9,9 +9,9 @@ import msgpack
 import pytest
 
 import shardline
-from shardline import _watchdog, _wire
-from shardline._dial import _read
-from shardline._link import Link
+from shardline._transport import watchdog, wire
+from shardline._transport.dial import _read
+from shardline._transport.link import Link
 
 
 class Node:
@@ -24,7 +24,7 @@ class Node:
     def accept(self):
         self.connection = self.stack.enter_context(self.listener.accept()[0])
         self.connection.settimeout(30)
-        _read(self.connection, len(_wire.PREAMBLE))
+        _read(self.connection, len(wire.PREAMBLE))
         return self.receive()
 
     def greet(self, cluster=1):
@@ -33,11 +33,11 @@ class Node:
         return hello
 
     def receive(self):
-        size = _wire.body_size(_read(self.connection, _wire.HEADER_BYTES))
-        return _wire.parse(_read(self.connection, size))
+        size = wire.body_size(_read(self.connection, wire.HEADER_BYTES))
+        return wire.parse(_read(self.connection, size))
 
     def send(self, message):
-        self.connection.sendall(_wire.frame(message))
+        self.connection.sendall(wire.frame(message))
 
     def serve(self, last_op, **keys):
         while True:
@@ -49,7 +49,7 @@ class Node:
                 return
 
     def grant(self, secret):
-        self.serve(_wire.CLAIM, claims=[(0, secret)], count=1, tuples=msgpack.packb(("job",)))
+        self.serve(wire.CLAIM, claims=[(0, secret)], count=1, tuples=msgpack.packb(("job",)))
 
     def advise(self, other):
         self.send({"slot": 0, "seq": 0, "addrs": [other.address], "redirect": True})
@@ -58,11 +58,11 @@ class Node:
 @pytest.fixture(autouse=True)
 def patience(monkeypatch):
     """A scripted node answers only when its test gets there."""
-    monkeypatch.setattr(_watchdog, "_LEAST_TIMEOUT", 60)
-    monkeypatch.setattr("shardline._dial._LEAST_WAIT", 60)
-    monkeypatch.setattr("shardline._dial._TRIAL_WAIT", 60)
-    monkeypatch.setattr(_watchdog, "_FIRST_PING_AFTER", 60)
-    monkeypatch.setattr(_watchdog, "_BUSY_PING_EVERY", 60)
+    monkeypatch.setattr(watchdog, "_LEAST_TIMEOUT", 60)
+    monkeypatch.setattr("shardline._transport.dial._LEAST_WAIT", 60)
+    monkeypatch.setattr("shardline._transport.dial._TRIAL_WAIT", 60)
+    monkeypatch.setattr(watchdog, "_FIRST_PING_AFTER", 60)
+    monkeypatch.setattr(watchdog, "_BUSY_PING_EVERY", 60)
 
 
 @pytest.mark.parametrize("story", ["moves", "stays", "fails over"])
@@ -77,7 +77,7 @@ def test_advice_is_followed_if_it_can_be(story):
         client = pool.submit(run_client)
         assert old.greet()["machine"]
         if story != "fails over":
-            old.serve(_wire.SPACE)
+            old.serve(wire.SPACE)
         old.send({"slot": 0, "seq": 0, "addrs": [new.address], "redirect": story != "fails over"})
         if story == "fails over":
             old.listener.close()
@@ -88,7 +88,7 @@ def test_advice_is_followed_if_it_can_be(story):
             assert new.greet()["machine"]
         elif story == "stays":
             assert new.connection.recv(1) == b""
-        (old if story == "stays" else new).serve(_wire.OUT)
+        (old if story == "stays" else new).serve(wire.OUT)
         client.result()
 
 
@@ -109,21 +109,21 @@ def test_the_old_node_is_left_only_once_the_new_one_has_every_claim():
         assert list(map(tuple, new.accept()["claims"])) == [(0, 1)]
         granted = {"claims": [(0, 2)], "count": 1, "tuples": msgpack.packb(("job",))}
         old.send({"slot": second["slot"], "seq": second["seq"], **granted})
-        assert old.receive()["op"] == _wire.OUT
+        assert old.receive()["op"] == wire.OUT
         new.send({"cluster": 1})
         assert list(map(tuple, new.accept()["claims"])) == [(0, 1), (0, 2)]
         old.connection.setblocking(False)
         with pytest.raises(BlockingIOError):
             old.connection.recv(1)
         new.send({"cluster": 1})
-        new.serve(_wire.OUT)
+        new.serve(wire.OUT)
         client.result()
 
 
 @pytest.mark.parametrize("answers", [True, False])
 def test_a_move_goes_toward_a_named_node_only_once_it_has_answered(answers, monkeypatch):
-    monkeypatch.setattr("shardline._engine._STAY_AT_LEAST", 0)
-    monkeypatch.setattr("shardline._link._ANSWER_LASTS", 60)
+    monkeypatch.setattr("shardline._transport.engine._STAY_AT_LEAST", 0)
+    monkeypatch.setattr("shardline._transport.link._ANSWER_LASTS", 60)
     tried, try_toward = threading.Event(), Link._try_toward
     monkeypatch.setattr(Link, "_try_toward", lambda *args: (try_toward(*args), tried.set()))
     with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
@@ -140,16 +140,16 @@ def test_a_move_goes_toward_a_named_node_only_once_it_has_answered(answers, monk
         client = pool.submit(run_client)
         given.greet()
         given.grant(1)
-        given.serve(_wire.OUT, move=True, toward=[named.address])
+        given.serve(wire.OUT, move=True, toward=[named.address])
         assert given.greet()["claims"]
         assert "claims" not in named.accept()
         if answers:
             named.send({"cluster": 1})
             assert tried.wait(30)
-        given.serve(_wire.OUT, move=True, toward=[named.address])
+        given.serve(wire.OUT, move=True, toward=[named.address])
         last = named if answers else given
         assert last.greet()["claims"]
-        last.serve(_wire.OUT)
+        last.serve(wire.OUT)
         client.result()
 
 
@@ -161,7 +161,7 @@ def test_a_stray_node_that_serves_nothing_does_not_bind_the_client():
         node.receive()
         node.connection.close()
         node.greet(cluster=2)
-        node.serve(_wire.SPACE)
+        node.serve(wire.SPACE)
         client.result()
 
 

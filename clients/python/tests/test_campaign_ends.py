@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardline
-from shardline import _campaign
+from shardline._jobs import campaign
 
 
 def fail_negatives(job):
@@ -62,7 +62,7 @@ def test_a_stopped_loop_is_not_done(space):
 
 @pytest.mark.parametrize("pattern", [("job", int), ("job", shardline.ANY)])
 def test_many_other_bags_do_not_hide_whether_a_pattern_had_a_job(space, monkeypatch, pattern):
-    monkeypatch.setattr(_campaign, "FIRST_JOB_SECONDS", 0)
+    monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
     space.out_many([(f"CHEMBL{n}", -7.5) for n in range(3000)])
     with pytest.raises(shardline.NoJobs, match="none ever has"):
         list(space.jobs(*pattern, until_done=True))

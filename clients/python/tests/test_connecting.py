@@ -10,8 +10,8 @@ import pytest
 
 import shardline
 from proxy import Proxy
-from shardline import _wire
-from shardline._dial import Dialer, find_target
+from shardline._transport import wire
+from shardline._transport.dial import Dialer, find_target
 from support import eventually
 
 
@@ -51,7 +51,7 @@ def test_a_redirect_is_followed_if_it_can_be(gateway_up):
     def greet(listener, welcome):
         with listener.accept()[0] as connection:
             connection.recv(4096)
-            connection.sendall(_wire.frame(welcome))
+            connection.sendall(wire.frame(welcome))
 
     def address(listener):
         return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -92,7 +92,7 @@ def test_close_wakes_blocked_callers_and_hands_jobs_back(space, proxy, behind_pr
     behind_proxy.claim("job", int)
     with ThreadPoolExecutor() as pool:
         blocked = pool.submit(behind_proxy.take, "never", int)
-        proxy.await_request(_wire.IN)
+        proxy.await_request(wire.IN)
         behind_proxy.close()
         assert isinstance(blocked.exception(), shardline.Closed)
     with pytest.raises(shardline.Closed):
@@ -118,7 +118,7 @@ def test_a_node_that_is_slow_to_greet_is_given_longer_each_time():
         opening = pool.submit(dialer.open, address, {})
         with listener.accept()[0] as connection:
             time.sleep(0.6)  # too long for a first try
-            connection.sendall(_wire.frame({"cluster": 7}))
+            connection.sendall(wire.frame({"cluster": 7}))
             sock, welcome = opening.result()
     sock.close()
     assert welcome == {"cluster": 7}

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardline
-from shardline import _dial
+from shardline._transport import dial
 from support import eventually
 
 
@@ -134,8 +134,8 @@ def test_a_certificate_outside_its_dates_is_an_outage_for_a_client_that_has_conn
         raise error
 
     address, folder = secured
-    target = _dial.find_target(address, None, folder / "worker.json")
-    new, used = _dial.Dialer(target), _dial.Dialer(target)
+    target = dial.find_target(address, None, folder / "worker.json")
+    new, used = dial.Dialer(target), dial.Dialer(target)
     hello = {"version": 1, "client": 1}
     used.open(address, hello)[0].close()
     for dialer, outcome in (new, shardline.Unauthorized), (used, OSError):

@@ -4,10 +4,12 @@ import msgpack
 import pytest
 
 import shardline
-from shardline import _claims, _lists, _operations, _wire
-from shardline._call import Call, ignore
-from shardline._clock import Clock
-from shardline._engine import Engine
+from shardline._jobs import claims as _claims
+from shardline._requests import operations
+from shardline._transport import claim_lists, wire
+from shardline._transport.call import Call, ignore
+from shardline._transport.clock import Clock
+from shardline._transport.engine import Engine
 
 SPACE = 7
 CALENDAR = 1_800_000_000.037
@@ -20,7 +22,7 @@ class Script:
         self.real = 100.0
         self.engine = Engine(1, Clock(self.real, CALENDAR))
         self.connect()
-        self.submit(_operations.greeting("default"))
+        self.submit(operations.greeting("default"))
         self.reply(self.sent_one(), space=SPACE)
 
     def connect(self):
@@ -36,24 +38,22 @@ class Script:
         return call
 
     def take(self, name=None, timeout=None):
-        return self.submit(_operations.match("default", _wire.IN, PATTERN, name), timeout)
+        return self.submit(operations.match("default", wire.IN, PATTERN, name), timeout)
 
     def sent(self, pings=False):
         data, frames = self.engine.stream.outgoing, []
         while data:
             end = 4 + int.from_bytes(data[:4], "big")
-            frames.append(_wire.parse(data[4:end]))
+            frames.append(wire.parse(data[4:end]))
             del data[:end]
-        return [frame for frame in frames if (frame["op"] == _wire.PING) == pings]
+        return [frame for frame in frames if (frame["op"] == wire.PING) == pings]
 
     def sent_one(self):
         (request,) = self.sent()
         return request
 
     def reply(self, request, **fields):
-        self.engine.received(
-            _wire.frame({"slot": request["slot"], "seq": request["seq"], **fields})
-        )
+        self.engine.received(wire.frame({"slot": request["slot"], "seq": request["seq"], **fields}))
         self.engine.tick()
 
     def run_for(self, seconds):
@@ -131,7 +131,7 @@ def test_an_undecided_take_keeps_its_slot_and_a_late_win_is_put_back(script):
     assert script.sent()[-1]["slot"] != request["slot"]
     script.reply(request, tuples=JOB, count=1)
     out = script.sent_one()
-    assert (out["op"], out["space"], out["tuples"]) == (_wire.OUT, SPACE, JOB)
+    assert (out["op"], out["space"], out["tuples"]) == (wire.OUT, SPACE, JOB)
 
 
 @pytest.mark.parametrize("answered_first", [True, False])
@@ -174,7 +174,7 @@ def test_a_hint_serves_one_unnamed_take_while_it_is_fresh(script):
 
 def test_only_the_first_copy_of_a_claim_says_that_its_hint_is_fresh(script):
     def claim():
-        script.submit(_operations.match("default", _wire.CLAIM, PATTERN, None))
+        script.submit(operations.match("default", wire.CLAIM, PATTERN, None))
         return script.sent_one()
 
     script.reply(claim(), tuples=JOB, count=1, hint=(1, 3, 0))
@@ -186,7 +186,7 @@ def test_only_the_first_copy_of_a_claim_says_that_its_hint_is_fresh(script):
 
 
 def test_a_reply_to_an_earlier_request_in_the_slot_is_ignored(script):
-    script.submit(_operations.match("default", _wire.RD, PATTERN), timeout=0.1)
+    script.submit(operations.match("default", wire.RD, PATTERN), timeout=0.1)
     read = script.sent_one()
     script.run_for(0.1)
     call = script.take()
@@ -289,8 +289,8 @@ def test_close_hands_back_held_claims_but_not_one_being_finished(script):
     script.submit(_claims.BaseJob(call.parse(call.reply)[0])._finish(None))
     script.engine.close()
     finish, release = script.sent()
-    assert (finish["op"], finish["claim"]) == (_wire.FINISH, (1, 11))
-    assert (release["op"], release["claim"]) == (_wire.RELEASE, (2, 22))
+    assert (finish["op"], finish["claim"]) == (wire.FINISH, (1, 11))
+    assert (release["op"], release["claim"]) == (wire.RELEASE, (2, 22))
     script.reply(release)
     assert not script.engine.closed
     script.reply(finish)
@@ -298,10 +298,10 @@ def test_close_hands_back_held_claims_but_not_one_being_finished(script):
 
 
 def test_requests_past_the_last_slot_wait_their_turn(script):
-    for _ in range(_wire.MAX_SLOTS + 1):
-        script.submit(_operations.match("default", _wire.INP, PATTERN, None))
+    for _ in range(wire.MAX_SLOTS + 1):
+        script.submit(operations.match("default", wire.INP, PATTERN, None))
     sent = script.sent()
-    assert len(sent) == _wire.MAX_SLOTS
+    assert len(sent) == wire.MAX_SLOTS
     script.reply(sent[5], tuples=JOB, count=1)
     assert script.sent_one()["slot"] == sent[5]["slot"]
 
@@ -316,7 +316,7 @@ def test_a_repeated_request_never_moves_to_a_new_space_of_the_same_name(script):
 def test_frames_may_arrive_in_pieces(script):
     call = script.take()
     request = script.sent_one()
-    for byte in _wire.frame({"slot": request["slot"], "seq": request["seq"], "tuples": JOB}):
+    for byte in wire.frame({"slot": request["slot"], "seq": request["seq"], "tuples": JOB}):
         assert call.reply is None
         script.engine.received(bytes([byte]))
     assert call.parse(call.reply) == ("job", 1)
@@ -332,7 +332,7 @@ def test_a_named_take_that_wins_during_a_close_is_not_reported_as_refused(script
 
 @pytest.mark.parametrize("is_answered_first", [False, True])
 def test_jobs_that_an_abandoned_settle_brings_are_released(script, is_answered_first):
-    settle = {"op": _wire.SETTLE, "space": SPACE, "shard": 3, "groups": []}
+    settle = {"op": wire.SETTLE, "space": SPACE, "shard": 3, "groups": []}
     call = script.submit(Call(settle | _claims.wanted(JOB, 1, {}, None), dict))
     request = script.sent_one()
     steps = [
@@ -342,18 +342,18 @@ def test_jobs_that_an_abandoned_settle_brings_are_released(script, is_answered_f
     for step in reversed(steps) if is_answered_first else steps:
         step()
     release = script.sent_one()
-    assert (release["op"], release["claim"]) == (_wire.RELEASE, (3, 9))
+    assert (release["op"], release["claim"]) == (wire.RELEASE, (3, 9))
 
 
 def test_an_out_that_was_sent_twice_may_have_run_in_a_dropped_space(script):
-    call = script.submit(_operations.out("default", ("job", 1), None, 0, 0))
+    call = script.submit(operations.out("default", ("job", 1), None, 0, 0))
     script.reconnect()
     script.reply(script.sent_one(), code="no_space")
     assert isinstance(call.error, shardline.OutcomeUnknown)
 
 
 def test_an_out_that_was_sent_twice_may_have_run_before_a_revocation(script):
-    call = script.submit(_operations.out("default", ("job", 1), None, 0, 0))
+    call = script.submit(operations.out("default", ("job", 1), None, 0, 0))
     script.reconnect()
     script.reply(script.sent_one(), code="unauthorized")
     assert isinstance(call.error, shardline.OutcomeUnknown)
@@ -417,7 +417,7 @@ def test_a_close_releases_a_named_claim_that_a_retry_has_got(script):
     NamedClaim(script).win().leave()
     NamedClaim(script).win().start_read().deliver()
     script.engine.close()
-    assert script.sent_one()["op"] == _wire.RELEASE
+    assert script.sent_one()["op"] == wire.RELEASE
 
 
 def run_connected(script, seconds):
@@ -479,8 +479,8 @@ def test_a_transfer_that_stalls_now_and_then_ends_at_last(script):
 def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
     claims = {(0, secret) for secret in range(100_000)}
     script.engine.holdings.claims.update(dict.fromkeys(claims, SPACE))
-    listed = _lists.for_hello(script.engine.holdings, 3)
-    assert len(listed) == _lists.MAX_LISTED
+    listed = claim_lists.for_hello(script.engine.holdings, 3)
+    assert len(listed) == claim_lists.MAX_LISTED
     script.engine.connected({}, True, 0, listed)
     refused, *pings = script.sent(pings=True)
     script.reply(refused, code="overloaded")
@@ -493,11 +493,11 @@ def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
 
 
 def allow_spare_slots(script):
-    script.reply({"slot": 0, "seq": 0}, cluster_version=_wire.SPARE_SLOTS_VERSION)
+    script.reply({"slot": 0, "seq": 0}, cluster_version=wire.SPARE_SLOTS_VERSION)
 
 
 def take_named(script, name, number):
-    return script.submit(_operations.match("default", _wire.IN, ("job", number), name))
+    return script.submit(operations.match("default", wire.IN, ("job", number), name))
 
 
 def sent_in_a_turn(script):
@@ -509,23 +509,23 @@ def sent_in_a_turn(script):
 
 def test_as_many_takes_block_as_the_limit_says_and_hold_up_no_other_call(script):
     allow_spare_slots(script)
-    for _ in range(_wire.MAX_SLOTS + 1):
+    for _ in range(wire.MAX_SLOTS + 1):
         script.take()
-    assert len(script.sent()) == _wire.MAX_SLOTS
-    script.submit(Call({"op": _wire.OUT, "space": SPACE, "tuples": JOB}, ignore))
-    assert script.sent_one()["op"] == _wire.OUT
+    assert len(script.sent()) == wire.MAX_SLOTS
+    script.submit(Call({"op": wire.OUT, "space": SPACE, "tuples": JOB}, ignore))
+    assert script.sent_one()["op"] == wire.OUT
 
 
 def test_no_spare_slot_is_used_before_the_cluster_has_them(script, monkeypatch):
-    monkeypatch.setattr(_wire, "MAX_SLOTS", 2)
+    monkeypatch.setattr(wire, "MAX_SLOTS", 2)
     for number in range(3):
         take_named(script, str(number), number)
-    script.submit(Call({"op": _wire.OUT, "space": SPACE, "tuples": JOB}, ignore))
+    script.submit(Call({"op": wire.OUT, "space": SPACE, "tuples": JOB}, ignore))
     assert [request["slot"] for request in sent_in_a_turn(script)] == [0, 1]
 
 
 def test_takes_of_one_pattern_keep_their_order_past_the_limit(script, monkeypatch):
-    monkeypatch.setattr(_wire, "MAX_SLOTS", 2)
+    monkeypatch.setattr(wire, "MAX_SLOTS", 2)
     allow_spare_slots(script)
     for number in range(6):
         script.take(str(number))
@@ -539,8 +539,8 @@ def test_takes_of_one_pattern_keep_their_order_past_the_limit(script, monkeypatc
 
 @pytest.mark.parametrize("has_won", [False, True])
 def test_only_takes_past_the_limit_take_turns(script, monkeypatch, has_won):
-    monkeypatch.setattr(_wire, "MAX_SLOTS", 1)
-    monkeypatch.setattr(_wire, "SPARE_SLOTS", 2)
+    monkeypatch.setattr(wire, "MAX_SLOTS", 1)
+    monkeypatch.setattr(wire, "SPARE_SLOTS", 2)
     allow_spare_slots(script)
     take_named(script, "seated", 0)
     first, second = take_named(script, "first", 2), take_named(script, "second", 1)
@@ -590,7 +590,7 @@ def test_a_resent_named_take_is_refused_only_where_every_copy_ends(
 def test_calls_past_the_spare_slots_wait_for_one_in_order(script):
     allow_spare_slots(script)
     for number in range(20_482):
-        script.submit(Call({"op": _wire.OUT, "space": SPACE, "name": str(number)}, ignore))
+        script.submit(Call({"op": wire.OUT, "space": SPACE, "name": str(number)}, ignore))
     sent = script.sent()
     assert sorted(request["slot"] for request in sent) == list(range(20_480))
     script.reply(sent[7])

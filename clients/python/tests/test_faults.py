@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardline
-from shardline import ANY, _wire, aio
+from shardline import ANY, aio
+from shardline._transport import wire
 from support import eventually
 
 PATTERNS = [("job", int), (ANY, int)]
@@ -41,7 +42,7 @@ def test_a_blocked_take_resumes_after_each_broken_connection(space, proxy, behin
     with ThreadPoolExecutor() as pool:
         blocked = pool.submit(behind_proxy.take, *pattern)
         for _ in range(4):
-            proxy.await_request(_wire.IN)
+            proxy.await_request(wire.IN)
             proxy.cut()
         space.out("job", 1)
         assert blocked.result(30) == ("job", 1)
@@ -63,7 +64,7 @@ def test_a_job_claimed_ahead_goes_back_when_the_loop_dawdles(space, proxy, behin
     for job in loop:
         with job:
             done += 1
-        if "pattern" in proxy.await_request(_wire.FINISH):
+        if "pattern" in proxy.await_request(wire.FINISH):
             break
     assert done < 200
     eventually(lambda: space.count("job", int) == (200 - done, 0, 0))
@@ -77,7 +78,7 @@ def test_an_explicit_finish_in_a_loop_claims_ahead_unless_it_is_named(space, pro
         named = job.tuple[1] % 2 == 0
         job.out("result", job.tuple[1])
         job.finish(id=f"finish {job.tuple[1]}" if named else None)
-        claimed_ahead[named] += "pattern" in proxy.await_request(_wire.FINISH)
+        claimed_ahead[named] += "pattern" in proxy.await_request(wire.FINISH)
     assert claimed_ahead[False] > claimed_ahead[True] == 0
     assert sorted(space.scan("result", int)) == [("result", i) for i in range(100)]
 
@@ -90,7 +91,7 @@ def test_until_done_outwaits_a_job_that_another_worker_holds(space, proxy, behin
     held = space.claim("job", int)
     with ThreadPoolExecutor() as pool:
         worker = pool.submit(work)
-        proxy.await_request(_wire.WAIT)
+        proxy.await_request(wire.WAIT)
         held.release()
         assert len(worker.result(30)) == 1
 

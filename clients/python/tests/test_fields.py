@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import shardline
-from shardline._fields import encode_pattern, encode_tuple
+from shardline._requests.fields import encode_pattern, encode_tuple
 
 
 class Stage(enum.IntEnum):
@@ -117,5 +117,5 @@ def test_a_job_s_results_keep_their_order_and_stop_at_the_limit():
             fields = (number, b"" if number % 5000 == 1 else "a" * 255)
             job.out(*fields)
             added.append(fields)
-    assert shardline._fields.decode_all(job._tuples) == added
-    assert 0 <= shardline._wire.MAX_REQUEST_BYTES - len(job._tuples) < 300
+    assert shardline._requests.fields.decode_all(job._tuples) == added
+    assert 0 <= shardline._transport.wire.MAX_REQUEST_BYTES - len(job._tuples) < 300

@@ -13,7 +13,7 @@ from contextlib import ExitStack, suppress
 import pytest
 
 import shardline
-from shardline import _dial, _link
+from shardline._transport import dial, link
 from support import eventually
 
 
@@ -134,7 +134,7 @@ def test_a_result_for_a_copy_outside_its_own_block_is_refused(space, method):
 
 
 def test_an_outage_is_logged_once_with_its_end(behind_proxy, proxy, monkeypatch, caplog):
-    monkeypatch.setattr(_link, "_LOG_OUTAGE_AFTER", 0.1)
+    monkeypatch.setattr(link, "_LOG_OUTAGE_AFTER", 0.1)
     is_back = threading.Event()
     proxy.may_connect = is_back.is_set
     proxy.cut()
@@ -147,7 +147,7 @@ def test_an_outage_is_logged_once_with_its_end(behind_proxy, proxy, monkeypatch,
 
 
 def test_a_given_address_is_tried_before_all_but_one_learned_address():
-    dialer = _dial.Dialer(_dial.Target(("balancer:1",), "", ""))
+    dialer = dial.Dialer(dial.Target(("balancer:1",), "", ""))
     dialer.addresses += [f"hidden:{port}" for port in range(1, 9)]
     dialer._last = "balancer:1"
     assert dialer.candidates()[1] == "balancer:1"
@@ -160,7 +160,7 @@ def test_no_node_is_tried_first_twice_before_all_have_been(given):
         for each in refusing:
             each.bind(("127.0.0.1", 0))
         addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in refusing]
-        dialer = _dial.Dialer(_dial.Target(tuple(addresses[:given]), "", ""))
+        dialer = dial.Dialer(dial.Target(tuple(addresses[:given]), "", ""))
         dialer.learn(addresses)
         dialer._last = "gone:1"
         tried = []
@@ -173,6 +173,6 @@ def test_no_node_is_tried_first_twice_before_all_have_been(given):
 
 
 def test_a_copy_begins_with_a_given_address():
-    dialer = _dial.Dialer(_dial.Target(("balancer:1",), "", ""))
+    dialer = dial.Dialer(dial.Target(("balancer:1",), "", ""))
     dialer.addresses += [f"hidden:{port}" for port in range(1, 9)]
     assert {dialer.candidates()[0] for _ in range(50)} == {"balancer:1"}

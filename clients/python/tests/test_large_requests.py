@@ -3,20 +3,20 @@
 import pytest
 
 import shardline
-from shardline import _wire
-from shardline._call import Call, ignore
-from shardline._results import Results
+from shardline._jobs.results import Results
+from shardline._transport import wire
+from shardline._transport.call import Call, ignore
 
 
 def test_a_wait_over_the_frame_limit_is_refused(space):
     stages = [(f"stage{n}", "x" * 1_000_000) for n in range(7)]
-    with pytest.raises(shardline.TooLarge, match=str(_wire.MAX_FRAME_BYTES)):
+    with pytest.raises(shardline.TooLarge, match=str(wire.MAX_FRAME_BYTES)):
         space.wait("job", int, after=stages, timeout=20)
     space.wait("job", int, after=stages[:6])
 
 
 def test_a_request_that_a_node_cannot_decode_is_refused(space):
-    call = Call({"op": _wire.RDP, "pattern": b"\x91\x01", "max": 1 << 40}, ignore)
+    call = Call({"op": wire.RDP, "pattern": b"\x91\x01", "max": 1 << 40}, ignore)
     with pytest.raises(shardline.Invalid, match="malformed"):
         space._run(call, 20)
 

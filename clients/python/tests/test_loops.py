@@ -14,17 +14,18 @@ from urllib.request import urlopen
 import pytest
 
 import shardline
-from shardline import ANY, _campaign, _comebacks, _health, _judge, _survey
-from shardline._neighbours import neighbours
+from shardline import ANY
+from shardline._jobs import campaign, health, judge, pool_failures, survey
+from shardline._jobs.process_jobs import neighbours
 from support import assert_all_back, eventually
 
 
 @pytest.fixture(autouse=True)
 def short_pauses(monkeypatch):
-    monkeypatch.setattr(_health, "_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(_health, "_REPEAT_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(_judge, "_FIRST_BACK_OFF_MILLIS", 1)
-    monkeypatch.setattr(_campaign, "_LOOK_AGAIN_SECONDS", 0.01)
+    monkeypatch.setattr(health, "_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(health, "_REPEAT_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(judge, "_FIRST_BACK_OFF_MILLIS", 1)
+    monkeypatch.setattr(campaign, "_LOOK_AGAIN_SECONDS", 0.01)
 
 
 def run(space, pattern=("job", int), is_bad=lambda _: False, **options):
@@ -76,7 +77,7 @@ def test_a_broken_machine_stops_when_its_jobs_run_in_a_pool(space):
 
 
 def test_a_loop_stops_when_it_feeds_a_broken_pool_and_never_checks(space, monkeypatch):
-    monkeypatch.setattr(_comebacks, "STALL_SECONDS", 0.2)
+    monkeypatch.setattr(pool_failures, "STALL_SECONDS", 0.2)
     space.out_many(("job", i) for i in range(30))
     pool = ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
     with pool, pytest.raises(shardline.WorkerFailing, match="comes back undone"):
@@ -137,7 +138,7 @@ def writing_itself_again(job):
 
 
 def test_a_pool_whose_jobs_renew_themselves_is_not_broken(space, monkeypatch):
-    monkeypatch.setattr(_comebacks, "STALL_SECONDS", 0)
+    monkeypatch.setattr(pool_failures, "STALL_SECONDS", 0)
     space.out("job", 1)
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
         for_each(space, lambda job: pool.submit(writing_itself_again, job), limit=20)
@@ -219,7 +220,7 @@ def test_other_tuples_do_not_hold_up_the_end(space):
 
 @pytest.mark.parametrize("loaded_at_look", [1, 3])
 def test_a_loop_that_starts_before_its_load_waits(either_api, space, monkeypatch, loaded_at_look):
-    looks, has_had_job = [], _survey.has_had_job
+    looks, has_had_job = [], survey.has_had_job
 
     def load_before_a_look(*arguments):
         looks.append(arguments)
@@ -227,13 +228,13 @@ def test_a_loop_that_starts_before_its_load_waits(either_api, space, monkeypatch
             space.out_many(("job", i) for i in range(5))
         return has_had_job(*arguments)
 
-    monkeypatch.setattr(_survey, "has_had_job", load_before_a_look)
+    monkeypatch.setattr(survey, "has_had_job", load_before_a_look)
     run(either_api)
     assert space.count("result", int).waiting == 5
 
 
 def test_a_loop_ends_with_an_error_only_if_its_bag_never_had_a_job(either_api, monkeypatch):
-    monkeypatch.setattr(_campaign, "FIRST_JOB_SECONDS", 0.1)
+    monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0.1)
     either_api.out_many([("job", "1"), ("other", 1), ("job", 1, 2)])
     with pytest.raises(shardline.NoJobs, match=r"\('job', int\)"):
         run(either_api)
@@ -243,7 +244,7 @@ def test_a_loop_ends_with_an_error_only_if_its_bag_never_had_a_job(either_api, m
 
 
 def test_a_loop_inside_a_job_does_not_wait_for_it(space, monkeypatch):
-    monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 0)
+    monkeypatch.setattr(shardline._jobs.claims, "_SUSPECT_LOSSES", 0)
     space.out_many([("batch", 1), ("job", 1)])
     for batch in space.jobs("batch", int, until_done=True):
         with batch:
@@ -252,7 +253,7 @@ def test_a_loop_inside_a_job_does_not_wait_for_it(space, monkeypatch):
 
 
 def test_suspects_of_different_threads_run_one_at_a_time(space, monkeypatch):
-    monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 0)
+    monkeypatch.setattr(shardline._jobs.claims, "_SUSPECT_LOSSES", 0)
     space.out_many(("job", i) for i in range(20))
     running, seen = set(), []
 
@@ -285,14 +286,16 @@ def test_a_job_that_was_passed_on_holds_up_nobody_once_the_program_lets_go(
     def run_second():
         run(space, ("second", int), limit=1)
 
-    monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 0 if first_is_suspect else 2)
+    monkeypatch.setattr(shardline._jobs.claims, "_SUSPECT_LOSSES", 0 if first_is_suspect else 2)
     space.out("first", 1)
     with ThreadPoolExecutor(2) as threads:
         threads.submit(feed)
         held = passed.get(timeout=10)
         try:
             copy = pickle.dumps(held[0])
-            monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 2 if first_is_suspect else 0)
+            monkeypatch.setattr(
+                shardline._jobs.claims, "_SUSPECT_LOSSES", 2 if first_is_suspect else 0
+            )
             space.out("second", 2)
             second = threads.submit(run_second)
             with pytest.raises(FutureTimeout):  # a pool that still has the job may be running it
@@ -302,7 +305,7 @@ def test_a_job_that_was_passed_on_holds_up_nobody_once_the_program_lets_go(
             pickle.loads(copy).finish()
         finally:
             held.clear()
-            monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 2)
+            monkeypatch.setattr(shardline._jobs.claims, "_SUSPECT_LOSSES", 2)
             space.out("first", 2)
             passed.get(timeout=10).pop().finish()
 
@@ -323,14 +326,14 @@ def test_a_passed_job_that_the_program_keeps_holds_up_others_only_until_it_ends(
         eventually(lambda: len(inquiries) > enough or second.done())
         assert not second.done()
 
-    monkeypatch.setattr(shardline._loop, "_PASSED_POLL_SECONDS", 0)
+    monkeypatch.setattr(shardline._jobs.loop, "_PASSED_POLL_SECONDS", 0)
     monkeypatch.setattr(neighbours, "inquire_about_obstacles", count_inquiry)
-    monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 0 if first_is_suspect else 2)
+    monkeypatch.setattr(shardline._jobs.claims, "_SUSPECT_LOSSES", 0 if first_is_suspect else 2)
     shardline_space.out_many([("first", 1), ("second", 2)])
     with shardline_cluster.connect(shardline_space.name) as own, ThreadPoolExecutor(1) as thread:
         (kept,) = own.jobs("first", int, limit=1)
         copy = pickle.dumps(kept)
-        monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 2 if first_is_suspect else 0)
+        monkeypatch.setattr(shardline._jobs.claims, "_SUSPECT_LOSSES", 2 if first_is_suspect else 0)
         second = thread.submit(run, shardline_space, ("second", int), limit=1)
         try:
             assert_held_up()
@@ -350,14 +353,14 @@ def test_a_passed_job_that_the_program_keeps_holds_up_others_only_until_it_ends(
 def test_a_job_that_is_pickled_after_its_loop_has_moved_on_stays_claimed(
     shardline_space, monkeypatch
 ):
-    note_dropped, given, pickled = shardline._client.Client.note_dropped, [], []
+    note_dropped, given, pickled = shardline._transport.lifecycle.Client.note_dropped, [], []
 
     def pickle_late(client, *arguments):
         """A pool's thread may get to the job only after the loop has begun to watch it."""
         pickled.append(pickle.dumps(given.pop()))
         note_dropped(client, *arguments)
 
-    monkeypatch.setattr(shardline._client.Client, "note_dropped", pickle_late)
+    monkeypatch.setattr(shardline._transport.lifecycle.Client, "note_dropped", pickle_late)
     shardline_space.out("job", 1)
     for job in shardline_space.jobs("job", int, lease=1, idle_timeout=2):
         assert not pickled, "the job was failed, and has come again"
@@ -375,14 +378,14 @@ def fork():
 def test_a_job_that_is_forked_after_its_loop_has_moved_on_stays_claimed(
     shardline_space, monkeypatch
 ):
-    note_dropped, given, claims = shardline._client.Client.note_dropped, [], []
+    note_dropped, given, claims = shardline._transport.lifecycle.Client.note_dropped, [], []
 
     def fork_late(client, *arguments):
         fork()
         given.clear()
         note_dropped(client, *arguments)
 
-    monkeypatch.setattr(shardline._client.Client, "note_dropped", fork_late)
+    monkeypatch.setattr(shardline._transport.lifecycle.Client, "note_dropped", fork_late)
     shardline_space.out("job", 1)
     for job in shardline_space.jobs("job", int, lease=1, idle_timeout=2):
         assert not claims, "the job was failed, and has come again"

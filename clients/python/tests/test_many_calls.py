@@ -4,16 +4,17 @@ import asyncio
 
 import pytest
 
-from shardline import _wire, aio
+from shardline import aio
+from shardline._transport import wire
 
 
 @pytest.mark.parametrize("kind", ["take", "named take", "open take", "read", "claim"])
 def test_each_gets_its_match_while_the_others_stay_blocked(
     kind, space, shardline_cluster, monkeypatch
 ):
-    monkeypatch.setattr(_wire, "MAX_SLOTS", 64)
+    monkeypatch.setattr(wire, "MAX_SLOTS", 64)
     # The last call gets a slot only after two sets of twelve have been cancelled to make way.
-    monkeypatch.setattr(_wire, "SPARE_SLOTS", 16)
+    monkeypatch.setattr(wire, "SPARE_SLOTS", 16)
     count = 100
 
     async def wait_for(client, n):

@@ -1,10 +1,10 @@
 """A client with more claims than a Hello takes, against a real node."""
 
 import shardline
-from shardline import _lists
+from shardline._transport import claim_lists
 from support import eventually
 
-MANY = 3 * _lists.MAX_LISTED
+MANY = 3 * claim_lists.MAX_LISTED
 
 
 def test_claims_that_end_elsewhere_are_forgotten_and_the_others_kept(space, shardline_cluster):

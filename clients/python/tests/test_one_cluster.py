@@ -13,8 +13,9 @@ import pytest
 
 import shardline
 from proxy import Proxy
-from shardline import _dial, _link, _program
-from shardline._addresses import AddressBook
+from shardline._files import program as _program
+from shardline._transport import dial, link
+from shardline._transport.addresses import AddressBook
 from support import eventually
 
 
@@ -58,7 +59,7 @@ def test_another_cluster_at_the_same_address_is_refused(shardline_cluster, call)
         proxy.on_reply = lambda reply: "addrs" not in reply  # advice would lead round the proxy
         with shardline.connect(proxy.address) as space:
             call(space)
-            proxy._upstream = _dial._split(shardline_cluster.nodes[0])
+            proxy._upstream = dial._split(shardline_cluster.nodes[0])
             with pytest.raises(shardline.Invalid, match="began with"):
                 call(space)
 
@@ -85,12 +86,12 @@ def test_copies_know_the_addresses_that_the_client_has_learned(shardline_cluster
 def test_a_fork_hears_of_addresses_that_were_learned_after_it_was_made():
     def look():
         learned.wait()
-        sys.exit(_dial.Dialer(target, 1, book).addresses != ["old:1", "new:1"])
+        sys.exit(dial.Dialer(target, 1, book).addresses != ["old:1", "new:1"])
 
-    context, target = multiprocessing.get_context("fork"), _dial.Target(("old:1",), "", "")
+    context, target = multiprocessing.get_context("fork"), dial.Target(("old:1",), "", "")
     learned, book = context.Event(), AddressBook()
     (child := context.Process(target=look)).start()
-    _dial.Dialer(target, 1, book).learn(["new:1"])
+    dial.Dialer(target, 1, book).learn(["new:1"])
     learned.set()
     child.join()
     assert child.exitcode == 0
@@ -119,12 +120,12 @@ def test_the_program_follows_the_connection_file(shardline_cluster, space, tmp_p
         subprocess.run(command, env=settings, check=True)
 
 
-@pytest.mark.parametrize("stranger", [shardline.Invalid, shardline.Forbidden, _dial.Untrusted])
+@pytest.mark.parametrize("stranger", [shardline.Invalid, shardline.Forbidden, dial.Untrusted])
 def test_a_stranger_at_one_address_does_not_end_an_outage(stranger):
     down, refusal = ConnectionRefusedError(), stranger("another cluster")
-    assert _link._refusal([down, refusal], cluster=1) is None
-    assert _link._refusal([refusal, refusal], cluster=1) is refusal
-    assert _link._refusal([down, shardline.Unauthorized("revoked")], cluster=1)
+    assert link._refusal([down, refusal], cluster=1) is None
+    assert link._refusal([refusal, refusal], cluster=1) is refusal
+    assert link._refusal([down, shardline.Unauthorized("revoked")], cluster=1)
 
 
 def test_an_expired_certificate_is_an_outage_for_children_and_programs(program, tmp_path):

@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 
 import shardline
-from shardline import ANY, _operations, _wire, aio
-from shardline._link import Link
+from shardline import ANY, aio
+from shardline._requests import operations
+from shardline._transport import wire
+from shardline._transport.link import Link
 
 
 @pytest.fixture
@@ -250,8 +252,8 @@ def test_an_operation_that_stops_partway_does_not_say_that_nothing_changed(
         monkeypatch.setattr(Link, "submit", submit)
 
     real_submit = Link.submit
-    monkeypatch.setattr(_wire, "MAX_REQUEST_TUPLES", 2)
-    monkeypatch.setattr(_wire, "MAX_BATCH_TUPLES", 1)
+    monkeypatch.setattr(wire, "MAX_REQUEST_TUPLES", 2)
+    monkeypatch.setattr(wire, "MAX_BATCH_TUPLES", 1)
     jobs = [("job", i) for i in range(5)]
     stop_after(0)
     with pytest.raises(error):
@@ -280,9 +282,9 @@ def test_refused_results_are_not_written_with_the_job(space, last):
 @pytest.mark.parametrize(
     "begin",
     [
-        lambda name: _operations.requeue(name, ("job", int), None),
-        lambda name: _operations.move(name, ("job", int), 5, None, None),
-        lambda name: _operations.cancel(name, ("job", int), None),
+        lambda name: operations.requeue(name, ("job", int), None),
+        lambda name: operations.move(name, ("job", int), 5, None, None),
+        lambda name: operations.cancel(name, ("job", int), None),
     ],
     ids=["requeue", "move", "cancel"],
 )

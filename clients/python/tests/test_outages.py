@@ -8,7 +8,9 @@ from contextlib import nullcontext
 import pytest
 
 import shardline
-from shardline import _patience, _wire, errors
+from shardline import errors
+from shardline._jobs import retry
+from shardline._transport import wire
 from shardline._work.finisher import Finisher
 from support import ROOT, eventually
 
@@ -43,7 +45,7 @@ def assert_done_once(space, jobs):
 @pytest.mark.parametrize("loop", [by_jobs, by_finish])
 def test_a_finish_that_may_not_have_run_is_no_success(space, proxy, behind_proxy, loop):
     def answer(request):
-        return {"code": next(codes)} if request.get("op") == _wire.FINISH else None
+        return {"code": next(codes)} if request.get("op") == wire.FINISH else None
 
     space.out("job", 0)
     proxy.answer, codes = answer, iter(["outcome_unknown", "claim_lost"])
@@ -51,7 +53,7 @@ def test_a_finish_that_may_not_have_run_is_no_success(space, proxy, behind_proxy
         loop(behind_proxy, limit=1)
 
 
-@pytest.mark.parametrize("op", [_wire.FINISH, _wire.SETTLE], ids=["alone", "in a batch"])
+@pytest.mark.parametrize("op", [wire.FINISH, wire.SETTLE], ids=["alone", "in a batch"])
 def test_on_finish_is_not_told_that_stored_results_were_lost(
     space, proxy, behind_proxy, op, monkeypatch
 ):
@@ -64,7 +66,7 @@ def test_on_finish_is_not_told_that_stored_results_were_lost(
             reply["code"] = "outcome_unknown"
         return True
 
-    if op == _wire.SETTLE:
+    if op == wire.SETTLE:
         finish = Finisher.finish
         monkeypatch.setattr(Finisher, "finish", lambda self, jobs, *_, **__: finish(self, jobs, 0))
     space.out("job", 0)
@@ -77,9 +79,9 @@ def test_on_finish_is_not_told_that_stored_results_were_lost(
 
 def test_errors_are_sorted_as_the_shared_table_says():
     reactions = {
-        "waits": _patience.WAITS,
-        "drops the job": _patience.DROPS_JOB,
-        "fails the job": _patience.FAILS_JOB,
+        "waits": retry.WAITS,
+        "drops the job": retry.DROPS_JOB,
+        "fails the job": retry.FAILS_JOB,
     }
     table = json.loads((ROOT / "testdata/vectors/loop_errors.json").read_text())
     for row in table:
@@ -94,7 +96,7 @@ def test_errors_are_sorted_as_the_shared_table_says():
 @pytest.mark.parametrize("loop", [by_jobs, by_finish, by_work])
 def test_a_loop_repeats_every_request_whose_error_will_pass(space, proxy, behind_proxy, loop, code):
     space.out_many([("job", 0), ("param", 1)])
-    refused = {None, _wire.PING}
+    refused = {None, wire.PING}
 
     def refuse_each_kind_once(request):
         if request.get("op") not in refused:
@@ -104,7 +106,7 @@ def test_a_loop_repeats_every_request_whose_error_will_pass(space, proxy, behind
 
     proxy.answer = refuse_each_kind_once
     loop(behind_proxy, until_done=True, tries=1, reads=[(str, 1)])
-    assert {_wire.CLAIM, _wire.FINISH, _wire.RD, _wire.SCAN} <= refused
+    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.SCAN} <= refused
     assert_done_once(space, 1)
 
 
@@ -114,7 +116,7 @@ def test_an_outage_is_not_idleness(space, proxy, behind_proxy, loop):
     first = []
 
     def ignore_the_first_claim(request):
-        if request.get("op") == _wire.CLAIM:
+        if request.get("op") == wire.CLAIM:
             first.append(request["seq"])
             return {} if request["seq"] == first[0] else None
         return None
@@ -161,7 +163,7 @@ def test_only_a_loop_that_keeps_going_passes_over_a_claim_that_ran_out(space, ke
     assert space.count("result", int).waiting == 0
 
 
-@pytest.mark.parametrize("op", [_wire.FINISH, _wire.SETTLE])
+@pytest.mark.parametrize("op", [wire.FINISH, wire.SETTLE])
 def test_work_goes_on_while_a_request_for_jobs_is_unanswered(space, proxy, behind_proxy, op):
     """The request stands for one that has gone to a shard which is down."""
     jobs, held = 300, []
@@ -191,7 +193,7 @@ def test_a_write_that_its_node_asks_for_again_is_the_same_request(space, proxy, 
     copies = []
 
     def ask_again_once(request):
-        if request.get("op") != _wire.OUT:
+        if request.get("op") != wire.OUT:
             return None
         copies.append(request)
         return {"again": True} if len(copies) == 1 else None

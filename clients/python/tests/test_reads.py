@@ -8,7 +8,9 @@ import msgpack
 import pytest
 
 import shardline
-from shardline import ANY, _reads, _wire, field
+from shardline import ANY, field
+from shardline._jobs import reads as _reads
+from shardline._transport import wire
 from support import eventually
 
 PARAMETER = ("param", field(2), str)
@@ -40,7 +42,7 @@ def test_a_loop_waits_for_a_read_that_has_no_match(behind_proxy, proxy, space):
 
     with ThreadPoolExecutor() as threads:
         seen = threads.submit(read_all)
-        while msgpack.unpackb(proxy.await_request(_wire.RD)["pattern"])[1] != 9:
+        while msgpack.unpackb(proxy.await_request(wire.RD)["pattern"])[1] != 9:
             pass
         space.out("param", 9, "nine")
         assert seen.result() == ["seven", "nine", "seven"]
@@ -107,7 +109,7 @@ def test_reads_that_aged_while_another_waited_are_made_again(
     loop = behind_proxy.jobs("job", int, reads=[("version", int), ("late",)])
     with ThreadPoolExecutor() as threads:
         job = threads.submit(next, loop)
-        while msgpack.unpackb(proxy.await_request(_wire.RD)["pattern"]) != ["late"]:
+        while msgpack.unpackb(proxy.await_request(wire.RD)["pattern"]) != ["late"]:
             pass
         space.update(shardline.add(("version", int), 1, 1))
         space.out("late")

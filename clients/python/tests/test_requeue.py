@@ -3,7 +3,7 @@
 import pytest
 
 import shardline
-from shardline import _operations
+from shardline._requests import operations
 
 
 def test_a_requeue_puts_back_each_job_once(space: shardline.Space) -> None:
@@ -21,7 +21,7 @@ def test_a_requeue_puts_back_each_job_once(space: shardline.Space) -> None:
     space.out_many(jobs)
     park_all()
     requeued: list[object] = []
-    steps = _operations.requeue(space.name, pattern, None)
+    steps = operations.requeue(space.name, pattern, None)
     reply = None
     with pytest.raises(StopIteration) as end:  # noqa: PT012
         while len(requeued) <= len(jobs):

@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardline
-from shardline import _wire
-from shardline._fields import decode_all
+from shardline._requests.fields import decode_all
+from shardline._transport import wire
 from shardline._work.finisher import Finisher
 
 
@@ -43,7 +43,7 @@ def test_a_result_that_would_miss_the_finish_is_refused(behind_proxy, proxy, spa
     proxy.on_reply = lambda _: may_answer.wait(30)
     with ThreadPoolExecutor() as threads:
         finishing = threads.submit(job.finish)
-        proxy.await_request(_wire.FINISH)
+        proxy.await_request(wire.FINISH)
         try:
             with pytest.raises(shardline.Invalid, match="has been sent"):
                 job.out("late", 1)

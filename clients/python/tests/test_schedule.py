@@ -7,7 +7,7 @@ import time
 import pytest
 
 import shardline
-from shardline import _operations
+from shardline._requests import operations
 
 
 def test_the_highest_priority_is_served_first_and_then_the_oldest(either_api):
@@ -124,7 +124,7 @@ def test_a_take_that_is_interrupted_writes_its_tuple_back_with_its_priority(spac
         raise KeyboardInterrupt
 
     space.out("job", 1, priority=6)
-    monkeypatch.setattr(_operations, "decode_tuples", interrupt)
+    monkeypatch.setattr(operations, "decode_tuples", interrupt)
     with pytest.raises(KeyboardInterrupt):
         space.take("job", int)
     assert space.claim("job", int).priority == 6

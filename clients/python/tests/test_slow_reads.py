@@ -4,7 +4,8 @@ import threading
 
 import pytest
 
-from shardline import _reads, _wire
+from shardline._jobs import reads
+from shardline._transport import wire
 from support import eventually
 
 
@@ -40,9 +41,9 @@ def test_a_detached_claim_is_renewed_while_its_reads_are_made(space, monkeypatch
         eventually(lambda: [job for job in space.held("job", int) if job.age > 4])
         space.out("param", 1)
 
-    monkeypatch.setattr(_reads, "decode", lambda _, jobs: [()] * jobs)
-    match = _reads._operations.match
-    monkeypatch.setattr(_reads._operations, "probe", lambda s, _, p: match(s, _wire.RD, p))
+    monkeypatch.setattr(reads, "decode", lambda _, jobs: [()] * jobs)
+    match = reads.operations.match
+    monkeypatch.setattr(reads.operations, "probe", lambda s, _, p: match(s, wire.RD, p))
     space.out("job", 1)
     writer = threading.Thread(target=write_after_two_leases)
     writer.start()

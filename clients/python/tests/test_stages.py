@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardline
-from shardline import _campaign, _wire
+from shardline._jobs import campaign
+from shardline._transport import wire
 
 ROUGH, FINE = ("rough", int), ("fine", int)
 
@@ -22,12 +23,12 @@ def with_work(space, after=(ROUGH,)):
 
 @pytest.mark.parametrize("second_stage", [with_jobs, with_work])
 def test_a_stage_outlasts_the_one_before(space, behind_proxy, proxy, second_stage, monkeypatch):
-    monkeypatch.setattr(_campaign, "FIRST_JOB_SECONDS", 0)
+    monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
     space.out_many(("rough", n) for n in range(3))
     with ThreadPoolExecutor() as threads:
         stage = threads.submit(second_stage, behind_proxy)
         for number in range(3):
-            proxy.await_request(_wire.WAIT)
+            proxy.await_request(wire.WAIT)
             with space.claim(*ROUGH) as job:
                 job.out("fine", number)
             space.read("result", number, timeout=30)
@@ -37,7 +38,7 @@ def test_a_stage_outlasts_the_one_before(space, behind_proxy, proxy, second_stag
 @pytest.mark.parametrize("second_stage", [with_jobs, with_work])
 @pytest.mark.parametrize(("begun", "unbegun"), [("rough", "fine"), ("fine", "rough")])
 def test_a_stage_that_never_had_a_job_is_named(space, second_stage, begun, unbegun, monkeypatch):
-    monkeypatch.setattr(_campaign, "FIRST_JOB_SECONDS", 0)
+    monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
     space.out(begun, 1)
     space.claim(begun, int).finish()
     with pytest.raises(shardline.NoJobs, match=unbegun):
@@ -53,7 +54,7 @@ def test_a_stage_whose_jobs_went_to_others_ends_with_the_one_before(space):
 
 @pytest.mark.parametrize("second_stage", [with_jobs, with_work])
 def test_a_stage_may_follow_a_part_of_what_other_workers_did(space, second_stage, monkeypatch):
-    monkeypatch.setattr(_campaign, "FIRST_JOB_SECONDS", 0)
+    monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
     space.out_many([("rough", 7), ("fine", 7)])
     space.claim(*ROUGH).finish()
     second_stage(space, [("rough", shardline.where(int, ge=5))])

@@ -6,8 +6,8 @@ import time
 import pytest
 
 import shardline
-from shardline import _wire
-from shardline._fields import encode_pattern
+from shardline._requests.fields import encode_pattern
+from shardline._transport import wire
 
 JOB = ("job", int)
 CUTOFF = ("cutoff", float)
@@ -123,7 +123,7 @@ def test_nothing_is_sent_that_release_0_1_would_ignore_or_misread(old_space, pro
     assert old_space.cancel(*JOB) == 1
     assert old_space.count(*JOB) == (0, 1, 0)
     sent = list(proxy.requests.queue)
-    assert not [each for each in sent if "delay_ms" in each or each.get("area") == _wire.DELAYED]
+    assert not [each for each in sent if "delay_ms" in each or each.get("area") == wire.DELAYED]
 
 
 def test_after_is_refused_at_once_under_cluster_version_1(old_space):
@@ -137,7 +137,7 @@ def test_after_is_refused_at_once_under_cluster_version_1(old_space):
 
 def test_cancel_asks_for_the_version_before_it_skips_delayed_jobs(old_space, proxy, space):
     def tell_of_the_raise(reply):
-        reply["cluster_version"] = _wire.SETTLE_VERSION
+        reply["cluster_version"] = wire.SETTLE_VERSION
         return True
 
     space.out("job", 1, delay=3600)

@@ -12,8 +12,9 @@ import pytest
 from tqdm import tqdm
 
 import shardline
-from shardline import _callers, _engine, _wire
-from shardline._neighbours import neighbours
+from shardline._jobs import callers
+from shardline._jobs.process_jobs import neighbours
+from shardline._transport import engine, wire
 from shardline._work import supervisor
 from support import eventually
 
@@ -69,12 +70,12 @@ def test_a_job_that_is_kept_for_later_does_not_count_as_skipped(space, collect, 
     def look(*arguments):
         verdicts.append(is_skipped(*arguments))
         if len(verdicts) == 1:
-            second = {"op": _wire.OUT, "tuples": shardline._fields.encode_tuple(("job", 2))}
+            second = {"op": wire.OUT, "tuples": shardline._requests.fields.encode_tuple(("job", 2))}
             link._engine._start_own(second | {"space": link._engine._space_ids[space.name]}, id)
         return verdicts[-1]
 
-    verdicts, is_skipped, link = [], _callers.is_only_in_loop_variables, space._client.link()
-    monkeypatch.setattr(_callers, "is_only_in_loop_variables", look)
+    verdicts, is_skipped, link = [], callers.is_only_in_loop_variables, space._client.link()
+    monkeypatch.setattr(callers, "is_only_in_loop_variables", look)
     space.out("job", 1)
     for job in collect(space.jobs(*JOB, lease=1, limit=2)):
         job.finish()
@@ -212,10 +213,11 @@ def test_sigterm_inside_logging_ends_a_worker_that_has_something_to_log(space, s
     space.out("job", 1)
     worker = spawn("""
         import logging, signal, sys
-        from shardline import _holdings, _log
+        from shardline import _log
+        from shardline._transport import holdings
         logging.basicConfig(stream=sys.stdout, format="%(message)s")
-        release = _holdings.Holdings.release
-        _holdings.Holdings.release = lambda *given: (_log.warn("trouble"), release(*given))
+        release = holdings.Holdings.release
+        holdings.Holdings.release = lambda *given: (_log.warn("trouble"), release(*given))
         job = space.claim("job", int, lease=600)
         logging.root.handlers[0].acquire()
         signal.raise_signal(signal.SIGTERM)
@@ -232,9 +234,9 @@ def test_the_waits_of_a_shutdown_in_an_outage_do_not_add_up(behind_proxy, proxy,
         raise KeyError
 
     monkeypatch.setattr(supervisor, "_WIND_DOWN_SECONDS", 0.1)
-    for module in _engine, shardline.aio:
+    for module in engine, shardline.aio:
         monkeypatch.setattr(module, "SETTLE_SECONDS", 3600, raising=False)
-    monkeypatch.setattr("shardline._link._JOIN_SECONDS", 3600, raising=False)
+    monkeypatch.setattr("shardline._transport.link._JOIN_SECONDS", 3600, raising=False)
     behind_proxy.out_many(("job", n) for n in range(1000))
     with pytest.raises(KeyError):
         behind_proxy.work(lambda _: None, *JOB, processes=2, on_finish=cut_off)

@@ -8,8 +8,9 @@ import msgpack
 import pytest
 
 import shardline
-from shardline import ANY, _wire, aio
-from shardline._call import ignore
+from shardline import ANY, aio
+from shardline._transport import wire
+from shardline._transport.call import ignore
 from support import eventually
 from test_engine import JOB, Script
 
@@ -17,13 +18,13 @@ from test_engine import JOB, Script
 @pytest.fixture
 def script():
     scripted = Script()
-    scripted.engine.cluster_version = _wire.UNDO_VERSION
+    scripted.engine.cluster_version = wire.UNDO_VERSION
     return scripted
 
 
 def assert_undoes(undo, take):
     same = {key: take[key] for key in ("slot", "stamp", "space", "pattern")}
-    assert undo == same | {"op": _wire.UNDO, "seq": take["seq"] + 1}
+    assert undo == same | {"op": wire.UNDO, "seq": take["seq"] + 1}
 
 
 def undo_id(text):
@@ -67,8 +68,8 @@ def test_a_won_take_keeps_its_slot_while_it_could_be_undone(script):
 
 
 def test_a_request_gets_the_slot_that_a_won_take_lets_go(script, monkeypatch):
-    monkeypatch.setattr(_wire, "MAX_SLOTS", 1)
-    monkeypatch.setattr(_wire, "SPARE_SLOTS", 0)
+    monkeypatch.setattr(wire, "MAX_SLOTS", 1)
+    monkeypatch.setattr(wire, "SPARE_SLOTS", 0)
     call = script.take()
     script.reply(script.sent_one(), tuples=JOB, count=1)
     script.take()
@@ -167,7 +168,7 @@ def test_a_close_acknowledges_large_takes_that_cannot_be_undone(script):
     del calls[:2]
     script.engine.close()
     receipt, take = script.sent_one(), requests[0]
-    assert receipt["op"] == _wire.ACKNOWLEDGE
+    assert receipt["op"] == wire.ACKNOWLEDGE
     assert (receipt["slot"], receipt["space"]) == (take["slot"], take["space"])
     assert not script.engine.closed
     script.reply(receipt)

@@ -9,7 +9,8 @@ from textwrap import dedent
 import pytest
 
 import shardline
-from shardline import _owner, _program
+from shardline._files import program as _program
+from shardline._transport import owner
 
 needs_root = pytest.mark.skipif(
     sys.platform != "linux" or os.geteuid() != 0, reason="acting as a second user needs root"
@@ -29,7 +30,7 @@ def test_a_client_without_tls_says_nothing_to_another_users_program(host):
 
 @needs_root
 def test_a_client_may_be_told_to_trust_other_users(shardline_cluster, monkeypatch):
-    monkeypatch.setattr(_owner, "_owner", lambda *_: 61002)
+    monkeypatch.setattr(owner, "_owner", lambda *_: 61002)
     with pytest.raises(shardline.Forbidden):
         shardline.connect(shardline_cluster.nodes)
     monkeypatch.setenv("SHARDLINE_TRUST_LOCAL_USERS", "1")

@@ -6,8 +6,10 @@ import json
 import pytest
 
 import shardline
-from shardline import _claims, _operations, _wire
-from shardline._fields import decode_tuples, encode_pattern, encode_tuple
+from shardline._jobs import claims
+from shardline._requests import operations
+from shardline._requests.fields import decode_tuples, encode_pattern, encode_tuple
+from shardline._transport import wire
 from support import ROOT
 
 WILDCARDS = {"any": shardline.ANY, "string": str, "bytes": bytes}
@@ -46,30 +48,30 @@ def test_matching_on_a_cluster(space, keys):
 
 def test_requests():
     pattern = ("job", int)
-    job = _claims.BaseJob(_claims.Claimed(1, (5, 2**64 - 2)))
+    job = claims.BaseJob(claims.Claimed(1, (5, 2**64 - 2)))
     job.out("result", 1.5)
     job.update(shardline.add(("done", int), 1, 1, initial=("done", 0)))
-    terms = _operations.lease_terms(1.5, 60, 3, detached=True)
+    terms = operations.lease_terms(1.5, 60, 3, detached=True)
     calls = {
-        "named out": _operations.out("s", ("job", 17), "load-17"),
-        "take many": _operations.take_many("s", _wire.IN, pattern, 10, None),
-        "swap": _operations.update("s", shardline.swap(pattern, ("job", 1), ("job", 2)), None),
-        "claim": _claims.claim("s", encode_pattern(pattern), 1, terms, None),
+        "named out": operations.out("s", ("job", 17), "load-17"),
+        "take many": operations.take_many("s", wire.IN, pattern, 10, None),
+        "swap": operations.update("s", shardline.swap(pattern, ("job", 1), ("job", 2)), None),
+        "claim": claims.claim("s", encode_pattern(pattern), 1, terms, None),
         "finish": job._finish(None),
         "fail": job._fail("no", None),
-        "top": _operations.top("s", pattern, 1, 10, lowest=True),
-        "scan parked": _operations.scan("s", pattern, _wire.PARKED),
+        "top": operations.top("s", pattern, 1, 10, lowest=True),
+        "scan parked": operations.scan("s", pattern, wire.PARKED),
     }
     for vector in load("requests"):
         request = {**calls[vector["name"]].request, "slot": 2, "seq": 3, "stamp": 4, "space": 1}
-        assert _wire.parse(_wire.frame(request)[4:]) == _wire.parse(bytes.fromhex(vector["hex"]))
+        assert wire.parse(wire.frame(request)[4:]) == wire.parse(bytes.fromhex(vector["hex"]))
 
 
 def test_claim_ids():
     for vector in load("claim_ids"):
-        claimed = _claims.parse_claim_id(vector["id"])
+        claimed = claims.parse_claim_id(vector["id"])
         assert claimed.space == vector["space"]
         assert claimed.claim == (vector["shard"], vector["secret"])
-        assert _claims.format_claim_id(claimed) == vector["id"]
+        assert claims.format_claim_id(claimed) == vector["id"]
     with pytest.raises(shardline.Invalid):
-        _claims.parse_claim_id("AAAA")
+        claims.parse_claim_id("AAAA")

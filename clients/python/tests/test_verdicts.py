@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from shardline._evidence import Evidence, Failure
-from shardline._health import Health, Verdict
-from shardline._operations import Counts
+from shardline._jobs.evidence import Evidence, Failure
+from shardline._jobs.health import Health, Verdict
+from shardline._requests.operations import Counts
 
 SCENARIOS = json.loads((Path(__file__).parents[3] / "testdata/scenarios/verdicts.json").read_text())
 

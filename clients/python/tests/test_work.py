@@ -18,16 +18,18 @@ from contextlib import suppress
 import pytest
 
 import shardline
-from shardline import _health, _judge, _wire, field
-from shardline._link import Link
+from shardline import field
+from shardline._jobs import health, judge
+from shardline._transport import wire
+from shardline._transport.link import Link
 from support import assert_all_back, eventually, is_running
 
 
 @pytest.fixture(autouse=True)
 def short_pauses(monkeypatch):
-    monkeypatch.setattr(_health, "_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(_health, "_REPEAT_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(_judge, "_FIRST_BACK_OFF_MILLIS", 1)
+    monkeypatch.setattr(health, "_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(health, "_REPEAT_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(judge, "_FIRST_BACK_OFF_MILLIS", 1)
 
 
 def double(job):
@@ -308,7 +310,7 @@ def test_it_works_inside_an_event_loop_as_in_a_notebook(space):
 def test_an_idle_loop_outlasts_the_emptying_of_its_space(behind_proxy, proxy, space):
     with ThreadPoolExecutor() as threads:
         working = threads.submit(behind_proxy.work, double, "job", int, limit=1)
-        proxy.await_request(_wire.CLAIM)
+        proxy.await_request(wire.CLAIM)
         space.empty_space(space.name)
         space.out("job", 4)
         working.result()
@@ -440,14 +442,14 @@ def test_one_dead_device_among_several_parks_nothing(space, tmp_path):
 
 
 def test_a_slot_is_doubted_and_then_found_broken_only_beside_successes():
-    slots = _health.Slots(2)
+    slots = health.Slots(2)
     assert not any(slots.note_failure(1, 0.1, job) for job in range(8))
     slots.note_success(0, 0.1, 0)
-    assert slots.note_failure(1, 0.1, 8)[0] is _health.Verdict.PASS_OVER
+    assert slots.note_failure(1, 0.1, 8)[0] is health.Verdict.PASS_OVER
     assert slots.note_failure(1, 5.0, 9) is None
     for job in range(1, 8):
         slots.note_success(0, 0.1, job)
-    assert slots.note_failure(1, 0.1, 10)[0] is _health.Verdict.STOP
+    assert slots.note_failure(1, 0.1, 10)[0] is health.Verdict.STOP
     slots.note_success(1, 0.1, 11)
     assert slots.note_failure(1, 0.1, 12) is None
 
@@ -456,7 +458,7 @@ def test_a_slot_is_doubted_and_then_found_broken_only_beside_successes():
 def test_a_cluster_with_no_room_is_waited_out(space, monkeypatch, code):
     def refuse_the_first_of_each(link, call):
         op = call.request["op"]
-        if op in refused or op not in (_wire.CLAIM, _wire.FINISH, _wire.SETTLE):
+        if op in refused or op not in (wire.CLAIM, wire.FINISH, wire.SETTLE):
             submit(link, call)
         else:
             refused.add(op)
@@ -473,7 +475,7 @@ def test_a_cluster_with_no_room_is_waited_out(space, monkeypatch, code):
 
 def test_a_loop_that_ends_with_an_error_holds_nothing_for_ever(space, monkeypatch):
     def forbid_finishes(link, call):
-        if call.request["op"] == _wire.FINISH:
+        if call.request["op"] == wire.FINISH:
             call.error = shardline.Forbidden("not allowed")
             call.notify()
         else:

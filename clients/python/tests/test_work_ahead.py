@@ -15,10 +15,12 @@ from unittest.mock import Mock
 import pytest
 
 import shardline
-from shardline import _claims, _operations, _wire
-from shardline._fields import encode_pattern, encode_tuple
-from shardline._link import Link
-from shardline._reads import Reads
+from shardline._jobs import claims
+from shardline._jobs.reads import Reads
+from shardline._requests import operations
+from shardline._requests.fields import encode_pattern, encode_tuple
+from shardline._transport import wire
+from shardline._transport.link import Link
 from shardline._work import depth, reports
 from shardline._work.depth import Depth
 from shardline._work.finisher import Finisher
@@ -103,7 +105,7 @@ def stuck_on(monkeypatch):
 
 
 def settles(proxy):
-    return [request for request in list(proxy.requests.queue) if request.get("op") == _wire.SETTLE]
+    return [request for request in list(proxy.requests.queue) if request.get("op") == wire.SETTLE]
 
 
 def test_short_jobs_travel_in_batches(behind_proxy, proxy, space):
@@ -262,7 +264,7 @@ def test_a_call_waits_only_for_what_it_could_match(pattern, awaited):
     calls.report(reports.FINISHED, 1, 0.0, encode_tuple(("result", 1)), [best.message])
     sent = []
     reporter.send = lambda kind, *_: (sent.append(kind), setattr(seat, "settled", 2))
-    calls.before_call(_operations.probe("default", _wire.RDP, pattern))
+    calls.before_call(operations.probe("default", wire.RDP, pattern))
     assert sent == ([awaited] if awaited else [])
 
 
@@ -343,7 +345,7 @@ def test_suspects_run_one_at_a_time(space, monkeypatch):
         space.out("busy")
         alone.release()
 
-    monkeypatch.setattr(_claims, "_SUSPECT_LOSSES", 0)
+    monkeypatch.setattr(claims, "_SUSPECT_LOSSES", 0)
     alone = FORK.Semaphore()
     load(space, 20)
     space.work(dock, *JOB, processes=4, until_done=True)
@@ -436,9 +438,7 @@ def test_the_reads_of_a_job_s_own_claim_wait_for_earlier_results():
     sent = []
     reporter.send = lambda kind, *_: (sent.append(kind), setattr(seat, "settled", 2))
     reads = Reads([("result", shardline.field(1))], ("licence", int))
-    calls.before_call(
-        _claims.claim("default", encode_pattern(("licence", int)), 1, {}, None, reads)
-    )
+    calls.before_call(claims.claim("default", encode_pattern(("licence", int)), 1, {}, None, reads))
     assert sent == [reports.AWAITS_FINISHES]
 
 
@@ -470,10 +470,10 @@ def events(monkeypatch):
         groups = request.get("groups")
         if lost and request.get("claim") == lost[0]:
             seen.append("asked why")
-        if lost or not groups or groups[0]["end"] != _wire.END_FINISH:
+        if lost or not groups or groups[0]["end"] != wire.END_FINISH:
             return await send(finisher, request, *doubt)
         lost.append((request["shard"], groups[0]["claims"][0]))
-        await send(finisher, {"op": _wire.RELEASE, "space": request["space"], "claim": lost[0]})
+        await send(finisher, {"op": wire.RELEASE, "space": request["space"], "claim": lost[0]})
         reply = await send(finisher, request, *doubt)
         seen.append("refused")
         return reply

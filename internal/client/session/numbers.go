@@ -18,7 +18,7 @@ import (
 
 // A space records which numbers its loads have given out. A move keeps its jobs' numbers, so it brings
 // those records along, and is refused if the new space has given the same numbers to other rows.
-// It looks at them only once a shard has said that its batch may be a load's. The Python client does the same in _numbers.py.
+// It looks at them only once a shard has said that its batch may be a load's. The Python client does the same in load_numbers.py.
 
 // The records are (LoadedTag, name, JSON) tuples of the loading area, and so on one shard. All that give out numbers
 // of a name take turns in one sequence of request IDs there, so of two that are made at once, one is refused and looks again.

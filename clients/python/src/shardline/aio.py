@@ -9,25 +9,35 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
-from . import _campaign, _claims, _held, _operations, _wire
-from ._call import Call, Steps, ignore, seconds
-from ._campaign import Stages, check_options
-from ._claims import BaseJob, Claimed
-from ._client import Client
-from ._dial import Addresses, Path, find_space, find_target
-from ._fields import Tuple
-from ._hand_over import HandOver
-from ._held import HeldJob
-from ._loop import JobLoop
-from ._operations import Counts, Fields, Loaded, ParkedJob, Updated, check_name, lease_terms
-from ._progress import Progress
-from ._scan import Scan
+from ._jobs import campaign, claims
+from ._jobs.campaign import Stages, check_options
+from ._jobs.claims import BaseJob, Claimed
+from ._jobs.loop import JobLoop
+from ._jobs.unended import HandOver
+from ._requests import held, operations
+from ._requests.fields import Tuple
+from ._requests.held import HeldJob
+from ._requests.operations import (
+    Counts,
+    Fields,
+    Loaded,
+    ParkedJob,
+    Updated,
+    check_name,
+    lease_terms,
+)
+from ._requests.progress import Progress
+from ._requests.scan import Scan
+from ._transport import wire
+from ._transport.call import Call, Steps, ignore, seconds
+from ._transport.dial import Addresses, Path, find_space, find_target
+from ._transport.lifecycle import Client
 from .updates import Update
 
 if TYPE_CHECKING:
     import pyarrow
 
-    from ._tables import Command, Source
+    from ._files.tables import Command, Source
     from ._work.child import WorkJob
     from ._work.supervisor import Event, Finish
 
@@ -44,7 +54,7 @@ async def connect(
 ) -> Space:
     opened = Space(Client(find_target(addresses, token, credentials)), find_space(space))
     try:
-        await opened._run(_operations.greeting(opened.name), timeout)
+        await opened._run(operations.greeting(opened.name), timeout)
     except BaseException:
         await opened.close()
         raise
@@ -78,7 +88,7 @@ class Space:
         id: str | None = None,
         timeout: float | None = None,
     ) -> None:
-        await self._run(_operations.out(self.name, fields, id, priority, delay), timeout)
+        await self._run(operations.out(self.name, fields, id, priority, delay), timeout)
 
     async def out_many(
         self,
@@ -90,7 +100,7 @@ class Space:
         timeout: float | None = None,
     ) -> None:
         with Progress("tuples were stored") as stored:
-            for call in _operations.out_many(self.name, tuples, id, priority, delay):
+            for call in operations.out_many(self.name, tuples, id, priority, delay):
                 stored.count += await self._run(call, timeout)
 
     async def load(
@@ -107,47 +117,47 @@ class Space:
         timeout: float | None = None,
         **layout: object,
     ) -> Loaded:
-        from . import _tables
+        from ._files import tables
 
         options = {"number": number, "columns": columns, "types": types, "again": again}
-        arguments = _tables.load_arguments(name, options, priority, delay, layout)
-        command = _tables.Command(self._client, self.name, timeout)
-        return await _in_thread(command, partial(_tables.load, command, source, arguments))
+        arguments = tables.load_arguments(name, options, priority, delay, layout)
+        command = tables.Command(self._client, self.name, timeout)
+        return await _in_thread(command, partial(tables.load, command, source, arguments))
 
     async def take(
         self, *pattern: object, id: str | None = None, timeout: float | None = None
     ) -> Tuple:
-        return await self._run(_operations.match(self.name, _wire.IN, pattern, id), timeout)
+        return await self._run(operations.match(self.name, wire.IN, pattern, id), timeout)
 
     async def try_take(
         self, *pattern: object, id: str | None = None, timeout: float | None = None
     ) -> Tuple | None:
-        return await self._run(_operations.probe(self.name, _wire.INP, pattern, id), timeout)
+        return await self._run(operations.probe(self.name, wire.INP, pattern, id), timeout)
 
     async def take_many(
         self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
     ) -> list[Tuple]:
         return await self._run(
-            _operations.take_many(self.name, _wire.IN, pattern, limit, id), timeout
+            operations.take_many(self.name, wire.IN, pattern, limit, id), timeout
         )
 
     async def try_take_many(
         self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
     ) -> list[Tuple]:
         return await self._run(
-            _operations.take_many(self.name, _wire.INP, pattern, limit, id), timeout
+            operations.take_many(self.name, wire.INP, pattern, limit, id), timeout
         )
 
     async def read(self, *pattern: object, timeout: float | None = None) -> Tuple:
-        return await self._run(_operations.match(self.name, _wire.RD, pattern), timeout)
+        return await self._run(operations.match(self.name, wire.RD, pattern), timeout)
 
     async def try_read(self, *pattern: object, timeout: float | None = None) -> Tuple | None:
-        return await self._run(_operations.probe(self.name, _wire.RDP, pattern), timeout)
+        return await self._run(operations.probe(self.name, wire.RDP, pattern), timeout)
 
     async def update(
         self, change: Update, *, id: str | None = None, timeout: float | None = None
     ) -> Updated:
-        return await self._run(_operations.update(self.name, change, id), timeout)
+        return await self._run(operations.update(self.name, change, id), timeout)
 
     async def claim(
         self,
@@ -161,7 +171,7 @@ class Space:
         timeout: float | None = None,
     ) -> Job:
         terms = lease_terms(lease, max_age, tries, detached)
-        _, steps = _claims.claim_with_reads(self.name, pattern, 1, terms, reads, id, timeout)
+        _, steps = claims.claim_with_reads(self.name, pattern, 1, terms, reads, id, timeout)
         return Job(self, (await self._drive(steps))[0])
 
     async def claim_many(
@@ -177,7 +187,7 @@ class Space:
         timeout: float | None = None,
     ) -> list[Job]:
         terms = lease_terms(lease, max_age, tries, detached)
-        _, steps = _claims.claim_with_reads(self.name, pattern, limit, terms, reads, id, timeout)
+        _, steps = claims.claim_with_reads(self.name, pattern, limit, terms, reads, id, timeout)
         return [Job(self, claimed) for claimed in await self._drive(steps)]
 
     async def finish_many(
@@ -189,10 +199,10 @@ class Space:
         id: str | None = None,
         timeout: float | None = None,
     ) -> None:
-        await self._run(_claims.finish_many(jobs, tuples, updates, id), timeout)
+        await self._run(claims.finish_many(jobs, tuples, updates, id), timeout)
 
     def resume(self, claim_id: str) -> Job:
-        return Job(self, _claims.parse_claim_id(claim_id))
+        return Job(self, claims.parse_claim_id(claim_id))
 
     async def jobs(
         self,
@@ -271,22 +281,22 @@ class Space:
             await asyncio.to_thread(run.stop)
 
     async def count(self, *pattern: object, timeout: float | None = None) -> Counts:
-        return await self._run(_operations.count(self.name, pattern), timeout)
+        return await self._run(operations.count(self.name, pattern), timeout)
 
     async def scan(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[Tuple]:
-        with self._scan(pattern, _wire.WAITING, timeout) as scan:
+        with self._scan(pattern, wire.WAITING, timeout) as scan:
             while not scan.done:
                 await scan.next_signal()
-                for found in _operations.many(scan.pop()):
+                for found in operations.many(scan.pop()):
                     yield found
 
     async def table(
         self, *pattern: object, names: Sequence[str] | None = None, timeout: float | None = None
     ) -> pyarrow.Table:
-        from . import _tables
+        from ._files import tables
 
-        command = _tables.Command(self._client, self.name, timeout)
-        return await _in_thread(command, partial(_tables.table, command, pattern, names))
+        command = tables.Command(self._client, self.name, timeout)
+        return await _in_thread(command, partial(tables.table, command, pattern, names))
 
     async def top(
         self,
@@ -298,11 +308,11 @@ class Space:
         timeout: float | None = None,
     ) -> list[Tuple]:
         return await self._drive(
-            _operations.rank(self.name, pattern, field, limit, lowest, strict_types, timeout)
+            operations.rank(self.name, pattern, field, limit, lowest, strict_types, timeout)
         )
 
     async def held(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[HeldJob]:
-        listing = _held.Listing(self.name, pattern)
+        listing = held.Listing(self.name, pattern)
         while not listing.done:
             for job in await self._run(listing.next_page(), timeout):
                 yield job
@@ -310,19 +320,19 @@ class Space:
     async def take_back(
         self, jobs: HeldJob | Iterable[HeldJob], *, timeout: float | None = None
     ) -> int:
-        return await self._drive(_held.take_back(jobs, timeout))
+        return await self._drive(held.take_back(jobs, timeout))
 
     async def parked(
         self, *pattern: object, timeout: float | None = None
     ) -> AsyncIterator[ParkedJob]:
-        with self._scan(pattern, _wire.PARKED, timeout) as scan:
+        with self._scan(pattern, wire.PARKED, timeout) as scan:
             while not scan.done:
                 await scan.next_signal()
-                for found in _operations.with_history(scan.pop()):
+                for found in operations.with_history(scan.pop()):
                     yield found
 
     async def requeue(self, *pattern: object, timeout: float | None = None) -> int:
-        return await self._drive(_operations.requeue(self.name, pattern, timeout))
+        return await self._drive(operations.requeue(self.name, pattern, timeout))
 
     async def move(
         self,
@@ -331,15 +341,15 @@ class Space:
         to_space: str | None = None,
         timeout: float | None = None,
     ) -> int:
-        return await self._drive(_operations.move(self.name, pattern, priority, to_space, timeout))
+        return await self._drive(operations.move(self.name, pattern, priority, to_space, timeout))
 
     async def cancel(self, *pattern: object, timeout: float | None = None) -> int:
-        return await self._drive(_operations.cancel(self.name, pattern, timeout))
+        return await self._drive(operations.cancel(self.name, pattern, timeout))
 
     async def wait(
         self, *pattern: object, after: Stages = (), timeout: float | None = None
     ) -> None:
-        await self._drive(_campaign.wait(self.name, pattern, after, timeout))
+        await self._drive(campaign.wait(self.name, pattern, after, timeout))
 
     def space(self, name: str) -> Space:
         return Space(self._client, name)
@@ -348,22 +358,22 @@ class Space:
         self, name: str, keys: Mapping[str, int] | None = None, *, timeout: float | None = None
     ) -> Space:
         created = self.space(name)
-        await self._run(_operations.create_space(name, keys), timeout)
+        await self._run(operations.create_space(name, keys), timeout)
         return created
 
     async def drop_space(self, name: str, *, timeout: float | None = None) -> None:
-        found = await self._run(_operations.lookup(name), timeout)
-        await self._run(_operations.admin("space.drop", {"id": found, "name": name}), timeout)
+        found = await self._run(operations.lookup(name), timeout)
+        await self._run(operations.admin("space.drop", {"id": found, "name": name}), timeout)
 
     async def empty_space(self, name: str, *, timeout: float | None = None) -> None:
-        found = await self._run(_operations.lookup(name), timeout)
-        await self._run(_operations.admin("space.empty", {"id": found}), timeout)
+        found = await self._run(operations.lookup(name), timeout)
+        await self._run(operations.admin("space.empty", {"id": found}), timeout)
 
     async def spaces(self, *, timeout: float | None = None) -> dict[str, dict[str, int]]:
-        return await self._run(_operations.spaces(), timeout)
+        return await self._run(operations.spaces(), timeout)
 
     async def status(self, *, timeout: float | None = None) -> dict[str, Any]:
-        return dict(await self._run(_operations.admin("status"), timeout))
+        return dict(await self._run(operations.admin("status"), timeout))
 
     def _scan(
         self, pattern: Fields, area: int, timeout: float | None

@@ -14,8 +14,8 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-from ._dial import Target
-from ._program import find_program
+from ._files.program import find_program
+from ._transport.dial import Target
 from .blocking import Space, open_space
 from .errors import Unavailable
 

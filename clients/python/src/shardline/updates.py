@@ -10,8 +10,8 @@ from __future__ import annotations
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from . import _wire
-from ._fields import encode_pattern, encode_tuple
+from ._requests.fields import encode_pattern, encode_tuple
+from ._transport import wire
 from .errors import Invalid
 
 Fields = Sequence[object]
@@ -20,38 +20,38 @@ Fields = Sequence[object]
 class Update(NamedTuple):
     """An encoded change. It can be used any number of times."""
 
-    message: _wire.Message
+    message: wire.Message
 
 
 def add(pattern: Fields, field: int, delta: float, *, initial: Fields | None = None) -> Update:
     """Add delta to a field. The two must have the same type."""
-    return _update(_wire.ADD, pattern, field, (delta,), None, initial)
+    return _update(wire.ADD, pattern, field, (delta,), None, initial)
 
 
 def keep_max(
     pattern: Fields, field: int, candidate: Fields, *, initial: Fields | None = None
 ) -> Update:
     """Replace the match with candidate if the candidate's field is higher."""
-    return _update(_wire.KEEP_MAX, pattern, field, candidate, None, initial)
+    return _update(wire.KEEP_MAX, pattern, field, candidate, None, initial)
 
 
 def keep_min(
     pattern: Fields, field: int, candidate: Fields, *, initial: Fields | None = None
 ) -> Update:
     """Replace the match with candidate if the candidate's field is lower."""
-    return _update(_wire.KEEP_MIN, pattern, field, candidate, None, initial)
+    return _update(wire.KEEP_MIN, pattern, field, candidate, None, initial)
 
 
 def swap(
     pattern: Fields, expected: Fields, new: Fields, *, initial: Fields | None = None
 ) -> Update:
     """Replace the match with new if it equals expected."""
-    return _update(_wire.SWAP, pattern, 0, new, expected, initial)
+    return _update(wire.SWAP, pattern, 0, new, expected, initial)
 
 
 def set(pattern: Fields, new: Fields) -> Update:
     """Replace the match with new, or store new if there is none. new must match too."""
-    return _update(_wire.SET, pattern, 0, new, None, new)
+    return _update(wire.SET, pattern, 0, new, None, new)
 
 
 def _update(
@@ -62,7 +62,7 @@ def _update(
     expected: Fields | None,
     initial: Fields | None,
 ) -> Update:
-    message: _wire.Message = {"kind": kind, "pattern": encode_pattern(pattern)}
+    message: wire.Message = {"kind": kind, "pattern": encode_pattern(pattern)}
     if not isinstance(field, int) or not 0 <= field < len(pattern):
         raise Invalid(f"field must be a position from 0 to {len(pattern) - 1}, not {field!r}")
     if field:

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 from tqdm import tqdm
 
-from .._operations import Counts
+from .._requests.operations import Counts
 
 
 class _Tqdm(tqdm):  # type: ignore[type-arg]

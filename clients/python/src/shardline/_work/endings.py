@@ -4,11 +4,11 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
 
-from .. import _wire
-from .._call import Call, Steps
-from .._claims import Claimed
-from .._patience import Doubt, insist_on
-from .._wire import Message
+from .._jobs.claims import Claimed
+from .._jobs.retry import Doubt, insist_on
+from .._transport import wire
+from .._transport.call import Call, Steps
+from .._transport.wire import Message
 from .held import Held, Place
 
 # A generous guess at the bytes that a finish takes beside its results.
@@ -18,7 +18,7 @@ _FINISH_BYTES = 256
 def results_size(tuples: bytes, updates: Sequence[Message]) -> int:
     size = _FINISH_BYTES + len(tuples)
     for update in updates:
-        size += _wire.update_size(update)
+        size += wire.update_size(update)
     return size
 
 
@@ -27,8 +27,8 @@ def batches(jobs: list[Held]) -> Iterator[list[Held]]:
     first = size = updates = 0
     for index, job in enumerate(jobs):
         size, updates = size + job.size, updates + len(job.updates)
-        is_full = size > _wire.SAFE_BYTES or updates > _wire.MAX_SETTLE_UPDATES
-        if index > first and (is_full or index - first == _wire.MAX_SETTLE_GROUPS):
+        is_full = size > wire.SAFE_BYTES or updates > wire.MAX_SETTLE_UPDATES
+        if index > first and (is_full or index - first == wire.MAX_SETTLE_GROUPS):
             yield jobs[first:index]
             first, size, updates = index, job.size, len(job.updates)
     yield jobs[first:]
@@ -37,7 +37,7 @@ def batches(jobs: list[Held]) -> Iterator[list[Held]]:
 def finish_each(place: Place, jobs: list[Held]) -> Message:
     groups = [
         {
-            "end": _wire.END_FINISH,
+            "end": wire.END_FINISH,
             "claims": (job.claimed.claim[1],),
             "bytes": len(job.tuples),
             "updates": len(job.updates),
@@ -52,12 +52,12 @@ def finish_each(place: Place, jobs: list[Held]) -> Message:
 
 
 def return_each(jobs: list[Held]) -> Message:
-    groups = [{"end": _wire.END_RETURN, "claims": (job.claimed.claim[1],)} for job in jobs]
+    groups = [{"end": wire.END_RETURN, "claims": (job.claimed.claim[1],)} for job in jobs]
     return _settle(jobs[0].place, groups)
 
 
 def finish_one(job: Held) -> Message:
-    return {**end_one(_wire.FINISH, job.claimed), "tuples": job.tuples, "updates": job.updates}
+    return {**end_one(wire.FINISH, job.claimed), "tuples": job.tuples, "updates": job.updates}
 
 
 def end_one(op: int, claimed: Claimed) -> Message:
@@ -71,4 +71,4 @@ def send(request: Message, doubt: Doubt | None = None) -> Steps[Message]:
 
 def _settle(place: Place, groups: Sequence[Message]) -> Message:
     space, shard = place
-    return {"op": _wire.SETTLE, "space": space, "shard": shard, "groups": groups}
+    return {"op": wire.SETTLE, "space": space, "shard": shard, "groups": groups}

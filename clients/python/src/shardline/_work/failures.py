@@ -4,10 +4,11 @@ from __future__ import annotations
 
 from collections.abc import Callable, Coroutine
 
-from .. import _blame, _wire
-from .._evidence import Failure
-from .._health import Doubt, Slots, Verdict
-from .._judge import Judge
+from .._jobs import blame
+from .._jobs.evidence import Failure
+from .._jobs.health import Doubt, Slots, Verdict
+from .._jobs.judge import Judge
+from .._transport import wire
 from ..errors import WorkerFailing
 from .finisher import Finisher
 from .held import Held
@@ -105,7 +106,7 @@ class Failures:
             self._finisher.hand_back([job])
             return
         delay = self._judge.back_off_millis(job.claimed)
-        await self._finisher.end(job, _wire.FAIL, error=_blame.clip(reason), delay_ms=delay)
+        await self._finisher.end(job, wire.FAIL, error=blame.clip(reason), delay_ms=delay)
 
     def _pass_over(
         self, job: Held, pause: float, slot_streak: int = 0
@@ -116,7 +117,7 @@ class Failures:
         )
 
     async def _release(self, job: Held, pause: float, **keys: int) -> None:
-        await self._finisher.end(job, _wire.RELEASE, **keys)
+        await self._finisher.end(job, wire.RELEASE, **keys)
         self._tasks.wake()
         await self._tasks.sleep(pause)
         self.resting -= 1

@@ -8,12 +8,13 @@ from contextlib import suppress
 from copy import copy
 from typing import Protocol
 
-from .. import _claims, _wire
-from .._campaign import Options
-from .._claims import Claimed
-from .._link import Link
-from .._patience import DROPS_JOB, FAILS_JOB, Doubt
-from .._wire import Message
+from .._jobs import claims as _claims
+from .._jobs.campaign import Options
+from .._jobs.claims import Claimed
+from .._jobs.retry import DROPS_JOB, FAILS_JOB, Doubt
+from .._transport import wire
+from .._transport.link import Link
+from .._transport.wire import Message
 from ..errors import ShardlineError
 from . import endings
 from .asks import Ask, Asks
@@ -56,7 +57,7 @@ class Finisher:
 
     @property
     def has_settle(self) -> bool:
-        return self._link.cluster_version >= _wire.SETTLE_VERSION
+        return self._link.cluster_version >= wire.SETTLE_VERSION
 
     def may_claim_ahead(self, processes: int) -> bool:
         """Requests overtake each other, and the jobs of a single process must stay in order."""
@@ -92,9 +93,9 @@ class Finisher:
             job.extent = None
             places.setdefault(job.place, []).append(job)
         for together in places.values():
-            for first in range(0, len(together), _wire.MAX_SETTLE_GROUPS):
+            for first in range(0, len(together), wire.MAX_SETTLE_GROUPS):
                 self.returning += 1
-                self._tasks.spawn(self._return(together[first : first + _wire.MAX_SETTLE_GROUPS]))
+                self._tasks.spawn(self._return(together[first : first + wire.MAX_SETTLE_GROUPS]))
 
     def finish(self, jobs: list[Held], claiming_next: int) -> None:
         """The first few are sent at once, and each claims a next job. The rest are gathered."""
@@ -184,7 +185,7 @@ class Finisher:
     async def _return(self, jobs: list[Held]) -> None:
         try:
             if not self.has_settle:
-                await asyncio.gather(*(self.end(job, _wire.RELEASE) for job in jobs))
+                await asyncio.gather(*(self.end(job, wire.RELEASE) for job in jobs))
                 return
             with suppress(*DROPS_JOB):
                 await self._send(endings.return_each(jobs))

@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
-from .._claims import Claimed
-from .._wire import Message
+from .._jobs.claims import Claimed
+from .._transport.wire import Message
 from .queue import Extent
 
 if TYPE_CHECKING:

@@ -15,9 +15,9 @@ from typing import Any
 
 import msgpack
 
-from .. import _wire
-from .._call import Call
-from .._wire import Message
+from .._transport import wire
+from .._transport.call import Call
+from .._transport.wire import Message
 from ..errors import Timeout
 from . import reports
 from .queue import Seat
@@ -52,7 +52,7 @@ class OwnCalls:
     def before_call(self, call: Call[Any]) -> None:
         if call.space not in (None, self._space) or os.getpid() != self._pid:
             return
-        is_update = call.request["op"] == _wire.UPDATE
+        is_update = call.request["op"] == wire.UPDATE
         looking = call.request["updates"] if is_update else [call.request]
         leads = [_lead(each["pattern"]) for each in looking if "pattern" in each]
         leads += map(_lead, call.request.get("reads", ()))

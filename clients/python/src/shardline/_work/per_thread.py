@@ -22,8 +22,8 @@ from multiprocessing.connection import Connection
 from types import FunctionType, ModuleType
 from typing import Any
 
-from .._client import Client
 from .._log import warn
+from .._transport.lifecycle import Client
 from . import hooks
 from .channels import is_standard_stream
 

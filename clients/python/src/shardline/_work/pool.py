@@ -16,7 +16,7 @@ from typing import Any, Protocol
 
 import msgpack
 
-from .. import _blame
+from .._jobs import blame
 from .._log import warn
 from ..errors import WorkerFailing
 from . import child, procfs, reports
@@ -289,7 +289,7 @@ class Pool:
 
 
 def describe_death(cause: str, traceback: str) -> str:
-    return _blame.clip(f"{_blame.with_host(cause)}\n{traceback}".rstrip())
+    return blame.clip(f"{blame.with_host(cause)}\n{traceback}".rstrip())
 
 
 def describe_exit(code: int) -> str:

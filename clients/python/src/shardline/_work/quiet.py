@@ -14,7 +14,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from .._fork import no_fork
+from .._transport.fork import no_fork
 from . import procfs
 
 # A thread that computes for longer is not waited for.

@@ -13,11 +13,13 @@ from contextlib import suppress
 from multiprocessing.util import Finalize
 from queue import SimpleQueue
 
-from .. import _blame, _client, _operations
-from .._call import seconds
-from .._campaign import Options
-from .._client import Client
+from .._jobs import blame
+from .._jobs.campaign import Options
+from .._requests import operations
 from .._threads import start_thread
+from .._transport import lifecycle
+from .._transport.call import seconds
+from .._transport.lifecycle import Client
 from ..errors import Closed, Invalid
 from .child import MUST_NOT_YIELD, Task, WorkJob
 from .nursery import Nursery, allow_open_files, check_can_start
@@ -47,14 +49,14 @@ def check_settings(
     if not keep_going:
         raise Invalid("work always goes on after a failed job; use space.jobs to stop at one")
     check_can_start(function)
-    processes = _operations.positive("processes", processes, _MOST_PROCESSES)
+    processes = operations.positive("processes", processes, _MOST_PROCESSES)
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
     if limit == 0:
         raise Invalid("time_limit must be above 0")
     if "max_age_ms" in options.terms:  # past it, the job's results could not be stored
         limit = min(limit, options.terms["max_age_ms"] / 1000 + _PAST_MAX_AGE_SECONDS)
     if ahead is not None:
-        most_ahead: float = ahead and _operations.positive("ahead", ahead, sys.maxsize)
+        most_ahead: float = ahead and operations.positive("ahead", ahead, sys.maxsize)
     else:
         is_off = "max_age_ms" in options.terms or options.terms.get("tries") == 1
         most_ahead = 0 if is_off else math.inf
@@ -96,7 +98,7 @@ class Run:
     def start(self) -> None:
         """Wherever this is interrupted, `stop` leaves nothing running."""
         self._client.link()  # only the main thread can take over SIGTERM
-        _client.before_closing[self.stop] = self._client
+        lifecycle.before_closing[self.stop] = self._client
         # At exit, multiprocessing waits for its processes before this library's handler runs.
         self._at_exit = Finalize(None, self.stop, exitpriority=_EXIT_PRIORITY)
         allow_open_files(self._settings.processes)
@@ -113,8 +115,8 @@ class Run:
 
     def note_cause(self, error: BaseException) -> None:
         """Note what is about to stop the loop. It may be a time limit that a job always meets."""
-        if _blame.is_cancellation(error):
-            self._interruption = _blame.describe(error)
+        if blame.is_cancellation(error):
+            self._interruption = blame.describe(error)
 
     def stop(self) -> None:
         """Return once pending finishes are settled and the other jobs are back."""
@@ -145,7 +147,7 @@ class Run:
 
     def _clean_up(self) -> None:
         self._nursery.close()
-        _client.before_closing.pop(self.stop, None)
+        lifecycle.before_closing.pop(self.stop, None)
         if self._at_exit is not None:
             self._at_exit.cancel()
 

@@ -14,17 +14,18 @@ from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
-from .. import _blame, _wire
-from .._campaign import Campaign, Options
-from .._claims import Claimed
-from .._client import Client
-from .._fields import Tuple
-from .._health import Slots
-from .._judge import Judge
+from .._jobs import blame
+from .._jobs.campaign import Campaign, Options
+from .._jobs.claims import Claimed
+from .._jobs.health import Slots
+from .._jobs.judge import Judge
+from .._jobs.loop import TURN_SECONDS
+from .._jobs.retry import DROPS_JOB, FAILS_JOB
 from .._log import warn
-from .._loop import TURN_SECONDS
-from .._patience import DROPS_JOB, FAILS_JOB
-from .._schedule import tuples_of
+from .._requests.fields import Tuple
+from .._requests.schedule import tuples_of
+from .._transport import wire
+from .._transport.lifecycle import Client
 from ..aio import Space
 from ..errors import (
     Invalid,
@@ -110,7 +111,7 @@ class Supervisor:
         self._pool = Pool(nursery, self._queue, self._on_reports, self._on_death)
         self._bar: Bar | None = None
         self._last_turn_at = 0.0
-        self._starts_within = min(_LATEST_START_SECONDS, _wire.lease_seconds(options.terms))
+        self._starts_within = min(_LATEST_START_SECONDS, wire.lease_seconds(options.terms))
 
         # The jobs that are queued or running, by serial.
         self._active: dict[int, Held] = {}
@@ -270,7 +271,7 @@ class Supervisor:
         if wanted <= 0 or self._is_halted:
             return 0
         left = self._options.limit - self._started - self._unstarted_or_running
-        return int(max(0, min(wanted, left, _wire.MAX_BATCH_CLAIMS)))
+        return int(max(0, min(wanted, left, wire.MAX_BATCH_CLAIMS)))
 
     def _target_depth(self) -> int:
         now = time.monotonic()
@@ -365,7 +366,7 @@ class Supervisor:
         deadline = time.monotonic() + min(TURN_SECONDS, self._options.patience or math.inf)
         while not self._is_at_rest or not self._ready:
             if time.monotonic() > deadline or not await self._tasks.sleep(_POLL_SECONDS):
-                await self._finisher.end(job, _wire.RELEASE)
+                await self._finisher.end(job, wire.RELEASE)
                 return
         if await self._renew(job, alone=True):
             self._preparing += 1
@@ -375,7 +376,7 @@ class Supervisor:
 
     async def _renew(self, job: Held, **keys: bool) -> bool:
         """Return whether the job's shard has confirmed its claim."""
-        request = endings.end_one(_wire.RENEW, job.claimed) | keys
+        request = endings.end_one(wire.RENEW, job.claimed) | keys
         with suppress(Timeout, *DROPS_JOB):
             await self._tasks.unless_stopping(endings.send(request), self._starts_within)
             return True
@@ -387,7 +388,7 @@ class Supervisor:
         if not jobs or not may_start:
             self._finisher.hand_back(jobs)
             return
-        pack, now = _wire.packer.pack, time.monotonic()
+        pack, now = wire.packer.pack, time.monotonic()
         encoded = [
             pack(
                 (
@@ -509,7 +510,7 @@ class Supervisor:
             self.on_claim_lost()
         else:
             self._results_refused = True
-            self._failures.fail(job, _blame.with_host(f"its results were refused: {error}"))
+            self._failures.fail(job, blame.with_host(f"its results were refused: {error}"))
 
     def on_claim_lost(self) -> None:
         self._take_back()  # their claims may be lost too
@@ -546,7 +547,7 @@ class Supervisor:
         job = self._active.pop(serial, None)
         if job is not None and self._interruption is not None:
             ending = {"interrupted": True, "error": self._interruption}
-            tasks.spawn(self._finisher.end(job, _wire.RELEASE, **ending))
+            tasks.spawn(self._finisher.end(job, wire.RELEASE, **ending))
         elif job is not None and (tasks.is_stopping or child.overran not in (None, serial)):
             self._finisher.hand_back([job])
         elif job is not None:

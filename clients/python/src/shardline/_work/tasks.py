@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from .._call import Steps
+from .._transport.call import Steps
 from ..aio import Space
 from ..errors import Timeout
 

@@ -1,0 +1,1 @@
+"""`load` and `table`, and running the `shardline` program that they need."""

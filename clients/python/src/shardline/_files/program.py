@@ -1,0 +1,222 @@
+"""Runs the `shardline` program, which alone knows how to read and write files of tuples."""
+
+from __future__ import annotations
+
+import base64
+import importlib.metadata
+import io
+import json
+import math
+import os
+import re
+import shutil
+import socket
+import subprocess
+import tempfile
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from typing import IO, ClassVar
+
+from .. import errors
+from .._requests.fields import decode_pattern, encode_pattern
+from .._requests.ranges import Range
+from .._transport import lifecycle
+from .._transport.call import seconds
+from .._transport.lifecycle import Client
+from .._transport.owner import TRUST_VARIABLE
+from .streams import Streams
+
+Feed = Callable[[IO[bytes]], object]
+"""Writes the program's standard input."""
+
+# The program bounds each request, where a call without a timeout should outlast any outage.
+_NO_TIMEOUT_SECONDS = 366 * 86400.0
+_REFUSAL_SECONDS = 30
+_EXIT_REFUSED, _EXIT_FAILED = 2, 4
+_ERROR = re.compile(r"^shardline error (\w+): (.*)", re.MULTILINE | re.DOTALL)
+_KINDS = {int: "int", float: "float", str: "string", bytes: "bytes", bool: "bool", object: "any"}
+
+
+def find_program() -> str:
+    """Return $SHARDLINE_BIN, the program that came in this package's wheel, or the one on PATH."""
+    program = shutil.which(os.environ.get("SHARDLINE_BIN") or _installed_program() or "shardline")
+    if program is None:
+        raise FileNotFoundError(
+            "no shardline program was found: install a wheel that contains it, "
+            "or put it on PATH, or its path in SHARDLINE_BIN"
+        )
+    return program
+
+
+def _installed_program() -> str | None:
+    for package in importlib.metadata.distributions(name="shardline"):
+        for file in package.files or ():
+            if file.parts[-2:] == ("bin", "shardline"):
+                return str(file.locate())
+    return None
+
+
+class Command:
+    """Runs the program against a space. Any thread may `stop` it, which is final."""
+
+    # Set in a child of `space.work`. It gets the space and the time-out, and may wait.
+    before_run: ClassVar[Callable[[str, float], None] | None] = None
+
+    def __init__(self, client: Client, space: str, timeout: float | None) -> None:
+        self._client, self._space = client, space
+        self._timeout = _NO_TIMEOUT_SECONDS if timeout is None else seconds("timeout", timeout)
+        self._lock = threading.RLock()
+        self._process: subprocess.Popen[bytes] | None = None
+        self._is_stopped = False
+        self.variables: dict[str, str] = {}
+
+    def interrupt(self) -> None:
+        """Tell the program to end. A signal handler may do this, but could not wait for it."""
+        with self._lock:
+            was_stopped, self._is_stopped = self._is_stopped, True
+        if (
+            self._process is not None and not was_stopped
+        ):  # a second signal would not let it tidy up
+            self._process.terminate()
+
+    def stop(self) -> None:
+        """Interrupt the program, and return once it has ended."""
+        self.interrupt()
+        if self._process is not None:
+            self._process.wait()
+
+    def _stop_if_running(self) -> None:
+        """A run that has ended by itself leaves the command free to run again."""
+        if self._process is not None and self._process.returncode is None:
+            self.stop()
+
+    @contextmanager
+    def run(
+        self, arguments: Sequence[str], feed: Feed | None = None
+    ) -> Iterator[tuple[IO[bytes], list[str]]]:
+        """Give the program's output and its notes, or raise its error.
+
+        No pipe is used. A child that `space.work` forks meanwhile would keep one open for ever.
+        The output's file has no name, so a killed process does not leave it behind.
+        """
+        if Command.before_run is not None:
+            Command.before_run(self._space, self._timeout)
+        with ExitStack() as stack:
+            output = stack.enter_context(tempfile.TemporaryFile())
+            sink, stdin = map(stack.enter_context, socket.socketpair())
+            source, stderr = map(stack.enter_context, socket.socketpair())
+            environment = stack.enter_context(self._environment())
+            lifecycle.before_closing[self.interrupt] = self._client
+            stack.callback(lifecycle.before_closing.pop, self.interrupt, None)
+            stack.callback(self._stop_if_running)
+            timeout = f"--timeout={math.ceil(self._timeout * 1000) or 1}ms"
+            with self._lock:
+                if self._is_stopped or self._client.closed:
+                    raise errors.Closed("the client was closed")
+                self._process = process = subprocess.Popen(
+                    [find_program(), "--error-code", timeout, *arguments],
+                    stdin=stdin.fileno(),
+                    stdout=output,
+                    stderr=stderr.fileno(),
+                    env=environment,
+                    close_fds=False,  # so that Popen needs no pipe either
+                )
+            streams = Streams(process, sink, source)
+            stdin.close()
+            stderr.close()
+            try:
+                if feed is not None:
+                    self._feed(feed, streams)
+                streams.wait()
+            except BaseException:
+                self.interrupt()
+                streams.wait()  # unread messages could keep it from ending
+                raise
+            output.seek(0)
+            notes = streams.messages.decode(errors="replace")
+            if process.returncode != 0:
+                raise self._error(process.returncode, notes)
+            yield output, notes.splitlines()
+
+    @contextmanager
+    def _environment(self) -> Iterator[dict[str, str]]:
+        """Give the program this client's own settings, with the token kept off the disk."""
+        target = self._client.target
+        settings = {k: v for k, v in os.environ.items() if not k.startswith("SHARDLINE_")} | {
+            "SHARDLINE_ADDR": ",".join(target.addresses),
+            "SHARDLINE_SPARE_ADDR": ",".join(self._client.book.read()),
+            "SHARDLINE_ADDR_FILE": target.address_file,
+            "SHARDLINE_SPACE": self._space,
+            "SHARDLINE_TOKEN": target.token,
+            "SHARDLINE_CLUSTER": f"{self._client.cluster or 0:x}",
+            TRUST_VARIABLE: os.environ.get(TRUST_VARIABLE, ""),
+            **self.variables,
+        }
+        if not target.ca:
+            yield settings
+            return
+        with tempfile.NamedTemporaryFile("w", prefix="shardline-ca-") as authority:
+            json.dump({"ca": target.ca}, authority)
+            authority.flush()
+            yield settings | {"SHARDLINE_CREDENTIALS": authority.name}
+
+    def _feed(self, feed: Feed, streams: Streams) -> None:
+        try:
+            with io.BufferedWriter(streams) as sink:
+                feed(sink)
+            streams.end_input()
+        except ConnectionError:
+            # The program closes its input only as it ends, and then its own error says why.
+            if streams.wait(1) is None:
+                raise
+        except Exception:
+            # A signal would leave the load unfinished, and so hold up `wait`. No format ends
+            # with a NUL, so the program refuses its input instead, as it does a broken file.
+            with suppress(OSError):
+                if streams.send(b"\0", _REFUSAL_SECONDS):
+                    streams.end_input()
+                    streams.wait(_REFUSAL_SECONDS)
+            raise
+
+    def _error(self, status: int, notes: str) -> errors.ShardlineError:
+        found = _ERROR.search(notes)
+        if found is None:
+            return errors.OutcomeUnknown(f"the program ended with status {status}: {notes.strip()}")
+        error = errors.from_code(found[1], found[2].strip())
+        has_changed_something = status == _EXIT_FAILED or "stopped partway" in found[2]
+        if status == _EXIT_REFUSED or not has_changed_something:
+            return errors.Closed("the client was closed") if self._is_stopped else error
+        unknown = errors.OutcomeUnknown(str(error))
+        unknown.__cause__ = error
+        return unknown
+
+
+def kind_name(kind: object) -> str:
+    """Return the program's name for one of the wildcards."""
+    if not isinstance(kind, type) or kind not in _KINDS:
+        raise errors.Invalid(f"{kind!r} is not int, float, str, bytes, bool or shardline.ANY")
+    return _KINDS[kind]
+
+
+def pattern_to_json(pattern: Sequence[object]) -> str:
+    return json.dumps([field_to_json(field) for field in decode_pattern(encode_pattern(pattern))])
+
+
+def field_to_json(field: object) -> object:
+    if isinstance(field, Range):
+        bounds = {name: field_to_json(bound) for name, bound in field._given()}
+        return {"any": _KINDS[field.kind], **bounds}
+    if isinstance(field, type):
+        return {"any": _KINDS[field]}
+    if isinstance(field, (bytes, bytearray)):
+        return {"bytes": base64.b64encode(field).decode()}
+    if isinstance(field, float) and not math.isfinite(field):
+        return {"float": str(field)}
+    return field
+
+
+def pattern_from_json(fields: Sequence[object]) -> tuple[object, ...]:
+    """Read a pattern of names and wildcards, as a load prints it."""
+    kinds = {name: kind for kind, name in _KINDS.items()}
+    return tuple(kinds[field["any"]] if isinstance(field, dict) else field for field in fields)

@@ -1,0 +1,1 @@
+"""Claims, their results, and the `jobs` loop with its health rules."""

@@ -1,0 +1,68 @@
+"""What a failed try records, and which errors are not the job's fault."""
+
+from __future__ import annotations
+
+import signal
+import socket
+
+from .._transport import wire
+from ..errors import Closed, DiskFull, LoopError, OutcomeUnknown, Overloaded, Unavailable
+
+# The cluster's own troubles, which must not park a good job.
+TROUBLES = (DiskFull, OutcomeUnknown, Overloaded, Unavailable)
+_CAUSE_BYTES = 1000
+# The statuses with which a signal handler usually exits.
+_CLEAN_EXITS = (None, 0, *(128 + number for number in (signal.SIGINT, signal.SIGTERM)))
+
+
+def is_jobs_error(error: BaseException | None) -> bool:
+    """Return whether error is an ordinary exception that the job may have caused."""
+    return isinstance(error, Exception) and not isinstance(error, (Closed, LoopError, *TROUBLES))
+
+
+def is_failed_exit(error: BaseException) -> bool:
+    return isinstance(error, SystemExit) and error.code not in _CLEAN_EXITS
+
+
+def is_cancellation(error: BaseException) -> bool:
+    """Return whether error may be a shutdown, or a time limit that the job will meet every time."""
+    others = Exception, SystemExit, KeyboardInterrupt, GeneratorExit
+    return not isinstance(error, others) and not _follows_ctrl_c(error)
+
+
+def _follows_ctrl_c(error: BaseException | None) -> bool:
+    """`asyncio.run` cancels its main task on Ctrl-C, and the others as KeyboardInterrupt passes."""
+    runner = getattr(getattr(signal.getsignal(signal.SIGINT), "func", None), "__self__", None)
+    if getattr(runner, "_interrupt_count", 0):
+        return True
+    while error is not None and not isinstance(error, KeyboardInterrupt):
+        error = error.__context__
+    return error is not None
+
+
+def describe(error: BaseException, skipped_frames: int = 0) -> str:
+    """Return the error, the host, and as much of the traceback's end as a try can keep."""
+    import traceback
+
+    frames = error.__traceback__
+    for _ in range(skipped_frames):
+        frames = frames and frames.tb_next
+    lines = traceback.format_exception(type(error), error, frames)
+    cause = traceback.format_exception_only(type(error), error)
+    try:
+        summary = f"{type(error).__name__}: {error}"
+    except Exception:
+        summary = cause[-1].strip()
+    heading = with_host(summary)
+    trace = "".join(lines[: -len(cause)] if lines[-len(cause) :] == cause else lines).rstrip()
+    room = wire.MAX_ERROR_BYTES - len(heading.encode()) - 1
+    ending = trace.encode(errors="replace")[-room:].decode(errors="ignore")
+    return f"{heading}\n{ending}".rstrip()
+
+
+def with_host(cause: str) -> str:
+    return clip(f"{clip(cause, _CAUSE_BYTES)}\non host {socket.gethostname()}")
+
+
+def clip(reason: object, size: int = wire.MAX_ERROR_BYTES) -> str:
+    return str(reason).encode(errors="replace")[:size].decode(errors="ignore")

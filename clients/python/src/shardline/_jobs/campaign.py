@@ -1,0 +1,231 @@
+"""A loop's view of its bag: waiting for jobs, and knowing when the campaign is really done."""
+
+from __future__ import annotations
+
+import math
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from .._log import warn
+from .._requests import operations
+from .._requests.fields import as_fields, decode_pattern, encode_pattern
+from .._requests.held import Listing
+from .._requests.operations import Counts, Fields, new_call
+from .._transport import wire
+from .._transport.call import Steps, ignore, seconds
+from .._transport.wire import Message
+from ..errors import Invalid, JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout, Unfinished
+from . import claims, survey
+from .claims import Claimed
+from .reads import Reads
+from .retry import LONGEST_PAUSE, WAITS, insist, insist_on
+
+FIRST_JOB_SECONDS = 30.0
+COUNT_SECONDS = 5.0
+_LOOK_AGAIN_SECONDS = 1.0
+# A loop that is younger than this would feel a delay in asking whether it is done.
+_YOUNG_SECONDS = 0.25
+
+Stages = Fields | Sequence[Fields]
+"""The pattern of an earlier stage, or several in any order."""
+
+
+class Options(NamedTuple):
+    space: str
+    pattern: bytes
+    terms: Message
+    reads: Reads
+    limit: float
+    idle_timeout: float | None
+    until_done: bool
+    # The patterns of earlier stages.
+    after: list[bytes]
+
+    @property
+    def patience(self) -> float | None:
+        """How long a job may wait for its turn or its reads, lest that use up its maximum age."""
+        if "max_age_ms" not in self.terms:
+            return None
+        return min(float(self.terms["max_age_ms"]) / 4000, wire.lease_seconds(self.terms))
+
+
+def check_options(
+    space: str,
+    pattern: Fields,
+    terms: Message,
+    reads: Iterable[Fields],
+    limit: int | None,
+    idle_timeout: float | None,
+    until_done: bool,
+    after: Stages,
+) -> Options:
+    if after and not until_done:
+        raise Invalid("after= says when the loop is done, so it needs until_done=True")
+    return Options(
+        space,
+        encode_pattern(pattern),
+        terms,
+        Reads(reads, pattern),
+        math.inf if limit is None else operations.positive("limit", limit, 1 << 63),
+        None if idle_timeout is None else seconds("idle_timeout", idle_timeout),
+        until_done,
+        _encode_stages(after),
+    )
+
+
+def wait(space: str, pattern: Fields, after: Stages, timeout: float | None) -> Steps[None]:
+    """Return once no match is left, and no earlier stage could make one."""
+    call = new_call(space, _wait_request(_encode_stages(after), encode_pattern(pattern)), ignore)
+    call.timeout = None if timeout is None else seconds("timeout", timeout)
+    yield call
+
+
+def _wait_request(after: list[bytes], pattern: bytes) -> Message:
+    return {"op": wire.WAIT, "pattern": pattern, **({"after": after} if after else {})}
+
+
+def _seconds_until(deadline: float) -> float | None:
+    return None if deadline == math.inf else max(0.0, deadline - time.monotonic())
+
+
+def _encode_stages(after: Stages) -> list[bytes]:
+    given = as_fields(after)
+    is_one = bool(given) and not isinstance(given[0], (tuple, list))
+    return [encode_pattern(stage) for stage in ([given] if is_one else given)]
+
+
+class Campaign:
+    """Follows "When a loop is done" in docs/workers.md."""
+
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self._began = time.monotonic()
+        # The stages that are not yet known to have had a job.
+        self._unbegun = [*options.after, options.pattern]
+        self._not_idle_before = -math.inf
+        # Whether the last claim ended because all stages had begun and run out.
+        self._has_seen_end = False
+
+    def expect_job_in(self, delay: float) -> None:
+        """Keep the loop from counting as idle while a job that failed in it is delayed."""
+        self._not_idle_before = max(self._not_idle_before, time.monotonic() + delay)
+
+    def claim(self, most: int, terms: Callable[[], Message]) -> Steps[list[Claimed]]:
+        """Wait for jobs. Return none if the loop is done or idle, which `check_end` confirms."""
+        options = self.options
+        idle_timeout = options.idle_timeout
+        idle_at = max(time.monotonic(), self._not_idle_before)
+        idle_at += math.inf if idle_timeout is None else idle_timeout
+        self._has_seen_end = False
+        troubled_at = None
+        while True:
+            try:
+                granted = yield from self._claim_while_busy(most, terms, idle_at)
+            except Timeout:
+                return []
+            except WAITS:
+                # Only the cluster can say that there is no job. Each claim that it leaves
+                # unanswered keeps a slot, so they last longer and longer.
+                troubled_at = troubled_at or time.monotonic()
+                yield LONGEST_PAUSE
+                idle_at = max(idle_at, 2 * time.monotonic() - troubled_at)
+                continue
+            except NoSpace:  # an emptied space has a new ID, and a dropped one fails the lookup
+                yield from insist_on(partial(operations.lookup, options.space))
+                continue
+            if granted:
+                self._unbegun = [stage for stage in self._unbegun if stage != options.pattern]
+            self._has_seen_end = not granted and not self._unbegun
+            if granted or not self._unbegun or time.monotonic() >= idle_at:
+                return granted
+            # The first jobs may have come since that answer, so a loop that finds them asks again.
+            yield from self._await_first_jobs()
+
+    def _claim_while_busy(
+        self, most: int, terms: Callable[[], Message], idle_at: float
+    ) -> Steps[list[Claimed]]:
+        """Keep a claim waiting. With until_done, give it up once all stages have run out."""
+        options, asked_at = self.options, time.monotonic()
+        call = claims.claim(options.space, options.pattern, most, terms(), None, options.reads)
+        if options.until_done:
+            call.until_done = _wait_request(options.after, options.pattern)
+            call.asks_at_once = not self._unbegun and asked_at - self._began < _YOUNG_SECONDS
+        call.timeout = _seconds_until(idle_at)
+        return claims.without_stale_reads((yield call), asked_at)
+
+    def check_end(self) -> Steps[Counts | None]:
+        """Raise if the campaign is not really done, and log how many jobs are parked."""
+        yield from self._refuse_twins()
+        if self.options.until_done and not self._has_seen_end:
+            raise Unfinished("no job came within idle_timeout, but the campaign is not done")
+        counts = yield from self.count()
+        if counts is not None and counts.parked:
+            pattern = survey.describe(self.options.pattern)
+            warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
+        return counts
+
+    def count(self, timeout: float = COUNT_SECONDS) -> Steps[Counts | None]:
+        """Count the campaign's jobs, or return None if the cluster does not answer."""
+        call = survey.count(self.options.space, self.options.pattern)
+        call.timeout = timeout
+        try:
+            counts: Counts = yield call
+        except ShardlineError:
+            return None
+        return counts
+
+    def count_unless_waiting(self) -> Steps[Counts | None]:
+        """Return None if a job is waiting, since a count of a full bag may be a long search."""
+        call = new_call(self.options.space, {"op": wire.RDP, "pattern": self.options.pattern}, dict)
+        call.timeout = COUNT_SECONDS
+        try:
+            found = yield call
+        except ShardlineError:
+            return None
+        return None if found.get("count") else (yield from self.count())
+
+    def count_fresh(self, counts: Counts, enough: int) -> Steps[int]:
+        """Count the jobs that wait or are claimed for a first try, until there are enough."""
+        fresh = counts.waiting
+        listing = Listing(self.options.space, decode_pattern(self.options.pattern))
+        with suppress(ShardlineError):
+            while fresh < enough <= counts.waiting + counts.claimed and not listing.done:
+                call = listing.next_page()
+                call.timeout = COUNT_SECONDS
+                page = yield call
+                fresh += sum(job.tries == 1 for job in page)
+        return fresh
+
+    def _await_first_jobs(self) -> Steps[None]:
+        """Note which stages have begun. If one has not, pause."""
+        found = yield from insist(partial(survey.has_had_job, self.options.space, self._unbegun))
+        expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
+        pasts = dict(zip(self._unbegun, found, strict=True))
+        # Where the cluster cannot tell, the loop's own jobs speak for the stages that make them.
+        begun = (True, None) if pasts.get(self.options.pattern, True) else (True,)
+        self._unbegun = [stage for stage, past in pasts.items() if past not in begun]
+        if not self._unbegun:
+            return
+        yield from self._refuse_twins()
+        if expired:
+            is_sure = pasts[self._unbegun[0]] is not None
+            past = "none ever has" if is_sure else "the cluster knows of none that ever has"
+            raise NoJobs(
+                f"no job matched {survey.describe(self._unbegun[0])} in the space "
+                f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and {past}; "
+                "check its values, and compare its types with the bags of `shardline status`"
+            )
+        yield _LOOK_AGAIN_SECONDS
+
+    def _refuse_twins(self) -> Steps[None]:
+        options = self.options
+        twin = yield from insist(partial(survey.find_twin, options.space, options.pattern))
+        if twin is not None:
+            raise JobsLeft(
+                f"jobs such as {twin!r:.200} are still waiting, and differ from "
+                f"{survey.describe(self.options.pattern)} only by int against float; "
+                "write them with one type, or put shardline.ANY in that field"
+            )

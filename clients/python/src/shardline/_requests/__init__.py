@@ -1,0 +1,1 @@
+"""The requests that both APIs send, and the values in them."""

@@ -1,0 +1,52 @@
+"""Priorities and delays. A schedule is a map that stands before the tuples that it applies to."""
+
+from __future__ import annotations
+
+import math
+import operator
+
+from .._transport import wire
+from .._transport.call import seconds
+from .._transport.wire import Message
+from ..errors import Invalid
+from .fields import decode_all
+
+# The schedule of plain tuples, which ends another's effect.
+_PLAIN = b"\x80"
+_DAY_SECONDS = 86400
+
+
+def check_priority(priority: int) -> int:
+    if not hasattr(priority, "__index__") or not 0 <= priority <= wire.MAX_PRIORITY:
+        raise Invalid(f"priority is a whole number from 0 to {wire.MAX_PRIORITY}, not {priority!r}")
+    return operator.index(priority)
+
+
+def delay_millis(delay: float) -> int:
+    if seconds("delay", delay) > wire.MAX_DELAY_DAYS * _DAY_SECONDS:
+        raise Invalid(f"delay may be at most {wire.MAX_DELAY_DAYS} days, not {delay!r} seconds")
+    return math.ceil(delay * 1000)
+
+
+def encode(priority: int, delay: float) -> bytes:
+    """Return a checked schedule, which is empty for plain tuples."""
+    if priority == 0 and delay == 0:
+        return b""
+    keys = {"priority": check_priority(priority), "delay_ms": delay_millis(delay)}
+    # Zeros are left out, because a named request must have the same bytes from every client.
+    encoded: bytes = wire.packer.pack({key: value for key, value in keys.items() if value})
+    return encoded
+
+
+def enclose(schedule: bytes, tuples: bytes | bytearray) -> bytes | bytearray:
+    """Return the tuples with a schedule that applies to them alone."""
+    return schedule + tuples + _PLAIN if schedule and tuples else tuples
+
+
+def tuples_of(batch: bytes) -> list[tuple[object, ...]]:
+    """Decode a request's tuples, without their schedules."""
+    return [item for item in decode_all(batch) if not isinstance(item, dict)]
+
+
+def is_in(request: Message) -> bool:
+    return any(isinstance(item, dict) for item in decode_all(request.get("tuples", b"")))

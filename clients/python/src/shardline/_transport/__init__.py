@@ -1,0 +1,1 @@
+"""The connection to a cluster: dialling, framing, retries and failover."""

@@ -1,0 +1,118 @@
+"""One request, as the caller and the engine share it."""
+
+from __future__ import annotations
+
+import copy
+import math
+from collections.abc import Callable, Generator
+from typing import Any, Generic, TypeVar
+
+from ..errors import Closed, Invalid, ShardlineError
+from .wire import Message
+
+T = TypeVar("T")
+
+
+class Call(Generic[T]):
+    """A request and, once `notify` has been called, its reply or error.
+
+    The caller fills it in and then leaves it to the engine, which calls `notify`
+    exactly once. `parse` runs on the caller's thread.
+    """
+
+    notify: Callable[[], object]
+    reply: Message | None = None
+    error: ShardlineError | None = None
+
+    space: str | None = None
+    timeout: float | None = None
+    # For a claim: a wait request. The claim ends with an empty reply once that is answered.
+    until_done: Message | None = None
+    # Whether that wait goes with the claim, and not only once the claim has blocked for a while.
+    asks_at_once = False
+    # For a finish that claims the next job: the reply is put here, and the job is
+    # released unless the caller pops it soon.
+    spare: list[Message] | None = None
+
+    # For a take: its tuples are not wanted, so they are never written back.
+    discards = False
+
+    # For the end of a claim that its caller has let go of: a time-out ends only the caller's wait.
+    must_be_sent = False
+
+    # For a request with keys that an earlier cluster version would ignore: the one that it needs.
+    needs_version = 1
+
+    # For a named claim: whether its caller has got the jobs, or None while that is open.
+    delivered: bool | None = None
+
+    # The rest is the engine's.
+    # The node has been asked for the cluster's version since this call began.
+    knows_version = False
+    deadline = math.inf
+    sent = False
+    resent = False
+    given_up = False
+    # It has been cancelled only so that another blocked call can have its slot for a while.
+    yields_slot = False
+    ended = False
+    # The caller will not see the reply, so whatever it took must be put back.
+    orphaned = False
+    # What a confirmed cancellation is reported as, if not as a time-out.
+    if_cancelled: Message | ShardlineError | None = None
+    companion: Call[Any] | None = None
+    on_settled: Callable[[], object] | None = None
+    # The space ID came from the cache, so it may be older than this call.
+    cached_space = False
+    # For a take that has won: one item, for which its caller and a close race.
+    prize: list[bool] | None = None
+
+    def __init__(self, request: Message, parse: Callable[[Message], T]) -> None:
+        self.request = request
+        self.parse = parse
+
+    def anew(self) -> Call[T]:
+        """Return a call that makes the same request, for one that has not been submitted."""
+        twin = copy.copy(self)
+        twin.request = dict(self.request)
+        return twin
+
+    def win_prize(self) -> bool:
+        """Return whether the tuples are this thread's to deal with. At most one is told so."""
+        try:
+            return self.prize is None or self.prize.pop()  # atomic
+        except IndexError:
+            return False
+
+    def collect(self) -> T:
+        """Return the result of a call that has its reply."""
+        assert self.reply is not None
+        if not self.win_prize():
+            raise Closed("the client was closed")
+        return self.parse(self.reply)
+
+    def settle(self) -> None:
+        if self.on_settled is not None:
+            self.on_settled()
+
+    def failure(self) -> ShardlineError:
+        assert self.error is not None
+        return self.error
+
+
+Steps = Generator[Call[Any] | float, Any, T]
+"""Logic that both APIs share. It yields a call and gets its result, or yields seconds to sleep."""
+
+
+def ignore(_reply: object = None) -> None:
+    """Parse a reply that carries nothing, or notify nobody."""
+
+
+def seconds(name: str, value: float) -> float:
+    """Check a duration that a user gave."""
+    try:
+        if value >= 0:
+            return float(value)
+    except TypeError:
+        pass
+    raise Invalid(f"{name} must be a number of seconds, at least 0, not {value!r}")

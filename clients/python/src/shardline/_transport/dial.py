@@ -1,0 +1,271 @@
+"""Where the cluster is, and how to open a connection to one of its nodes."""
+
+from __future__ import annotations
+
+import contextlib
+import copy
+import os
+import socket
+import time
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, NamedTuple
+
+from .. import errors
+from . import owner, wire
+from .addresses import AddressBook
+from .fork import no_fork
+
+if TYPE_CHECKING:
+    import ssl
+
+DEFAULT_ADDRESS = "127.0.0.1:7400"
+# Every node's certificate carries this name, whatever its address.
+_CERTIFICATE_NAME = "shardline"
+_BAD_DATES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED
+_REDIRECT_TRIES = 4
+# A node gets this long for each step of connecting, doubling with each one that fails to.
+_LEAST_WAIT = 0.5
+_MOST_WAIT = 16.0
+_TRIAL_WAIT = 5.0
+
+Addresses = str | Sequence[str] | None
+Path = str | os.PathLike[str] | None
+
+
+class Untrusted(errors.Unauthorized):
+    """A node's certificate is not this cluster's."""
+
+
+class Target(NamedTuple):
+    """Everything needed to connect. It can be pickled."""
+
+    addresses: tuple[str, ...]
+    token: str
+    ca: str  # PEM; empty for no TLS
+    address_file: str = ""  # the connection file, if the addresses came from it
+
+
+def find_target(addresses: Addresses, token: str | None, credentials: Path) -> Target:
+    """Take each setting from its argument, else the environment, else the connection file."""
+    path = credentials or os.environ.get("SHARDLINE_CREDENTIALS")
+    saved = _read_connection_file(path) if path else Target((), "", "")
+    given = addresses or os.environ.get("SHARDLINE_ADDR") or saved.addresses or DEFAULT_ADDRESS
+    listed = given.replace(",", " ").split() if isinstance(given, str) else given
+    cleaned = tuple(map(str, listed))
+    for address in cleaned or ("",):
+        _split(address)
+    token = token or os.environ.get("SHARDLINE_TOKEN") or saved.token
+    address_file = os.path.abspath(path) if path and given is saved.addresses else ""
+    return Target(cleaned, token, saved.ca, address_file)
+
+
+def find_cluster(target: Target) -> int | None:
+    """Return the cluster of the worker that runs this program, if target shares its addresses."""
+    number, has_addresses, addresses = os.environ.get("SHARDLINE_CLUSTER", "").partition("@")
+    try:
+        cluster = int(number or "0", 16) or None
+    except ValueError:
+        raise errors.Invalid(f"SHARDLINE_CLUSTER is not a cluster's number: {number!r}") from None
+    is_elsewhere = has_addresses and set(addresses.split(",")).isdisjoint(target.addresses)
+    return None if is_elsewhere else cluster
+
+
+def find_space(name: str | None) -> str:
+    return (os.environ.get("SHARDLINE_SPACE") or "default") if name is None else name
+
+
+def _read_connection_file(path: str | os.PathLike[str]) -> Target:
+    import json
+
+    try:
+        with open(path, "rb") as file:
+            saved = json.load(file)
+        return Target(tuple(saved.get("addrs") or ()), saved.get("token", ""), saved.get("ca", ""))
+    except (OSError, ValueError, AttributeError, TypeError) as error:
+        raise errors.Invalid(f"cannot read the connection file {path}: {error}") from None
+
+
+def _split(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (port.isdecimal() and 0 < int(port) < 65536) or "/" in host:
+        raise errors.Invalid(f"{address!r} is not an address of the form host:port")
+    return host.strip("[]") or "127.0.0.1", int(port)
+
+
+def _tls_context(ca: str) -> ssl.SSLContext:
+    import ssl
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_verify_locations(cadata=ca)
+    except (ssl.SSLError, TypeError) as error:
+        raise errors.Invalid(f'the connection file\'s "ca" is no certificate: {error}') from None
+    return context
+
+
+class Dialer:
+    """Opens connections, one at a time, to the nodes of one cluster."""
+
+    def __init__(
+        self, target: Target, cluster: int | None = None, book: AddressBook | None = None
+    ) -> None:
+        self._book = book or AddressBook()
+        self.addresses = list(dict.fromkeys((*target.addresses, *self._book.read())))
+        # The socket being opened, so that a forked child can close its copy.
+        self.socket: socket.socket | None = None
+        self._target = target
+        with no_fork:
+            self._tls = _tls_context(target.ca) if target.ca else None
+        # Every read and write of this dialer's sockets goes inside it.
+        self.tls_calls = no_fork if target.ca else contextlib.nullcontext()
+        self._checks_owner = not target.ca and os.environ.get(owner.TRUST_VARIABLE) != "1"
+        # The number of the only cluster that may serve, once that is known.
+        self.cluster = cluster
+        self._last = ""
+        # An address that the next round of tries begins with.
+        self.preferred = ""
+        # The addresses that have been tried, the latest last.
+        self._tried: tuple[str, ...] = ()
+        self._wait = _LEAST_WAIT
+        # How long the last connection took to open.
+        self.greeting_seconds = 0.0
+
+    def candidates(self) -> list[str]:
+        """Take the nodes in turn, since several may accept a client that they cannot serve.
+
+        Those never tried come first, and are shuffled so that clients spread out.
+        A firewall may hide all but those that the user gave. So they come next after the first,
+        and before all others until a connection has been made.
+        """
+        turns = {each: turn for turn, each in enumerate((*self._tried, self._last))}
+        order = sorted(self.addresses, key=lambda each: (turns.get(each, -1), os.urandom(4)))
+        free = 1 if self._last else 0
+        order[free:] = sorted(order[free:], key=lambda each: each not in self._target.addresses)
+        preferred, self.preferred = self.preferred, ""
+        return list(dict.fromkeys((preferred, *order))) if preferred else order
+
+    def learn(self, addresses: Sequence[str]) -> None:
+        """Replace the addresses that nodes have named."""
+        self.addresses = list(dict.fromkeys((*self._target.addresses, *addresses)))
+        self._book.write(list(dict.fromkeys((*addresses, *self._target.addresses))))
+
+    def read_addresses_again(self) -> None:
+        """Follow a cluster to other hosts, which a parent process or the connection file names."""
+        self.addresses = list(dict.fromkeys((*self.addresses, *self._book.read())))
+        if not self._target.address_file:
+            return
+        with contextlib.suppress(errors.Invalid):  # it may be half written
+            listed = tuple(map(str, _read_connection_file(self._target.address_file).addresses))
+            for address in listed:
+                _split(address)
+            self._target = self._target._replace(addresses=listed)
+            self.learn(self.addresses)
+
+    def for_trial(self) -> Dialer:
+        """Return a dialer that another thread may use to try a node of the same cluster."""
+        trial = copy.copy(self)
+        trial.socket, trial._wait = None, _TRIAL_WAIT
+        return trial
+
+    def first_to_answer(self, addresses: Sequence[str], hello: wire.Message) -> str:
+        """Greet the nodes in turn, and return the first that would serve, or an empty string."""
+        for address in addresses[:_REDIRECT_TRIES]:
+            self._wait = _LEAST_WAIT  # so that a dead one does not hide the next
+            with contextlib.suppress(OSError, errors.ShardlineError):
+                sock = self._open(address, hello)[0]
+                sock.close()
+                return address
+        return ""
+
+    def open(self, address: str, hello: wire.Message) -> tuple[socket.socket, wire.Message]:
+        """Connect and exchange greetings. Raises OSError, or a refusal that will not pass."""
+        sock, welcome = self._open(address, hello)
+        if not welcome.get("redirect"):
+            return sock, welcome
+        sock.close()
+        for gateway in welcome.get("addrs", ())[:_REDIRECT_TRIES]:
+            with contextlib.suppress(OSError, errors.Refused):
+                return self._open(gateway, hello)
+        return self._open(address, hello)  # it serves a client that can reach no other
+
+    def _open(self, address: str, hello: wire.Message) -> tuple[socket.socket, wire.Message]:
+        self._tried = (*(each for each in self._tried if each != address), address)
+        began = time.monotonic()
+        try:
+            connection = self._greet(address, hello)
+        except TimeoutError:
+            self._wait = min(2 * self._wait, _MOST_WAIT)
+            raise
+        self._wait, self.greeting_seconds = _LEAST_WAIT, time.monotonic() - began
+        return connection
+
+    def _greet(self, address: str, hello: wire.Message) -> tuple[socket.socket, wire.Message]:
+        if self._target.token and self._tls is not None:  # no node takes one in the clear
+            hello = {**hello, "token": self._target.token}
+        sock = self._connect(address)
+        try:
+            if self._checks_owner:
+                owner.require_own_listener(sock)
+            with self.tls_calls:
+                if self._tls is not None:
+                    sock = self._tls.wrap_socket(sock, server_hostname=_CERTIFICATE_NAME)
+                    self.socket = sock
+                sock.sendall(wire.PREAMBLE + wire.frame(hello))
+                size = wire.body_size(_read(sock, wire.HEADER_BYTES))
+                welcome = wire.parse(_read(sock, size))
+            self._accept(welcome)
+        except Exception as error:
+            sock.close()
+            # A certificate outside its dates is an outage, which time or a renewal will end.
+            is_outage = self.cluster is not None and getattr(error, "verify_code", 0) in _BAD_DATES
+            if not is_outage and (reason := getattr(error, "verify_message", None)):
+                message = f"{address}: {reason}; is the connection file this cluster's?"
+                raise Untrusted(message) from None
+            raise
+        self._last = address
+        sock.setblocking(False)
+        return sock, welcome
+
+    def _connect(self, address: str) -> socket.socket:
+        failure = OSError("the name has no address")
+        host, port = _split(address)
+        with no_fork:
+            # As bytes, the name is looked up without loading the IDNA codec.
+            found = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)
+        for family, kind, _, _, where in found:
+            sock = self.socket = socket.socket(family, kind)
+            try:
+                sock.settimeout(self._wait)
+                sock.connect(where)
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            except OSError as error:
+                sock.close()
+                failure = error
+            else:
+                return sock
+        raise failure
+
+    def _accept(self, welcome: wire.Message) -> None:
+        code, message = welcome.get("code"), welcome.get("message", "")
+        if self.cluster in (None, welcome.get("cluster")) and "addrs" in welcome:
+            self.learn(welcome["addrs"])
+        if code in ("unauthorized", "forbidden", "version"):
+            raise errors.from_code(code, message)
+        if code:
+            raise ConnectionError(message)
+        if self.cluster not in (None, welcome.get("cluster")):
+            raise errors.Invalid(
+                "the nodes now belong to another cluster than this client began with"
+            )
+        self.cluster = welcome.get("cluster")
+
+
+def _read(sock: socket.socket, size: int) -> bytearray:
+    data = bytearray()
+    while len(data) < size:
+        piece = sock.recv(size - len(data))
+        if not piece:
+            raise ConnectionError("no greeting (a node with TLS needs a connection file)")
+        data += piece
+    return data

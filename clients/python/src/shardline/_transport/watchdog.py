@@ -1,0 +1,139 @@
+"""When to ping a node, and when its silence means that it is lost."""
+
+from __future__ import annotations
+
+import enum
+
+from .clock import Clock
+
+# A node is pinged when a request has gone unanswered for this long. Each answered
+# ping doubles the wait, so blocked workers cost little.
+_FIRST_PING_AFTER = 0.2
+_BUSY_PING_EVERY = 3.5
+_IDLE_PING_EVERY = 30.0
+_LEAST_TIMEOUT = 0.4
+_MOST_TIMEOUT = 12.0
+# This outlasts the gap between pings, so that each slow pong renews the time-out.
+_TIMEOUT_LASTS = 2 * _BUSY_PING_EVERY
+# A node that is still reading says so long before this.
+_LONGEST_SEND = 30.0
+_LAST_CHANCE = 0.02
+_SLOW_LINK_BYTES_PER_SECOND = 1e6
+# What the buffers of a slow link may hold.
+_IN_TRANSIT_BYTES = 1 << 20
+
+
+class Due(enum.Enum):
+    NOTHING = enum.auto()
+    PING = enum.auto()
+    LEAVING = enum.auto()
+
+
+class PongTimeout:
+    """How long a pinged node may stay silent. It outlives a connection.
+
+    It grows on signs that nodes are slow rather than dead, or the clients of an
+    overloaded cluster would add to the load by hopping between its nodes.
+    """
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._seconds = self._until = 0.0
+
+    @property
+    def seconds(self) -> float:
+        return self._seconds if self._clock.now < self._until else _LEAST_TIMEOUT
+
+    def note_pong(self, took: float) -> None:
+        self._set(max(3 * took, self.seconds / 2, _LEAST_TIMEOUT))
+
+    def note_transfer(self, took: float) -> None:
+        """Keep what earlier silences have taught, since no pong can pass a long transfer."""
+        self._set(max(3 * took, self.seconds))
+
+    def note_silence(self) -> None:
+        self._set(2 * self.seconds)
+
+    def _set(self, seconds: float) -> None:
+        self._seconds = min(seconds, _MOST_TIMEOUT)
+        self._until = self._clock.now + _TIMEOUT_LASTS + self._seconds
+
+
+class Watchdog:
+    """Watches one connection, whose owner writes and reads the socket between two checks.
+
+    The process can be paused at any point, so a node's time starts at the check after the
+    ping was written, and it is left only at a check after its time ran out.
+    """
+
+    def __init__(self, clock: Clock, max_wait: PongTimeout, round_trip: float) -> None:
+        self._clock, self._pong_timeout = clock, max_wait
+        # The time that the greeting took, or the ping after it if that was quicker.
+        self.round_trip = round_trip
+        self._ping_every = _FIRST_PING_AFTER
+        self._quiet_since = clock.now
+        self._unanswered_bytes = 0
+        self._pinging = False
+        self._pinged_at: float | None = None
+        self._bytes_ahead = 0
+        self._leave_at: float | None = None
+
+    @property
+    def is_distant(self) -> bool:
+        return self.round_trip > _FIRST_PING_AFTER
+
+    def sent(self, size: int) -> None:
+        if not self._unanswered_bytes:
+            self._quiet_since = self._clock.now
+        self._unanswered_bytes += size
+        self._ping_every = _FIRST_PING_AFTER
+
+    def heard(self, is_answer: bool) -> None:
+        """Note input. Receipts and the first parts of a frame are no answer."""
+        now = self._quiet_since = self._clock.now
+        self._unanswered_bytes = 0
+        if not is_answer:
+            self._pong_timeout.note_transfer(now - (self._pinged_at or now))
+        elif self._pinged_at is not None:
+            self._pong_timeout.note_pong(now - self._pinged_at)
+        self._pinging, self._pinged_at, self._leave_at = False, None, None
+
+    def drained(self, bytes_left: int) -> None:
+        """A ping that is behind a large request is not late while that is still being taken."""
+        if self._pinging:
+            self._pinged_at, self._leave_at = None, None
+            self._bytes_ahead = bytes_left + _IN_TRANSIT_BYTES
+
+    def check(self, waiting: bool, holding: bool, unwritten: int) -> tuple[Due, float]:
+        """Return what to do now, and when to check again."""
+        now = self._clock.now
+        if not self._pinging:
+            if now < (ping_at := self._next_ping(waiting, holding)):
+                return Due.NOTHING, ping_at
+            self._pinging, self._bytes_ahead = True, max(self._unanswered_bytes, unwritten)
+            self._ping_every = min(2 * self._ping_every, _BUSY_PING_EVERY)
+            return Due.PING, now
+        if self._pinged_at is None:
+            self._pinged_at = now
+        if self._leave_at is None:
+            max_wait = self._pong_timeout.seconds if waiting or holding else _MOST_TIMEOUT
+            # The link is taken to be slower after each silence, so that a resend ends at last.
+            slowness = max_wait / _LEAST_TIMEOUT if waiting else 1
+            sending = slowness * self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
+            pong_by = self._pinged_at + max_wait + min(sending, _LONGEST_SEND)
+            if self.is_distant:
+                pong_by += 2 * self.round_trip
+            if now < pong_by:
+                return Due.NOTHING, pong_by
+            # Waking late is a sign of a starved machine, on which the node may be starved too.
+            self._leave_at = now + _LAST_CHANCE + 2 * self._clock.late
+        if now < self._leave_at:
+            return Due.NOTHING, self._leave_at
+        self._pong_timeout.note_silence()
+        return Due.LEAVING, now
+
+    def _next_ping(self, waiting: bool, holding: bool) -> float:
+        if waiting and self._ping_every < _BUSY_PING_EVERY:
+            return self._quiet_since + self._ping_every
+        every = _BUSY_PING_EVERY if waiting or holding else _IDLE_PING_EVERY
+        return self._clock.on_beat(self._quiet_since + every)
