@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/backup"
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -92,7 +93,7 @@ func (c *Cluster) startAsk(change *catalog.Change, done func(catalog.Space, erro
 func (c *Cluster) sendAsk(a *openAsk) {
 	a.Version, a.sentTo, a.sentAt = c.state.Version, c.catalogLeader(), c.awake
 	if a.sentTo != 0 {
-		c.post(a.sentTo, kindAsk, &a.ask)
+		c.post(a.sentTo, envelope.Ask, &a.ask)
 	}
 	// The leader may keep its majority and still be out of this node's reach.
 	a.sends++
@@ -101,7 +102,7 @@ func (c *Cluster) sendAsk(a *openAsk) {
 		relayed.Origin = uint64(c.me.ID)
 		for _, relay := range c.detours() {
 			if relay != a.sentTo {
-				c.post(relay, kindAsk, &relayed)
+				c.post(relay, envelope.Ask, &relayed)
 			}
 		}
 	}
@@ -109,7 +110,7 @@ func (c *Cluster) sendAsk(a *openAsk) {
 
 func (c *Cluster) onAnswer(m *answer) {
 	if origin := NodeID(m.Origin); origin != 0 && origin != c.me.ID {
-		c.post(origin, kindAnswer, m)
+		c.post(origin, envelope.Answer, m)
 		return
 	}
 	c.onNews(&m.News)
@@ -231,7 +232,7 @@ func (c *Cluster) takeOperatorsWord(consent admin.Consent) error {
 			"confirmed writes. Start the missing nodes, which have them. If their disks are gone for good, restore a backup, "+
 			"or give up those writes with --accept-loss and never start those disks again", older)
 	}
-	if c.settler != nil && !consent.AcceptLoss && c.settler.wouldShutOut() {
+	if !consent.AcceptLoss && c.gate.WouldShutOut() {
 		return errcode.New(errcode.Invalid, "this node's folder was copied or moved, and going on now would shut out nodes that some shards need. "+
 			"Start those nodes, and vouch again if `shardline status` asks for it. If their disks are gone for good, add --accept-loss")
 	}
@@ -241,9 +242,7 @@ func (c *Cluster) takeOperatorsWord(consent admin.Consent) error {
 		c.host.SkipLostTerms(c.termAfterLoss)
 	}
 	c.host.Vouch()
-	if c.settler != nil {
-		c.settler.vouch(consent.AcceptLoss)
-	}
+	c.gate.Vouch(consent.AcceptLoss)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/backup"
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -22,8 +23,8 @@ func (n backupNode) PrepareCut(done func(error)) (*consensus.Cut, error) {
 	return n.host.PrepareCut(done)
 }
 
-func (n backupNode) SendOrder(to NodeID, m *backup.Order) { n.post(to, kindBackupOrder, m) }
+func (n backupNode) SendOrder(to NodeID, m *backup.Order) { n.post(to, envelope.BackupOrder, m) }
 
 func (n backupNode) SendReply(to NodeID, lane env.Lane, m *backup.Reply) {
-	n.transmit(to, lane, wire.Append(n.seal(kindBackupReply, to, m.Msgsize()), m))
+	n.transmit(to, lane, wire.Append(n.gate.Seal(envelope.BackupReply, to, m.Msgsize()), m))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -212,7 +213,7 @@ func TestFoldersOfAnOlderReleaseBecomeABranchOnceSuspected(t *testing.T) {
 	copies := r.copies(true, originals...)
 	for i, n := range copies {
 		n.config.Supports, n.config.Addr = wire.LatestVersion, ""
-		require.NoError(t, cluster.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, nil))
+		require.NoError(t, folder.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, nil))
 		originals[i].config.Supports = wire.LatestVersion
 		n.Disk, originals[i].Disk = originals[i].Disk, n.Disk
 	}
@@ -231,7 +232,7 @@ func TestFoldersOfAnOlderReleaseBecomeABranchOnceSuspected(t *testing.T) {
 func TestNodesAreNotSeparatedFromOthersThatHoldTheirReplicas(t *testing.T) {
 	r, nodes := placed(t, 3)
 	r.kill(nodes[0])
-	require.ErrorIs(t, cluster.Separate(nodes[0].Disk.FS(), []string{r.base.Dir}, 7), cluster.ErrInseparable)
+	require.ErrorIs(t, folder.Separate(nodes[0].Disk.FS(), []string{r.base.Dir}, 7), folder.ErrInseparable)
 	nodes[0].Start()
 	r.whole(10 * time.Second)
 }
@@ -480,7 +481,7 @@ func TestATrialOfAnOlderReleasesFolderLeavesItsOriginalsMirrorAlone(t *testing.T
 	r.count(0)
 	n.Kill()
 	original := n.Disk.Backup()
-	require.NoError(t, cluster.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, nil))
+	require.NoError(t, folder.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, nil))
 	n.config.Supports = wire.LatestVersion
 	n.Start()
 	r.whole(10 * time.Second)
@@ -498,9 +499,9 @@ func TestAnOlderReleasesFolderThatNeedsOtherNodesMustKeepItsAddress(t *testing.T
 	n := r.nodes[0]
 	n.Kill()
 	suspectAt := func(addr string) error {
-		return cluster.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, map[string]string{r.base.Dir: addr})
+		return folder.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, map[string]string{r.base.Dir: addr})
 	}
-	require.ErrorIs(t, suspectAt("host0:8400"), cluster.ErrInseparable)
+	require.ErrorIs(t, suspectAt("host0:8400"), folder.ErrInseparable)
 	require.NoError(t, suspectAt(n.config.Addr))
 	n.config.Supports = wire.LatestVersion
 	n.Start()

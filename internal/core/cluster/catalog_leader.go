@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -128,11 +129,11 @@ func (o *catalogLeadership) admit(fromAddr string, m *hello) {
 	}
 	switch {
 	case c.state.FormerMember(m.Member.ID) != nil:
-		c.postAt(fromAddr, kindNews, c.newsSince(0))
+		c.gate.PostAt(fromAddr, envelope.News, c.newsSince(0))
 	case old == nil && len(c.state.Members) >= limits.Nodes:
-		c.postAt(fromAddr, kindReferral, &referral{Refusal: "it has the largest number of nodes already"})
+		c.gate.PostAt(fromAddr, envelope.Referral, &referral{Refusal: "it has the largest number of nodes already"})
 	case !valid:
-		c.postAt(fromAddr, kindReferral, &referral{Leader: c.me.Addr, Ticket: uint64(c.awake + 1)})
+		c.gate.PostAt(fromAddr, envelope.Referral, &referral{Leader: c.me.Addr, Ticket: uint64(c.awake + 1)})
 	case !o.joining[m.Member.ID]:
 		o.joining[m.Member.ID] = o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Join, Member: &m.Member}})
 	}
@@ -146,7 +147,7 @@ func (c *Cluster) onAsk(from NodeID, m *ask) {
 	switch {
 	case c.missedRebuild(m.asker(from), m.Version):
 	case o == nil && NodeID(m.Origin) == from && c.catalogLeader() != 0:
-		c.post(c.catalogLeader(), kindAsk, m)
+		c.post(c.catalogLeader(), envelope.Ask, m)
 	case o == nil:
 		c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})
 	case m.Change != nil && m.Change.Kind == catalog.Raise && c.version() < m.Change.ClusterVersion && !o.amendSettings():
@@ -250,7 +251,7 @@ func (o *catalogLeadership) tell(id NodeID, a *reportingMember) {
 		}
 	}
 	a.version, a.cursor = m.Version, m.Cursor
-	o.c.post(id, kindNews, m)
+	o.c.post(id, envelope.News, m)
 }
 
 func (o *catalogLeadership) flush() {
@@ -318,7 +319,7 @@ func (o *catalogLeadership) applied(results []catalog.Result) {
 		if err := results[i].Err; err != nil {
 			m.Code, m.Message = string(err.Code), err.Message
 		}
-		c.post(p.from, kindAnswer, m)
+		c.post(p.from, envelope.Answer, m)
 	}
 	o.proposed = nil
 }
@@ -327,6 +328,6 @@ func (o *catalogLeadership) confirmed(ticket uint64) {
 	for len(o.reads) > 0 && o.reads[0].ticket <= ticket {
 		r := o.reads[0]
 		o.reads = o.reads[1:]
-		o.c.post(r.from, kindAnswer, &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)})
+		o.c.post(r.from, envelope.Answer, &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)})
 	}
 }

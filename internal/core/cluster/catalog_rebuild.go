@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
@@ -182,10 +183,10 @@ func (c *Cluster) leftOutOfRebuild(state *catalog.State) bool {
 
 // askToStay has the rebuilt catalog take this node in under its own ID. It is repeated with each piece of news.
 func (c *Cluster) askToStay(state *catalog.State) {
-	member := c.me.member()
+	member := c.me.Member()
 	join := &ask{ID: c.boot, Version: state.Version, Change: &catalog.Change{Kind: catalog.Join, Member: &member}}
 	for _, id := range state.Groups[state.OwnGroup()].Holders() {
-		c.sendAt(state.Member(id).Addr, NodeID(id), env.Fast, wire.Append(c.seal(kindAsk, NodeID(id), join.Msgsize()), join))
+		c.gate.SendAt(state.Member(id).Addr, NodeID(id), env.Fast, wire.Append(c.gate.Seal(envelope.Ask, NodeID(id), join.Msgsize()), join))
 	}
 }
 
@@ -194,7 +195,7 @@ func (c *Cluster) askToStay(state *catalog.State) {
 func (c *Cluster) missedRebuild(from NodeID, version uint64) bool {
 	missed := catalog.Base(version) > c.state.Version
 	if missed {
-		c.post(from, kindPull, &pull{c.state.Version})
+		c.post(from, envelope.Pull, &pull{c.state.Version})
 	}
 	return missed
 }

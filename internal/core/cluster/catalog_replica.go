@@ -27,7 +27,7 @@ type catalogReplica struct {
 func openCatalogReplica(c *Cluster, shard *store.Shard, group consensus.Group) *catalogReplica {
 	k := &catalogReplica{c: c, shard: shard, group: group}
 	if encoded, ok := shard.Get(0, catalogRecord); ok {
-		state, err := decodeState(encoded)
+		state, err := catalog.Decode(encoded)
 		if err != nil {
 			c.condemn(fmt.Errorf("reading the catalog's replica: %w", err))
 			return k

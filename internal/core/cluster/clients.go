@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -73,7 +74,7 @@ func (o *catalogLeadership) orderRelocations(plan map[string][]topology.Relocati
 		for _, r := range plan[from] {
 			m.Relocations = append(m.Relocations, relocation{crowd{uint16(r.Machine), r.Clients}, r.To})
 		}
-		o.c.post(NodeID(member.ID), kindNews, m)
+		o.c.post(NodeID(member.ID), envelope.News, m)
 	}
 }
 

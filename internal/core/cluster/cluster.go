@@ -17,9 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/core/cluster/backup"
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
+	"github.com/shardline/shardline/internal/core/cluster/identity"
 	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
@@ -35,8 +36,10 @@ type Cluster struct {
 	config Config
 	app    App
 	log    *slog.Logger
-	folder *folder
-	me     identity
+	folder *folder.Folder
+	me     folder.Identity
+	loader *identity.Loader
+	gate   *identity.Gate
 	boot   uint64
 	engine *store.Engine
 	host   *consensus.Host
@@ -56,13 +59,10 @@ type Cluster struct {
 	seeker *seeker
 	// joinedAt is when the seeker ended, or zero.
 	joinedAt time.Duration
-	// settler is set while the node may be a copy that does not know its branch.
-	settler *settler
 	// catalogReplica is the local replica of the catalog, if there is one.
 	catalogReplica *catalogReplica
 
 	peers     *liveness.Peers
-	strangers strangers
 	copy      catalogCopy
 	leaders   leaderTable
 	replicas  replicas
@@ -85,139 +85,102 @@ type Packet []byte
 
 // NewPacket copies a payload, which is head followed by tail. It may be called off the loop.
 func NewPacket(head, tail []byte) Packet {
-	var envelope [headroom]byte
-	return append(append(append(env.NewMessage(headroom+len(head)+len(tail)), envelope[:]...), head...), tail...)
+	var room [envelope.Headroom]byte
+	return append(append(append(env.NewMessage(envelope.Headroom+len(head)+len(tail)), room[:]...), head...), tail...)
 }
 
 // Payload may be changed until the packet is sent.
-func (p Packet) Payload() []byte { return p[headroom:] }
+func (p Packet) Payload() []byte { return p[envelope.Headroom:] }
 
 // SendPacket hands p to another node's App, best effort.
 func (c *Cluster) SendPacket(to NodeID, p Packet) {
 	c.stirredAt = c.awake
-	envelope{kindApp, c.me.branchID(), c.me.ID, to}.appendTo(p[:0])
+	c.gate.Header(envelope.App, to).AppendTo(p[:0])
 	c.transmit(to, env.Fast, p)
 }
 
 // AttestTerm speaks for the local replica of a shard, if there is one.
 func (c *Cluster) AttestTerm(shard uint32) consensus.TermAttestation { return c.host.AttestTerm(shard) }
 
-type message interface {
-	msgp.Marshaler
-	msgp.Sizer
-}
-
-// seal starts a message that has room for a body of this size.
-func (c *Cluster) seal(k kind, to NodeID, size int) []byte {
-	return envelope{k, c.me.branchID(), c.me.ID, to}.appendTo(make([]byte, 0, headroom+size))
-}
-
 // post sends to a member, which may be this node.
-func (c *Cluster) post(to NodeID, k kind, m message) {
-	c.transmit(to, env.Fast, wire.Append(c.seal(k, to, m.Msgsize()), m))
-}
-
-// postAt sends to whichever node has an address. It adds no stamp, so it is for nodes that have not joined.
-func (c *Cluster) postAt(addr string, k kind, m message) {
-	c.env.Send(addr, env.Fast, wire.Append(c.seal(k, 0, m.Msgsize()), m)[stampBytes:])
+func (c *Cluster) post(to NodeID, k envelope.Kind, m envelope.Body) {
+	c.transmit(to, env.Fast, wire.Append(c.gate.Seal(k, to, m.Msgsize()), m))
 }
 
 func (c *Cluster) transmit(to NodeID, lane env.Lane, msg []byte) {
 	if to == c.me.ID {
-		c.toSelf = append(c.toSelf, msg[stampBytes:])
+		c.toSelf = append(c.toSelf, msg[envelope.StampBytes:])
 	} else if p := c.peers.Find(to); p != nil && p.Addr != "" {
-		c.sendAt(p.Addr, to, lane, msg)
+		c.gate.SendAt(p.Addr, to, lane, msg)
 	}
 }
 
 // Receive takes a message from the node that advertises fromAddr, and keeps it.
 func (c *Cluster) Receive(fromAddr string, msg []byte) {
-	s, rest := openStamp(msg)
-	e, body, ok := openEnvelope(rest)
-	switch {
-	case c.err != nil:
-	case !ok || uint32(msg[0]) > c.supports():
-		c.noteStranger(fromAddr, "it speaks another version of the protocol between nodes")
-	case c.receiveBranching(fromAddr, e, body):
-	case e.cluster != 0 && c.me.Cluster != 0 && e.cluster != c.me.branchID():
-		if !c.isProvocation(e, body) {
-			c.noteStranger(fromAddr, "it belongs to another cluster, or to a copy of this one")
-		}
-		if e.kind != kindStranger {
-			c.env.Send(fromAddr, env.Fast, c.seal(kindStranger, 0, 0)[stampBytes:])
-		}
+	if c.err != nil {
+		return
+	}
+	switch e, body, admitted := c.gate.Admit(fromAddr, msg); {
+	case !admitted:
 	case c.state == nil:
 		c.seeker.receive(fromAddr, e, body)
-	case e.kind == kindHello:
-		decode(c, body, func(m *hello) { c.greet(fromAddr, m) })
-	case e.cluster == 0 || e.from == c.me.ID || e.to != 0 && e.to != c.me.ID:
-	case c.admit(fromAddr, e, s):
+	case e.Kind == envelope.Hello:
+		envelope.Decode(c.log, body, func(m *hello) { c.greet(fromAddr, m) })
+	default:
 		c.dispatch(e, body)
 	}
 }
 
-func (c *Cluster) dispatch(e envelope, body []byte) {
-	from := e.from
-	switch e.kind {
-	case kindApp:
+func (c *Cluster) dispatch(e envelope.Header, body []byte) {
+	from := e.From
+	switch e.Kind {
+	case envelope.App:
 		c.stirredAt = c.awake
 		c.app.Deliver(from, body)
-	case kindRaft:
+	case envelope.Raft:
 		c.host.Receive(from, body)
-	case kindHeartbeat:
-		decode(c, body, func(m *liveness.Heartbeat) {
+	case envelope.Heartbeat:
+		envelope.Decode(c.log, body, func(m *liveness.Heartbeat) {
 			c.peers.OnHeartbeat(from, m)
 			c.notePeerVersion(from, m.Version)
 		})
-	case kindOutOfRoom:
+	case envelope.OutOfRoom:
 		c.peers.OnOutOfRoom(from)
-	case kindTiming:
-		decode(c, body, func(m *liveness.Timing) { c.peers.OnTiming(from, m) })
-	case kindReport:
-		decode(c, body, func(m *report) { c.onReport(from, m) })
-	case kindPull:
-		decode(c, body, func(m *pull) {
+	case envelope.Timing:
+		envelope.Decode(c.log, body, func(m *liveness.Timing) { c.peers.OnTiming(from, m) })
+	case envelope.Report:
+		envelope.Decode(c.log, body, func(m *report) { c.onReport(from, m) })
+	case envelope.Pull:
+		envelope.Decode(c.log, body, func(m *pull) {
 			if !c.missedRebuild(from, m.Version) {
 				c.offerNews(from, m.Version)
 				c.notePeerVersion(from, m.Version)
 			}
 		})
-	case kindNews:
-		decode(c, body, c.onNews)
-	case kindAsk:
-		decode(c, body, func(m *ask) { c.onAsk(from, m) })
-	case kindAnswer:
-		decode(c, body, c.onAnswer)
-	case kindWhoLeads:
-		decode(c, body, func(m *whoLeads) { c.onWhoLeads(from, m) })
-	case kindLeaders:
-		decode(c, body, func(m *leaders) { c.onLeaders(from, m) })
-	case kindHandover:
-		decode(c, body, c.onHandover)
-	case kindSuccession:
-		decode(c, body, func(m *succession) { c.onSuccession(from, m) })
-	case kindSurvey:
-		decode(c, body, func(m *survey) { c.onSurvey(from, m) })
-	case kindCondition:
-		decode(c, body, func(m *condition) { c.onCondition(from, m) })
-	case kindBackupOrder:
-		decode(c, body, func(m *backup.Order) { c.backups.OnOrder(from, m) })
-	case kindBackupReply:
-		decode(c, body, c.backups.OnReply)
-	case kindHello, kindReferral, kindStranger, kindRefused, kindInquiry, kindTestimony:
+	case envelope.News:
+		envelope.Decode(c.log, body, c.onNews)
+	case envelope.Ask:
+		envelope.Decode(c.log, body, func(m *ask) { c.onAsk(from, m) })
+	case envelope.Answer:
+		envelope.Decode(c.log, body, c.onAnswer)
+	case envelope.WhoLeads:
+		envelope.Decode(c.log, body, func(m *whoLeads) { c.onWhoLeads(from, m) })
+	case envelope.Leaders:
+		envelope.Decode(c.log, body, func(m *leaders) { c.onLeaders(from, m) })
+	case envelope.Handover:
+		envelope.Decode(c.log, body, c.onHandover)
+	case envelope.Succession:
+		envelope.Decode(c.log, body, func(m *succession) { c.onSuccession(from, m) })
+	case envelope.Survey:
+		envelope.Decode(c.log, body, func(m *survey) { c.onSurvey(from, m) })
+	case envelope.Condition:
+		envelope.Decode(c.log, body, func(m *condition) { c.onCondition(from, m) })
+	case envelope.BackupOrder:
+		envelope.Decode(c.log, body, func(m *backup.Order) { c.backups.OnOrder(from, m) })
+	case envelope.BackupReply:
+		envelope.Decode(c.log, body, c.backups.OnReply)
+	case envelope.Hello, envelope.Referral, envelope.Stranger, envelope.Refused, envelope.Inquiry, envelope.Testimony:
 	}
-}
-
-func decode[M any, P interface {
-	*M
-	msgp.Unmarshaler
-}](c *Cluster, body []byte, handle func(P)) {
-	m := P(new(M))
-	if err := wire.Decode(body, m); err != nil {
-		c.log.Warn("dropped a message from another node", "error", err)
-		return
-	}
-	handle(m)
 }
 
 // QuietTicks is how many Ticks may be saved up and made together while the node is
@@ -227,7 +190,7 @@ const QuietTicks = 5
 // Quiet reports whether the node has had nothing but upkeep to do for a while.
 func (c *Cluster) Quiet() bool {
 	const lull = time.Second
-	return c.state != nil && c.settler == nil && c.awake-c.stirredAt > lull && len(c.asks.open) == 0 && len(c.leaders.sought) == 0
+	return c.state != nil && c.gate.Settled() && c.awake-c.stirredAt > lull && len(c.asks.open) == 0 && len(c.leaders.sought) == 0
 }
 
 // Tick is called every env.TickInterval.
@@ -246,9 +209,7 @@ func (c *Cluster) Tick() {
 		c.seeker.tick()
 		return
 	}
-	if c.settler != nil {
-		c.settler.tick()
-	}
+	c.gate.Tick()
 	c.tickPeers()
 	c.tickReplicas()
 	c.tickNews()
@@ -273,7 +234,7 @@ func (c *Cluster) Flush() (more bool) {
 		return false
 	}
 	for len(c.toSelf) > 0 {
-		e, body, _ := openEnvelope(c.toSelf[0])
+		e, body, _ := envelope.Open(c.toSelf[0])
 		c.toSelf = c.toSelf[1:]
 		c.dispatch(e, body)
 	}
@@ -305,7 +266,7 @@ func (c *Cluster) Err() error {
 
 // condemn stops the node so that it comes back empty, if others hold its data.
 func (c *Cluster) condemn(cause error) {
-	if c.err = c.me.refuseRepair(cause); c.err == nil {
+	if c.err = c.me.RefuseRepair(cause); c.err == nil {
 		c.me.Condemned = cause.Error()
 		c.err = fmt.Errorf("%w to repair itself: %w", ErrRestart, cause)
 	}
@@ -322,9 +283,9 @@ func (c *Cluster) Close() error {
 		}
 	}
 	if c.me.Condemned != "" {
-		err = c.folder.writeIdentity(c.me) // damaged data need not close cleanly
+		err = c.folder.WriteIdentity(c.me) // damaged data need not close cleanly
 	}
-	return errors.Join(err, c.folder.lock.Close())
+	return errors.Join(err, c.folder.Unlock())
 }
 
 // Stats takes time in proportion to the number of local replicas.

@@ -1,10 +1,10 @@
 package cluster
 
 import (
-	"errors"
 	"log/slog"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/identity"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -17,7 +17,7 @@ type NodeID = consensus.NodeID
 
 // ErrRestart is in the Err of a node that can repair itself: Close it, then Open
 // it again.
-var ErrRestart = errors.New("the node must restart")
+var ErrRestart = identity.ErrRestart
 
 // Config is how a node is started. Addr, Zone, Join and GatewayOnly are saved in
 // the data folder, and the saved values stand in for zero ones.

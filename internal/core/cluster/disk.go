@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
@@ -37,9 +38,9 @@ func (c *Cluster) watchDisk() {
 	var usageErr, tidyErr error
 	c.env.Go(func() {
 		if tidy {
-			tidyErr = c.folder.removeSetAside()
+			tidyErr = c.folder.RemoveSetAside()
 		}
-		usage, usageErr = c.folder.fs.GetDiskUsage(c.folder.dir)
+		usage, usageErr = c.folder.FS.GetDiskUsage(c.folder.Dir)
 	}, func() {
 		c.disk.checking, c.disk.tidied = false, c.disk.tidied || tidy
 		if tidyErr != nil {
@@ -122,6 +123,6 @@ func (c *Cluster) hasFullVoter(shard uint32, test func(*liveness.Peer) bool) boo
 // tellIfOutOfRoom follows each heartbeat. Older nodes ignore the notice.
 func (c *Cluster) tellIfOutOfRoom(to NodeID) {
 	if c.engine.OutOfRoom() {
-		c.transmit(to, env.Fast, c.seal(kindOutOfRoom, to, 0))
+		c.transmit(to, env.Fast, c.gate.Seal(envelope.OutOfRoom, to, 0))
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -143,33 +145,33 @@ func (s *seeker) sayHellos() {
 }
 
 func (s *seeker) hello(addr, dialed string, reply bool) {
-	s.c.postAt(addr, kindHello, &hello{
-		Member: s.c.me.member(), Founder: s.mayFound, Dialed: dialed, Reply: reply, Ticket: s.ticket, Supports: s.c.supports(),
+	s.c.gate.PostAt(addr, envelope.Hello, &hello{
+		Member: s.c.me.Member(), Founder: s.mayFound, Dialed: dialed, Reply: reply, Ticket: s.ticket, Supports: s.c.supports(),
 		MissedBy: s.missedBy,
 	})
 }
 
-func (s *seeker) receive(fromAddr string, e envelope, body []byte) {
+func (s *seeker) receive(fromAddr string, e envelope.Header, body []byte) {
 	if s.saving {
 		return
 	}
-	switch e.kind {
-	case kindHello:
-		decode(s.c, body, func(m *hello) { s.onHello(fromAddr, e.cluster, m) })
-	case kindReferral:
-		decode(s.c, body, func(m *referral) { s.onReferral(fromAddr, m) })
-	case kindNews:
-		decode(s.c, body, func(m *news) {
-			switch state, err := decodeState(m.State); {
+	switch e.Kind {
+	case envelope.Hello:
+		envelope.Decode(s.c.log, body, func(m *hello) { s.onHello(fromAddr, e.Branch, m) })
+	case envelope.Referral:
+		envelope.Decode(s.c.log, body, func(m *referral) { s.onReferral(fromAddr, m) })
+	case envelope.News:
+		envelope.Decode(s.c.log, body, func(m *news) {
+			switch state, err := catalog.Decode(m.State); {
 			case err != nil:
 			case state.Member(uint64(s.c.me.ID)) != nil:
-				s.enter(state, e.cluster, false)
+				s.enter(state, e.Branch, false)
 			case state.FormerMember(uint64(s.c.me.ID)) != nil:
-				s.c.condemn(errForgotten) // the folder is from before this ID joined, and it has left since
+				s.c.condemn(folder.ErrForgotten) // the folder is from before this ID joined, and it has left since
 			}
 		})
 	default:
-		if e.cluster != 0 && e.to != 0 {
+		if e.Branch != 0 && e.To != 0 {
 			s.noteMissed(fromAddr)
 		}
 	}
@@ -189,7 +191,7 @@ func (s *seeker) onHello(fromAddr string, cluster uint64, m *hello) {
 		s.hello(fromAddr, m.Dialed, true)
 	}
 	// A node that is repairing itself says hello too, and still belongs to its cluster.
-	if m.Reply && (s.mayFound || s.missedBy != "") && (cluster == 0 || cluster == s.c.me.branchID()) {
+	if m.Reply && (s.mayFound || s.missedBy != "") && (cluster == 0 || cluster == s.c.me.BranchID()) {
 		s.answered[m.Dialed] = s.c.awake
 	}
 	if s.mayFound && m.MissedBy != "" {
@@ -265,7 +267,7 @@ func (s *seeker) obstacle() string {
 }
 
 func (s *seeker) found() {
-	members := []catalog.Member{s.c.me.member()}
+	members := []catalog.Member{s.c.me.Member()}
 	for _, other := range s.candidates {
 		members = append(members, other.member)
 	}
@@ -280,16 +282,16 @@ func (s *seeker) found() {
 func (s *seeker) enter(state *catalog.State, branchID uint64, founded bool) {
 	c, me := s.c, s.c.me
 	me.Joined, me.Former, me.Newcomer = true, 0, state.Version > 1 && !me.GatewayOnly
-	me.remember(state)
-	if branchID != me.branchID() {
-		me.Branch, me.Marked = &branch{ID: branchID}, max(me.Marked, wire.Version3)
+	me.Remember(state)
+	if branchID != me.BranchID() {
+		me.Branch, me.Marked = &folder.Branch{ID: branchID}, max(me.Marked, wire.Version3)
 	}
 	s.saving = true
 	var err error
 	c.env.Go(func() {
-		if err = c.folder.writeCatalog(wire.Append(nil, state)); err == nil {
-			me.Place, me.LogPlace = c.place(dataName), c.place(dataName, logName)
-			err = c.folder.writeIdentity(me)
+		if err = c.folder.WriteCatalog(wire.Append(nil, state)); err == nil {
+			c.loader.NotePlaces(&me)
+			err = c.folder.WriteIdentity(me)
 		}
 	}, func() {
 		if err != nil {
@@ -316,7 +318,7 @@ func (c *Cluster) callAbsent() {
 	c.copy.nextCall = c.awake + reportGap
 	for _, member := range c.state.Members {
 		if id := NodeID(member.ID); id != c.me.ID && c.mustCall(id) {
-			c.post(id, kindPull, &pull{c.state.Version})
+			c.post(id, envelope.Pull, &pull{c.state.Version})
 		}
 	}
 }
@@ -335,12 +337,12 @@ func (c *Cluster) mustCall(id NodeID) bool {
 // greet is a member's answer to a hello.
 func (c *Cluster) greet(fromAddr string, m *hello) {
 	if refusal := c.versionRefusal(m); refusal != "" {
-		c.postAt(fromAddr, kindReferral, &referral{Refusal: refusal})
+		c.gate.PostAt(fromAddr, envelope.Referral, &referral{Refusal: refusal})
 	} else if c.state.Member(m.Member.ID) != nil {
-		c.postAt(fromAddr, kindNews, c.newsSince(0))
+		c.gate.PostAt(fromAddr, envelope.News, c.newsSince(0))
 	} else if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
 		catalogLeadership.admit(fromAddr, m)
 	} else {
-		c.postAt(fromAddr, kindReferral, &referral{Leader: c.addrOf(c.catalogLeader())})
+		c.gate.PostAt(fromAddr, envelope.Referral, &referral{Leader: c.addrOf(c.catalogLeader())})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -56,7 +57,7 @@ func (c *Cluster) checkLeaders() {
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(questions)) {
-		c.post(node, kindWhoLeads, &whoLeads{Version: c.state.Version, Groups: questions[node]})
+		c.post(node, envelope.WhoLeads, &whoLeads{Version: c.state.Version, Groups: questions[node]})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology"
 )
@@ -179,7 +180,7 @@ func (c *Cluster) tickLeaders() {
 	})
 	delete(questions, uint64(c.me.ID))
 	for _, node := range slices.Sorted(maps.Keys(questions)) {
-		c.post(NodeID(node), kindWhoLeads, &whoLeads{Version: c.state.Version, Groups: questions[node]})
+		c.post(NodeID(node), envelope.WhoLeads, &whoLeads{Version: c.state.Version, Groups: questions[node]})
 	}
 }
 
@@ -212,7 +213,7 @@ func (c *Cluster) askOneGroupForLeaders() {
 	shard := question.Groups[c.env.Random()%uint64(len(question.Groups))]
 	c.Refresh(shard)
 	for _, node := range c.state.Groups[shard].Holders() {
-		c.post(NodeID(node), kindWhoLeads, question)
+		c.post(NodeID(node), envelope.WhoLeads, question)
 	}
 }
 
@@ -226,6 +227,6 @@ func (c *Cluster) onWhoLeads(from NodeID, m *whoLeads) {
 	}
 	c.offerNews(from, m.Version)
 	if len(known.Leaders) > 0 {
-		c.post(from, kindLeaders, &known)
+		c.post(from, envelope.Leaders, &known)
 	}
 }

@@ -1,79 +1,12 @@
 package cluster
 
 import (
-	"encoding/binary"
-
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:ignore envelope kind
 //msgp:tuple leadership ledGroup cursor crowd relocation
-
-// peerProtocol is the first byte of an envelope. From cluster version 2 on, a message
-// to a member has a stamp before that, whose first byte is the cluster version.
-const peerProtocol = 1
-
-// kind says what follows an envelope.
-type kind uint8
-
-const (
-	kindApp         kind = iota + 1 // the App's bytes
-	kindRaft                        // package consensus's bytes
-	kindHeartbeat                   // liveness.Heartbeat
-	kindHello                       // hello
-	kindReferral                    // referral
-	kindStranger                    // nothing: the sender is in another cluster
-	kindReport                      // report
-	kindPull                        // pull
-	kindNews                        // news
-	kindAsk                         // ask
-	kindAnswer                      // answer
-	kindWhoLeads                    // whoLeads
-	kindLeaders                     // leaders
-	kindHandover                    // leaders, as they should be
-	kindSurvey                      // survey
-	kindCondition                   // condition
-	kindBackupOrder                 // backup.Order
-	kindBackupReply                 // backup.Reply
-	kindRefused                     // nothing: its stamp shows what was wrong with the receiver's
-	kindTiming                      // liveness.Timing
-	kindSuccession                  // succession
-	kindInquiry                     // inquiry
-	kindTestimony                   // testimony
-	kindOutOfRoom                   // nothing: the sender is in the last bytes of its disk
-)
-
-// envelope starts every message, so that none is taken for another cluster's or
-// for one to an earlier owner of the address.
-type envelope struct {
-	kind    kind
-	cluster uint64 // the ID of its branch, or zero from a node that is in none
-	from    NodeID
-	to      NodeID // zero for whoever has the address
-}
-
-const envelopeBytes = 2 + 3*8
-
-// appendTo also leaves room for a stamp, before the envelope.
-func (e envelope) appendTo(dst []byte) []byte {
-	dst = append(dst, make([]byte, stampBytes)...)
-	dst = append(dst, peerProtocol, byte(e.kind))
-	dst = binary.BigEndian.AppendUint64(dst, e.cluster)
-	dst = binary.BigEndian.AppendUint64(dst, uint64(e.from))
-	return binary.BigEndian.AppendUint64(dst, uint64(e.to))
-}
-
-func openEnvelope(msg []byte) (e envelope, body []byte, ok bool) {
-	if len(msg) < envelopeBytes || msg[0] != peerProtocol {
-		return e, nil, false
-	}
-	return envelope{
-		kind: kind(msg[1]), cluster: binary.BigEndian.Uint64(msg[2:]),
-		from: NodeID(binary.BigEndian.Uint64(msg[10:])), to: NodeID(binary.BigEndian.Uint64(msg[18:])),
-	}, msg[envelopeBytes:], true
-}
 
 // hello comes from a node that has not joined.
 type hello struct {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -26,11 +28,8 @@ const (
 	saveRetryGap = time.Second
 )
 
-var (
-	errForgotten = errors.New("another node has taken this one's place in the cluster")
-	// ErrRemoved is the Err of a node that has left its cluster for good.
-	ErrRemoved = errors.New("this node was removed from its cluster; to add it again, start it from an empty folder")
-)
+// ErrRemoved is the Err of a node that has left its cluster for good.
+var ErrRemoved = errors.New("this node was removed from its cluster; to add it again, start it from an empty folder")
 
 // catalogCopy keeps Cluster.state current, in memory and on disk. News comes from the
 // catalog's leader, or from any member that is ahead.
@@ -68,8 +67,8 @@ func (c *Cluster) adopt(state *catalog.State) {
 	state = c.underOwnID(state)
 	if state.Member(uint64(c.me.ID)) == nil {
 		if former := state.FormerMember(uint64(c.me.ID)); former == nil || former.State != catalog.Removed {
-			c.me.remember(state)
-			c.condemn(errForgotten)
+			c.me.Remember(state)
+			c.condemn(folder.ErrForgotten)
 			return
 		}
 		c.copy.leaveAt = cmp.Or(c.copy.leaveAt, c.awake+farewellTime)
@@ -127,7 +126,7 @@ func (c *Cluster) newsSince(version uint64) *news {
 
 func (c *Cluster) offerNews(to NodeID, version uint64) {
 	if version < c.state.Version {
-		c.post(to, kindNews, c.newsSince(version))
+		c.post(to, envelope.News, c.newsSince(version))
 	}
 }
 
@@ -158,7 +157,7 @@ func (c *Cluster) catchUp(m *news) error {
 	switch {
 	case m.Version <= c.state.Version:
 	case len(m.State) > 0:
-		state, err := decodeState(m.State)
+		state, err := catalog.Decode(m.State)
 		if err != nil {
 			return err
 		}
@@ -182,7 +181,7 @@ func (c *Cluster) catchUp(m *news) error {
 func (c *Cluster) notePeerVersion(from NodeID, version uint64) {
 	if !c.missedRebuild(from, version) && version > c.state.Version && c.awake >= c.copy.nextPull && c.outOfTouch() {
 		c.copy.nextPull = c.awake + pullGap
-		c.post(from, kindPull, &pull{c.state.Version})
+		c.post(from, envelope.Pull, &pull{c.state.Version})
 	}
 }
 
@@ -215,7 +214,7 @@ func (c *Cluster) tickNews() {
 	c.copy.lastReport, c.copy.reportedTo, c.copy.urgent = c.awake, leader, false
 	if leader != 0 {
 		unsound := c.replicas.stopping || c.host.Stuck() || c.host.Unvouched() > 0
-		c.post(leader, kindReport, &report{
+		c.post(leader, envelope.Report, &report{
 			Boot: c.boot, Version: c.state.Version, Cursor: c.copy.cursor, Zone: c.me.Zone, DiskFull: c.disk.full,
 			Unsteady: c.replicas.resigning || unsound, OnlySlow: c.replicas.resigning && !unsound,
 			LedGroups: c.ledGroups(false), Settles: c.settles(),
@@ -231,11 +230,11 @@ func (c *Cluster) pullFromAnyone() {
 	c.copy.nextSource++
 	turn := c.copy.nextSource + int(c.boot>>40)
 	if id := NodeID(c.state.Members[turn%len(c.state.Members)].ID); id != c.me.ID {
-		c.post(id, kindPull, &pull{c.state.Version})
+		c.post(id, envelope.Pull, &pull{c.state.Version})
 	}
 	if len(c.me.Join) > 0 {
 		if addr := c.me.Join[turn%len(c.me.Join)]; addr != c.me.Addr {
-			c.sendAt(addr, 0, env.Fast, wire.Append(c.seal(kindPull, 0, 0), &pull{c.state.Version}))
+			c.gate.SendAt(addr, 0, env.Fast, wire.Append(c.gate.Seal(envelope.Pull, 0, 0), &pull{c.state.Version}))
 		}
 	}
 }
@@ -260,13 +259,13 @@ func (c *Cluster) saveCopy() {
 	}
 	c.copy.saving, c.copy.nextSave = true, c.awake+c.scaled(0, 5*time.Millisecond)
 	state, me := c.state, c.me
-	me.remember(state)
+	me.Remember(state)
 	me.Marked, me.Newcomer = max(me.Marked, c.copy.mark), c.isNewcomer()
 	changed := !slices.Equal(me.Known, c.me.Known) || me.Marked != c.me.Marked || me.Newcomer != c.me.Newcomer
 	var err error
 	c.env.Go(func() {
-		if err = c.folder.writeCatalog(wire.Append(nil, state)); err == nil && changed {
-			err = c.folder.writeIdentity(me)
+		if err = c.folder.WriteCatalog(wire.Append(nil, state)); err == nil && changed {
+			err = c.folder.WriteIdentity(me)
 		}
 	}, func() {
 		c.copy.saving = false
@@ -277,4 +276,14 @@ func (c *Cluster) saveCopy() {
 		c.copy.nextSave = c.awake + saveRetryGap
 		c.log.Warn("cannot save the catalog", "error", err)
 	})
+}
+
+// underOwnID returns state with this node's cluster ID. The catalog's log keeps the ID of the founding.
+func (c *Cluster) underOwnID(state *catalog.State) *catalog.State {
+	if state.Cluster == c.me.Cluster {
+		return state
+	}
+	renamed := *state
+	renamed.Cluster = c.me.Cluster
+	return &renamed
 }

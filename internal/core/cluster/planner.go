@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -128,6 +129,6 @@ func (o *catalogLeadership) requestHandovers(handovers []placement.Handover) {
 		requests[h.From] = append(requests[h.From], leadership{h.Group, group.term, h.To})
 	}
 	for _, from := range slices.Sorted(maps.Keys(requests)) {
-		o.c.post(NodeID(from), kindHandover, &leaders{requests[from]})
+		o.c.post(NodeID(from), envelope.Handover, &leaders{requests[from]})
 	}
 }

@@ -3,8 +3,8 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/wal"
@@ -22,18 +22,6 @@ import (
 // Package consensus then has the affected replicas copied from the others. Only if none
 // of that helps, as when the whole log is gone, does the node start afresh (open.go).
 
-const (
-	// headersName holds consensus.Config.Headers.
-	headersName = "headers"
-	// damageName is in a store that must be salvaged, and says why.
-	damageName = "DAMAGED"
-	// salvageName holds the new store until it is complete.
-	salvageName = "salvage"
-)
-
-// mayRepair reports whether other nodes hold what this one would give up.
-func (me *identity) mayRepair() bool { return me.Joined && me.Replicas > 1 }
-
 func isDamage(err error) bool {
 	return errors.Is(err, store.ErrDamaged) || errors.Is(err, consensus.ErrDamaged)
 }
@@ -45,7 +33,7 @@ func needsSalvage(err error) bool {
 // stopFor sets the error with which a failure of the log or the store stops the node.
 func (c *Cluster) stopFor(err error) {
 	switch {
-	case errors.Is(err, store.ErrStopped), c.me.mayRepair() && (needsSalvage(err) || errors.Is(err, wal.ErrDamaged)):
+	case errors.Is(err, store.ErrStopped), c.me.MayRepair() && (needsSalvage(err) || errors.Is(err, wal.ErrDamaged)):
 		c.err = fmt.Errorf("%w to repair itself: %w", ErrRestart, err)
 	case errors.Is(err, consensus.ErrSuperseded):
 		c.err = fmt.Errorf("%w to check its disk against the other replicas: %w", ErrRestart, err)
@@ -58,25 +46,25 @@ func (c *Cluster) stopFor(err error) {
 
 // noteStoreDamage has the next start salvage the store, if cause calls for that.
 func (c *Cluster) noteStoreDamage(cause error) error {
-	if !c.me.mayRepair() || !needsSalvage(cause) {
+	if !c.me.MayRepair() || !needsSalvage(cause) {
 		return nil
 	}
-	return c.folder.write(c.folder.path(dataName, storeName, damageName), []byte(cause.Error()+"\n"))
+	return c.folder.Write(c.folder.Path(folder.DataName, folder.StoreName, folder.DamageName), []byte(cause.Error()+"\n"))
 }
 
 // openStore first makes or completes the salvage that an earlier start called for.
 func (c *Cluster) openStore() (*store.Engine, error) {
 	f := c.folder
 	options := store.Options{
-		Dir: f.path(dataName, storeName), MemoryBytes: c.config.MemoryBytes, Cores: c.config.Cores, OpenTables: c.config.OpenTables, Log: c.log,
+		Dir: f.Path(folder.DataName, folder.StoreName), MemoryBytes: c.config.MemoryBytes, Cores: c.config.Cores, OpenTables: c.config.OpenTables, Log: c.log,
 		ShortensKeys: func() bool { return c.me.Marked >= wire.Version3 },
 	}
-	damaged, err := f.exists(dataName, storeName, damageName)
+	damaged, err := f.Exists(folder.DataName, folder.StoreName, folder.DamageName)
 	if damaged {
 		err = c.salvageStore(options)
 	}
 	if err == nil {
-		err = f.adoptSalvage()
+		err = f.AdoptSalvage()
 	}
 	if err != nil {
 		// This is never damage, which would cost the node its identity.
@@ -92,56 +80,16 @@ func (c *Cluster) openStore() (*store.Engine, error) {
 func (c *Cluster) salvageStore(options store.Options) error {
 	f, damaged := c.folder, options.Dir
 	c.log.Warn("the store is damaged; copying its sound shards to a new one", "dir", damaged)
-	options.Dir = f.path(dataName, salvageName, storeName)
+	options.Dir = f.Path(folder.DataName, folder.SalvageName, folder.StoreName)
 	saved, err := store.Salvage(c.env, damaged, options)
 	if err != nil {
 		return err
 	}
 	c.log.Info("salvaged the store", "sound_replicas", len(saved))
-	if err := f.fs.Rename(damaged, f.asidePath(c.env.Random())); err != nil {
+	if err := f.FS.Rename(damaged, f.AsidePath(c.env.Random())); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncDir(f.fs, f.dir), durable.SyncDir(f.fs, f.path(dataName)))
-}
-
-// adoptSalvage puts a salvaged store in place, if there is one and the old one is gone.
-func (f *folder) adoptSalvage() error {
-	salvaged, err := f.exists(dataName, salvageName, storeName)
-	if !salvaged {
-		return err
-	}
-	taken, err := f.exists(dataName, storeName)
-	if err == nil && !taken {
-		err = f.fs.Rename(f.path(dataName, salvageName, storeName), f.path(dataName, storeName))
-	}
-	if err == nil {
-		err = durable.SyncDir(f.fs, f.path(dataName))
-	}
-	if err != nil {
-		return err
-	}
-	return f.fs.RemoveAll(f.path(dataName, salvageName))
-}
-
-func (f *folder) exists(names ...string) (bool, error) {
-	_, err := f.fs.Stat(f.path(names...))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// readHeaders returns nil for a file that is missing or damaged. The next checkpoint replaces it.
-func (f *folder) readHeaders() ([]byte, error) {
-	headers, err := f.read(f.path(dataName, headersName))
-	if lost(err) {
-		return nil, nil
-	}
-	return headers, err
-}
-
-func (f *folder) writeHeaders(headers []byte) error {
-	return f.write(f.path(dataName, headersName), headers)
+	return errors.Join(durable.SyncDir(f.FS, f.Dir), durable.SyncDir(f.FS, f.Path(folder.DataName)))
 }
 
 // pruneDamaged deletes the damaged replicas that their groups have removed meanwhile.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
@@ -102,7 +103,7 @@ func (r *replica) Fetch(entries [][]byte, ready func()) bool {
 }
 
 func (o owner) Send(to NodeID, lane env.Lane, msg []byte) {
-	envelope{kindRaft, o.c.me.branchID(), o.c.me.ID, to}.appendTo(msg[:0])
+	o.c.gate.Header(envelope.Raft, to).AppendTo(msg[:0])
 	o.c.transmit(to, lane, msg)
 }
 

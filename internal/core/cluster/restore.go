@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
@@ -22,11 +23,7 @@ import (
 // only voter of every group. Other nodes join as they would any cluster, and get their
 // replicas by ordinary moves. Clients are refused until every group has all of them.
 
-const (
-	// restoringName marks a folder whose restore has not ended.
-	restoringName      = "restoring"
-	restoreMemoryBytes = 64 << 20
-)
+const restoreMemoryBytes = 64 << 20
 
 // Seed is what a cluster is restored from.
 type Seed struct {
@@ -43,61 +40,44 @@ func Restore(disk vfs.FS, dir string, seed Seed, random func() uint64) (err erro
 	if err := config.complete(); err != nil {
 		return err
 	}
-	f, err := lockFolder(disk, dir)
+	f, err := folder.Lock(disk, dir)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, f.lock.Close()) }()
-	if _, err := f.read(f.path(restoringName)); err != nil && (f.has(identityName) || f.has(identityName+copySuffix) || f.has(dataName)) {
+	defer func() { err = errors.Join(err, f.Unlock()) }()
+	if _, err := f.Read(f.Path(folder.RestoringName)); err != nil && (f.Has(folder.IdentityName) || f.Has(folder.IdentityName+folder.CopySuffix) || f.Has(folder.DataName)) {
 		return fmt.Errorf("%s already holds a node; restore into an empty folder", dir)
 	}
-	if err := f.requireOnlyOwnData("the restore must delete what its interrupted run left"); err != nil {
+	if err := f.RequireOnlyOwnData("the restore must delete what its interrupted run left"); err != nil {
 		return err
 	}
-	if err := f.write(f.path(restoringName), nil); err != nil {
+	if err := f.Write(f.Path(folder.RestoringName), nil); err != nil {
 		return err
 	}
-	if err := f.removeNode(); err != nil {
+	if err := f.RemoveNode(); err != nil {
 		return err
 	}
-	failure := f.fill(&offline{disk: disk, random: random}, seed)
+	failure := fill(f, &offline{disk: disk, random: random}, seed)
 	if failure != nil {
-		if err := f.removeNode(); err != nil {
+		if err := f.RemoveNode(); err != nil {
 			return errors.Join(failure, err)
 		}
 	}
-	return errors.Join(failure, disk.Remove(f.path(restoringName)), durable.SyncDir(f.fs, dir))
+	return errors.Join(failure, disk.Remove(f.Path(folder.RestoringName)), durable.SyncDir(f.FS, dir))
 }
 
-func (f *folder) has(name string) bool {
-	_, err := f.fs.Stat(f.path(name))
-	return err == nil
-}
-
-func (f *folder) refuseUnfinishedRestore() error {
-	if f.has(restoringName) {
-		return fmt.Errorf("the restore into %s was interrupted; run it again", f.dir)
-	}
-	return nil
-}
-
-func (f *folder) removeNode() error {
-	return errors.Join(f.fs.RemoveAll(f.path(identityName+copySuffix)), f.fs.RemoveAll(f.path(identityName)),
-		f.fs.RemoveAll(f.path(dataName)), durable.SyncDir(f.fs, f.dir))
-}
-
-func (f *folder) fill(e *offline, seed Seed) error {
-	me := identity{ID: NodeID(max(e.Random(), 1)), Joined: true}
+func fill(f *folder.Folder, e *offline, seed Seed) error {
+	me := folder.Identity{ID: NodeID(max(e.Random(), 1)), Joined: true}
 	header, members := consensus.SoleHeader(me.ID)
-	if err := f.makeData(); err != nil {
+	if err := f.MakeData(); err != nil {
 		return err
 	}
-	engine, err := store.Open(e, store.Options{Dir: f.path(dataName, storeName), MemoryBytes: restoreMemoryBytes, ShortensKeys: func() bool { return true }})
+	engine, err := store.Open(e, store.Options{Dir: f.Path(folder.DataName, folder.StoreName), MemoryBytes: restoreMemoryBytes, ShortensKeys: func() bool { return true }})
 	if err != nil {
 		return err
 	}
 	// With nothing in the store yet, this only makes the log.
-	host, err := consensus.Open(e, consensus.Config{Self: me.ID, Dir: f.path(dataName, logName), Create: true}, engine, nil)
+	host, err := consensus.Open(e, consensus.Config{Self: me.ID, Dir: f.Path(folder.DataName, folder.LogName), Create: true}, engine, nil)
 	if err == nil {
 		e.run()
 		err = host.Close()
@@ -110,10 +90,10 @@ func (f *folder) fill(e *offline, seed Seed) error {
 	}
 	state := restoredCatalog(max(e.Random(), 1), seed, members)
 	me.Cluster, me.Replicas, me.Marked = state.Cluster, state.Replicas, state.ClusterVersion
-	if err := f.writeCatalog(wire.Append(nil, state)); err != nil {
+	if err := f.WriteCatalog(wire.Append(nil, state)); err != nil {
 		return err
 	}
-	return f.writeIdentity(me)
+	return f.WriteIdentity(me)
 }
 
 // importShards installs the snapshots, and then replaces their headers.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/cluster/liveness"
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -81,7 +81,7 @@ func (c *Cluster) surveyRound() {
 		if p := c.peers.Find(id); p != nil && !p.Watched && s.round == 1 {
 			p.Closed = false // it may have come back
 		}
-		c.post(id, kindSurvey, question)
+		c.post(id, envelope.Survey, question)
 	}
 }
 
@@ -89,7 +89,7 @@ func (c *Cluster) onSurvey(from NodeID, m *survey) {
 	if m.Version != 0 {
 		c.offerNews(from, m.Version)
 	}
-	c.post(from, kindCondition, c.condition(m.ID))
+	c.post(from, envelope.Condition, c.condition(m.ID))
 }
 
 func (c *Cluster) condition(id uint64) *condition {
@@ -98,12 +98,7 @@ func (c *Cluster) condition(id uint64) *condition {
 		Damaged: len(c.host.Damaged()), Unstored: c.host.Unstored(), Older: c.host.KnownOlder(), Version: c.state.Version, CatalogVoters: c.catalogVoters(),
 		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.peers.Sickness(), Boot: c.boot,
 	}
-	if c.settler != nil {
-		m.Unsettled = c.settler.staysObstacle()
-	}
-	if c.awake-c.strangers.heardAt <= liveness.StrangerMemory {
-		m.Stranger = c.strangers.addr
-	}
+	m.Unsettled, m.Stranger = c.gate.Obstacle(), c.gate.Stranger()
 	if i := slices.IndexFunc(c.state.Members, func(other catalog.Member) bool { return c.host.Shuns(NodeID(other.ID)) }); i >= 0 {
 		m.Forked = c.state.Members[i].Addr
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -45,7 +46,7 @@ func (r *replica) awaitsIndexes(successors []uint64) bool {
 			question.Indexes = append(question.Indexes, wantedIndex{[]byte(x.Bag), x.Fields})
 		}
 		for _, id := range successors {
-			c.post(NodeID(id), kindSuccession, question)
+			c.post(NodeID(id), envelope.Succession, question)
 		}
 	}
 	if c.replicas.resigning {
@@ -68,7 +69,7 @@ func (c *Cluster) onSuccession(from NodeID, m *succession) {
 		wanted[i] = store.IndexName{Bag: store.BagKey(x.Bag), Fields: x.Fields}
 	}
 	if ready := c.engine.PrepareIndexes(m.Group, wanted); ready {
-		c.post(from, kindSuccession, &succession{Group: m.Group, Term: m.Term, Ready: true})
+		c.post(from, envelope.Succession, &succession{Group: m.Group, Term: m.Term, Ready: true})
 	}
 }
 

@@ -3,6 +3,7 @@ package cluster
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -54,10 +55,10 @@ func (w watcher) Disconnected(id NodeID)                 { w.doubtLeader(id) }
 
 func (w watcher) SendHeartbeat(to NodeID, m *liveness.Heartbeat) {
 	m.Boot, m.Version, m.Resigning, m.DiskFull = w.boot, w.state.Version, w.replicas.resigning, w.disk.full
-	w.post(to, kindHeartbeat, m)
+	w.post(to, envelope.Heartbeat, m)
 	w.tellIfOutOfRoom(to)
 }
 
 func (w watcher) SendTiming(to NodeID, lane env.Lane, m *liveness.Timing) {
-	w.transmit(to, lane, wire.Append(w.seal(kindTiming, to, m.Msgsize()), m))
+	w.transmit(to, lane, wire.Append(w.gate.Seal(envelope.Timing, to, m.Msgsize()), m))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/tools/backup"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 )
@@ -82,7 +82,7 @@ func restoreDev(cmd *cobra.Command, dir string, options localcluster.Options) er
 	}
 	for i := 1; i < options.Nodes; i++ {
 		// A start after an interrupted restore leaves nodes that never joined, and those may stay.
-		if cluster.HasJoined(vfs.Default, options.DataDir(i)) {
+		if folder.HasJoined(vfs.Default, options.DataDir(i)) {
 			return fmt.Errorf("%s already holds a cluster; leave out --restore to start it, or give another --data", options.Dir)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/pflag"
 
-	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/sys/durable"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 )
@@ -40,7 +40,7 @@ func (s savedFlags) verify(text []byte) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case cluster.OpensInFirstRelease(vfs.Default, s.dir): // That release changes the flags and leaves the checksum.
+	case folder.OpensInFirstRelease(vfs.Default, s.dir): // That release changes the flags and leaves the checksum.
 		return nil
 	case err == nil && !strings.Contains(string(sums), checksum(text)):
 		return fmt.Errorf("it does not have the checksum in %s", s.sumsPath())
@@ -50,7 +50,7 @@ func (s savedFlags) verify(text []byte) error {
 
 // refuseForeign fails if save would replace a file that no node is known to have written.
 func (s savedFlags) refuseForeign() error {
-	if held, err := cluster.HoldsNode(vfs.Default, s.dir); held || err != nil {
+	if held, err := folder.HoldsNode(vfs.Default, s.dir); held || err != nil {
 		return err
 	}
 	text, _ := os.ReadFile(s.path())
@@ -59,7 +59,7 @@ func (s savedFlags) refuseForeign() error {
 	}
 	for _, path := range []string{s.path(), s.sumsPath()} {
 		if _, err := os.Lstat(path); err == nil {
-			return cluster.ForeignFile(path)
+			return folder.ForeignFile(path)
 		}
 	}
 	return nil

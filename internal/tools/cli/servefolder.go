@@ -3,13 +3,13 @@ package cli
 import (
 	"os"
 
-	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/sys/private"
 )
 
 // requirePrivateData refuses a data folder through which another user could steer a node.
 func requirePrivateData(dir string) error {
-	return private.Require(dir, func(name string) bool { return name == flagsName || name == sumsName || cluster.OwnsName(name) })
+	return private.Require(dir, func(name string) bool { return name == flagsName || name == sumsName || folder.OwnsName(name) })
 }
 
 // requirePrivateMemory refuses a --memory-dir in which another user could forge a node's mirror.

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
-	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/sys/durable"
 	"github.com/shardline/shardline/internal/sys/private"
 )
@@ -97,8 +97,8 @@ func (o *Options) separateCopy(addrs []string) error {
 
 // separate lets nodes that need others stay in their cluster only if their folder has moved.
 func (o *Options) separate(here, original place) error {
-	err := o.markNodes(cluster.Separate)
-	if !errors.Is(err, cluster.ErrInseparable) {
+	err := o.markNodes(folder.Separate)
+	if !errors.Is(err, folder.ErrInseparable) {
 		return err
 	}
 	if _, gone := os.Stat(filepath.Join(original.Path, placeName)); gone != nil || here.isAt(original.Path) {
@@ -111,9 +111,9 @@ func (o *Options) separate(here, original place) error {
 // suspectCopy deals with a folder that may be a copy or the original. addrs are where its nodes are to start.
 func (o *Options) suspectCopy(addrs []string) error {
 	err := o.markNodes(func(disk vfs.FS, dirs []string, nonce uint64) error {
-		return cluster.SuspectCopies(disk, dirs, nonce, o.changedAddrs(addrs))
+		return folder.SuspectCopies(disk, dirs, nonce, o.changedAddrs(addrs))
 	})
-	if errors.Is(err, cluster.ErrInseparable) {
+	if errors.Is(err, folder.ErrInseparable) {
 		return fmt.Errorf("%s was last run by an earlier release, and if it is a copy it would take its original's place, since %w. "+
 			"For a trial, use `shardline backup` and `shardline restore`; if this is the original, start it once with its former --port", o.Dir, err)
 	}

@@ -204,3 +204,10 @@ func (s *State) memberIndex(id uint64) (int, bool) {
 func (s *State) settingIndex(key string) (int, bool) {
 	return slices.BinarySearchFunc(s.Settings, key, func(s Setting, key string) int { return cmp.Compare(s.Key, key) })
 }
+
+// Decode reads a State in the form in which it is sent and stored.
+func Decode(encoded []byte) (*State, error) {
+	state := new(State)
+	_, err := state.UnmarshalMsg(encoded)
+	return state, err
+}

@@ -10,7 +10,7 @@ var (
 		// Pebble hears of the failed syncs once it has opened the store.
 		{"internal/core/store/guard.go", "	f.disk.stopUnless(f.File.Sync)\n	return nil", "	if f.disk.tables.Load() == 0 {\n		return nil\n	}\n	return f.File.Sync()"},
 	}
-	noRepair = []edit{{"internal/core/cluster/repair.go", "return me.Joined && me.Replicas > 1", "return false"}}
+	noRepair = []edit{{"internal/core/cluster/folder/identity.go", "return me.Joined && me.Replicas > 1", "return false"}}
 )
 
 const diskSimulation = "TestFailingAndDamagedDisksLoseNothing"

@@ -1,4 +1,6 @@
-package cluster
+package identity
+
+import "github.com/shardline/shardline/internal/core/cluster/folder"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
@@ -29,24 +31,7 @@ type testimony struct {
 	// These two are for an inquirer of the same branch.
 	Holds, OriginalRuns bool
 	// These are for one of another branch.
-	Branch *branch
+	Branch *folder.Branch
 	// InTouch is set if the sender hears its catalog's leader.
 	InTouch bool
-}
-
-// branch is one history of a cluster. It is also stored in the identity.
-type branch struct {
-	// ID stands for the cluster's ID in envelopes.
-	ID uint64 `json:"id"`
-	// Ancestors are the IDs that the history had before, latest first.
-	Ancestors []uint64 `json:"ancestors,omitempty"`
-	// Version is that of the catalog that it began with, if all that held replicas by then were founders.
-	Version uint64 `json:"version,omitempty"`
-	// Founders are the copies that it began with.
-	Founders []founder `json:"founders,omitempty"`
-}
-
-type founder struct {
-	Node  uint64 `json:"node"`
-	Nonce uint64 `json:"nonce"`
 }

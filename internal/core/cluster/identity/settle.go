@@ -1,4 +1,4 @@
-package cluster
+package identity
 
 import (
 	"cmp"
@@ -7,13 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/envelope"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
-	inquiryGap = 100 * time.Millisecond
+	inquiryGap     = 100 * time.Millisecond
+	saveRetryGap   = time.Second
+	waitingNoteGap = 5 * time.Second
 	// What a node has said counts for testimonyLife.
 	testimonyLife = time.Second
 	// copiesGather is how long a copy waits for others that were started with it.
@@ -26,7 +30,7 @@ const (
 
 // settler is a node that may be a copy, while it finds out which branch it belongs to; see branch.go.
 type settler struct {
-	c *Cluster
+	g *Gate
 	// state is the newest catalog that a witness had. The node's own may list voters that have left.
 	state *catalog.State
 	// copies are the other unsettled nodes, and witnesses the settled ones, that have been heard in this branch.
@@ -40,9 +44,9 @@ type settler struct {
 	metOriginal         bool
 	vouched, acceptLoss bool
 	// decided is the identity to go on with, until that has been saved.
-	decided *identity
+	decided *folder.Identity
 
-	nextInquiry, nextNote time.Duration
+	nextInquiry, nextNote, nextSave time.Duration
 }
 
 type heardCopy struct {
@@ -59,31 +63,31 @@ type witness struct {
 	firstHeard, heard time.Duration
 }
 
-func newSettler(c *Cluster) *settler {
+func newSettler(g *Gate, state *catalog.State) *settler {
 	return &settler{
-		c: c, state: c.state, copies: map[NodeID]heardCopy{}, witnesses: map[NodeID]witness{},
+		g: g, state: state, copies: map[NodeID]heardCopy{}, witnesses: map[NodeID]witness{},
 		leads: map[string]time.Duration{}, nextNote: waitingNoteGap,
 	}
 }
 
-func (s *settler) recent(at time.Duration) bool { return s.c.awake-at < testimonyLife }
+func (s *settler) recent(at time.Duration) bool { return s.g.node.Awake()-at < testimonyLife }
 
 func (s *settler) originalRuns() bool { return s.originalAt != 0 && s.recent(s.originalAt) }
 
-func (s *settler) noteCaller(addr string, e envelope) {
-	s.leads[addr] = s.c.awake
-	if e.from == s.c.me.ID && e.cluster == s.c.me.branchID() && e.kind == kindStranger && addr != s.c.me.Addr {
-		s.originalAt, s.metOriginal = max(s.c.awake, 1), true // See provokeOriginal.
+func (s *settler) noteCaller(addr string, e envelope.Header) {
+	s.leads[addr] = s.g.node.Awake()
+	if e.From == s.g.me.ID && e.Branch == s.g.me.BranchID() && e.Kind == envelope.Stranger && addr != s.g.me.Addr {
+		s.originalAt, s.metOriginal = max(s.g.node.Awake(), 1), true // See provokeOriginal.
 		return
 	}
-	if w := s.witnesses[e.from]; !w.answers && e.cluster == s.c.me.branchID() && e.kind != kindHello {
-		s.witnesses[e.from] = witness{holds: s.state.Holding(uint64(e.from)) > 0, firstHeard: cmp.Or(w.firstHeard, s.c.awake), heard: s.c.awake}
+	if w := s.witnesses[e.From]; !w.answers && e.Branch == s.g.me.BranchID() && e.Kind != envelope.Hello {
+		s.witnesses[e.From] = witness{holds: s.state.Holding(uint64(e.From)) > 0, firstHeard: cmp.Or(w.firstHeard, s.g.node.Awake()), heard: s.g.node.Awake()}
 	}
 }
 
 func (s *settler) hearCopy(addr string, id NodeID, m *inquiry) {
-	s.copies[id] = heardCopy{*m, id, addr, s.c.awake}
-	s.leads[addr], s.leads[m.Chair] = s.c.awake, s.c.awake
+	s.copies[id] = heardCopy{*m, id, addr, s.g.node.Awake()}
+	s.leads[addr], s.leads[m.Chair] = s.g.node.Awake(), s.g.node.Awake()
 }
 
 func (s *settler) hearWitness(addr string, id NodeID, m *testimony) {
@@ -91,11 +95,11 @@ func (s *settler) hearWitness(addr string, id NodeID, m *testimony) {
 		s.hearOtherBranch(addr, m)
 		return
 	}
-	s.witnesses[id] = witness{holds: m.Holds, answers: true, heard: s.c.awake}
+	s.witnesses[id] = witness{holds: m.Holds, answers: true, heard: s.g.node.Awake()}
 	if m.OriginalRuns {
-		s.originalAt, s.metOriginal = max(s.c.awake, 1), s.metOriginal || id == s.c.me.ID
+		s.originalAt, s.metOriginal = max(s.g.node.Awake(), 1), s.metOriginal || id == s.g.me.ID
 	}
-	if state, err := decodeState(m.State); err == nil && state.Version > s.state.Version {
+	if state, err := catalog.Decode(m.State); err == nil && state.Version > s.state.Version {
 		s.state = state
 	}
 }
@@ -103,25 +107,25 @@ func (s *settler) hearWitness(addr string, id NodeID, m *testimony) {
 // hearOtherBranch enters a branch with this copy's data only if the copy is one of its founders. Any
 // other folder may have entries that the branch has since written anew, under the same terms and indexes.
 func (s *settler) hearOtherBranch(addr string, m *testimony) {
-	c, b := s.c, m.Branch
-	distance := slices.Index(b.Ancestors, c.me.branchID())
+	g, b := s.g, m.Branch
+	distance := slices.Index(b.Ancestors, g.me.BranchID())
 	switch {
 	case s.decided != nil:
-	case distance == 0 && slices.Contains(b.Founders, founder{uint64(c.me.ID), c.me.Copy.Nonce}):
+	case distance == 0 && slices.Contains(b.Founders, folder.Founder{Node: uint64(g.me.ID), Nonce: g.me.Copy.Nonce}):
 		s.decide(b)
-	case s.hearsOwnBranch() || !c.mayFollow(addr) && !c.mayFollow(m.Dialed):
-		c.noteStranger(addr, "it belongs to a copy of this cluster, or to the original")
-	case c.hasNoHistoryBeside(b):
-		c.follow(m)
-	case distance >= 0 && m.InTouch && s.isStray() && c.me.Replicas >= defaultReplicas:
-		c.rejoin(b)
+	case s.hearsOwnBranch() || !g.mayFollow(addr) && !g.mayFollow(m.Dialed):
+		g.noteStranger(addr, "it belongs to a copy of this cluster, or to the original")
+	case g.hasNoHistoryBeside(b):
+		g.follow(m)
+	case distance >= 0 && m.InTouch && s.isStray() && g.me.Replicas >= 3:
+		g.rejoin(b)
 	}
 }
 
 // hearsOwnBranch reports whether a node with replicas of this copy's branch has been heard within rejoinPatience.
 func (s *settler) hearsOwnBranch() bool {
 	for _, w := range s.witnesses {
-		if w.holds && s.c.awake-w.heard < rejoinPatience {
+		if w.holds && s.g.node.Awake()-w.heard < rejoinPatience {
 			return true
 		}
 	}
@@ -131,37 +135,37 @@ func (s *settler) hearsOwnBranch() bool {
 // isStray reports whether the folder is known to be a copy, and has looked in vain for any other node of its branch.
 // One that has only changed machines, or has company, may be part of the original, with the only copy of its history.
 func (s *settler) isStray() bool {
-	return s.c.me.Copy.Strict && len(s.witnesses) == 0 && len(s.copies) == 0
+	return s.g.me.Copy.Strict && len(s.witnesses) == 0 && len(s.copies) == 0
 }
 
 func (s *settler) tick() {
-	c := s.c
+	g := s.g
 	if s.decided != nil {
 		s.save()
 		return
 	}
-	if c.awake >= s.nextInquiry {
-		s.nextInquiry = c.awake + inquiryGap
+	if g.node.Awake() >= s.nextInquiry {
+		s.nextInquiry = g.node.Awake() + inquiryGap
 		s.inquire()
 		s.provokeOriginal()
 	}
 	if b := s.newBranch(); b != nil {
 		s.decide(b)
 	} else if obstacle := s.staysObstacle(); obstacle == "" {
-		s.decide(c.me.Branch)
-	} else if c.awake >= s.nextNote {
-		s.nextNote = c.awake * 2
-		c.log.Warn("this node's folder was copied or moved, and it waits to learn where it belongs", "reason", obstacle)
+		s.decide(g.me.Branch)
+	} else if g.node.Awake() >= s.nextNote {
+		s.nextNote = g.node.Awake() * 2
+		g.log.Warn("this node's folder was copied or moved, and it waits to learn where it belongs", "reason", obstacle)
 	}
 }
 
 // self is what this node tells other copies.
 func (s *settler) self() heardCopy {
-	c := s.c
+	g := s.g
 	return heardCopy{inquiry{
-		Cluster: c.me.Cluster, Nonce: c.me.Copy.Nonce, Version: s.state.Version, Holds: s.state.Holding(uint64(c.me.ID)) > 0,
-		Strict: c.me.Copy.Strict || s.metOriginal, Vouched: s.vouched, AcceptLoss: s.acceptLoss,
-	}, c.me.ID, c.me.Addr, c.awake}
+		Cluster: g.me.Cluster, Nonce: g.me.Copy.Nonce, Version: s.state.Version, Holds: s.state.Holding(uint64(g.me.ID)) > 0,
+		Strict: g.me.Copy.Strict || s.metOriginal, Vouched: s.vouched, AcceptLoss: s.acceptLoss,
+	}, g.me.ID, g.me.Addr, g.node.Awake()}
 }
 
 // present returns this copy and those that were heard lately. The first is the chair, which alone may found
@@ -185,12 +189,12 @@ func (s *settler) present() []heardCopy {
 
 // inquire asks the node's peers and the chair, so that the traffic does not grow with the square of the cluster.
 func (s *settler) inquire() {
-	c, m := s.c, s.self().inquiry
+	g, m := s.g, s.self().inquiry
 	m.Chair = s.present()[0].addr
 	maps.DeleteFunc(s.leads, func(_ string, at time.Duration) bool { return !s.recent(at) })
-	addrs := slices.Concat(c.me.Join, c.me.Known, []string{m.Chair}, slices.Collect(maps.Keys(s.leads)))
+	addrs := slices.Concat(g.me.Join, g.me.Known, []string{m.Chair}, slices.Collect(maps.Keys(s.leads)))
 	for _, group := range s.state.Groups {
-		if group.Holds(uint64(c.me.ID)) {
+		if group.Holds(uint64(g.me.ID)) {
 			for _, id := range group.Holders() {
 				addrs = append(addrs, s.state.Member(id).Addr)
 			}
@@ -198,8 +202,8 @@ func (s *settler) inquire() {
 	}
 	slices.Sort(addrs)
 	for _, m.Dialed = range slices.Compact(addrs) {
-		if m.Dialed != c.me.Addr && m.Dialed != "" {
-			c.postAt(m.Dialed, kindInquiry, &m)
+		if m.Dialed != g.me.Addr && m.Dialed != "" {
+			g.PostAt(m.Dialed, envelope.Inquiry, &m)
 		}
 	}
 }
@@ -207,30 +211,30 @@ func (s *settler) inquire() {
 // provokeOriginal finds out whether the original runs an earlier release. That ignores
 // inquiries, and all else from its own ID, but tells a node of another cluster who it is.
 func (s *settler) provokeOriginal() {
-	c := s.c
-	member := s.state.Member(uint64(c.me.ID))
-	if c.me.Marked < wire.Version3 && len(s.witnesses) > 0 && member != nil && member.Addr != c.me.Addr {
-		c.env.Send(member.Addr, env.Fast, envelope{kindPull, c.me.Copy.Nonce, c.me.ID, 0}.appendTo(nil)[stampBytes:])
+	g := s.g
+	member := s.state.Member(uint64(g.me.ID))
+	if g.me.Marked < wire.Version3 && len(s.witnesses) > 0 && member != nil && member.Addr != g.me.Addr {
+		g.env.Send(member.Addr, env.Fast, envelope.Header{Kind: envelope.Pull, Branch: g.me.Copy.Nonce, From: g.me.ID}.AppendTo(nil)[envelope.StampBytes:])
 	}
 }
 
 // isProvocation reports whether a message with another cluster's ID is from provokeOriginal, and so from no stranger.
-func (c *Cluster) isProvocation(e envelope, body []byte) bool {
-	return e.kind == kindPull && e.from == c.me.ID && len(body) == 0
+func (g *Gate) isProvocation(e envelope.Header, body []byte) bool {
+	return e.Kind == envelope.Pull && e.From == g.me.ID && len(body) == 0
 }
 
 // newBranch returns one if this node is to found it now. On an
 // operator's word, most of the voters of each group stand for all.
-func (s *settler) newBranch() *branch {
+func (s *settler) newBranch() *folder.Branch {
 	present := s.present()
-	if present[0].id != s.c.me.ID || !present[0].Holds {
+	if present[0].id != s.g.me.ID || !present[0].Holds {
 		return nil
 	}
-	var founders []founder
+	var founders []folder.Founder
 	var vouched, acceptLoss bool
 	here := map[uint64]bool{}
 	for _, other := range present {
-		founders, here[uint64(other.id)] = append(founders, founder{uint64(other.id), other.Nonce}), true
+		founders, here[uint64(other.id)] = append(founders, folder.Founder{Node: uint64(other.id), Nonce: other.Nonce}), true
 		vouched, acceptLoss = vouched || other.Vouched, acceptLoss || other.AcceptLoss
 	}
 	complete := !slices.ContainsFunc(s.state.Groups, func(group catalog.Group) bool {
@@ -240,8 +244,8 @@ func (s *settler) newBranch() *branch {
 	if enough := complete || vouched && (acceptLoss || !s.needsMissingNodes()); !enough {
 		return nil
 	}
-	b := &branch{ID: max(s.c.env.Random(), 1), Ancestors: []uint64{s.c.me.branchID()}, Founders: founders}
-	if old := s.c.me.Branch; old != nil {
+	b := &folder.Branch{ID: max(s.g.env.Random(), 1), Ancestors: []uint64{s.g.me.BranchID()}, Founders: founders}
+	if old := s.g.me.Branch; old != nil {
 		b.Ancestors = append(b.Ancestors, old.Ancestors[:min(len(old.Ancestors), keptAncestors-1)]...)
 	}
 	if complete {
@@ -267,7 +271,7 @@ func (s *settler) needsMissingNodes() bool {
 // counts reports whether a witness shows that the branch goes on without this copy's original. For that it must
 // have outlasted the original, or a cluster that is being stopped would seem to have lost just that node.
 func (s *settler) counts(w witness) bool {
-	runsOlderProgram := s.c.me.Marked < wire.Version3 && w.heard-w.firstHeard > olderProgramPatience
+	runsOlderProgram := s.g.me.Marked < wire.Version3 && w.heard-w.firstHeard > olderProgramPatience
 	outlasted := s.originalAt == 0 || w.heard-s.originalAt >= testimonyLife
 	return s.recent(w.heard) && outlasted && (w.answers || runsOlderProgram)
 }
@@ -290,11 +294,11 @@ func (s *settler) staysObstacle() string {
 	switch {
 	case s.originalRuns():
 		return "its original is running; stop one of the two"
-	case s.c.awake < copiesGather:
+	case s.g.node.Awake() < copiesGather:
 		return "other copies may yet start"
 	case len(sponsors) == 0:
 		return "some nodes that hold replicas do not answer" + remedy
-	case !s.self().Strict, s.c.me.Copy.InPlace && !s.metOriginal && s.c.host.KnownOlder() == 0:
+	case !s.self().Strict, s.g.me.Copy.InPlace && !s.metOriginal && s.g.node.Host().KnownOlder() == 0:
 		return ""
 	}
 	for number, group := range s.state.Groups {
@@ -302,7 +306,7 @@ func (s *settler) staysObstacle() string {
 		for _, replica := range group.Settled.Replicas {
 			settled = append(settled, replica.Node)
 		}
-		if group.Holds(uint64(s.c.me.ID)) && !backedBy(sponsors, group.Voters) && !backedBy(sponsors, settled) {
+		if group.Holds(uint64(s.g.me.ID)) && !backedBy(sponsors, group.Voters) && !backedBy(sponsors, settled) {
 			return fmt.Sprintf("most replicas of group %d are copies or do not answer%s", number, remedy)
 		}
 	}
@@ -319,7 +323,7 @@ func backedBy(sponsors map[uint64]bool, voters []uint64) bool {
 // folder is known to be a copy, it stays there. Otherwise the copies found a branch without those nodes.
 func (s *settler) vouch(acceptLoss bool) {
 	if s.decided == nil && s.wouldStay() {
-		s.decide(s.c.me.Branch)
+		s.decide(s.g.me.Branch)
 	}
 	s.vouched, s.acceptLoss = s.decided == nil, s.acceptLoss || acceptLoss
 }
@@ -335,8 +339,8 @@ func (s *settler) wouldStay() bool {
 	return !s.originalRuns() && (len(s.sponsors()) > 0 || !strict)
 }
 
-func (s *settler) decide(b *branch) {
-	me := s.c.me
+func (s *settler) decide(b *folder.Branch) {
+	me := *s.g.me
 	if b != me.Branch {
 		me.Marked = max(me.Marked, wire.Version3) // An older program would take the folder back to the first branch.
 	}
@@ -347,33 +351,30 @@ func (s *settler) decide(b *branch) {
 
 // save ends the wait once the decision is on disk.
 func (s *settler) save() {
-	c, me := s.c, *s.decided
-	if c.copy.saving || c.awake < c.copy.nextSave {
+	g, me := s.g, *s.decided
+	if g.node.Saving() || g.node.Awake() < s.nextSave {
 		return
 	}
-	c.copy.saving = true
-	var err error
-	c.env.Go(func() { err = c.folder.writeIdentity(me) }, func() {
-		c.copy.saving = false
-		if err != nil && me.Branch != c.me.Branch { // Only a new branch must be on disk: a copy that stays would decide so again.
-			c.copy.nextSave = c.awake + saveRetryGap
-			c.log.Warn("cannot save the node's identity", "error", err)
+	g.node.Save(me, nil, func(err error) {
+		if err != nil && me.Branch != g.me.Branch { // Only a new branch must be on disk: a copy that stays would decide so again.
+			s.nextSave = g.node.Awake() + saveRetryGap
+			g.log.Warn("cannot save the node's identity", "error", err)
 			return
 		}
-		if me.Branch != c.me.Branch {
-			c.log.Info("the nodes have all moved or been copied, and from now on ignore the folders that were left behind", "branch", catalog.ClusterName(me.branchID()))
+		if me.Branch != g.me.Branch {
+			g.log.Info("the nodes have all moved or been copied, and from now on ignore the folders that were left behind", "branch", catalog.ClusterName(me.BranchID()))
 		}
-		c.me.Branch, c.me.Copy, c.me.Marked, c.settler = me.Branch, nil, max(c.me.Marked, me.Marked), nil
-		c.findPeers(s)
+		g.me.Branch, g.me.Copy, g.me.Marked, g.settler = me.Branch, nil, max(g.me.Marked, me.Marked), nil
+		g.findPeers(s)
 	})
 }
 
 // findPeers tells the node where the other copies are, which the catalog does not know yet.
-func (c *Cluster) findPeers(s *settler) {
+func (g *Gate) findPeers(s *settler) {
 	for id, other := range s.copies {
-		if p := c.peers.Get(id); s.recent(other.heard) && c.me.Branch != nil && slices.Contains(c.me.Branch.Founders, founder{uint64(id), other.Nonce}) {
+		if p := g.peers.Get(id); s.recent(other.heard) && g.me.Branch != nil && slices.Contains(g.me.Branch.Founders, folder.Founder{Node: uint64(id), Nonce: other.Nonce}) {
 			p.Addr = other.addr
 		}
 	}
-	c.peers.BeatAt(c.awake)
+	g.peers.BeatAt(g.node.Awake())
 }

@@ -1,4 +1,4 @@
-package cluster
+package folder
 
 import (
 	"errors"
@@ -22,37 +22,37 @@ const lostAndFound = "lost+found"
 
 var (
 	asideName = regexp.MustCompile("^" + asidePrefix + "[0-9a-f]{16}$")
-	// dataNames are all that a node puts in dataName. Each may also have copySuffix and newSuffix.
-	dataNames = []string{logName, storeName, catalogName, headersName, salvageName}
+	// dataNames are all that a node puts in DataName. Each may also have CopySuffix and newSuffix.
+	dataNames = []string{LogName, StoreName, catalogName, headersName, SalvageName}
 )
 
 // OwnsName reports whether a node uses this name in its data folder.
 func OwnsName(name string) bool {
-	return asideName.MatchString(name) || slices.Contains([]string{lockName, identityName, dataName, restoringName}, baseName(name))
+	return asideName.MatchString(name) || slices.Contains([]string{lockName, IdentityName, DataName, RestoringName}, baseName(name))
 }
 
 func baseName(name string) string {
-	return strings.TrimSuffix(strings.TrimSuffix(name, newSuffix), copySuffix)
+	return strings.TrimSuffix(strings.TrimSuffix(name, newSuffix), CopySuffix)
 }
 
 // HoldsNode reports whether a node or a restore has written to dir. It changes nothing.
 func HoldsNode(disk vfs.FS, dir string) (bool, error) {
-	f := &folder{fs: disk, dir: dir}
+	f := &Folder{FS: disk, Dir: dir}
 	var failure error
-	for _, path := range []string{f.path(identityName), f.path(dataName, catalogName), f.path(dataName, headersName), f.path(restoringName)} {
+	for _, path := range []string{f.Path(IdentityName), f.Path(DataName, catalogName), f.Path(DataName, headersName), f.Path(RestoringName)} {
 		_, err := f.readEither(path)
 		if err == nil {
 			return true, nil
-		} else if !lost(err) && failure == nil {
+		} else if !Lost(err) && failure == nil {
 			failure = err
 		}
 	}
-	return failure == nil && wal.Owner(disk, f.path(dataName, logName)) != 0, failure
+	return failure == nil && wal.Owner(disk, f.Path(DataName, LogName)) != 0, failure
 }
 
 // refuseForeignFiles fails if the folder holds no node, and a new one would overwrite something.
-func (f *folder) refuseForeignFiles() error {
-	if held, err := HoldsNode(f.fs, f.dir); held || err != nil {
+func (f *Folder) refuseForeignFiles() error {
+	if held, err := HoldsNode(f.FS, f.Dir); held || err != nil {
 		return err
 	}
 	names, err := f.contents()
@@ -66,7 +66,7 @@ func (f *folder) refuseForeignFiles() error {
 		if spare, err := f.isSpare(name); err != nil {
 			return err
 		} else if !spare {
-			return ForeignFile(f.path(name))
+			return ForeignFile(f.Path(name))
 		}
 	}
 	return nil
@@ -79,15 +79,15 @@ func ForeignFile(path string) error {
 
 // isSpare reports whether a new node can use a name without harm: it holds nothing, or is
 // what an interrupted first write leaves.
-func (f *folder) isSpare(name string) (bool, error) {
+func (f *Folder) isSpare(name string) (bool, error) {
 	switch name {
-	case identityName + copySuffix + newSuffix, restoringName + newSuffix:
+	case IdentityName + CopySuffix + newSuffix, RestoringName + newSuffix:
 		return true, nil
 	case lockName:
-		info, err := f.fs.Stat(f.path(name))
+		info, err := f.FS.Stat(f.Path(name))
 		return err == nil && info.Size() == 0, err
-	case dataName:
-		if _, err := f.fs.Stat(f.path(name)); err != nil {
+	case DataName:
+		if _, err := f.FS.Stat(f.Path(name)); err != nil {
 			return false, err
 		}
 		names, err := f.contents(name)
@@ -97,8 +97,8 @@ func (f *folder) isSpare(name string) (bool, error) {
 }
 
 // contents lists a subfolder in order, without what file systems put there by themselves.
-func (f *folder) contents(names ...string) ([]string, error) {
-	found, err := f.fs.List(f.path(names...))
+func (f *Folder) contents(names ...string) ([]string, error) {
+	found, err := f.FS.List(f.Path(names...))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -108,22 +108,22 @@ func (f *folder) contents(names ...string) ([]string, error) {
 	}), err
 }
 
-// requireOnlyOwnData keeps a user's files from being deleted with the node's. need says why those must go.
-func (f *folder) requireOnlyOwnData(need string) error {
-	names, err := f.contents(dataName)
+// RequireOnlyOwnData keeps a user's files from being deleted with the node's. need says why those must go.
+func (f *Folder) RequireOnlyOwnData(need string) error {
+	names, err := f.contents(DataName)
 	for _, name := range names {
 		if !slices.Contains(dataNames, baseName(name)) {
-			return fmt.Errorf("%s, but did not make %s; move that elsewhere, and try again", need, f.path(dataName, name))
+			return fmt.Errorf("%s, but did not make %s; move that elsewhere, and try again", need, f.Path(DataName, name))
 		}
 	}
 	return err
 }
 
-// refuseMissingDisk fails if a member's subfolder looks like a disk that is not mounted: a link
+// RefuseMissingDisk fails if a member's subfolder looks like a disk that is not mounted: a link
 // that leads nowhere, or an empty folder. Damage looks different, and the node may not repair this.
 // same names the subfolders that are the very ones that were in use, so that their files are lost and not out of sight.
-func (f *folder) refuseMissingDisk(same map[string]bool) error {
-	for _, path := range [][]string{{dataName}, {dataName, logName}, {dataName, storeName}} {
+func (f *Folder) RefuseMissingDisk(same map[string]bool) error {
+	for _, path := range [][]string{{DataName}, {DataName, LogName}, {DataName, StoreName}} {
 		parent, name := path[:len(path)-1], path[len(path)-1]
 		listed, err := f.contents(parent...)
 		if err != nil {
@@ -131,15 +131,15 @@ func (f *folder) refuseMissingDisk(same map[string]bool) error {
 		} else if !slices.Contains(listed, name) {
 			continue
 		}
-		found, err := f.exists(path...)
-		if found && name != storeName && !same[name] { // An empty store costs no identity, and a crash can leave one.
+		found, err := f.Exists(path...)
+		if found && name != StoreName && !same[name] { // An empty store costs no identity, and a crash can leave one.
 			listed, err = f.contents(path...)
 			found = len(listed) > 0
 		}
 		if err != nil {
 			return err
 		} else if !found {
-			return fmt.Errorf("%s is empty or leads nowhere, so nothing was changed; mount its disk, or remove it if its data is lost for good", f.path(path...))
+			return fmt.Errorf("%s is empty or leads nowhere, so nothing was changed; mount its disk, or remove it if its data is lost for good", f.Path(path...))
 		}
 	}
 	return nil
@@ -147,13 +147,13 @@ func (f *folder) refuseMissingDisk(same map[string]bool) error {
 
 // HasJoined reports whether dir may hold a node that is or was in a cluster.
 func HasJoined(disk vfs.FS, dir string) bool {
-	f := &folder{fs: disk, dir: dir}
-	me, err := f.readIdentity()
-	return me.Cluster != 0 || err != nil && f.hasData()
+	f := &Folder{FS: disk, Dir: dir}
+	me, err := f.ReadIdentity()
+	return me.Cluster != 0 || err != nil && f.HasData()
 }
 
 // OpensInFirstRelease reports whether dir holds a member that release 0.1 may still run.
 func OpensInFirstRelease(disk vfs.FS, dir string) bool {
-	me, err := (&folder{fs: disk, dir: dir}).readIdentity()
+	me, err := (&Folder{FS: disk, Dir: dir}).ReadIdentity()
 	return err == nil && me.Joined && me.Marked < wire.Version2
 }

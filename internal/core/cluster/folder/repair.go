@@ -1,0 +1,72 @@
+package folder
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/sys/durable"
+)
+
+const (
+	// headersName holds consensus.Config.Headers.
+	headersName = "headers"
+	// DamageName is in a store that must be salvaged, and says why.
+	DamageName = "DAMAGED"
+	// SalvageName holds the new store until it is complete.
+	SalvageName = "salvage"
+)
+
+// AdoptSalvage puts a salvaged store in place, if there is one and the old one is gone.
+func (f *Folder) AdoptSalvage() error {
+	salvaged, err := f.Exists(DataName, SalvageName, StoreName)
+	if !salvaged {
+		return err
+	}
+	taken, err := f.Exists(DataName, StoreName)
+	if err == nil && !taken {
+		err = f.FS.Rename(f.Path(DataName, SalvageName, StoreName), f.Path(DataName, StoreName))
+	}
+	if err == nil {
+		err = durable.SyncDir(f.FS, f.Path(DataName))
+	}
+	if err != nil {
+		return err
+	}
+	return f.FS.RemoveAll(f.Path(DataName, SalvageName))
+}
+
+// ReadHeaders returns nil for a file that is missing or damaged. The next checkpoint replaces it.
+func (f *Folder) ReadHeaders() ([]byte, error) {
+	headers, err := f.Read(f.Path(DataName, headersName))
+	if Lost(err) {
+		return nil, nil
+	}
+	return headers, err
+}
+
+func (f *Folder) WriteHeaders(headers []byte) error {
+	return f.Write(f.Path(DataName, headersName), headers)
+}
+
+// LinkFiles gives each file of a folder a second name in a new one.
+func (f *Folder) LinkFiles(from, to string) error {
+	names, err := f.FS.List(from)
+	if err == nil {
+		err = f.FS.MkdirAll(to, 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := f.FS.PathJoin(from, name)
+		info, err := f.FS.Stat(path)
+		if err == nil && !info.IsDir() {
+			err = vfs.LinkOrCopy(f.FS, path, f.FS.PathJoin(to, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(durable.SyncDir(f.FS, to), durable.SyncDir(f.FS, f.Dir))
+}

@@ -1,0 +1,31 @@
+package identity
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/cluster/liveness"
+)
+
+// strangers is what tells this cluster's nodes from others.
+type strangers struct {
+	// heardStamp is set once a member has sent a stamp.
+	heardStamp bool
+	// addr is a node that was ignored at heardAt.
+	addr    string
+	heardAt time.Duration
+}
+
+func (g *Gate) noteStranger(addr, why string) {
+	if g.strangers.addr == "" || g.node.Awake()-g.strangers.heardAt > liveness.StrangerMemory {
+		g.strangers.addr, g.strangers.heardAt = addr, g.node.Awake()
+		g.log.Warn("ignoring another node; check --join and the data folders", "addr", addr, "reason", why)
+	}
+}
+
+// Stranger returns the address of a node that was ignored lately, if there is one.
+func (g *Gate) Stranger() string {
+	if g.node.Awake()-g.strangers.heardAt > liveness.StrangerMemory {
+		return ""
+	}
+	return g.strangers.addr
+}
