@@ -24,6 +24,8 @@ func Field(i int) JobField { return JobField{i} }
 type ReadPlan struct {
 	patterns  [][]any
 	templates [][]byte
+	// widest has the patterns with a wildcard for each of the job's fields.
+	widest []*tuple.Pattern
 	// jobFields is how many fields a job must have.
 	jobFields int
 	err       error
@@ -66,6 +68,7 @@ func (r *ReadPlan) add(p []any) error {
 			template, r.jobFields = wire.AppendJobField(template, field.index), max(r.jobFields, field.index+1)
 		}
 	}
+	r.widest = append(r.widest, parsed)
 	r.patterns, r.templates = append(r.patterns, slices.Clone(p)), append(r.templates, template)
 	return nil
 }
@@ -79,6 +82,14 @@ func fillIn(p []any, valueOf func(jobField int) any) []any {
 		}
 	}
 	return filled
+}
+
+// Patterns returns, for each read, a pattern for all that it could find for any job.
+func (r *ReadPlan) Patterns() []*tuple.Pattern {
+	if r == nil {
+		return nil
+	}
+	return r.widest
 }
 
 // Check refuses a plan that cannot serve the matches of jobs.

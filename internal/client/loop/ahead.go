@@ -121,13 +121,13 @@ func (p *pipeline) resume(claim *claimed.Job) {
 }
 
 // finish takes a copy of a job's effects, to store them in the background. The slot must call
-// next. If there is no job to go on with, finish reports false and leaves the effects to the slot.
-func (p *pipeline) finish(claim *claimed.Job, effects claimed.Effects, run jobRun) (taken bool) {
+// nextInSlot. If there is no job to go on with, finish reports false and leaves the effects to the slot.
+func (p *pipeline) finish(claim *claimed.Job, effects claimed.Effects, run jobRun, hasQueued bool) (taken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.failing = false
 	p.gauge.Job(run.took, claim.Size+effects.Size())
-	if len(p.stock)+p.asked+p.overdue == 0 && (p.open == nil || !p.gauge.InBursts()) {
+	if !hasQueued && len(p.stock)+p.asked+p.overdue == 0 && (p.open == nil || !p.gauge.InBursts()) {
 		return false
 	}
 	p.add(ending{claim, wire.EndFinish, effects, run})
@@ -182,9 +182,13 @@ func (p *pipeline) returnUnfit(now time.Duration) {
 
 func (p *pipeline) returnStock() {
 	for len(p.stock) > 0 {
-		p.add(ending{claim: p.pop(), kind: wire.EndReturn})
-		p.open.urgent, p.open.returns = true, true
+		p.addReturn(p.pop())
 	}
+}
+
+func (p *pipeline) addReturn(claim *claimed.Job) {
+	p.add(ending{claim: claim, kind: wire.EndReturn})
+	p.open.urgent, p.open.returns = true, true
 }
 
 // advance sends what is due, and sets the timer for what will be.

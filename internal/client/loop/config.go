@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -19,6 +20,8 @@ type Config struct {
 	Lease   wire.Lease
 	Reads   *claimed.ReadPlan
 	Handle  Handler
+	// Prepare, unless it is nil, is called before a slot that has no job waits for one. An error ends the loop.
+	Prepare func(context.Context, *Slot) error
 	// Observe is told what becomes of each job, unless it is nil.
 	Observe func(Report)
 
@@ -30,6 +33,17 @@ type Config struct {
 	UntilDone bool
 	// IdleLimit ends the loop after this long without a job, unless it is 0.
 	IdleLimit time.Duration
+	// Limit ends the loop with [ErrLimit] once this many jobs have run, unless it is 0.
+	Limit int64
+	// Drain, when it is closed, ends the loop with [ErrDrained] once the running jobs have ended.
+	Drain <-chan struct{}
+	// SignalGrace is how long an ending waits after [Slot.Defer].
+	SignalGrace time.Duration
+}
+
+// defersInBackground reports whether a slot goes on during the signal grace. Only an explicit 0 jobs ahead makes it wait.
+func (c *Config) defersInBackground() bool {
+	return c.SignalGrace > 0 && (c.Ahead == nil || *c.Ahead > 0)
 }
 
 // aheadLimit returns the most unstarted jobs that a loop may hold.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -20,6 +21,7 @@ func (l *loop) finish(claim *claimed.Job, effects claimed.Effects, claimNext boo
 		terms.Lease = l.nextLease()
 		claim = &claimed.Job{Tuple: claim.Tuple, Failures: claim.Failures, ID: claim.ID, Terms: &terms}
 	}
+	var unknown error
 	for tries := 0; ; tries++ {
 		sentAt := clock()
 		if claimNext && l.claiming.Err() == nil {
@@ -27,8 +29,11 @@ func (l *loop) finish(claim *claimed.Job, effects claimed.Effects, claimNext boo
 		} else {
 			_, err = claim.Finish(l.ending, &wire.Request{Op: wire.OpFinish}, effects)
 		}
+		if errcode.Is(err, errcode.OutcomeUnknown) {
+			unknown = err
+		}
 		if !l.passing(err) || l.working.Err() != nil {
-			return l.receive(next, sentAt), err
+			return l.receive(next, sentAt), afterEarlierTry(err, unknown)
 		}
 		if heldUp := err; tries == 0 {
 			// The observer's own calls may wait for this very finish.
@@ -38,15 +43,32 @@ func (l *loop) finish(claim *claimed.Job, effects claimed.Effects, claimNext boo
 	}
 }
 
+// afterEarlierTry adds to the error of a finish whose claim is gone that an earlier try of it may be the cause.
+func afterEarlierTry(err, earlier error) error {
+	if earlier != nil && claimIsGone(err) && errcode.Is(earlier, errcode.OutcomeUnknown) {
+		return errors.Join(err, earlier)
+	}
+	return err
+}
+
 // conclude accounts for a job whose finish returned err.
 func (l *loop) conclude(claim *claimed.Job, run jobRun, err error) (health.Verdict, error) {
+	if isRefused := err != nil && reactionTo(err) == failsJob; isRefused != l.resultsRefused.Load() {
+		l.resultsRefused.Store(isRefused)
+	}
 	if err != nil {
 		return l.blame(claim, run, err, "its results were refused")
 	}
+	if !run.isNoted {
+		l.noteSuccess(claim, run)
+	}
+	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
+}
+
+func (l *loop) noteSuccess(claim *claimed.Job, run jobRun) {
 	l.health.Finished(health.Success{
 		Job: func() uint64 { return hashJob(claim.Tuple) }, Retried: claim.Failures > 0 || claim.Streak != 0, Streak: claim.Streak, Started: run.started, Took: run.took,
 	})
-	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
 }
 
 // blame ends a claim after a request for its job returned err. That is a failure only if the request was bad.

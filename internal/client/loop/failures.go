@@ -55,7 +55,7 @@ func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdi
 	if !verdict.CostsTry {
 		return verdict, l.passOver(claim, cause, verdict)
 	}
-	return verdict, l.fail(claim, cause, l.delay(max(l.backOff(claim), verdict.Delay)))
+	return verdict, l.failAfterGrace(claim, run, cause, l.delay(max(l.backOff(claim), verdict.Delay)))
 }
 
 // passOver hands a failed job back at no cost.

@@ -2,7 +2,9 @@ package loop
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
 )
@@ -46,12 +48,36 @@ type abortError struct{ error }
 
 func (e abortError) Unwrap() error { return e.error }
 
+// Excuse marks a handler's error as the fault of neither the job nor the worker. The job goes back at no cost, and its slot pauses.
+func Excuse(err error) error { return excusedError{err} }
+
+type excusedError struct{ error }
+
+// Interruption is the error of a handler that was stopped for a reason which the job may meet every time, such as a caller's time limit.
+type Interruption string
+
+func (i Interruption) Error() string { return string(i) }
+
+// Slot runs one job after another. Its methods are for its own handler, unless they say otherwise.
+type Slot struct {
+	// Index counts a loop's slots from 0.
+	Index int
+	loop  *loop
+	// queue has the jobs that follow the running one; see queue.go.
+	queue []*claimed.Job
+	// defers is set by Defer, and deferrals has a key for each of the slot's deferred endings; see grace.go.
+	defers    bool
+	deferrals sync.Map
+	// readsFrom is when the slot last stored a deferred result that its jobs' reads could find.
+	readsFrom time.Duration
+}
+
 // handling is a handler's context.
 type handling struct {
 	context.Context
 	loop  *loop
 	claim *claimed.Job
-	slot  int
+	slot  *Slot
 	// heldUp counts the handler's calls that wait for the pipeline.
 	heldUp atomic.Int32
 }
@@ -73,7 +99,7 @@ func handlingOf(ctx context.Context) *handling {
 // JobOf returns the job and the slot that a [Handler] was given ctx for. Without a handler, the job is nil.
 func JobOf(ctx context.Context) (job *claimed.Job, slot int) {
 	if h := handlingOf(ctx); h != nil {
-		return h.claim, h.slot
+		return h.claim, h.slot.Index
 	}
 	return nil, 0
 }

@@ -2,7 +2,8 @@
 // their effects only as the protocol does, so it needs a session and a handler, and nothing of the library.
 //
 // This file has the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
-// settle.go and visibility.go. The policy is in failures.go, suspects.go and done.go. Decisions that need
+// settle.go, queue.go and visibility.go, and the wait for a late signal in grace.go.
+// The policy is in failures.go, suspects.go and done.go. Decisions that need
 // neither a clock nor a connection are in packages depth and health, where the simulation can drive them.
 package loop
 
@@ -15,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
@@ -54,6 +57,9 @@ type loop struct {
 	ahead *pipeline
 	// background has the goroutines that end claims beside the slots.
 	background sync.WaitGroup
+	// deferredRoom is what is left of deferredBytes.
+	deferredRoom *semaphore.Weighted
+	readPatterns []*tuple.Pattern
 
 	// The loop stops in three steps, each with a context. When claiming ends, the jobs in
 	// hand go on. When working ends, their handlers are cancelled. When ending does, the
@@ -61,6 +67,12 @@ type loop struct {
 	claiming, working, ending context.Context
 	stopClaiming              context.CancelCauseFunc
 	stopWorking               context.CancelFunc
+
+	// starting ends when no further job may start, even if it is in hand.
+	starting     context.Context
+	stopStarting context.CancelFunc
+	// unstopped is the caller's context. Unlike working, it outlasts an error of the loop's own.
+	unstopped context.Context
 
 	// unclaimed ends with the loop's first claim, or when claiming does.
 	unclaimed context.Context
@@ -70,10 +82,14 @@ type loop struct {
 	running     atomic.Int64 // the slots that are in the handler
 	heldUp      atomic.Int64 // those of them with a call that waits for the pipeline
 	lastFailure atomic.Pointer[error]
+	// resultsRefused is set from a finish that was refused until one that is not.
+	resultsRefused atomic.Bool
 
 	mu   sync.Mutex
 	held int64 // the claims that have not ended
 	idle idleSpell
+	// With a Limit, begun counts the jobs that are running or have run, and ran the latter.
+	begun, ran int64
 	// backOffEnd is when the jobs that failed here will all be due again. The loop is not idle before.
 	backOffEnd time.Duration
 	err        error // the first error, which Work returns
@@ -84,10 +100,14 @@ func Run(ctx context.Context, space *Space, config Config) error {
 	l := &loop{
 		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
 		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots),
+		deferredRoom: semaphore.NewWeighted(deferredBytes), readPatterns: config.Reads.Patterns(),
 	}
 	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
 	l.startLimit = min(oldestStart, lease)
 	l.patience = min(fromMillis(l.Lease.MaxAgeMillis)/4, lease)
+	if l.Lease.MaxAgeMillis > 0 {
+		l.Lease.MaxAgeMillis += delayMillis(l.SignalGrace)
+	}
 	if limit := l.aheadLimit(); limit > 0 {
 		if l.Lease.MaxAgeMillis > 0 { // the time in stock is not the job's
 			l.Lease.MaxAgeMillis += uint64(oldestStart.Milliseconds())
@@ -104,11 +124,13 @@ func (l *loop) run(ctx context.Context) error {
 	var stopEnding context.CancelFunc
 	l.working, l.stopWorking = context.WithCancel(ctx)
 	l.claiming, l.stopClaiming = context.WithCancelCause(l.working)
+	l.starting, l.stopStarting = context.WithCancel(l.working)
+	l.unstopped = ctx
 	l.unclaimed, l.noteClaim = context.WithCancel(l.claiming)
 	l.ending, stopEnding = pace.Outlive(l.working, lastCallWait)
 	defer stopEnding()
 	atOnce := l.Slots
-	if l.ahead != nil {
+	if l.ahead != nil || l.defersInBackground() {
 		atOnce++
 	}
 	l.crew = joinCrew(l.space.Name, l.jobs.Encoded, atOnce)
@@ -131,6 +153,9 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.stopWorking()
 	if l.UntilDone {
 		others.Go(func() { l.stopClaiming(cmp.Or(l.awaitDone(l.claiming), errDone)) })
+	}
+	if l.Drain != nil {
+		others.Go(l.awaitDrain)
 	}
 	for slot := 1; slot < l.Slots; slot++ {
 		others.Go(func() { l.serve(slot) })
@@ -162,8 +187,9 @@ func (l *loop) drain(ctx context.Context) {
 }
 
 // serve runs one job after another in a slot.
-func (l *loop) serve(slot int) {
-	for l.crew.awaitOpen(l.claiming) {
+func (l *loop) serve(index int) {
+	slot := &Slot{Index: index, loop: l}
+	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) {
 		claim, err := l.claim()
 		switch {
 		case err == nil:
@@ -176,6 +202,21 @@ func (l *loop) serve(slot int) {
 			l.stopOn(err)
 		}
 	}
+}
+
+// prepare reports whether a slot should wait for another job.
+func (l *loop) prepare(slot *Slot) bool {
+	if l.claiming.Err() != nil || l.isAtLimit() {
+		return false
+	}
+	var err error
+	if l.Prepare != nil {
+		err = l.Prepare(l.claiming, slot)
+	}
+	if l.claiming.Err() == nil {
+		l.stopOn(err)
+	}
+	return err == nil
 }
 
 // stopOn stops every slot if there is an error. Work returns the first.
@@ -253,7 +294,7 @@ func (l *loop) receive(claim *claimed.Job, sentAt time.Duration) *claimed.Job {
 }
 
 // runChain runs a job, and each job that its slot has at hand afterwards.
-func (l *loop) runChain(claim *claimed.Job, slot int) error {
+func (l *loop) runChain(claim *claimed.Job, slot *Slot) error {
 	verdict, err := l.runAdmitted(claim, slot)
 	if err != nil {
 		return err
@@ -261,25 +302,35 @@ func (l *loop) runChain(claim *claimed.Job, slot int) error {
 	return l.obey(verdict)
 }
 
-func (l *loop) runAdmitted(claim *claimed.Job, slot int) (verdict health.Verdict, err error) {
+func (l *loop) runAdmitted(claim *claimed.Job, slot *Slot) (verdict health.Verdict, err error) {
 	seat := seat{crew: l.crew}
 	defer seat.leave()
+	defer slot.Unqueue() // after an error
 	for claim != nil {
+		if l.starting.Err() != nil && l.working.Err() == nil {
+			return verdict, l.returnUnstarted(claim)
+		}
 		if err := l.beforeAged(func(ctx context.Context) error { return l.admit(ctx, claim, &seat) }); err != nil {
 			return verdict, l.giveUp(claim, err)
 		}
-		claim, verdict, err = l.runJob(claim, slot)
+		claim, verdict, err = l.runWithReads(claim, slot)
+		for err == nil && len(slot.queue) > 0 {
+			claim, slot.queue = slot.queue[0], slot.queue[1:]
+			claim, verdict, err = l.runJob(claim, slot, clock())
+		}
 	}
 	return verdict, err
 }
 
-// beforeAged runs a wait that comes before a job's start. It returns errNoTurn if that would use up the job's maximum age.
+// beforeAged runs a wait that comes before a job's start. It returns errNoTurn if that would use up the job's
+// maximum age, or if the job may no longer start.
 func (l *loop) beforeAged(wait func(context.Context) error) error {
-	if l.patience == 0 {
-		return wait(l.working)
+	ctx := l.starting
+	if l.patience > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, l.patience)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(l.working, l.patience)
-	defer cancel()
 	err := wait(ctx)
 	if err != nil && ctx.Err() != nil {
 		return errNoTurn
@@ -303,42 +354,66 @@ func (l *loop) hold(change int64) int64 {
 }
 
 // jobRun is when a job started by the clock, and how long it took.
-type jobRun struct{ started, took time.Duration }
+type jobRun struct {
+	started, took time.Duration
+	// deferring is the job's slot if its ending must wait for the signal grace.
+	deferring *Slot
+	// isNoted is set once the worker's record has the run as a success.
+	isNoted bool
+}
 
-// runJob runs a job and sees to the end of its claim. It returns the next job if it has one
-// at hand, and a verdict if the job failed. An error is the loop's, not the job's.
-func (l *loop) runJob(claim *claimed.Job, slot int) (next *claimed.Job, verdict health.Verdict, err error) {
+// runWithReads is runJob for a job whose reads may be missing or old.
+func (l *loop) runWithReads(claim *claimed.Job, slot *Slot) (*claimed.Job, health.Verdict, error) {
 	started := clock()
 	awaitReads := func(ctx context.Context) error {
-		return l.insist(ctx, func() error { return awaitReads(ctx, claim, started) })
+		return l.insist(ctx, func() error { return slot.awaitReads(ctx, claim, started) })
 	}
 	if err := l.beforeAged(awaitReads); err != nil {
-		verdict, err = l.blame(claim, jobRun{started: started}, err, "its reads were refused")
+		verdict, err := l.blame(claim, jobRun{started: started}, err, "its reads were refused")
 		return nil, verdict, err
 	}
-	results, err := l.callHandler(claim, slot)
-	run := jobRun{started, clock() - started}
+	return l.runJob(claim, slot, started)
+}
+
+// runJob runs a job and sees to the end of its claim. It returns the next job if it has one at hand
+// and none is queued, and a verdict if the job failed. An error is the loop's, not the job's.
+func (l *loop) runJob(claim *claimed.Job, slot *Slot, started time.Duration) (next *claimed.Job, verdict health.Verdict, err error) {
+	slot.defers = false
+	results, err := l.callWithinLimit(claim, slot)
+	run := jobRun{started: started, took: clock() - started}
+	if slot.defers {
+		run.deferring = slot
+	}
 	if err != nil {
-		verdict, err = l.handlerFailed(claim, slot, run, err)
+		verdict, err = l.handlerFailed(claim, slot.Index, run, err)
 		return nil, verdict, err
 	}
-	l.slotHealth.Succeeded(slot, run.took, func() uint64 { return hashJob(claim.Tuple) })
+	l.slotHealth.Succeeded(slot.Index, run.took, func() uint64 { return hashJob(claim.Tuple) })
 	defer results.Release()
-	encoded, err := results.Encoded()
-	if err == nil {
-		if l.ahead != nil && l.ahead.finish(claim, encoded, run) {
-			return l.ahead.next(), verdict, nil
-		}
-		next, err = l.finish(claim, encoded, true)
+	switch encoded, err := results.Encoded(); {
+	case err != nil:
+		verdict, err = l.conclude(claim, run, err)
+		return nil, verdict, err
+	case slot.defers && (l.SignalGrace > 0 || l.feedsReads(encoded)):
+		return l.finishAfterGrace(claim, encoded, run)
+	case l.ahead != nil && l.ahead.finish(claim, encoded, run, len(slot.queue) > 0):
+		return l.nextInSlot(slot), verdict, nil
+	default:
+		return l.finishInSlot(slot, claim, encoded, run)
 	}
-	verdict, err = l.conclude(claim, run, err)
+}
+
+// finishInSlot stores a job's effects before its slot goes on. It returns what runJob does.
+func (l *loop) finishInSlot(slot *Slot, claim *claimed.Job, effects claimed.Effects, run jobRun) (*claimed.Job, health.Verdict, error) {
+	next, err := l.finish(claim, effects, len(slot.queue) == 0 && !l.isAtLimit())
+	verdict, err := l.conclude(claim, run, err)
 	if l.ahead != nil && next != nil && next.Losses < suspectLosses {
 		l.ahead.resume(next)
 	}
 	return next, verdict, err
 }
 
-func (l *loop) callHandler(claim *claimed.Job, slot int) (Results, error) {
+func (l *loop) callHandler(claim *claimed.Job, slot *Slot) (Results, error) {
 	l.running.Add(1)
 	defer func() {
 		l.running.Add(-1)
@@ -355,14 +430,18 @@ func (l *loop) callHandler(claim *claimed.Job, slot int) (Results, error) {
 
 func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause error) (verdict health.Verdict, err error) {
 	_, aborted := errors.AsType[abortError](cause)
+	_, excused := errors.AsType[excusedError](cause)
+	_, interrupted := errors.AsType[Interruption](cause)
 	switch {
-	case errors.Is(l.working.Err(), context.DeadlineExceeded):
+	case errors.Is(cause, ErrNotStarted):
+		return verdict, l.returnUnstarted(claim)
+	case interrupted || errors.Is(l.working.Err(), context.DeadlineExceeded):
 		return verdict, l.interrupt(claim, cause)
 	case l.working.Err() != nil:
 		return verdict, l.release(claim, nil)
 	case aborted:
 		return verdict, cmp.Or(l.release(claim, nil), cause)
-	case isClustersTrouble(cause):
+	case excused || isClustersTrouble(cause):
 		return health.Verdict{Pause: retryPause}, l.release(claim, cause)
 	default:
 		return l.chargeInSlot(claim, slot, run, cause)

@@ -15,14 +15,21 @@ const freshReads = oldestStart
 // mostRereads is how often a job's reads are made again because making them took too long.
 const mostRereads = 2
 
-// awaitReads gives a job that is about to start a fresh match for each of its reads.
-func awaitReads(ctx context.Context, c *claimed.Job, now time.Duration) error {
-	all, readAt := claimed.ReadSet(1<<len(c.Reads)-1), c.Requested
+// missingReads returns those that must be made before a job starts at this time.
+func (s *Slot) missingReads(c *claimed.Job, at time.Duration) claimed.ReadSet {
+	missing := c.Unread
 	for i, read := range c.Reads {
-		if read == nil || now-readAt > freshReads {
-			c.Unread |= 1 << i
+		if read == nil || at-c.Requested > freshReads || c.Requested < s.readsFrom {
+			missing |= 1 << i
 		}
 	}
+	return missing
+}
+
+// awaitReads gives a job that is about to start a fresh match for each of its reads.
+func (s *Slot) awaitReads(ctx context.Context, c *claimed.Job, now time.Duration) error {
+	all, readAt := claimed.ReadSet(1<<len(c.Reads)-1), c.Requested
+	c.Unread = s.missingReads(c, now)
 	for round := 0; c.Unread != 0; round++ {
 		asked := c.Unread
 		if asked == all {

@@ -70,14 +70,19 @@ func (s *settlement) fits(e *ending) bool {
 func (s *settlement) add(e ending) {
 	firstUpdate := len(s.updates)
 	for _, u := range e.effects.Updates {
-		u.Pattern, u.Operand = keep(&s.operands, u.Pattern), keep(&s.operands, u.Operand)
-		u.Expected, u.Initial = keep(&s.operands, u.Expected), keep(&s.operands, u.Initial)
-		s.updates = append(s.updates, u)
+		s.updates = append(s.updates, keepUpdate(&s.operands, u))
 	}
 	e.effects = claimed.Effects{Tuples: keep(&s.tuples, e.effects.Tuples), Updates: s.updates[firstUpdate:]}
 	s.secrets = append(s.secrets, e.claim.ID.Secret)
 	s.groups = append(s.groups, e.effects.Group(e.kind, s.secrets[len(s.secrets)-1:]))
 	s.endings = append(s.endings, e)
+}
+
+// keepUpdate is keep for each part of an update.
+func keepUpdate(memory *[]byte, u wire.Update) wire.Update {
+	u.Pattern, u.Operand = keep(memory, u.Pattern), keep(memory, u.Operand)
+	u.Expected, u.Initial = keep(memory, u.Expected), keep(memory, u.Initial)
+	return u
 }
 
 // keep appends part to memory, and returns the copy.
@@ -128,7 +133,7 @@ func (p *pipeline) send() {
 	p.asked += s.asked
 	s.terms, s.sentAt, p.unflushed = terms, clock(), true
 	p.loop.background.Add(1)
-	terms.Session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
+	p.loop.space.Session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
 }
 
 // settle takes in a settlement's reply. It runs on the connection's reader, so it leaves
@@ -228,7 +233,8 @@ func (p *pipeline) endRefused(s *settlement, refusals []wire.Refusal, whole erro
 		switch err := errs[i]; {
 		case err == nil || claimIsGone(err) || errcode.Is(err, errcode.OutcomeUnknown) && (!p.loop.passing(err) || p.loop.working.Err() != nil):
 		case e.kind == wire.EndFinish:
-			_, errs[i] = p.loop.finish(e.claim, e.effects, false)
+			_, again := p.loop.finish(e.claim, e.effects, false)
+			errs[i] = afterEarlierTry(again, err)
 		default:
 			errs[i] = p.loop.insistOnRelease(e.claim)
 		}

@@ -103,6 +103,9 @@ func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, erro
 	if err := checkSize(request); err != nil {
 		return nil, err
 	}
+	if err := s.awaitGate(ctx, request); err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	if err := s.admit(request); err != nil {
 		s.mu.Unlock()

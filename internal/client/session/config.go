@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/shardline/shardline/internal/client/gate"
 	"github.com/shardline/shardline/internal/protocol/connfile"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	trustsLocalUsers bool
 	// cluster is from clusterVariable. Unless it is 0, no other cluster may serve.
 	cluster uint64
+	// gate is from gate.Variable, if this process is a worker's program.
+	gate *gate.Client
 }
 
 // Resolve fills in what c leaves open: first from SHARDLINE_ADDR and
@@ -76,6 +79,7 @@ func (c Config) Resolve(credentials string) (Config, error) {
 	c.Token = cmp.Or(c.Token, c.getenv("SHARDLINE_TOKEN"), file.Token)
 	c.addrsFile = cmp.Or(c.addrsFile, c.getenv(addrsFileVariable))
 	c.spareAddrs = SplitAddrs(c.getenv(spareAddrsVariable))
+	c.gate = gate.NewClient(c.getenv(gate.Variable))
 	c.trustsLocalUsers = c.getenv(trustVariable) == "1"
 	if c.cluster, err = inheritedCluster(c.getenv(clusterVariable), c.Addrs); err != nil {
 		return c, err

@@ -266,6 +266,9 @@ func (s *Session) unlockAndAwaitIdle() bool {
 // shutDown ends the session for good, and returns an error if it leaves writes undecided.
 func (s *Session) shutDown(cause error) error {
 	s.stop()
+	if s.config.gate != nil {
+		s.config.gate.Close()
+	}
 	s.mu.Lock()
 	if s.err == nil {
 		s.err = cause

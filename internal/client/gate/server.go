@@ -1,0 +1,108 @@
+package gate
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/workmsg"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// acceptPause follows a failure to accept a caller, as when descriptors have run out.
+const acceptPause = 50 * time.Millisecond
+
+// Question describes the call that a program is about to make.
+type Question struct {
+	Slot int
+	// Space is empty if the caller does not know its name.
+	Space string
+	// Patterns is empty if the call could match anything.
+	Patterns []*tuple.Pattern
+	// Counting is set for a call that treats waiting and claimed jobs alike.
+	Counting bool
+}
+
+// Server is a worker's gate.
+type Server struct {
+	addr string
+	// secret begins each key. Other users of the machine can reach the socket, but cannot read a program's environment.
+	secret string
+	await  func(context.Context, Question) error
+}
+
+// Listen serves a gate until ctx ends. It answers a question once await has returned nil for it.
+func Listen(ctx context.Context, await func(context.Context, Question) error) (*Server, error) {
+	// An abstract name needs no writable folder, and leaves nothing behind.
+	s := &Server{addr: "@shardline-gate-" + rand.Text(), secret: rand.Text() + "-", await: await}
+	if runtime.GOOS != "linux" {
+		s.addr = "/tmp/" + s.addr[1:] // TMPDIR may be too long for a socket's name
+	}
+	listener, err := net.Listen("unix", s.addr)
+	if err != nil {
+		return nil, fmt.Errorf("opening the socket at which programs wait for earlier results: %w", err)
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	go func() {
+		for {
+			if conn, err := listener.Accept(); err == nil {
+				go s.serve(ctx, conn)
+			} else if !pace.Sleep(ctx, acceptPause) {
+				return
+			}
+		}
+	}()
+	return s, nil
+}
+
+// Env returns the entry for the environment of a slot's programs.
+func (s *Server) Env(slot int) string {
+	return fmt.Sprintf("%s=%s%d:%s", Variable, s.secret, slot, s.addr)
+}
+
+func (s *Server) serve(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	for reader := new(workmsg.Reader); ; {
+		m, err := reader.Read(conn)
+		if err != nil {
+			return
+		}
+		question, ok := s.parse(m)
+		if !ok || s.await(ctx, question) != nil {
+			return
+		}
+		answer := workmsg.Writer{IsJSON: m.IsJSON}
+		_, _ = conn.Write(answer.Begin("synced").End()) // the next read meets the error too
+	}
+}
+
+func (s *Server) parse(m *workmsg.Message) (q Question, ok bool) {
+	number, hasSecret := strings.CutPrefix(m.Key, s.secret)
+	slot, err := strconv.ParseUint(number, 10, 16)
+	if m.Type != "sync" || !hasSecret || err != nil {
+		return q, false
+	}
+	q = Question{Slot: int(slot), Space: m.Space, Counting: m.Counting}
+	err = workmsg.EachItem(m.Patterns, m.IsJSON, func(item []byte) (err error) {
+		if m.IsJSON {
+			if item, err = notation.ParseJSONPattern(nil, item); err != nil {
+				return err
+			}
+		}
+		pattern, err := tuple.ParsePattern(item)
+		q.Patterns = append(q.Patterns, pattern)
+		return err
+	})
+	if err != nil { // a call that cannot be understood could match anything
+		q.Patterns = nil
+	}
+	return q, true
+}

@@ -1,0 +1,184 @@
+package loop
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// A scheduler signals each of a worker's processes, and may come to the worker last. A program that traps the
+// signal can by then have exited with 0 and half its results. So the ending of a job that ran a program is deferred
+// for the signal grace, and the job goes back if the loop is stopped meanwhile. Its slot goes on at once.
+
+// deferredBytes bounds the deferred endings. Each counts at least leastDeferredBytes, which bounds their number too.
+const deferredBytes, leastDeferredBytes = 64 << 20, 8 << 10
+
+// deferral is a finish or a charge that waits out the signal grace, or is being stored after it.
+type deferral struct {
+	job     []any
+	effects claimed.Effects
+	// stored is closed once the claim has ended.
+	stored chan struct{}
+}
+
+// Defer says that the running job has run another program, so that its ending must wait for the signal grace.
+func (s *Slot) Defer() { s.defers = true }
+
+// outlastsGrace waits until the grace after a run has passed. It reports false if the loop is told to stop first.
+func (l *loop) outlastsGrace(run jobRun) bool {
+	return pace.Sleep(l.unstopped, run.started+run.took+l.SignalGrace-clock()) && l.unstopped.Err() == nil
+}
+
+// finishAfterGrace is finishInSlot for a job whose ending is deferred.
+func (l *loop) finishAfterGrace(claim *claimed.Job, effects claimed.Effects, run jobRun) (*claimed.Job, health.Verdict, error) {
+	slot := run.deferring
+	run.deferring = nil // a refusal of its results need not wait again
+	// The order of successes and failures tells bad jobs from a broken worker, so a success counts at once, as a failure does.
+	if !l.resultsRefused.Load() {
+		l.noteSuccess(claim, run)
+		run.isNoted = true
+	}
+	d := &deferral{job: claim.Tuple, effects: cloneEffects(effects)}
+	finish := func() error {
+		_, err := l.finish(claim, d.effects, false)
+		return l.concludeInBackground(ending{claim: claim, kind: wire.EndFinish, run: run}, err)
+	}
+	if l.feedsReads(effects) {
+		defer func() { slot.readsFrom = clock() }()
+	} else if l.deferInBackground(slot, claim, d, run, finish) {
+		if l.ahead != nil {
+			l.ahead.noteDeferred(claim, effects, run)
+		}
+		return l.nextInSlot(slot), health.Verdict{}, nil
+	}
+	if !l.outlastsGrace(run) {
+		return nil, health.Verdict{}, l.release(claim, nil)
+	}
+	return l.finishInSlot(slot, claim, effects, run)
+}
+
+// feedsReads reports whether a later job's reads could find these effects. Its slot then waits for them.
+func (l *loop) feedsReads(effects claimed.Effects) bool {
+	return slices.ContainsFunc(l.readPatterns, (&deferral{effects: effects}).writes)
+}
+
+// failAfterGrace counts a failed try. The grace is part of the job's delay.
+func (l *loop) failAfterGrace(claim *claimed.Job, run jobRun, cause error, delay time.Duration) error {
+	if run.deferring == nil {
+		return l.fail(claim, cause, delay)
+	}
+	fail := func() error { return l.fail(claim, cause, max(delay-l.SignalGrace, 0)) }
+	switch {
+	case l.deferInBackground(run.deferring, claim, &deferral{job: claim.Tuple}, run, fail):
+		return nil
+	case l.outlastsGrace(run):
+		return fail()
+	default:
+		return l.release(claim, nil)
+	}
+}
+
+// deferInBackground has another goroutine call end after the grace. It reports false if the slot must wait itself,
+// because the loop holds one job at a time, a suspect is to run alone, or the loop is stopping.
+func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, run jobRun, end func() error) bool {
+	size := int64(min(max(claim.Size+d.effects.Size(), leastDeferredBytes), deferredBytes))
+	if !l.defersInBackground() || l.deferredRoom.Acquire(l.working, size) != nil {
+		return false
+	}
+	if !l.crew.room.TryAcquire(1) {
+		l.deferredRoom.Release(size)
+		return false
+	}
+	d.stored = make(chan struct{})
+	slot.deferrals.Store(d, nil)
+	l.background.Go(func() {
+		if l.outlastsGrace(run) {
+			l.stopOn(end())
+		} else {
+			l.stopOn(l.release(claim, nil))
+		}
+		slot.deferrals.Delete(d)
+		close(d.stored)
+		l.crew.room.Release(1)
+		l.deferredRoom.Release(size)
+	})
+	return true
+}
+
+// noteDeferred is what finish and resume are for other jobs.
+func (p *pipeline) noteDeferred(claim *claimed.Job, effects claimed.Effects, run jobRun) {
+	p.mu.Lock()
+	p.failing = false
+	p.gauge.Job(run.took, claim.Size+effects.Size())
+	hasBegun := p.terms != nil && len(p.stock)+p.asked+p.overdue > 0
+	p.mu.Unlock()
+	if !hasBegun {
+		p.resume(claim)
+	}
+}
+
+func cloneEffects(effects claimed.Effects) claimed.Effects {
+	clone := claimed.Effects{Tuples: bytes.Clone(effects.Tuples)}
+	var operands []byte
+	for _, u := range effects.Updates {
+		clone.Updates = append(clone.Updates, keepUpdate(&operands, u))
+	}
+	return clone
+}
+
+// writes reports whether the ending could add or change a match. Waiting for it takes long, so tuples are matched exactly.
+func (d *deferral) writes(pattern *tuple.Pattern) bool {
+	for rest := d.effects.Tuples; len(rest) > 0; rest, _ = msgp.Skip(rest) { // the handler has encoded them
+		if !wire.StartsWithSchedule(rest) && pattern.Matches(rest) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(d.effects.Updates, func(u wire.Update) bool {
+		changed := tuple.Fields(u.Pattern, nil)
+		if u.Kind == wire.Add && int(u.Field) < len(changed) {
+			changed[u.Field] = tuple.Field{Kind: tuple.Any, Wild: true}
+		}
+		return overlap(changed, pattern.Fields) || pattern.Matches(u.Operand) || u.Initial != nil && pattern.Matches(u.Initial)
+	})
+}
+
+// hides reports whether a call with this pattern could tell that the ending is not stored yet.
+func (d *deferral) hides(pattern *tuple.Pattern) bool {
+	job, _ := tuple.Append(nil, d.job...) // it came from the cluster
+	return pattern.Matches(job) || d.writes(pattern)
+}
+
+// AwaitVisible is for a call that a job of this slot makes on a connection of its own. It waits until the loop hides nothing
+// that the patterns could match, which is anything if there are none. Any goroutine may call it.
+func (s *Slot) AwaitVisible(ctx context.Context, patterns []*tuple.Pattern, counting bool) error {
+	var stored []chan struct{}
+	for key := range s.deferrals.Range {
+		if d := key.(*deferral); len(patterns) == 0 || slices.ContainsFunc(patterns, d.hides) {
+			stored = append(stored, d.stored)
+		}
+	}
+	p, request := s.loop.ahead, wire.Request{Op: wire.OpRd}
+	switch err := awaitAll(ctx, stored); {
+	case err != nil || p == nil:
+		return err
+	case len(patterns) == 0:
+		return p.drain(ctx)
+	case counting:
+		request.Op = wire.OpCount
+	}
+	for _, pattern := range patterns {
+		if err := p.awaitVisible(ctx, &request, pattern.Encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package loop
+
+import (
+	"errors"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+)
+
+// The reasons for which a loop starts no more jobs, and ends once the running ones have.
+var (
+	ErrLimit   = errors.New("the worker has run its limit of jobs")
+	ErrDrained = errors.New("the worker was told to start no more jobs")
+)
+
+func (l *loop) stopSoftly(reason error) {
+	l.stopClaiming(reason)
+	l.stopStarting()
+}
+
+func (l *loop) awaitDrain() {
+	select {
+	case <-l.Drain:
+		l.stopSoftly(ErrDrained)
+	case <-l.claiming.Done():
+	}
+}
+
+// isAtLimit reports whether the jobs that are running will use up the loop's limit. If one of them
+// turns out not to have started, its own slot runs another.
+func (l *loop) isAtLimit() bool {
+	if l.Limit == 0 {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.begun == l.Limit
+}
+
+// callWithinLimit calls the handler, unless that would pass the loop's limit.
+func (l *loop) callWithinLimit(claim *claimed.Job, slot *Slot) (Results, error) {
+	if l.Limit == 0 {
+		return l.callHandler(claim, slot)
+	}
+	l.mu.Lock()
+	if l.begun == l.Limit {
+		l.mu.Unlock()
+		return nil, ErrNotStarted
+	}
+	l.begun++
+	l.mu.Unlock()
+	results, err := l.callHandler(claim, slot)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if errors.Is(err, ErrNotStarted) {
+		l.begun--
+	} else if l.ran++; l.ran == l.Limit {
+		l.stopSoftly(ErrLimit)
+	}
+	return results, err
+}

@@ -1,0 +1,93 @@
+package loop
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A handler that passes its jobs to another process would spend most of a very short job on the round trip. So it
+// may queue the slot's next jobs, and send them early. The loop then calls the handler for each in turn, whatever
+// has happened meanwhile, since only the handler can tell whether the job has run.
+
+const (
+	// QueueWait is how long after it was queued a job may still start.
+	QueueWait = 100 * time.Millisecond
+	// Jobs are queued while they take less than shortJob, and a slot has at most mostQueued.
+	shortJob, mostQueued = time.Millisecond, 16
+)
+
+// ErrNotStarted is the error of a handler that has not run its job. The job goes back to the front of its bag, and is not reported.
+var ErrNotStarted = errors.New("the job was not started")
+
+// Queue adds unstarted jobs to those that will follow the running one, and returns them. It may add none.
+func (s *Slot) Queue() []*claimed.Job {
+	p, before := s.loop.ahead, len(s.queue)
+	if p == nil || s.loop.Limit > 0 || before > mostQueued/2 {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.unlockAndFlush()
+	now := clock()
+	if p.gauge.Mean() >= shortJob || p.failing || p.halted(now) || p.backlog >= backlogBytes {
+		return nil
+	}
+	for range min(mostQueued-before, len(p.stock)/s.loop.Slots) {
+		if !s.mayStartUnchecked(p.stock[0], now+QueueWait) {
+			break
+		}
+		s.queue, p.lastStart = append(s.queue, p.pop()), now
+	}
+	p.advance(now)
+	return s.queue[before:]
+}
+
+// mayStartUnchecked reports whether a job needs no request before it starts at this time.
+func (s *Slot) mayStartUnchecked(job *claimed.Job, at time.Duration) bool {
+	return job.Losses < suspectLosses && at-job.Arrived < s.loop.startLimit && s.missingReads(job, at) == 0
+}
+
+// Unqueue hands back the jobs that were to follow the running one.
+func (s *Slot) Unqueue() {
+	if len(s.queue) > 0 {
+		s.loop.ahead.handBack(s.queue...)
+		s.queue = nil
+	}
+}
+
+// nextInSlot returns an unstarted job for a slot, unless it has a queued one or there is none.
+func (l *loop) nextInSlot(slot *Slot) *claimed.Job {
+	switch {
+	case l.ahead == nil:
+	case len(slot.queue) > 0:
+		l.ahead.update(func(time.Duration) {})
+	default:
+		return l.ahead.next()
+	}
+	return nil
+}
+
+// handBack returns jobs that have left the stock, and were never started.
+func (p *pipeline) handBack(jobs ...*claimed.Job) {
+	p.update(func(time.Duration) {
+		for _, job := range jobs {
+			p.addReturn(job)
+		}
+	})
+}
+
+// returnUnstarted puts a slot's job back at the front of its bag.
+func (l *loop) returnUnstarted(claim *claimed.Job) error {
+	if l.ahead != nil {
+		l.ahead.handBack(claim)
+		return nil
+	}
+	group := claimed.Effects{}.Group(wire.EndReturn, []uint64{claim.ID.Secret})
+	err := l.insist(l.ending, func() error { // its group is refused only if the claim is gone
+		_, err := l.space.callAtOnce(l.ending, &wire.Request{Op: wire.OpSettle, Space: claim.Terms.Space, Shard: claim.ID.Shard, Groups: []wire.Group{group}})
+		return err
+	})
+	return l.concludeInBackground(ending{claim: claim, kind: wire.EndReturn}, err)
+}

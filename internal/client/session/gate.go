@@ -1,0 +1,37 @@
+package session
+
+import (
+	"context"
+	"strings"
+
+	"github.com/shardline/shardline/internal/client/gate"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// awaitGate makes a request of a worker's program wait for the earlier results that it could match.
+func (s *Session) awaitGate(ctx context.Context, request *wire.Request) error {
+	if s.config.gate == nil || !gate.Concerns(request) {
+		return nil
+	}
+	switch err := s.config.gate.Await(ctx, s.spaceName(request.Space), request); {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return TimedOut(ctx.Err())
+	default:
+		return errcode.New(errcode.Unavailable, "could not ask this program's worker about its earlier results: %v", err)
+	}
+}
+
+// spaceName returns the name under which an ID was looked up, or "".
+func (s *Session) spaceName(id uint64) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, cached := range s.spaces {
+		if cached == id && !strings.HasPrefix(name, "#") { // see NameFor
+			return name
+		}
+	}
+	return ""
+}
