@@ -49,7 +49,7 @@ func (r *Request) heldBytes() int {
 			size += len(template)
 		}
 	}
-	return requestBytes + patternCopies*len(r.text) + otherCopies*size + 4*len(r.shards)
+	return requestBytes + patternCopies*len(r.text) + otherCopies*size + 4*r.span.Len()
 }
 
 // admit charges a request and starts it, or refuses it.
@@ -63,8 +63,8 @@ func (c *Client) admit(r *Request) {
 		r.operation.start()
 	case !r.Op.Writes():
 		r.fail(r.unwelcome)
-	case r.Op == wire.OpUpdate && r.client.resends && r.gateway.clusterVersion() >= wire.Version3 && r.gateway.links.IsStuck(r.shards[0]):
-		r.standBy(r.shards[0], &command.Standby{})
+	case r.Op == wire.OpUpdate && r.client.resends && r.gateway.clusterVersion() >= wire.Version3 && r.gateway.links.IsStuck(r.span.Home()):
+		r.standBy(r.span.Home(), &command.Standby{})
 	case r.isClosable():
 		r.refuseByLog()
 	default: // See openTake.listen.
@@ -93,10 +93,10 @@ func (r *Request) lackOfRoom() error {
 	case r.client.charged <= limits.ClientMemoryBytes:
 		return nil
 	case g.requests.used-r.charge >= g.requests.limit:
-		if isBrief := r.directed && r.probes() && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
+		if isBrief := r.span.IsDirected() && r.probes() && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
 			return errCrowded
 		}
-	case g.places.isQueueFull() && !r.directed && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.isAwaited(r.queryKey()):
+	case g.places.isQueueFull() && !r.span.IsDirected() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.isAwaited(r.queryKey()):
 		return errCrowded
 	}
 	return nil
@@ -128,7 +128,7 @@ type loggedRefusal struct {
 }
 
 func (r *Request) refuseByLog() {
-	o := &loggedRefusal{shard: r.shards[0], digests: append([]uint64{r.digest}, r.otherDigests...)}
+	o := &loggedRefusal{shard: r.span.Home(), digests: append([]uint64{r.digest}, r.otherDigests...)}
 	r.end()
 	r.client.run(bind(o, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: r.Name, Lease: r.Lease}))
 }

@@ -13,8 +13,8 @@ func (o *acknowledge) start() {
 	tell := func(shard uint32) {
 		o.call(shard, &command.Acknowledge{Request: o.namedIdentity()}, func(a *command.Answer) { o.conclude(shard, &a.Outcome) })
 	}
-	if o.directed {
-		tell(o.shards[0])
+	if o.span.IsDirected() {
+		tell(o.span.Home())
 		return
 	}
 	o.call(o.homeShard(), &command.Home{Request: o.namedIdentity()}, func(a *command.Answer) {
@@ -71,9 +71,9 @@ func (c *Client) acknowledgeHaul(next *Request) {
 func (r *Request) recordsOn(shard uint32) bool {
 	switch o := r.operation.(type) {
 	case *directedTake:
-		return r.Name == "" && o.shards[0] == shard
+		return r.Name == "" && o.span.Home() == shard
 	case *update:
-		return r.Name == "" && o.shards[0] == shard
+		return r.Name == "" && o.span.Home() == shard
 	default:
 		return false
 	}

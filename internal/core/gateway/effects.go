@@ -44,7 +44,7 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 		if err != nil {
 			return nil, err
 		}
-		r.addUpdate(to.shards[0], updates[i:i+1:i+1])
+		r.addUpdate(to.span.Home(), updates[i:i+1:i+1])
 	}
 	return slices.Clip(r.parcels), nil
 }

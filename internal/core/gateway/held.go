@@ -35,7 +35,7 @@ func (o *heldList) check(p *preparer) error {
 	case len(o.Cursor) == 0:
 		return nil
 	case len(o.Cursor) >= 4:
-		o.index = slices.Index(o.shards, binary.BigEndian.Uint32(o.Cursor))
+		o.index = o.span.Index(binary.BigEndian.Uint32(o.Cursor))
 		if o.index >= 0 && o.resumeAt(o.Cursor[4:]) {
 			return nil
 		}
@@ -56,7 +56,7 @@ func (o *heldList) start() {
 
 func (o *heldList) askShard() {
 	room := min(cmp.Or(o.Max, limits.BatchHeld), limits.BatchHeld) - uint32(len(o.jobs))
-	o.call(o.shards[o.index], &command.Held{Query: o.query(), After: o.after, Max: room}, func(a *command.Answer) {
+	o.call(o.span.At(o.index), &command.Held{Query: o.query(), After: o.after, Max: room}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
 			o.conclude(0, &a.Outcome)
 			return
@@ -67,10 +67,10 @@ func (o *heldList) askShard() {
 			o.index++
 		}
 		switch {
-		case o.index == len(o.shards):
+		case o.index == o.span.Len():
 			o.nameWorkers()
 		case len(a.Shown.Held) == int(room) || len(o.page.Tuples) >= limits.BatchBytes || o.gateway.env.Now() >= o.endBy:
-			o.page.Cursor = clientCursor(o.shards[o.index], a.Cursor)
+			o.page.Cursor = clientCursor(o.span.At(o.index), a.Cursor)
 			o.nameWorkers()
 		default:
 			o.askShard()

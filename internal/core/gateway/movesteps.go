@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -17,7 +18,7 @@ import (
 type moveSteps struct {
 	operation
 	// targets are the shards that the tuples may go to, if they change their space.
-	targets []uint32
+	targets span.Span
 	// Rivals meet at the first of the cluster's shards that answers. turnShard is the last one asked.
 	shardCount, turnShard uint32
 	// isTaking is set once the take has started, and foundNone once it has ended without a match.
@@ -36,7 +37,7 @@ func (p *preparer) addMoveSteps(r *Request) {
 	r.operation = r.steps
 	if to, _ := p.view.SpaceByID(r.move.Space); to.ID != r.Space {
 		placement := tuple.Placement{Space: to.ID, Shards: p.view.Shards, Keys: to.Keys}
-		r.steps.targets, _ = placement.Candidates(r.pattern)
+		r.steps.targets = span.Of(r.pattern, &placement)
 	}
 }
 
@@ -61,7 +62,7 @@ func (s *moveSteps) needs(func(uint32) bool) bool { return false }
 func (s *moveSteps) isWaiting() bool { return !s.isTaking && !s.request().ended }
 
 // ships reports whether the request's take is sent as a shipment.
-func (r *Request) ships() bool { return r.steps != nil && len(r.steps.targets) > 0 }
+func (r *Request) ships() bool { return r.steps != nil && r.steps.targets.Len() > 0 }
 
 // sendable returns the command that carries the request's take.
 func (r *Request) sendable(take *command.Take) command.Command {
@@ -75,7 +76,7 @@ func (r *Request) sendable(take *command.Take) command.Command {
 func (s *moveSteps) awaitArrivals() {
 	r := s.request()
 	var fan *fanOut
-	pending := len(r.shards)
+	pending := r.span.Len()
 	answered := func(a *command.Answer) {
 		if pending--; pending == 0 || a.Outcome.Status != command.Done {
 			r.conclude(0, &a.Outcome)
@@ -83,9 +84,9 @@ func (s *moveSteps) awaitArrivals() {
 			fan.advance()
 		}
 	}
-	fan = r.gateway.fanOut(len(r.shards), func(i int) {
+	fan = r.gateway.fanOut(r.span.Len(), func(i int) {
 		if !r.ended {
-			r.call(r.shards[i], &command.Arrivals{Space: r.move.Space}, answered)
+			r.call(r.span.At(i), &command.Arrivals{Space: r.move.Space}, answered)
 		}
 	})
 }
@@ -105,7 +106,7 @@ func (s *moveSteps) holdsBack(reply *wire.Reply) bool {
 	}
 	s.endTurn()
 	switch {
-	case reply.Code != "" || len(s.targets) == 0:
+	case reply.Code != "" || s.targets.Len() == 0:
 		return false
 	case r.Cancel:
 		*reply = wire.Reply{Code: string(errcode.Timeout), Message: timedOut}

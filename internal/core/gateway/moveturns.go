@@ -117,7 +117,7 @@ func (s *moveSteps) awaitTurnFrom(round *turnRound, shard uint32, silent int) {
 
 // ownShards are those that the tuples may come from or go to, apart from the one that has been asked already.
 func (s *moveSteps) ownShards() []uint32 {
-	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.request().shards, s.targets))))
+	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.request().span.Shards(), s.targets.Shards()))))
 	return slices.DeleteFunc(shards, func(shard uint32) bool { return shard == s.turnShard })
 }
 

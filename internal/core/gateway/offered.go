@@ -19,7 +19,7 @@ func waitsByOffer(r *wire.Request) bool {
 
 // reserveAlone stands in for a pool. With a Reserve each, the takers keep their order among all that wait at the leader.
 func (t *openTake) reserveAlone() {
-	shard := t.shards[0]
+	shard := t.span.Home()
 	t.isDry = false
 	ask := command.QueueOrReserve(t.query(), t.gateway.clusterVersion())
 	t.reserving = t.gateway.call(shard, ask, func(a *command.Answer) {
@@ -42,7 +42,7 @@ func (r *Request) stopReserving(reserving *link.Call) {
 
 func (r *Request) declineIfOffered(a *command.Answer) {
 	if a.Outcome.Status == command.Done {
-		r.gateway.decline(wire.Attempt{Shard: r.shards[0], Reservation: a.Token})
+		r.gateway.decline(wire.Attempt{Shard: r.span.Home(), Reservation: a.Token})
 	}
 }
 
@@ -68,7 +68,7 @@ func (o *directedTake) startPatience() {
 		if o.Cancel {
 			return
 		}
-		o.reserving = o.gateway.call(o.shards[0], &command.Reserve{Query: o.query()}, func(a *command.Answer) {
+		o.reserving = o.gateway.call(o.span.Home(), &command.Reserve{Query: o.query()}, func(a *command.Answer) {
 			o.declineIfOffered(a)
 			o.leave()
 			o.cancel()
@@ -84,7 +84,7 @@ func (o *directedTake) leave() {
 }
 
 func (t *openTake) timeOutIfOverdue() {
-	if t.isOverdue && t.state == listening && (t.isDry || !t.directed) {
+	if t.isOverdue && t.state == listening && (t.isDry || !t.span.IsDirected()) {
 		t.giveUp(command.Cancelled)
 	}
 }

@@ -129,7 +129,7 @@ func (t *openTake) leave() {
 }
 
 func (t *openTake) needs(shards func(uint32) bool) bool {
-	return t.state == listening && slices.ContainsFunc(t.shards, shards)
+	return t.state == listening && t.span.Any(shards)
 }
 
 // startClaim makes a claim's first attempt without a reservation, if some shard has plenty. The
@@ -155,7 +155,7 @@ func (t *openTake) startClaim() {
 
 func (t *openTake) listen() {
 	t.state = listening
-	if t.Cancel || t.isOverdue && !t.directed {
+	if t.Cancel || t.isOverdue && !t.span.IsDirected() {
 		t.giveUp(command.Cancelled)
 		return
 	}
@@ -163,7 +163,7 @@ func (t *openTake) listen() {
 		t.giveUp(command.Refused)
 		return
 	}
-	if t.directed {
+	if t.span.IsDirected() {
 		t.reserveAlone()
 		return
 	}

@@ -18,7 +18,7 @@ func (o *count) start() {
 	switch isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; {
 	case !isOneBag:
 		o.inTurn(search, o.askShards)
-	case len(o.shards) > 1:
+	case o.span.Len() > 1:
 		o.inTurn(tally, o.askShards)
 	default:
 		o.askShards()
@@ -27,7 +27,7 @@ func (o *count) start() {
 
 func (o *count) askShards() {
 	var total wire.Reply
-	pending := len(o.shards)
+	pending := o.span.Len()
 	var shards *fanOut
 	var page func(shard uint32, cursor []byte)
 	page = func(shard uint32, cursor []byte) {
@@ -50,9 +50,9 @@ func (o *count) askShards() {
 			}
 		})
 	}
-	shards = o.gateway.fanOutPattern(len(o.Pattern), len(o.shards), func(i int) {
+	shards = o.gateway.fanOutPattern(len(o.Pattern), o.span.Len(), func(i int) {
 		if !o.ended {
-			page(o.shards[i], nil)
+			page(o.span.At(i), nil)
 		}
 	})
 }
@@ -106,30 +106,30 @@ func (o *scan) findPage() {
 }
 
 // cursorIndex is the place of the cursor's shard among the candidates, or -1.
-func (r *Request) cursorIndex() int { return slices.Index(r.shards, binary.BigEndian.Uint32(r.Cursor)) }
+func (r *Request) cursorIndex() int { return r.span.Index(binary.BigEndian.Uint32(r.Cursor)) }
 
 func (o *scan) scanFrom(index int, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
 	page := &command.Scan{Query: o.query(), Cursor: cursor, Max: o.batch(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
-	o.call(o.shards[index], page, func(a *command.Answer) {
+	o.call(o.span.At(index), page, func(a *command.Answer) {
 		switch {
 		case len(a.Cursor) > 0:
 		case at.Until == 0:
 			index++
 		default:
-			index = len(o.shards) // another part has the rest
+			index = o.span.Len() // another part has the rest
 		}
-		more := index < len(o.shards) && a.Outcome.Status == command.Done
+		more := index < o.span.Len() && a.Outcome.Status == command.Done
 		if more && a.Outcome.Count == 0 && len(a.Later) == 0 && o.gateway.env.Now() < o.endBy {
 			o.scanFrom(index, a.Cursor)
 			return
 		}
 		reply := o.replyFor(0, &a.Outcome, &wire.Reply{})
 		if more {
-			reply.Cursor = clientCursor(o.shards[index], a.Cursor)
-			o.client.noteView(o.shards[index], a.Cursor)
+			reply.Cursor = clientCursor(o.span.At(index), a.Cursor)
+			o.client.noteView(o.span.At(index), a.Cursor)
 			for _, later := range a.Later {
-				reply.Later = append(reply.Later, clientCursor(o.shards[index], later))
+				reply.Later = append(reply.Later, clientCursor(o.span.At(index), later))
 			}
 		}
 		o.reply(reply)

@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -42,7 +43,9 @@ func (r *Request) queryKey() queryKey {
 	return queryKey{space: r.Space, area: r.Area, pattern: r.text}
 }
 
-func (r *Request) probeScope() probeScope { return probeScope{key: r.queryKey(), shards: r.shards} }
+func (r *Request) probeScope() probeScope {
+	return probeScope{key: r.queryKey(), shards: r.span.Shards()}
+}
 
 // query shares the pattern with the key, since each shard's call keeps it. Nothing may change it.
 func (k queryKey) query() command.Query {
@@ -53,7 +56,7 @@ type reservationPool struct {
 	gateway *Gateway
 	key     queryKey
 	reserve *command.Reserve
-	shards  []uint32
+	span    span.Span
 	// It asks no shard while it waits for a place. hasMatched is set by the first match since it got one.
 	place      place
 	hasMatched bool
@@ -104,9 +107,9 @@ func (g *Gateway) poolFor(t *openTake) *reservationPool {
 	}
 	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
 	g.pools[key] = p
-	p.shards, p.place = t.shards, g.places.newPlace(p, fannedBytes(len(t.shards), len(key.pattern)))
+	p.span, p.place = t.span, g.places.newPlace(p, fannedBytes(t.span.Len(), len(key.pattern)))
 	if g.places.enter(&p.place, g.env.Now()) {
-		p.startExploring(p.shards)
+		p.startExploring(p.span.Shards())
 	}
 	return p
 }
@@ -116,7 +119,7 @@ func (p *reservationPool) resume() {
 		p.close()
 		return
 	}
-	p.startExploring(p.shards)
+	p.startExploring(p.span.Shards())
 	p.pump()
 }
 
@@ -137,7 +140,7 @@ func (p *reservationPool) tenancy() tenancy {
 	if t.idle || p.gateway.places.queuedBytes == 0 {
 		return t
 	}
-	t.dry = len(p.sources) == len(p.shards)
+	t.dry = len(p.sources) == p.span.Len()
 	for _, s := range p.sources {
 		if s.parked == 0 {
 			t.dry, t.restless = false, t.restless || p.gateway.links.IsStuck(s.shard)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
@@ -57,10 +58,10 @@ type probeScope struct {
 }
 
 // include widens the scope to the matches of another pattern.
-func (s *probeScope) include(pattern string, shards []uint32) {
+func (s *probeScope) include(pattern string, where span.Span) {
 	s.key.pattern += pattern // an encoded pattern shows where it ends, so the key stays unique
-	s.shards = append(s.shards, shards...)
-	s.patterns = append(s.patterns, slices.Repeat([]string{pattern}, len(shards))...)
+	s.shards = append(s.shards, where.Shards()...)
+	s.patterns = append(s.patterns, slices.Repeat([]string{pattern}, where.Len())...)
 }
 
 // queryAt is what the shard at this index is asked.

@@ -19,7 +19,7 @@ func (o *directedRead) heard(r *read) { o.conclude(0, r.outcome) }
 
 func (o *directedRead) leave() { o.read.leave() }
 
-func (o *directedRead) needs(shards func(uint32) bool) bool { return shards(o.shards[0]) }
+func (o *directedRead) needs(shards func(uint32) bool) bool { return shards(o.span.Home()) }
 
 // openRead is an rd or rdp whose match may be on several shards.
 type openRead struct {

@@ -25,8 +25,8 @@ func (r *Request) targetName(view *topology.View) string {
 }
 
 func (o *moveRecall) start() {
-	if o.directed {
-		o.ask(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled})
+	if o.span.IsDirected() {
+		o.ask(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled})
 		return
 	}
 	o.call(o.homeShard(), &command.Home{Request: o.namedIdentity()}, func(a *command.Answer) {

@@ -32,7 +32,7 @@ func (o *requeueStep) start() {
 	if o.Cancel {
 		o.cancel()
 	} else {
-		o.call(o.shards[o.index], &command.Requeue{Request: o.identity(), Pattern: o.Pattern, Cursor: o.place(), Max: o.Max}, o.answered)
+		o.call(o.span.At(o.index), &command.Requeue{Request: o.identity(), Pattern: o.Pattern, Cursor: o.place(), Max: o.Max}, o.answered)
 	}
 }
 
@@ -40,18 +40,18 @@ func (o *requeueStep) start() {
 func (o *requeueStep) cancel() {
 	o.withdrawCalls()
 	o.inTurn(cancellation, func() {
-		o.call(o.shards[o.index], &command.Close{Request: o.identity(), Ending: command.Cancelled}, func(a *command.Answer) {
-			o.conclude(a.Outcome, clientCursor(o.shards[o.index], o.place()))
+		o.call(o.span.At(o.index), &command.Close{Request: o.identity(), Ending: command.Cancelled}, func(a *command.Answer) {
+			o.conclude(a.Outcome, clientCursor(o.span.At(o.index), o.place()))
 		})
 	})
 }
 
 func (o *requeueStep) answered(a *command.Answer) {
-	switch shard := o.shards[o.index]; {
+	switch shard := o.span.At(o.index); {
 	case len(a.Cursor) > 0:
 		o.conclude(a.Outcome, clientCursor(shard, a.Cursor))
-	case o.index+1 < len(o.shards):
-		o.conclude(a.Outcome, clientCursor(o.shards[o.index+1], nil))
+	case o.index+1 < o.span.Len():
+		o.conclude(a.Outcome, clientCursor(o.span.At(o.index+1), nil))
 	default:
 		o.conclude(a.Outcome, nil)
 	}
@@ -61,7 +61,7 @@ func (o *requeueStep) conclude(outcome command.Outcome, next []byte) {
 	if outcome.Status == command.Missed { // others have taken the jobs that were picked
 		outcome.Status = command.None
 	}
-	reply := o.replyFor(o.shards[o.index], &outcome, &wire.Reply{})
+	reply := o.replyFor(o.span.At(o.index), &outcome, &wire.Reply{})
 	if reply.Code == "" {
 		reply.Cursor, reply.Walked = next, len(next) == 0
 	}

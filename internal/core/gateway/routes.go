@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -11,9 +12,8 @@ import (
 type route struct {
 	pattern *tuple.Pattern
 	// text is the encoded pattern, as a key for maps.
-	text     string
-	shards   []uint32
-	directed bool
+	text string
+	span span.Span
 	// signature is nil unless all matches have the same.
 	signature tuple.Signature
 	keyField  int
@@ -25,8 +25,7 @@ func newRoute(encoded []byte, placement *tuple.Placement) (*route, error) {
 	if err != nil {
 		return nil, err
 	}
-	to := &route{pattern: pattern, text: string(encoded), keyField: placement.KeyField(pattern.Fields)}
-	to.shards, to.directed = placement.Candidates(pattern)
+	to := &route{pattern: pattern, text: string(encoded), span: span.Of(pattern, placement), keyField: placement.KeyField(pattern.Fields)}
 	to.signature, _ = pattern.Signature()
 	return to, nil
 }
@@ -57,7 +56,7 @@ func (rs *routes) routeOf(pattern []byte, placement *tuple.Placement) (*route, e
 	if rs.byQuery == nil || rs.bytes > keptRouteBytes {
 		*rs = routes{byQuery: map[queryKey]*route{}}
 	}
-	rs.bytes += entryBytes + 2*len(pattern) + 4*len(to.shards)
+	rs.bytes += entryBytes + 2*len(pattern) + 4*to.span.Len()
 	rs.byQuery[queryKey{space: placement.Space, pattern: to.text}] = to
 	return to, nil
 }

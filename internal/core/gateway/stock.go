@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -47,7 +48,7 @@ var plenty = threshold.Of[uint64](32, 2)
 type stockTable struct {
 	gateway *Gateway
 	key     queryKey
-	shards  []uint32
+	span    span.Span
 	stocks  map[uint32]*stock
 	// near has the shards that this node leads, and far the others.
 	near, far rota
@@ -95,7 +96,7 @@ type rota struct {
 // stockTableFor returns the table for a request that claims with its pattern. It is nil unless
 // that pattern is open, the request has no name, and there is room for the table.
 func (g *Gateway) stockTableFor(r *Request) *stockTable {
-	if r.route == nil || r.directed || r.Name != "" {
+	if r.route == nil || r.span.IsDirected() || r.Name != "" {
 		return nil
 	}
 	s := g.stockTables[r.queryKey()]
@@ -103,10 +104,10 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 		if g.stocked.used >= g.stocked.limit {
 			return nil
 		}
-		g.stocked.used += stockTableBytes(r.queryKey(), r.shards)
-		s = &stockTable{gateway: g, key: r.queryKey(), shards: r.shards, stocks: map[uint32]*stock{}}
+		g.stocked.used += stockTableBytes(r.queryKey(), r.span.Len())
+		s = &stockTable{gateway: g, key: r.queryKey(), span: r.span, stocks: map[uint32]*stock{}}
 		// Gateways begin their rounds at different shards.
-		s.surveyed = int(g.env.Random() % uint64(len(s.shards)))
+		s.surveyed = int(g.env.Random() % uint64(s.span.Len()))
 		s.loopTour.turn = s.surveyed
 		if r.keyField > 0 && !r.pattern.Selective() {
 			s.count = &command.Count{Query: s.key.query()}
@@ -118,8 +119,8 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 	return s
 }
 
-func stockTableBytes(key queryKey, shards []uint32) int {
-	return requestBytes + len(shards)*(entryBytes+shardCopies*len(key.pattern))
+func stockTableBytes(key queryKey, shards int) int {
+	return requestBytes + shards*(entryBytes+shardCopies*len(key.pattern))
 }
 
 func (s *stockTable) tick() {
@@ -138,10 +139,10 @@ func (s *stockTable) tick() {
 		return
 	}
 	delete(g.stockTables, s.key)
-	g.stocked.used -= stockTableBytes(s.key, s.shards)
+	g.stocked.used -= stockTableBytes(s.key, s.span.Len())
 	s.stopWatching()
 	s.endTour()
-	for _, shard := range s.shards {
+	for _, shard := range s.span.Shards() {
 		if k := s.stocks[shard]; k != nil && k.asked != nil {
 			g.links.Withdraw(k.asked, nil)
 		}
@@ -151,8 +152,8 @@ func (s *stockTable) tick() {
 // survey asks the near shards whose word is about to run out, and one more in turn.
 func (s *stockTable) survey() {
 	g := s.gateway
-	s.surveyed = (s.surveyed + 1) % len(s.shards)
-	for i, shard := range s.shards {
+	s.surveyed = (s.surveyed + 1) % s.span.Len()
+	for i, shard := range s.span.Shards() {
 		if i != s.surveyed && !g.links.Leads(shard) {
 			continue
 		}

@@ -14,7 +14,7 @@ func (o *blocking) send(c command.Command) {
 	if o.Cancel {
 		o.cancel()
 	} else {
-		o.callWrite(o.shards[0], c, o.answered)
+		o.callWrite(o.span.Home(), c, o.answered)
 	}
 }
 
@@ -22,7 +22,7 @@ func (o *blocking) send(c command.Command) {
 func (o *blocking) cancel() {
 	o.withdrawCalls()
 	o.inTurn(cancellation, func() {
-		o.callWrite(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
+		o.callWrite(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
 	})
 }
 
@@ -32,9 +32,9 @@ func (o *blocking) answered(a *command.Answer) {
 		return
 	}
 	if o.Op == wire.OpIn || o.Op == wire.OpInp || o.Op == wire.OpUpdate {
-		o.noteHaul(o.shards[0], &a.Outcome)
+		o.noteHaul(o.span.Home(), &a.Outcome)
 	}
-	o.conclude(o.shards[0], &a.Outcome)
+	o.conclude(o.span.Home(), &a.Outcome)
 }
 
 // directedTake is an in, inp, claim, requeue or move on one shard.

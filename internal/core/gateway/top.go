@@ -30,7 +30,7 @@ func (o *top) check(*preparer) error {
 
 func (o *top) most() int { return int(cmp.Or(o.Max, 1)) }
 
-func (o *top) isLarge() bool { return o.most()*len(o.shards) > largeTopTuples }
+func (o *top) isLarge() bool { return o.most()*o.span.Len() > largeTopTuples }
 
 func (o *top) start() {
 	if o.isLarge() {
@@ -42,24 +42,24 @@ func (o *top) start() {
 
 func (o *top) askShards() {
 	asked := &command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
-	o.best, o.pending = tuple.NewBest(asked.Ranking(), o.pattern.Fields[o.Field].Kind), len(o.shards)
+	o.best, o.pending = tuple.NewBest(asked.Ranking(), o.pattern.Fields[o.Field].Kind), o.span.Len()
 	ask := func(i int) {
 		if !o.ended {
 			narrowed := *asked
 			narrowed.Pattern = o.best.Narrow(o.pattern)
-			o.call(o.shards[i], &narrowed, o.answered)
+			o.call(o.span.At(i), &narrowed, o.answered)
 		}
 	}
 	if o.isLarge() {
-		o.asking = o.gateway.fanOutWithin(max(askedAtOnce/o.most(), 1), len(o.Pattern), len(o.shards), ask)
+		o.asking = o.gateway.fanOutWithin(max(askedAtOnce/o.most(), 1), len(o.Pattern), o.span.Len(), ask)
 	} else {
-		o.asking = o.gateway.fanOutPattern(len(o.Pattern), len(o.shards), ask)
+		o.asking = o.gateway.fanOutPattern(len(o.Pattern), o.span.Len(), ask)
 	}
 }
 
 func (o *top) answered(a *command.Answer) {
 	switch {
-	case a.Outcome.Status != command.Done && a.Outcome.Count == 0 || len(o.shards) == 1:
+	case a.Outcome.Status != command.Done && a.Outcome.Count == 0 || o.span.Len() == 1:
 		o.conclude(0, &a.Outcome)
 	case o.isLarge():
 		o.gateway.topMerges = append(o.gateway.topMerges, topMerge{o, a.Outcome.Tuples})

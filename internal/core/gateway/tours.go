@@ -24,7 +24,7 @@ func (s *stockTable) tourShard() (shard uint32, ok bool) {
 	if tours := s.startsTour(); tours {
 		s.endTour()
 		t.turn++
-		t.shard = s.shards[t.turn%len(s.shards)]
+		t.shard = s.span.At(t.turn % s.span.Len())
 		// An empty report is answered by a leader that has its majority.
 		t.asked = s.gateway.links.Call(t.shard, &command.Hold{}, func(*command.Answer) { t.hasAnswered = true })
 	}

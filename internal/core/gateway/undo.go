@@ -29,7 +29,7 @@ func (o *undo) shard() (shard uint32, ok bool) {
 	if o.Attempt != nil {
 		return o.Attempt.Shard, true
 	}
-	return o.shards[0], o.directed
+	return o.span.Home(), o.span.IsDirected()
 }
 
 func (o *undo) command(g *Gateway, client uint64) *command.Undo {

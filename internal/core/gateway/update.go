@@ -24,8 +24,8 @@ func (o *update) check(p *preparer) (err error) {
 }
 
 func (o *update) start() {
-	if !o.Cancel && o.hasNoRoomFor(o.shards[0]) {
-		o.standBy(o.shards[0], &command.Standby{})
+	if !o.Cancel && o.hasNoRoomFor(o.span.Home()) {
+		o.standBy(o.span.Home(), &command.Standby{})
 		return
 	}
 	o.send(&command.Update{Request: o.identity(), Update: o.Updates[0]})
@@ -64,7 +64,7 @@ func (p *preparer) checkUpdate(u *wire.Update, placement *tuple.Placement) (*rou
 	if err != nil {
 		return nil, err
 	}
-	if !to.directed || to.signature == nil {
+	if !to.span.IsDirected() || to.signature == nil {
 		return nil, errcode.New(errcode.Invalid,
 			"an update needs a directed pattern: a value first, and for the space's key if it has one, and a type for every other field")
 	}

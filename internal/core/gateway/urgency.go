@@ -42,7 +42,8 @@ func (s *stockTable) watchUrgency() {
 	}
 	s.watching = true
 	g.watchingTables++
-	s.unwatched = slices.Concat(s.shards[s.surveyed:], s.shards[:s.surveyed])
+	shards := s.span.Shards()
+	s.unwatched = slices.Concat(shards[s.surveyed:], shards[:s.surveyed])
 }
 
 // moveWatch is called at each of the table's ticks. A waiting call must be pinged, so many gateways cannot all
@@ -52,9 +53,9 @@ func (s *stockTable) moveWatch() {
 		return
 	}
 	gateways := max(len(s.gateway.cluster.View().Gateways()), 1)
-	width, count := max(fanWidth, watchersPerShard*len(s.shards)/gateways), 1
+	width, count := max(fanWidth, watchersPerShard*s.span.Len()/gateways), 1
 	switch {
-	case width >= len(s.shards):
+	case width >= s.span.Len():
 		count = min(len(s.unwatched), fannedPatternBytes/len(s.key.pattern))
 	case len(s.watched) >= width && s.gateway.env.Random()%uint64(gateways) >= windowMoves:
 		return

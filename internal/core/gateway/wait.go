@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -43,7 +44,7 @@ func (o *wait) check(p *preparer) error {
 		if err != nil {
 			return err
 		}
-		o.work.include(stage.text, stage.shards)
+		o.work.include(stage.text, stage.span)
 		if first := &stage.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
 			o.awaitLoadsOf(first.Value())
 		} else {
@@ -57,8 +58,7 @@ func (o *wait) check(p *preparer) error {
 // No load can have a marker if the name is too long to fit in one.
 func (o *wait) awaitLoadsOf(name any) {
 	if marker, err := tuple.Append(nil, "loading", name, tuple.String); err == nil {
-		shards, _ := o.placement.Candidates(tuple.MustParsePattern(marker))
-		o.loads.include(string(marker), shards)
+		o.loads.include(string(marker), span.Of(tuple.MustParsePattern(marker), &o.placement))
 	}
 }
 

@@ -32,7 +32,7 @@ var gatewayBugs = []Bug{
 	},
 	{
 		Name:   "unlogged-cancel",
-		edits:  []edit{{"internal/core/gateway/take.go", "o.callWrite(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)", "o.timeOut()"}},
+		edits:  []edit{{"internal/core/gateway/take.go", "o.callWrite(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)", "o.timeOut()"}},
 		faults: "delay,late-requests", breaks: lost,
 	},
 	{
