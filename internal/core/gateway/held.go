@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"container/list"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/link"

@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -42,8 +44,9 @@ func newHalfLeader() (*Gateway, *halfLeader) {
 
 func TestAFarShardRestsOnlyWhileOthersEmptyItAndTheNearOneYields(t *testing.T) {
 	g, node := newHalfLeader()
+	anyInt, _ := tuple.Append(nil, tuple.Int)
 	collector := &openTake{}
-	collector.Request.Request, collector.route, collector.gateway = &wire.Request{Op: wire.OpInp, Max: 100}, &route{shards: []uint32{0, 1, 2}}, g
+	collector.Request.Request, collector.route, collector.gateway = &wire.Request{Op: wire.OpInp, Max: 100}, &route{span: span.Of(tuple.MustParsePattern(anyInt), &tuple.Placement{Shards: 3})}, g
 	p := g.poolFor(collector)
 	p.collection.active = true
 	tended, untended := p.sources[1], p.sources[2]

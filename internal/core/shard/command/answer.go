@@ -7,6 +7,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
 //msgp:tuple Receipt BagVersion
 
 // Status is how a command ended. The values are stored.

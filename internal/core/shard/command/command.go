@@ -11,13 +11,13 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-//go:generate go tool msgp -io=false -tests=false -unexported -file . -o command_gen.go
+//go:generate go tool msgp -io=false -tests=false -unexported
 
 //msgp:tuple Request Query
 //msgp:ignore Command
 
 // Command is one call to a leader, or one command of a log entry. It is a pointer to one of
-// the types in logged.go, settle.go and unlogged.go.
+// the types that kinds.go lists.
 type Command interface {
 	Kind() Kind
 	msgp.Marshaler
@@ -40,6 +40,8 @@ type Request struct {
 
 func (r *Request) request() *Request { return r }
 
+func (r *Request) space() uint64 { return r.Space }
+
 // RequestOf returns the request that c embeds, or nil. A Settle has several.
 func RequestOf(c Command) *Request {
 	if c, ok := c.(interface{ request() *Request }); ok {
@@ -56,6 +58,22 @@ type Query struct {
 }
 
 func (q *Query) query() *Query { return q }
+
+// QueryOf returns the query that c embeds, or nil.
+func QueryOf(c Command) *Query {
+	if c, ok := c.(interface{ query() *Query }); ok {
+		return c.query()
+	}
+	return nil
+}
+
+// SpaceOf returns the space that a command without a Query is about, or 0.
+func SpaceOf(c Command) uint64 {
+	if c, ok := c.(interface{ space() uint64 }); ok {
+		return c.space()
+	}
+	return 0
+}
 
 // IfNone is what a Take or Read does when there is no match.
 type IfNone uint8

@@ -9,8 +9,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-//msgp:ignore Cursor
-
 // Cursor is the place in a shard where a Count or Scan goes on.
 type Cursor struct {
 	// Area includes the bag's priority.

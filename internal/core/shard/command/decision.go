@@ -1,5 +1,7 @@
 package command
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
 //msgp:tuple Decision Pick BagSpans SearchHint Span
 //msgp:ignore Logged
 

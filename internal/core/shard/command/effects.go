@@ -2,6 +2,8 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
 //msgp:tuple Parcel Message
 
 // Parcel is the tuples and updates of one request that belong on one shard.

@@ -13,8 +13,6 @@ import (
 // is a map, so the first byte tells the two apart. From version 3 on, a call has versionTag and
 // the version before its kind. Those two bytes are not logged.
 
-//msgp:ignore Decoder
-
 // versionTag is no Kind.
 const versionTag = 0
 
@@ -76,10 +74,10 @@ func Decode(encoded []byte) (c Command, rest []byte, err error) {
 	case isV1(encoded):
 		logged, rest, err := decodeV1(encoded)
 		return logged.Command, rest, err
-	case makers[encoded[0]] == nil:
+	case kinds[encoded[0]].empty == nil:
 		return nil, nil, fmt.Errorf("unknown command %d", encoded[0])
 	}
-	c = makers[encoded[0]]()
+	c = kinds[encoded[0]].empty()
 	rest, err = c.UnmarshalMsg(encoded[1:])
 	return c, rest, err
 }
@@ -103,11 +101,11 @@ func (d *Decoder) Next(c *Logged, encoded []byte) (rest []byte, err error) {
 		return rest, err
 	}
 	kind := Kind(encoded[0])
-	if kind >= KindRead || makers[kind] == nil {
+	if kind >= KindRead || kinds[kind].empty == nil {
 		return nil, fmt.Errorf("unknown command %d", kind)
 	}
 	if d.commands[kind] == nil {
-		d.commands[kind] = makers[kind]()
+		d.commands[kind] = kinds[kind].empty()
 	}
 	c.Command = d.commands[kind]
 	forgetOptions(c.Command)

@@ -6,7 +6,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-//msgp:tuple Held HeldCursor HeldJob Activity Shown
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple Held Inspect HeldCursor HeldJob Activity Shown
 
 // Held is never logged. It lists up to Max claims on matching jobs, oldest first, as Answer.Shown
 // with the jobs in Outcome.Tuples. Answer.Cursor is an encoded HeldCursor, or empty at the end.
@@ -23,6 +25,9 @@ type HeldCursor struct {
 	// Stamp and Tag are the last listed claim's. A tag is a hash, so that a cursor gives no secret away.
 	Stamp, Tag uint64
 }
+
+// Inspect answers with an admin.Bags as JSON.
+type Inspect struct{}
 
 // Shown is what a leader says of its claims, for display.
 type Shown struct {
@@ -103,3 +108,8 @@ func (h Histogram) Percentile(percent uint64) (millis uint64) {
 	}
 	return 0
 }
+
+//revive:disable:exported
+
+func (*Held) Kind() Kind    { return KindHeld }
+func (*Inspect) Kind() Kind { return KindInspect }

@@ -1,7 +1,12 @@
 package command
 
-// Kind tells which type a command has. The values are stored, and are below 128.
+import "github.com/shardline/shardline/internal/protocol/wire"
+
+// Kind tells which type a command has. The values are stored, and are below Kinds.
 type Kind uint8
+
+// Kinds is the size of a table that has a row for each Kind.
+const Kinds = 128
 
 // The kinds. Those from 64 on are never logged.
 const (
@@ -53,95 +58,65 @@ const (
 	KindQueue       Kind = 110
 )
 
-// makers make an empty command of each kind.
-var makers = [128]func() Command{
-	KindOut:         func() Command { return new(Out) },
-	KindTake:        func() Command { return new(Take) },
-	KindUpdate:      func() Command { return new(Update) },
-	KindRenew:       func() Command { return new(Renew) },
-	KindClose:       func() Command { return new(Close) },
-	KindAdvance:     func() Command { return new(Advance) },
-	KindDeliver:     func() Command { return new(Deliver) },
-	KindDelivered:   func() Command { return new(Delivered) },
-	KindExpire:      func() Command { return new(Expire) },
-	KindKeep:        func() Command { return new(Keep) },
-	KindForget:      func() Command { return new(Forget) },
-	KindDrop:        func() Command { return new(Drop) },
-	KindMark:        func() Command { return new(Mark) },
-	KindAcknowledge: func() Command { return new(Acknowledge) },
-	KindIndex:       func() Command { return new(Index) },
-	KindVersion:     func() Command { return new(Version) },
-	KindSettle:      func() Command { return newSettle() },
-	KindElapse:      func() Command { return new(Elapse) },
-	KindSpill:       func() Command { return new(Spill) },
-	KindPromote:     func() Command { return new(Promote) },
-	KindUndo:        func() Command { return new(Undo) },
-	KindRenumber:    func() Command { return new(Renumber) },
-	KindUrgency:     func() Command { return new(Urgency) },
-	KindRead:        func() Command { return new(Read) },
-	KindWatch:       func() Command { return new(Watch) },
-	KindRecheck:     func() Command { return new(Recheck) },
-	KindReserve:     func() Command { return new(Reserve) },
-	KindQueue:       func() Command { return new(Queue) },
-	KindDecline:     func() Command { return new(Decline) },
-	KindCount:       func() Command { return new(Count) },
-	KindScan:        func() Command { return new(Scan) },
-	KindHold:        func() Command { return new(Hold) },
-	KindHome:        func() Command { return new(Home) },
-	KindInspect:     func() Command { return new(Inspect) },
-	KindBagVersions: func() Command { return new(BagVersions) },
-	KindHeld:        func() Command { return new(Held) },
-	KindShip:        func() Command { return new(Ship) },
-	KindAbandon:     func() Command { return new(Abandon) },
-	KindArrivals:    func() Command { return new(Arrivals) },
-	KindTurn:        func() Command { return new(Turn) },
-	KindRequeue:     func() Command { return new(Requeue) },
-	KindReaders:     func() Command { return new(Readers) },
-	KindStandby:     func() Command { return new(Standby) },
-	KindCarry:       func() Command { return new(Carry) },
-	KindTop:         func() Command { return new(Top) },
+// kinds has a row for each kind. Its type is in the file of its feature, the leader serves it by
+// leader/handlers.go, and replicas apply it by machine/handlers.go.
+var kinds = [Kinds]struct {
+	// empty makes a command to decode into.
+	empty func() Command
+	// since is the cluster version that brought the kind.
+	since uint32
+}{
+	KindOut:         {empty[Out], wire.Version1},
+	KindTake:        {empty[Take], wire.Version1},
+	KindUpdate:      {empty[Update], wire.Version1},
+	KindRenew:       {empty[Renew], wire.Version1},
+	KindClose:       {empty[Close], wire.Version1},
+	KindAdvance:     {empty[Advance], wire.Version1},
+	KindDeliver:     {empty[Deliver], wire.Version1},
+	KindDelivered:   {empty[Delivered], wire.Version1},
+	KindExpire:      {empty[Expire], wire.Version1},
+	KindKeep:        {empty[Keep], wire.Version1},
+	KindForget:      {empty[Forget], wire.Version1},
+	KindDrop:        {empty[Drop], wire.Version1},
+	KindMark:        {empty[Mark], wire.Version1},
+	KindAcknowledge: {empty[Acknowledge], wire.Version1},
+	KindIndex:       {empty[Index], wire.Version1},
+	KindVersion:     {empty[Version], wire.Version1},
+	KindSettle:      {func() Command { return newSettle() }, wire.Version1},
+	KindElapse:      {empty[Elapse], wire.Version2},
+	KindSpill:       {empty[Spill], wire.Version2},
+	KindPromote:     {empty[Promote], wire.Version2},
+	KindUndo:        {empty[Undo], wire.Version3},
+	KindAbandon:     {empty[Abandon], wire.Version3},
+	KindRenumber:    {empty[Renumber], wire.Version3},
+
+	KindRead:        {empty[Read], wire.Version1},
+	KindWatch:       {empty[Watch], wire.Version1},
+	KindRecheck:     {empty[Recheck], wire.Version1},
+	KindReserve:     {empty[Reserve], wire.Version1},
+	KindDecline:     {empty[Decline], wire.Version1},
+	KindCount:       {empty[Count], wire.Version1},
+	KindScan:        {empty[Scan], wire.Version1},
+	KindHold:        {empty[Hold], wire.Version1},
+	KindHome:        {empty[Home], wire.Version1},
+	KindInspect:     {empty[Inspect], wire.Version1},
+	KindBagVersions: {empty[BagVersions], wire.Version2},
+	KindTop:         {empty[Top], wire.Version2},
+	KindHeld:        {empty[Held], wire.Version2},
+	KindUrgency:     {empty[Urgency], wire.Version2},
+	KindShip:        {empty[Ship], wire.Version3},
+	KindArrivals:    {empty[Arrivals], wire.Version3},
+	KindTurn:        {empty[Turn], wire.Version3},
+	KindRequeue:     {empty[Requeue], wire.Version3},
+	KindReaders:     {empty[Readers], wire.Version3},
+	KindStandby:     {empty[Standby], wire.Version3},
+	KindCarry:       {empty[Carry], wire.Version3},
+	KindQueue:       {empty[Queue], wire.Version3},
 }
 
-//revive:disable:exported
-
-func (*Out) Kind() Kind         { return KindOut }
-func (*Take) Kind() Kind        { return KindTake }
-func (*Update) Kind() Kind      { return KindUpdate }
-func (*Renew) Kind() Kind       { return KindRenew }
-func (*Close) Kind() Kind       { return KindClose }
-func (*Advance) Kind() Kind     { return KindAdvance }
-func (*Deliver) Kind() Kind     { return KindDeliver }
-func (*Delivered) Kind() Kind   { return KindDelivered }
-func (*Expire) Kind() Kind      { return KindExpire }
-func (*Keep) Kind() Kind        { return KindKeep }
-func (*Forget) Kind() Kind      { return KindForget }
-func (*Drop) Kind() Kind        { return KindDrop }
-func (*Mark) Kind() Kind        { return KindMark }
-func (*Acknowledge) Kind() Kind { return KindAcknowledge }
-func (*Index) Kind() Kind       { return KindIndex }
-func (*Version) Kind() Kind     { return KindVersion }
-func (*Settle) Kind() Kind      { return KindSettle }
-func (*Elapse) Kind() Kind      { return KindElapse }
-func (*Spill) Kind() Kind       { return KindSpill }
-func (*Arrivals) Kind() Kind    { return KindArrivals }
-func (*Turn) Kind() Kind        { return KindTurn }
-func (*Requeue) Kind() Kind     { return KindRequeue }
-func (*Readers) Kind() Kind     { return KindReaders }
-func (*Promote) Kind() Kind     { return KindPromote }
-func (*Undo) Kind() Kind        { return KindUndo }
-func (*Renumber) Kind() Kind    { return KindRenumber }
-func (*Urgency) Kind() Kind     { return KindUrgency }
-func (*Read) Kind() Kind        { return KindRead }
-func (*Watch) Kind() Kind       { return KindWatch }
-func (*Recheck) Kind() Kind     { return KindRecheck }
-func (*Reserve) Kind() Kind     { return KindReserve }
-func (*Queue) Kind() Kind       { return KindQueue }
-func (*Decline) Kind() Kind     { return KindDecline }
-func (*Count) Kind() Kind       { return KindCount }
-func (*Scan) Kind() Kind        { return KindScan }
-func (*Hold) Kind() Kind        { return KindHold }
-func (*Home) Kind() Kind        { return KindHome }
-func (*Inspect) Kind() Kind     { return KindInspect }
-func (*BagVersions) Kind() Kind { return KindBagVersions }
-func (*Top) Kind() Kind         { return KindTop }
-func (*Held) Kind() Kind        { return KindHeld }
+func empty[T any, C interface {
+	*T
+	Command
+}]() Command {
+	return C(new(T))
+}

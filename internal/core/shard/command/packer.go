@@ -8,8 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-//msgp:ignore Packer packing
-
 // Packer builds Settles. It joins the groups' effects into one parcel for each shard, so that
 // they are compressed, logged, delivered and stored together. The zero Packer is ready for use,
 // and it reuses its memory from one Settle to the next.

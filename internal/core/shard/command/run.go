@@ -6,8 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-//msgp:ignore Run
-
 // Run is checked tuples of one signature and schedule, laid end to end. It is encoded as an array of
 // its count and tuples, and only if it has a schedule, which version 1 cannot follow, its priority and delay.
 type Run struct {

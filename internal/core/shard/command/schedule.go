@@ -1,5 +1,7 @@
 package command
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
 //msgp:tuple Promote ShardTime Urgency Move SpaceKey
 
 // Promote is logged by a leader. It starts the timers of a space's newly delayed tuples, and moves
@@ -38,3 +40,8 @@ type SpaceKey struct {
 	Name  string
 	Field int
 }
+
+//revive:disable:exported
+
+func (*Promote) Kind() Kind { return KindPromote }
+func (*Urgency) Kind() Kind { return KindUrgency }

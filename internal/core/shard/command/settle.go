@@ -6,6 +6,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
 //msgp:tuple Settle Settlement Group
 //msgp:ignore Share settleMemory
 
@@ -118,3 +120,9 @@ func (c *Settle) Space() uint64 { return c.Requests[0].Space }
 
 // HasEffects reports whether any group stores or updates a tuple.
 func (c *Settle) HasEffects() bool { return len(c.Local)+len(c.Messages) > 0 }
+
+func (c *Settle) space() uint64 { return c.Space() }
+
+//revive:disable:exported
+
+func (*Settle) Kind() Kind { return KindSettle }

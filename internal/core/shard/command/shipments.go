@@ -4,7 +4,9 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 // These need cluster version 3. See machine/shipments.go.
 
-//msgp:tuple Ship Abandon Announcement
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple Ship Abandon Arrivals Announcement
 
 // Ship is a move to another space. The leader logs it as a Take whose Pick has the number of its shipment as its Secret.
 type Ship struct {
@@ -20,6 +22,9 @@ type Abandon struct {
 	Expecter *uint32
 	Space    uint64
 }
+
+// Arrivals is answered once all the tuples that the shard has moved to Space so far are stored there.
+type Arrivals struct{ Space uint64 }
 
 // Stage is what an Announcement says of its shipment. The values are stored.
 type Stage uint8
@@ -62,7 +67,10 @@ func (l *Message) Announcement() (a Announcement, err error) {
 	return a, err
 }
 
+func (c *Arrivals) space() uint64 { return c.Space }
+
 //revive:disable:exported
 
-func (*Ship) Kind() Kind    { return KindShip }
-func (*Abandon) Kind() Kind { return KindAbandon }
+func (*Ship) Kind() Kind     { return KindShip }
+func (*Abandon) Kind() Kind  { return KindAbandon }
+func (*Arrivals) Kind() Kind { return KindArrivals }

@@ -2,6 +2,8 @@ package command
 
 // These commands need cluster version 3, and are not logged. See leader/stalls.go.
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
 //msgp:tuple Standby Carry
 
 // Standby stands in for a write that its gateway has no room for. It is answered once the shard has

@@ -6,6 +6,17 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple Top
+
+// Top reads the Max matches whose Field is highest, or else Lowest, and gives the best first.
+type Top struct {
+	Query
+	Field, Max uint32
+	Lowest     bool
+}
+
 // Ranking returns what c asks for.
 func (c *Top) Ranking() tuple.Ranking {
 	return tuple.Ranking{Field: int(c.Field), Most: int(c.Max), Lowest: c.Lowest}
@@ -22,3 +33,7 @@ func BestOutcome(best *tuple.Best) Outcome {
 	outcome.Tuples, outcome.Count = batch, uint64(count)
 	return outcome
 }
+
+//revive:disable:exported
+
+func (*Top) Kind() Kind { return KindTop }

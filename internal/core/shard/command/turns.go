@@ -9,6 +9,8 @@ import (
 
 // Moves are rivals if they can pass a tuple around in a circle. Side by side they might never end, so they take turns.
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
 //msgp:tuple Turn
 
 // TurnShard is the shard whose leader keeps the turns of all moves. While it is down, the next one that answers does.
@@ -97,3 +99,7 @@ func (list Turns) Bounded() Turns {
 	}
 	return list
 }
+
+//revive:disable:exported
+
+func (*Turn) Kind() Kind { return KindTurn }

@@ -62,6 +62,11 @@ type v1 struct {
 	SearchHints []v1SearchHint `msg:"G,omitempty"`
 }
 
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:replace Kind with:uint8
+//msgp:replace IfNone with:uint8
+//msgp:replace Status with:uint8
 //msgp:tuple v1Pick v1SearchHint
 
 type v1Pick struct {

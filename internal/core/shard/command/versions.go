@@ -6,7 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// This file alone decides which cluster version a command needs.
+// This file and the table of kinds decide which cluster version a command needs.
 //
 // A gateway fits every command to the version that it knows, and encodes it in that version. So
 // a call proves to its leader that the cluster has that version, and the leader logs
@@ -14,11 +14,12 @@ import (
 
 // Needs returns the lowest version of a shard's log that may hold a command. Version is the one
 // command that a log takes before it has the version.
-func Needs(command Command) uint32 {
+func Needs(command Command) uint32 { return max(kinds[command.Kind()].since, optionsNeed(command)) }
+
+// optionsNeed is for the options that came later than their kind.
+func optionsNeed(command Command) uint32 {
 	later := false
 	switch c := command.(type) {
-	case *Standby, *Carry, *Ship, *Abandon, *Arrivals, *Turn, *Readers, *Requeue, *Queue, *Undo, *Renumber:
-		return wire.Version3
 	case *Take:
 		later = c.Lease != nil && c.Lease.Shared || c.Move != nil
 	case *Settle:
@@ -47,8 +48,6 @@ func Needs(command Command) uint32 {
 			return wire.Version3
 		}
 		later = c.Ending == Refused
-	case *Elapse, *Spill, *Promote, *Urgency, *BagVersions, *Top, *Held:
-		later = true
 	}
 	if later {
 		return wire.Version2

@@ -35,7 +35,8 @@ type counting struct {
 var areasOfJobs = []wire.Area{wire.Delayed, wire.Waiting, wire.Parked}
 
 // count has a cursor only if a leader of an earlier release has answered the first page.
-func (l *leader) count(c *call, cursor []byte) {
+func (l *leader) count(c *call, asked *command.Count) {
+	cursor := asked.Cursor
 	queue := l.queueSearch
 	if q := l.newQuery(c.Space, c.Area, c.Pattern); q.bag != "" && !q.pattern.Selective() {
 		queue = l.atOnce // a whole bag needs no search

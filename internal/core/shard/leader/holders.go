@@ -42,8 +42,8 @@ func (w *whereabouts) isLeftWith(gateway topology.NodeID) bool {
 	return w.calledDead && len(w.holders) == 1 && w.holders[0].gateway == gateway
 }
 
-// hold takes in a gateway's report on its workers.
-func (l *leader) hold(c *call, report *command.Hold) {
+// serveHold takes in a gateway's report on its workers.
+func (l *leader) serveHold(c *call, report *command.Hold) {
 	gateway := c.ticket.Caller()
 	for _, secret := range report.Orphans {
 		t := l.attachedTimer(secret)
@@ -61,6 +61,7 @@ func (l *leader) hold(c *call, report *command.Hold) {
 		}
 	}
 	l.logSignsOfLife(report.Claims)
+	l.confirm(c)
 }
 
 // attachedTimer returns the timer of a claim that lasts while its worker is connected, or nil.

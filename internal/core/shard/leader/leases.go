@@ -241,14 +241,19 @@ func (l *leader) lookAgainBy(t *timer, at time.Duration) {
 
 // serveRenew restarts the timer before it answers, so that an expiry cannot follow a renewal that
 // succeeded. A later leader restarts the timer too, unless its use has been logged, so most renewals need no entry.
-func (l *leader) serveRenew(c *call, renew *command.Renew) (mustLog bool) {
+func (l *leader) serveRenew(c *call, renew *command.Renew) {
 	t := l.timerOf(renew.Claim)
 	if t == nil {
-		return true
+		l.propose(c)
+		return
 	}
 	l.restartTimer(t, l.now())
 	t.noted.LeaseLeft = 0
-	return t.expiring || t.everNoted || renew.Alone || c.isNamed()
+	if t.expiring || t.everNoted || renew.Alone || c.isNamed() {
+		l.propose(c)
+	} else {
+		l.confirm(c)
+	}
 }
 
 func (l *leader) answerRenew(c *call, renew *command.Renew) {
@@ -312,7 +317,7 @@ func (l *leader) proposeForLeases(c command.Command) {
 	l.proposeOwn(c)
 }
 
-func (l *leader) leaseCommandApplied() {
+func (l *leader) leaseCommandApplied(*call, result) {
 	l.leases.unapplied--
 	l.queueLeaseWork()
 }

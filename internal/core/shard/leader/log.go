@@ -68,7 +68,7 @@ func (l *leader) propose(c *call) {
 		l.withholdJobs(c)
 	}
 	if l.host.diskFull(l.shard) {
-		l.withholdGrowth(c)
+		l.run(handlers[c.Kind].diskFull, c)
 	}
 	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command), c.Needs()))
 	g, version := &l.log, l.logVersion()
@@ -216,9 +216,9 @@ type barrier struct {
 const barriersInFlight = 4
 
 // confirm serves a read that has just arrived, as soon as that is safe.
-func (l *leader) confirm(c *call, attestation consensus.TermAttestation) {
+func (l *leader) confirm(c *call) {
 	c.follows = l.lastNoticeFor(c)
-	isConfirmed := l.raft.ConfirmedBy(attestation)
+	isConfirmed := l.raft.ConfirmedBy(c.attestation)
 	if check, ok := c.Command.(*command.BagVersions); ok && !isConfirmed {
 		word := check.Expects
 		c.needsAttester = l.raft.ConfirmedBy(consensus.TermAttestation{Replica: word.Replica, Term: word.Term, IsHearsay: true, Start: consensus.Start(word.Start)})

@@ -74,3 +74,8 @@ func (l *leader) refuseWaiters(space uint64) {
 		}
 	}
 }
+
+func (l *leader) dropApplied(c *call, r result) {
+	l.refuseWaiters(c.Space)
+	c.answer(r.outcome)
+}

@@ -24,44 +24,37 @@ func (l *leader) serveConfirmed(c *call) {
 	case l.machine.Dropped(c.Space):
 		c.answer(command.SpaceDropped())
 	default:
-		l.serveUnlogged(c)
+		l.run(handlers[c.Kind].confirmed, c)
 	}
 }
 
-func (l *leader) serveUnlogged(c *call) {
-	switch asked := c.Command.(type) {
-	case *command.Read, *command.Watch:
-		l.serveRead(c)
-	case *command.BagVersions:
-		l.answerVersions(c, asked.Patterns)
-	case *command.Reserve:
-		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: c.Token})
-	case *command.Recheck:
-		l.recheck(c, asked.Token)
-	case *command.Home:
-		c.answer(l.machine.Home(&asked.Request))
-	case *command.Hold:
-		l.answerHold(c, asked)
-	case *command.Renew:
-		l.answerRenew(c, asked)
-	case *command.Inspect:
-		l.inspect(c)
-	case *command.Count:
-		l.count(c, asked.Cursor)
-	case *command.Scan:
-		l.scan(c, asked)
-	case *command.Top:
-		l.top(c, asked)
-	case *command.Arrivals:
-		l.awaitArrivals(c)
-	case *command.Held:
-		l.queueHeld(c)
+func (l *leader) acceptRead(c *call, asked *command.Read) {
+	if c.IfNone = asked.IfNone; c.IfNone == command.Wait {
+		c.ticket.Await(c)
+	}
+	l.confirm(c)
+}
+
+func (l *leader) acceptWatch(c *call, asked *command.Watch) {
+	c.inProgress = asked.InProgress
+	c.ticket.Await(c)
+	if asked.Marked && !l.markLasts(c) {
+		c.become(&command.Mark{Query: c.Query, Token: l.host.env.Random() | 1})
+		l.propose(c)
+	} else {
+		l.confirm(c)
 	}
 }
 
-func (l *leader) answerVersions(c *call, patterns [][]byte) {
-	versions := make([]command.BagVersion, len(patterns))
-	for i, pattern := range patterns {
+// markApplied goes on with the Watch that logged a Mark. That entry has confirmed the leader.
+func (l *leader) markApplied(c *call, _ result) {
+	c.become(&command.Watch{Query: c.Query, InProgress: c.inProgress})
+	l.serveConfirmed(c)
+}
+
+func (l *leader) answerVersions(c *call, asked *command.BagVersions) {
+	versions := make([]command.BagVersion, len(asked.Patterns))
+	for i, pattern := range asked.Patterns {
 		if !l.expectsMatch(c.Space, pattern) { // otherwise a copy of "none" must not be confirmed
 			versions[i] = l.machine.BagVersion(l.machine.OnlyBag(c.Space, pattern))
 		}
@@ -229,8 +222,8 @@ func (l *leader) markLasts(c *call) bool {
 
 // recheck is round two of an open probe. Any match would have answered the watch and
 // erased its mark, so if either is left, there has been none since it was told Dry.
-func (l *leader) recheck(c *call, token uint64) {
-	status := command.Missed
+func (l *leader) recheck(c *call, asked *command.Recheck) {
+	status, token := command.Missed, asked.Token
 	if l.waiters.watches[token] > 0 || l.machine.Marked(token) || l.machine.Marked(token^waitTokenBit) {
 		status = command.None
 	}

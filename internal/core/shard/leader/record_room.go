@@ -144,3 +144,8 @@ func (h *Host) forgiveLoans() {
 		return l.lender.deposed
 	})
 }
+
+func (l *leader) serveAcknowledge(c *call) {
+	l.host.lent.repay(c)
+	l.propose(c)
+}

@@ -13,37 +13,39 @@ import (
 // fullDiskErrorBytes is what a full disk keeps of a failed job's error, which a parked job stores.
 const fullDiskErrorBytes = 64
 
-// withholdGrowth changes a call that is about to be logged while a disk of the shard is full.
-func (l *leader) withholdGrowth(c *call) {
-	switch asked := c.Command.(type) {
-	case *command.Out:
-		c.refuseForRoom()
-	case *command.Update:
-		if grows, answerBytes := l.machine.UpdateGrows(c.Space, &asked.Update, &c.Decision); grows || !l.admitsUpdate(c, answerBytes) {
-			c.refuseForRoom()
-		}
-	case *command.Close:
-		if asked.Ending == command.None && c.isNamed() && !l.admitsEmptyRecord(c) {
-			c.refuseForRoom()
-		}
-	case *command.Advance:
-		// Only the first makes a record.
-		c.DiskFull = asked.Attempt == 0 && !asked.LeavesNameOpen() && l.logVersion() >= wire.Version3 && !l.admitsEmptyRecord(c)
-	case *command.Take:
-		// A move leaves its tuples' old copies behind, among others that stay.
-		c.DiskFull = c.DiskFull || asked.Move != nil
-	case *command.Settle:
-		c.DiskFull = asked.HasEffects()
-		for i := range asked.Groups {
-			if group := &asked.Groups[i]; len(group.Error) > fullDiskErrorBytes {
-				group.Error, c.encoded = strings.ToValidUTF8(group.Error[:fullDiskErrorBytes], "")+"... (cut: disk full)", nil
-			}
+func (l *leader) withholdUpdate(c *call, asked *command.Update) {
+	if grows, answerBytes := l.machine.UpdateGrows(c.Space, &asked.Update, &c.Decision); grows || !l.admitsUpdate(c, answerBytes) {
+		l.refuseForRoom(c)
+	}
+}
+
+func (l *leader) withholdClose(c *call, asked *command.Close) {
+	if asked.Ending == command.None && c.isNamed() && !l.admitsEmptyRecord(c) {
+		l.refuseForRoom(c)
+	}
+}
+
+// withholdAdvance may refuse a name's first Advance, since only that makes a record.
+func (l *leader) withholdAdvance(c *call, asked *command.Advance) {
+	c.DiskFull = asked.Attempt == 0 && !asked.LeavesNameOpen() && l.logVersion() >= wire.Version3 && !l.admitsEmptyRecord(c)
+}
+
+// withholdMove refuses a move, since that leaves its tuples' old copies behind, among others that stay.
+func (l *leader) withholdMove(c *call, asked *command.Take) {
+	c.DiskFull = c.DiskFull || asked.Move != nil
+}
+
+func (l *leader) withholdEffects(c *call, asked *command.Settle) {
+	c.DiskFull = asked.HasEffects()
+	for i := range asked.Groups {
+		if group := &asked.Groups[i]; len(group.Error) > fullDiskErrorBytes {
+			group.Error, c.encoded = strings.ToValidUTF8(group.Error[:fullDiskErrorBytes], "")+"... (cut: disk full)", nil
 		}
 	}
 }
 
 // refuseForRoom logs the refusal without the request's tuples. It must be logged, or a late copy could still run.
-func (c *call) refuseForRoom() {
+func (l *leader) refuseForRoom(c *call) {
 	c.become(&command.Out{Request: *c.request()})
 	c.DiskFull = true
 }

@@ -67,7 +67,7 @@ func (l *leader) timerStart(space uint64) *call {
 	return l.newCall(&command.Promote{Space: space, At: l.shardTime(), Budget: budget})
 }
 
-func (l *leader) promoted(c *call) {
+func (l *leader) promoted(c *call, _ result) {
 	s := &l.delays.starts
 	s.needed = l.hasUnstartedTimers()
 	if i := slices.Index(s.promotes, c); i >= 0 {

@@ -142,52 +142,23 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 	if command.Needs(logged.Command) > m.ledger.version {
 		panic("machine: the log holds a command ahead of its version")
 	}
-	outcome.Status = command.Done
 	m.searchHints = indexHints(logged.SearchHints)
-	switch c := logged.Command.(type) {
-	case *command.Settle:
-		if len(c.Requests) > 1 {
-			m.Expect(c)
+	if settle, ok := logged.Command.(*command.Settle); ok {
+		if len(settle.Requests) > 1 {
+			m.Expect(settle)
 			m.Prefetch()
 		}
-		outcomes := m.settle(c, &logged.Decision)
+		outcomes := m.settle(settle, &logged.Decision)
 		return outcomes[0], outcomes[1:]
-	case *command.Deliver:
-		outcome.Count = m.deliver(c)
-	case *command.Renumber:
-		m.renumber(c)
-	case *command.Delivered:
-		m.trimOutbox(c.To, c.Through)
-	case *command.Abandon:
-		m.abandon(c)
-	case *command.Expire:
-		m.expire(c.Charged, c.Orphans)
-	case *command.Spill:
-		m.spill(c)
-	case *command.Elapse:
-		m.elapse(c)
-	case *command.Promote:
-		m.promote(c)
-	case *command.Version:
-		m.ledger.version = max(m.ledger.version, c.Number)
-	case *command.Forget:
-		m.forget(c.Before)
-	case *command.Drop:
-		m.drop(c.Space)
-	case *command.Mark:
-		m.addMark(c)
-	case *command.Index:
-		m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields)
-	case *command.Acknowledge:
-		outcome = m.acknowledge(&c.Request)
-	case *command.Undo:
-		outcome = m.undo(c)
-	case *command.Advance:
-		outcome = m.advance(c, &logged.Decision)
-	default:
-		outcome = m.runOnce(logged)
 	}
-	return outcome, nil
+	switch h := &handlers[logged.Command.Kind()]; {
+	case h.apply == nil:
+		panic("machine: the log holds a command that is never logged")
+	case h.isRecorded:
+		return m.runOnce(logged), nil
+	default:
+		return h.apply(m, logged), nil
+	}
 }
 
 // run carries out a request that has no recorded outcome.
@@ -195,30 +166,24 @@ func (m *Machine) run(logged *command.Logged) command.Outcome {
 	if logged.DiskFull {
 		return m.diskFull()
 	}
-	switch c := logged.Command.(type) {
-	case *command.Out:
-		m.storeParcel(c.Space, c.Area, &c.Parcel)
-		return command.Outcome{Status: command.Done}
-	case *command.Take:
-		return m.take(c, logged.Pick)
-	case *command.Update:
-		return m.update(c.Space, &c.Update, logged.Pick, refuseOverflow)
-	case *command.Renew:
-		return m.renew(c)
-	case *command.Close:
-		if c.Ending == command.Refused {
-			return command.Refuse(errcode.New(errcode.Overloaded,
-				"the claimed jobs fill their share of the memory of shard %d's node; finish some, or raise --memory", m.shard))
-		}
-		if c.Ending == command.TargetFull {
-			return command.Refuse(errcode.New(errcode.DiskFull,
-				"a disk of a shard that the tuples may go to is nearly full; take tuples out, drop a space or free some room"))
-		}
-		return command.Outcome{Status: c.Ending}
-	case *command.Keep:
-		return command.Outcome{}
+	return handlers[logged.Command.Kind()].apply(m, logged)
+}
+
+func (m *Machine) out(c *command.Out, _ *command.Pick) command.Outcome {
+	m.storeParcel(c.Space, c.Area, &c.Parcel)
+	return command.Outcome{Status: command.Done}
+}
+
+func (m *Machine) close(c *command.Close, _ *command.Pick) command.Outcome {
+	switch c.Ending {
+	case command.Refused:
+		return command.Refuse(errcode.New(errcode.Overloaded,
+			"the claimed jobs fill their share of the memory of shard %d's node; finish some, or raise --memory", m.shard))
+	case command.TargetFull:
+		return command.Refuse(errcode.New(errcode.DiskFull,
+			"a disk of a shard that the tuples may go to is nearly full; take tuples out, drop a space or free some room"))
 	default:
-		panic("machine: the log holds a command that is never logged")
+		return command.Outcome{Status: c.Ending}
 	}
 }
 

@@ -1,0 +1,97 @@
+package leader
+
+import "github.com/shardline/shardline/internal/core/shard/command"
+
+// handler is how a leader treats one kind of command. Each function is in the file of its
+// feature, and may be nil.
+type handler struct {
+	// describe sets what the call looks for, where its Request or Query does not say all.
+	describe action
+	// serve takes a call that has just arrived. If it is nil, only a leader may make the command.
+	serve action
+	// confirmed answers a call that has passed the read barrier.
+	confirmed action
+	// diskFull changes a call that is about to be logged while a disk of the shard is full.
+	diskFull action
+	// applied answers a logged call. If it is nil, the caller just gets the outcome.
+	applied func(*leader, *call, result)
+}
+
+type action = func(*leader, *call)
+
+// typed adapts an action that takes the call's command too.
+func typed[C command.Command](f func(*leader, *call, C)) action {
+	return func(l *leader, c *call) { f(l, c, c.Command.(C)) }
+}
+
+var handlers [command.Kinds]handler
+
+// The table is filled here because its functions refer to it.
+func init() {
+	type l = *leader
+	handlers = [command.Kinds]handler{
+		// Writes
+		command.KindOut:    {serve: typed(l.serveOut), diskFull: l.refuseForRoom, applied: l.outApplied},
+		command.KindUpdate: {describe: typed(l.describeUpdate), serve: typed(l.serveUpdate), diskFull: typed(l.withholdUpdate)},
+
+		// Takes
+		command.KindTake:        {describe: typed(l.describeTake), serve: l.serveTake, diskFull: typed(l.withholdMove), applied: l.takeApplied},
+		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
+		command.KindUndo:        {serve: l.propose},
+		command.KindAcknowledge: {serve: l.serveAcknowledge},
+		command.KindRequeue:     {serve: typed(l.serveRequeue)},
+
+		// Open takes
+		command.KindReserve: {serve: l.serveReserve, confirmed: l.answerReserve},
+		command.KindQueue:   {serve: l.serveQueue},
+		command.KindDecline: {serve: typed(l.serveDecline)},
+		command.KindAdvance: {serve: l.propose, diskFull: typed(l.withholdAdvance)},
+		command.KindHome:    {serve: l.confirm, confirmed: typed(l.answerHome)},
+
+		// Reads and probes
+		command.KindRead:        {serve: typed(l.acceptRead), confirmed: l.serveRead},
+		command.KindBagVersions: {serve: l.confirm, confirmed: typed(l.answerVersions)},
+		command.KindWatch:       {serve: typed(l.acceptWatch), confirmed: l.serveRead},
+		command.KindMark:        {applied: l.markApplied},
+		command.KindRecheck:     {serve: l.confirm, confirmed: typed(l.recheck)},
+
+		// Reads of many tuples
+		command.KindCount:   {serve: l.confirm, confirmed: typed(l.count)},
+		command.KindScan:    {serve: l.confirm, confirmed: typed(l.scan)},
+		command.KindReaders: {serve: typed(l.serveReaders)},
+		command.KindTop:     {serve: l.confirm, confirmed: typed(l.top)},
+		command.KindHeld:    {serve: l.confirm, confirmed: l.queueHeld},
+		command.KindInspect: {serve: l.confirm, confirmed: l.inspect},
+
+		// Finishes and their outboxes
+		command.KindSettle:  {describe: typed(l.describeSettle), serve: typed(l.serveSettle), diskFull: typed(l.withholdEffects), applied: l.settleApplied},
+		command.KindDeliver: {serve: l.serveDeliver, applied: l.deliverApplied},
+		command.KindStandby: {serve: typed(l.serveStandby)},
+		command.KindCarry:   {serve: typed(l.serveCarry)},
+
+		// Leases
+		command.KindRenew:  {serve: typed(l.serveRenew), confirmed: typed(l.answerRenew)},
+		command.KindHold:   {serve: typed(l.serveHold), confirmed: typed(l.answerHold)},
+		command.KindExpire: {applied: l.leaseCommandApplied},
+		command.KindElapse: {applied: l.leaseCommandApplied},
+
+		// Priorities, delays and moves
+		command.KindUrgency:  {serve: l.serveUrgency},
+		command.KindPromote:  {applied: l.promoted},
+		command.KindTurn:     {serve: typed(l.serveTurn)},
+		command.KindShip:     {serve: typed(l.serveShip)},
+		command.KindAbandon:  {serve: l.propose},
+		command.KindArrivals: {serve: l.confirm, confirmed: l.awaitArrivals},
+
+		// Upkeep
+		command.KindKeep: {serve: l.propose},
+		command.KindDrop: {serve: l.propose, applied: l.dropApplied},
+	}
+}
+
+// run does nothing if the action is nil.
+func (l *leader) run(a action, c *call) {
+	if a != nil {
+		a(l, c)
+	}
+}

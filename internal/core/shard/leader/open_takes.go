@@ -1,0 +1,27 @@
+package leader
+
+import "github.com/shardline/shardline/internal/core/shard/command"
+
+// These are a leader's steps in an open take, which gateway/opentake.go describes.
+
+func (l *leader) serveReserve(c *call) {
+	c.ticket.Await(c)
+	l.enqueue(c)
+}
+
+func (l *leader) serveQueue(c *call) {
+	c.isQueued = true
+	c.become(&command.Reserve{Query: c.Query})
+	l.serveReserve(c)
+}
+
+func (l *leader) answerReserve(c *call) {
+	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: c.Token})
+}
+
+func (l *leader) serveDecline(c *call, asked *command.Decline) {
+	l.decline(asked.Token)
+	c.answer(command.Outcome{Status: command.Done})
+}
+
+func (l *leader) answerHome(c *call, asked *command.Home) { c.answer(l.machine.Home(&asked.Request)) }

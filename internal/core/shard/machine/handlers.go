@@ -1,0 +1,71 @@
+package machine
+
+import "github.com/shardline/shardline/internal/core/shard/command"
+
+// handler is how a replica applies one kind of command. A Settle has several outcomes, and so no handler.
+type handler struct {
+	apply func(*Machine, *command.Logged) command.Outcome
+	// isRecorded has the outcome kept for retries, so that the command's request runs once.
+	isRecorded bool
+}
+
+var handlers [command.Kinds]handler
+
+// The table is filled here because its functions refer to it.
+func init() {
+	type m = *Machine
+	handlers = [command.Kinds]handler{
+		command.KindOut:   recorded(m.out),
+		command.KindTake:  recorded(m.take),
+		command.KindClose: recorded(m.close),
+		command.KindUpdate: recorded(func(m m, c *command.Update, pick *command.Pick) command.Outcome {
+			return m.update(c.Space, &c.Update, pick, refuseOverflow)
+		}),
+		command.KindRenew: recorded(func(m m, c *command.Renew, _ *command.Pick) command.Outcome { return m.renew(c) }),
+		command.KindKeep:  recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
+
+		command.KindAdvance: answered(m.advance),
+		command.KindUndo:    answered(func(m m, c *command.Undo, _ *command.Decision) command.Outcome { return m.undo(c) }),
+		command.KindAcknowledge: answered(func(m m, c *command.Acknowledge, _ *command.Decision) command.Outcome {
+			return m.acknowledge(&c.Request)
+		}),
+		command.KindDeliver: answered(func(m m, c *command.Deliver, _ *command.Decision) command.Outcome {
+			return command.Outcome{Status: command.Done, Count: m.deliver(c)}
+		}),
+
+		command.KindDelivered: plain(func(m m, c *command.Delivered) { m.trimOutbox(c.To, c.Through) }),
+		command.KindAbandon:   plain(m.abandon),
+		command.KindExpire:    plain(func(m m, c *command.Expire) { m.expire(c.Charged, c.Orphans) }),
+		command.KindElapse:    plain(m.elapse),
+		command.KindPromote:   plain(m.promote),
+		command.KindMark:      plain(m.addMark),
+		command.KindSpill:     plain(m.spill),
+		command.KindForget:    plain(func(m m, c *command.Forget) { m.forget(c.Before) }),
+		command.KindDrop:      plain(func(m m, c *command.Drop) { m.drop(c.Space) }),
+		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields) }),
+		command.KindVersion:   plain(func(m m, c *command.Version) { m.ledger.version = max(m.ledger.version, c.Number) }),
+		command.KindRenumber:  plain(m.renumber),
+	}
+}
+
+// recorded is for a client's request that runs once.
+func recorded[C command.Command](run func(*Machine, C, *command.Pick) command.Outcome) handler {
+	return handler{isRecorded: true, apply: func(m *Machine, logged *command.Logged) command.Outcome {
+		return run(m, logged.Command.(C), logged.Pick)
+	}}
+}
+
+// answered is for a command that has an outcome, and copes with its own repeats.
+func answered[C command.Command](run func(*Machine, C, *command.Decision) command.Outcome) handler {
+	return handler{apply: func(m *Machine, logged *command.Logged) command.Outcome {
+		return run(m, logged.Command.(C), &logged.Decision)
+	}}
+}
+
+// plain is for a command that always succeeds.
+func plain[C command.Command](run func(*Machine, C)) handler {
+	return handler{apply: func(m *Machine, logged *command.Logged) command.Outcome {
+		run(m, logged.Command.(C))
+		return command.Outcome{Status: command.Done}
+	}}
+}
