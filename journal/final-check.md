@@ -364,7 +364,7 @@ All ran on one 32-core machine, beside each other. The last change of the produc
 | The independent checker, unchanged and strict, on ec4db9b | **Failed,** with 207 of 2.8 million requests. 205 were `outcome_unknown` for an `out` beside an empty or drop, and two were `scan_lost` beside a move. The manual gives both answers, which the checker predates |
 | Its tester's mended copy: its usual three clusters, five replicas with TLS, and gateways | Passed: 5.1 million requests under 151 faults, and a longest stall of 4.9 s |
 | That tester's own abandoned takes, timed-out names and listings, on ec4db9b | No wrong answer in 1.1 million requests. Eleven tuples went with unnamed HTTP takes whose connections broke, as the manual allows. Five reports were the harness's own. Its full disks caused no refusal, and so showed nothing |
-| 2,000 fresh seeds of the simulation | **One failed,** which is [bug 496](open/496-node-joins-during-a-removal.md) |
+| 2,000 fresh seeds of the simulation | **One failed,** which is [bug 496](bugs/496-node-joins-during-a-removal.md) |
 | Rolling upgrades from 0.1 and 0.2 under load from old and new clients, and restores of all three releases' backups | Exact |
 | 6,000 workers on 100 nodes and 200 shards for 45 s, once with the busiest leader killed and once with it frozen | Every job counted once, no claim was lost, and the longest stall was 0.7 s |
 | The cases of the known bugs of 0.2, partly on e862f8a | 294 of 296 passed. The two others, of bugs 11 and 83, are themselves wrong. One expects a repair with no command, and the other takes the first few bytes of about 150 answers for all of them |

@@ -35,4 +35,4 @@ A second sync for each batch, only with `--replicas 1`. These are two alternated
 | 256 | 23,690 and 23,270 | 25,242 and 32,906, which is noise |
 
 The log's format is unchanged, and earlier releases ignore the file. A file-by-file copy of a running lone node may have a receipt that is ahead of its log, and then counts as older or damaged.
-A log that 0.2 wrote last has no receipt, so at that one start, after a reboot, a damaged last batch passes for a torn one ([379](open/379-lone-node-of-02-drops-its-last-write.md)).
+A log that 0.2 wrote last has no receipt, so at that one start, after a reboot, a damaged last batch passes for a torn one ([379](bugs/379-lone-node-of-02-drops-its-last-write.md)).

@@ -5,4 +5,4 @@
 - **Cause.** The fix of 379 refused every bad last batch that had no receipt, and 0.2 writes none.
 - **Fix.** The node drops the batch, as 0.2 does. It first copies the bytes to a file beside the log, and logs an error that names it (`wal/dropped.go`). A disk without room for the copy does not stop the start.
 - **Test.** `wal.TestTheOnlyCopySetsAsideABadLastBatchThatAnEarlierReleaseWrote`, which replaces the test of the refusal.
-- **Cost.** [379](../open/379-lone-node-of-02-drops-its-last-write.md) is open again. The file stays until the operator deletes it.
+- **Cost.** [379](379-lone-node-of-02-drops-its-last-write.md) was open again, and its fix has since replaced this one: the node drops the batch only at an operator's word.

@@ -60,6 +60,8 @@ type Config struct {
 	// LogBytes is how much Raft log calls for a checkpoint, and scales how much is
 	// kept for replicas that lag. Zero is up to 384 MiB. Tests shrink it to force snapshots.
 	LogBytes int64
+	// DropLastWrite is the name that a refusal to start gave to the bad last write of an only copy.
+	DropLastWrite string
 	// Supports is the highest cluster version that the node follows. Zero is the latest.
 	// Tests lower it to stand in for an older program.
 	Supports uint32

@@ -3,7 +3,6 @@ package cluster
 import (
 	"fmt"
 
-	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
 )
@@ -24,7 +23,7 @@ func (c *Cluster) guardTables(options store.Options) error {
 	if err != nil {
 		return err
 	}
-	config := consensus.Config{Self: c.me.ID, Dir: f.Path(folder.DataName, folder.LogName), Headers: headers, Log: c.log}
+	config := c.hostConfig(headers)
 	switch {
 	case !c.me.MayRepair():
 		return consensus.CheckStore(c.env, config, contents.Headers)

@@ -113,23 +113,14 @@ func open(e env.Env, config Config, app App, f *folder.Folder, damage error) (*C
 }
 
 func (c *Cluster) openReplicas() error {
-	config, f := &c.config, c.folder
-	headers, err := f.ReadHeaders()
+	headers, err := c.folder.ReadHeaders()
 	if err != nil {
 		return err
 	}
 	if c.engine, err = c.openStore(); err != nil {
 		return err
 	}
-	logBytes, mostLogBytes, unsavedBytes := config.checkpointBytes()
-	c.host, err = consensus.Open(c.env, consensus.Config{
-		Self: c.me.ID, Dir: f.Path(folder.DataName, folder.LogName), Create: !c.me.Joined, Resumed: !c.me.Fresh,
-		Repair: c.me.MayRepair(), Headers: headers, SaveHeaders: f.WriteHeaders,
-		OnlyCopy:  func() bool { return c.state != nil && c.state.Replicas == 1 },
-		MemoryDir: c.loader.MirrorDir(c.me), Headroom: envelope.Headroom, Log: c.log,
-		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
-		SegmentBytes: c.segmentBytes(), RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
-	}, c.engine, owner{c})
+	c.host, err = consensus.Open(c.env, c.hostConfig(headers), c.engine, owner{c})
 	if err != nil {
 		for _, machine := range c.replicas.opening {
 			machine.Close()
@@ -139,4 +130,17 @@ func (c *Cluster) openReplicas() error {
 	}
 	c.replicas.opening = nil
 	return nil
+}
+
+func (c *Cluster) hostConfig(headers []byte) consensus.Config {
+	config, f := &c.config, c.folder
+	logBytes, mostLogBytes, unsavedBytes := config.checkpointBytes()
+	return consensus.Config{
+		Self: c.me.ID, Dir: f.Path(folder.DataName, folder.LogName), Create: !c.me.Joined, Resumed: !c.me.Fresh,
+		Repair: c.me.MayRepair(), Headers: headers, SaveHeaders: f.WriteHeaders,
+		OnlyCopy:  func() bool { return c.state != nil && c.state.Replicas == 1 },
+		MemoryDir: c.loader.MirrorDir(c.me), Headroom: envelope.Headroom, Log: c.log,
+		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
+		SegmentBytes: c.segmentBytes(), RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
+	}
 }

@@ -25,7 +25,10 @@ func (c *Config) StoreIsBehind(stored map[uint32][]byte) bool {
 // node has had. It blocks and changes nothing, so a node that cannot repair itself calls it before it opens the store.
 func CheckStore(e env.Env, c Config, stored map[uint32][]byte) error {
 	found := foundLogs{}
-	log, err := wal.Open(e, wal.Options{Dir: c.Dir, Owner: uint64(c.Self), Log: cmp.Or(c.Log, slog.New(slog.DiscardHandler))}, found)
+	log, err := wal.Open(e, wal.Options{
+		Dir: c.Dir, MirrorDir: c.MemoryDir, Owner: uint64(c.Self), OnlyCopy: c.OnlyCopy, DropLastWrite: c.DropLastWrite,
+		Log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
+	}, found)
 	if err != nil {
 		return classify(err)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // droppedBatch is a bad last batch of the only copy, of which nothing tells whether it was confirmed.
-// A crash is far likelier than damage, so the log goes on without it, but keeps its bytes for the operator.
+// Only an operator can know whether the node crashed, so the log opens only at that word, and then keeps the bytes.
 type droppedBatch struct {
 	name  string
 	bytes []byte
@@ -23,7 +23,14 @@ func (r *replay) badBatchAt(s *segment) *droppedBatch {
 	if _, size, headed := parseBatchHeader(r.buffer, s.end, s.salt); headed {
 		end = min(end, s.end+size)
 	}
-	return &droppedBatch{fmt.Sprintf("dropped-%d-%d", s.number, s.end), slices.Clone(r.buffer[s.end:end])}
+	return &droppedBatch{fmt.Sprintf("%d-%d", s.number, s.end), slices.Clone(r.buffer[s.end:end])}
+}
+
+// refusal is no ErrDamaged, which the node would try to repair.
+func (b *droppedBatch) refusal() error {
+	return fmt.Errorf("its last write is incomplete or damaged, and no receipt shows whether a client was told of it, so the data was left as it is. "+
+		"If the node crashed or lost power while it wrote, that write was never confirmed: start the node with --drop-last-write %s. "+
+		"If it stopped in good order or was idle, the disk has damaged a confirmed write: restore a backup, or give that write up with the same flag", b.name)
 }
 
 // setDroppedAside never stops a start, since a node that has crashed must return even on a full disk.
@@ -31,10 +38,9 @@ func (l *Log) setDroppedAside() {
 	if l.dropped == nil {
 		return
 	}
-	const what = "the log's last write is incomplete, and is dropped. If the node crashed or lost power, nobody was told of that write. " +
-		"If it stopped in good order, the disk has damaged a write that may have been confirmed"
+	const what = "dropped the log's bad last write, at an operator's word"
 	disk := l.writer.disk
-	path := disk.PathJoin(l.options.Dir, l.dropped.name)
+	path := disk.PathJoin(l.options.Dir, "dropped-"+l.dropped.name)
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = file.Write(l.dropped.bytes)

@@ -32,6 +32,8 @@ type Options struct {
 	Salvage bool
 	// OnlyCopy, if set, is asked before each write whether the log needs a receipt; see receipt.go.
 	OnlyCopy func() bool
+	// DropLastWrite names the bad last batch that an operator has given up; see dropped.go.
+	DropLastWrite string
 	// Retained has Open also tell of the entries that were kept only for members that lag.
 	Retained bool
 	// SegmentBytes is the size that segments grow to under load, up to MostSegmentBytes.

@@ -31,6 +31,7 @@ type rig struct {
 
 	salvage bool
 	gaps    int
+	drop    string
 
 	log       *Log
 	entries   []Entry

@@ -118,7 +118,7 @@ func TestADamagedReceiptDoesNotStopASoundLog(t *testing.T) {
 
 // openOnlyCopy opens the log as a lone node does, and writes nothing.
 func (r *rig) openOnlyCopy() error {
-	log, err := Open(r, Options{Dir: "log", MirrorDir: "mirror", Owner: 1, OnlyCopy: func() bool { return true }, Log: slog.New(slog.DiscardHandler)}, r)
+	log, err := Open(r, Options{Dir: "log", MirrorDir: "mirror", Owner: 1, OnlyCopy: func() bool { return true }, DropLastWrite: r.drop, Log: slog.New(slog.DiscardHandler)}, r)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func (r *rig) openOnlyCopy() error {
 	return nil
 }
 
-func TestTheOnlyCopySetsAsideABadLastBatchThatAnEarlierReleaseWrote(t *testing.T) {
+func TestTheOnlyCopyDropsAnEarlierReleasesBadLastBatchOnlyAtAnOperatorsWord(t *testing.T) {
 	// After a downgrade, the receipt is that of an earlier segment.
 	downgraded := newOnlyCopy(t)
 	downgraded.write(1)
@@ -146,6 +146,18 @@ func TestTheOnlyCopySetsAsideABadLastBatchThatAnEarlierReleaseWrote(t *testing.T
 		r, start := earlier.rebooted(), at.Offset-batchHeaderBytes
 		want := make([]byte, at.Offset+at.Size-start)
 		require.NoError(t, readAt(r.disk, "log/"+fmt.Sprintf(segmentPattern, at.Segment), want, int64(start)))
+		name := fmt.Sprintf("%d-%d", at.Segment, start)
+		r.before = func(op errorfs.Op) error {
+			require.False(t, op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpMkdirAll, "a refusal changed %s", op.Path)
+			return nil
+		}
+		for _, r.drop = range []string{"", "9-512"} {
+			err := r.openOnlyCopy()
+			require.ErrorContains(t, err, "--drop-last-write "+name+".")
+			require.NotErrorIs(t, err, ErrDamaged)
+		}
+		r.before, r.drop = nil, name
+		r.Reset(7)
 		require.NoError(t, r.openOnlyCopy())
 		require.Equal(t, confirmed, r.last())
 		require.Equal(t, Unknown, r.log.Trust())
@@ -153,7 +165,7 @@ func TestTheOnlyCopySetsAsideABadLastBatchThatAnEarlierReleaseWrote(t *testing.T
 		r.log.options.Log = slog.New(slog.NewTextHandler(&said, nil))
 		require.NoError(t, r.log.Start())
 
-		aside, kept := fmt.Sprintf("log/dropped-%d-%d", at.Segment, start), make([]byte, len(want))
+		aside, kept := "log/dropped-"+name, make([]byte, len(want))
 		require.NoError(t, readAt(r.disk.CrashClone(vfs.CrashCloneCfg{}), aside, kept, 0))
 		require.Equal(t, want, kept)
 		require.Regexp(t, "level=ERROR.*kept_in="+aside, said.String())

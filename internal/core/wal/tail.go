@@ -19,7 +19,9 @@ func (r *replay) badTail(s *segment) (goesOn bool, err error) {
 	case confirmed && r.hasTraceOfBatch(s):
 		return false, damaged("bad batch at byte %d", s.end)
 	case r.lacksWitness(s) && r.hasTraceOfBatch(s):
-		r.log.dropped = r.badBatchAt(s)
+		if r.log.dropped = r.badBatchAt(s); r.log.dropped.name != r.log.options.DropLastWrite {
+			return false, r.log.dropped.refusal()
+		}
 	}
 	return false, nil
 }

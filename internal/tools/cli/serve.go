@@ -56,6 +56,10 @@ saved in the data folder, so --data alone starts a node again.`,
 	set.BoolVar(&node.Found, "found", false, "found a new cluster, unless this folder or a node in --join is in one")
 	set.IntVar(&node.Shards, "shards", limits.DefaultShards, "with --found: the number of shards, which never changes")
 	set.IntVar(&node.Replicas, "replicas", 3, "with --found: the copies of each shard")
+	// Dropping the last write lets a lone node of release 0.2 start after a crash; there is no figure to measure. It is off
+	// because that write may have been confirmed. Give it when a refusal to start names it. See
+	// journal/bugs/379-lone-node-of-02-drops-its-last-write.md.
+	set.StringVar(&node.DropLastWrite, "drop-last-write", "", "give up the log's bad last write, which the node has named in its refusal to start")
 	set.BoolVar(&o.exitWithStdin, "exit-with-stdin", false, "stop at once when standard input ends")
 	_ = set.MarkHidden("exit-with-stdin") // defined just above
 	set.AddFlagSet(kept)

@@ -38,10 +38,12 @@ func (o Operator) Drain(addr string) error {
 	case member.State == admin.Removed && member.Replicas == 0:
 		return fmt.Errorf("the node at %s has been removed already", addr)
 	}
-	if member, err = o.retire(member, admin.DrainNode); err == nil && member.State == admin.Replaced {
+	if member, err = o.retire(member, admin.DrainNode); err != nil {
+		return err
+	} else if member.State == admin.Replaced {
 		return UnfinishedError{errReplaced(member)}
 	}
-	return err
+	return o.requireFree(addr, member.ID, admin.Active)
 }
 
 // Remove takes the node with this address or ID out of the cluster, and waits until others have
@@ -57,10 +59,30 @@ func (o Operator) Remove(name string) error {
 		return fmt.Errorf("the node at %s is up and not drained; run `shardline node drain %[1]s` first, "+
 			"or name it by its ID, %s", name, member.ID)
 	}
-	if member, err = o.retire(member, admin.RemoveNode); err == nil && member.succeeded {
+	switch member, err = o.retire(member, admin.RemoveNode); {
+	case err != nil:
+		return err
+	case member.succeeded:
 		return UnfinishedError{errReplaced(member)}
+	case isAddr(name):
+		return o.requireFree(name, member.ID, admin.Active, admin.Draining)
 	}
-	return err
+	return nil
+}
+
+// requireFree is the last step of a command that was given an address. The address was resolved at the command's
+// start, and its machine may have joined as another member since. No other member there may hold replicas, or be in one of these states.
+func (o Operator) requireFree(addr, retired string, inUse ...admin.MemberState) error {
+	var members []admin.Member
+	if err := o.Ask(admin.ListMembers, nil, &members); err != nil {
+		return UnfinishedError{err}
+	}
+	for _, m := range members {
+		if m.Addr == addr && m.ID != retired && (m.Replicas > 0 || slices.Contains(inUse, m.State)) {
+			return UnfinishedError{fmt.Errorf("the machine at %s is still in the cluster, as node %s", addr, m.ID)}
+		}
+	}
+	return nil
 }
 
 // machine is a member, whose Replicas include those of the other data folders that have run at its address.

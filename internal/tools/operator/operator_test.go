@@ -77,3 +77,32 @@ func TestAStatusFromANodeThatLagsDoesNotDecideWhoHasAnAddress(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAddressIsNotFreedIfItsMachineHasJoinedAgainMeanwhile(t *testing.T) {
+	const old, addr = "00000000000000a1", "a:7400"
+	for name, c := range map[string]struct {
+		retire   func(Operator, string) error
+		replicas int
+	}{
+		"a removal that waits":         {Operator.Remove, 1},
+		"a removal that need not wait": {Operator.Remove, 0},
+		"a drain":                      {Operator.Drain, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			members := []admin.Member{{ID: old, Addr: addr, State: admin.Removed, Replicas: c.replicas}}
+			o := Operator{Ask: func(command string, _, reply any) error {
+				switch command {
+				case admin.ListMembers:
+					*reply.(*[]admin.Member) = members
+				case admin.DrainNode, admin.RemoveNode:
+					members = []admin.Member{{ID: "00000000000000b2", Addr: addr, State: admin.Active}, {ID: old, Addr: addr, State: admin.Removed}}
+				}
+				return nil
+			}}
+			err := c.retire(o, addr)
+			require.ErrorAs(t, err, &UnfinishedError{})
+			require.ErrorContains(t, err, "00000000000000b2")
+			require.NoError(t, o.Remove(old), "an ID names one member, and not its machine")
+		})
+	}
+}
