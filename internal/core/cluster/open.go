@@ -138,7 +138,7 @@ func (c *Cluster) hostConfig(headers []byte) consensus.Config {
 	return consensus.Config{
 		Self: c.me.ID, Dir: f.Path(folder.DataName, folder.LogName), Create: !c.me.Joined, Resumed: !c.me.Fresh,
 		Repair: c.me.MayRepair(), Headers: headers, SaveHeaders: f.WriteHeaders,
-		OnlyCopy:  func() bool { return c.state != nil && c.state.Replicas == 1 },
+		OnlyCopy: func() bool { return c.state != nil && c.state.Replicas == 1 }, DropLastWrite: config.DropLastWrite,
 		MemoryDir: c.loader.MirrorDir(c.me), Headroom: envelope.Headroom, Log: c.log,
 		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: c.segmentBytes(), RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
