@@ -10,7 +10,7 @@ must never silently drop or change a row.
 - **Cells are split here, not by `encoding/csv`.** That package does not say whether a cell was quoted, so it cannot trim
   ` CCO ` and keep `" CCO "`. It takes no lone CR as a line's end, and buffers all that follows an unclosed quote. It was
   not measured. Decoding, gzip and Parquet are library calls.
-- **A row is skipped only if it cannot be data.** A header is text over numbers, or holds a usual column name. When
+- **A row is skipped only if it cannot be data.** [First rows](first-rows.md) has the present rule for headers. When
   nothing decides (`pear` over `plum`), the load is refused and names the two flags.
 - **Each column is read under both decimal marks,** and the mark is picked at the end, from the columns that fit only one.
 - **A stray word makes a column `string`,** with a note that gives the line. That loses nothing, where refusing would

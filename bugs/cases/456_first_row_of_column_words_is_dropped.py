@@ -1,15 +1,15 @@
 """`load` drops no row of data unasked (docs/files.md; bug 433). A table has no header, and its first
-row has the remark max_time for its number. The load must refuse it, or make three jobs. CONTROL=1
-uses the remark timeout."""
+row is sugar, with the remark rt for its number. The load must refuse it, or make three jobs.
+CONTROL=1 uses the remark timeout."""
 
 import os
 
 from harness.cluster import Cluster, verdict
 
-REMARK = "timeout" if os.environ.get("CONTROL") else "max_time"
+REMARK = "timeout" if os.environ.get("CONTROL") else "rt"
 with Cluster(nodes=1, shards=1) as c:
     table = c.dir / "times.csv"
-    table.write_text(f"aspirin,{REMARK}\ncaffeine,60\nibuprofen,80\n")
+    table.write_text(f"sugar,{REMARK}\ncaffeine,60\nibuprofen,80\n")
     load = c.cli("load", table, "--as", "job")
     jobs = len(c.cli("export", '("job", ?, ?)').stdout.splitlines())
     verdict(

@@ -7,5 +7,5 @@
   `"1,200"` beside `950` has a thousands mark if another column has points throughout. `"0,1"` is no sign of decimal commas in a column that is named as a list, such as `atoms`.
 - **What is still asked.** `herb,extract` and `aspirin,oops` have one shape, so only knowing a word tells them apart. Taking unknown words for names would drop rows again, also with a long column of numbers below, since a spreadsheet's descending sort puts the one odd row first.
   The 29 headers all load, but they were known when the lists were written. Of 30 more, chosen to be rare, 13 loaded before their words were added.
-- **Test.** `tabular.TestOrdinaryHeadersNeedNoFlag`, `TestAnAbbreviationWithADigitIsData`, `TestACommaInACommaFileIsNotTakenForThousands`, and more words in `TestNoWordForANumberMakesARowAHeader`.
-- **Cost.** Since [433](433-one-likely-word-made-a-header.md), it takes two of the new words to make a header. As in 0.2, a lone column that is headed by an unknown abbreviation such as `XYZ1` loads its header.
+- **Test.** `tabular.TestOrdinaryHeadersNeedNoFlag`, `TestACommaInACommaFileIsNotTakenForThousands`, and more words in `TestNoWordForANumberMakesARowAHeader`.
+- **Cost.** Since [433](433-one-likely-word-made-a-header.md), it takes two of the new words to make a header. Since [477](477-header-of-codes.md), `JAK2` above `EGFR` is asked about again.

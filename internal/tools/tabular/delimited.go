@@ -192,5 +192,5 @@ func linesAreRows(row []cell) bool {
 // repeatsHeader finds the headers inside files that were joined end to end. One word alone must be a usual name.
 func repeatsHeader(row []cell, header []string) bool {
 	return slices.EqualFunc(row, header, func(c cell, name string) bool { return string(c.text) == name }) &&
-		(len(header) > 1 || isKnownName(header[0], nil, 0))
+		(len(header) > 1 || rankOf(header[0]) == sureName)
 }

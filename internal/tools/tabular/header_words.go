@@ -2,20 +2,112 @@ package tabular
 
 import (
 	"regexp"
+	"slices"
 	"strings"
+	"unicode"
 )
 
-// These words are common in the names of columns, but say too little to find a table's top by.
+// rank says how far a cell's words show that it names a column.
+type rank int
 
-// quantityWords name a column wherever they stand. None may be a word that people put for a number
-// which they could not get, such as "low" or "trace".
-var quantityWords = wordSet(`drug sample target protein receptor gene chain batch plate well run seed step index idx number num
+const (
+	noName     rank = iota
+	likelyName      // proves a header beside another name
+	usualName       // also beside an odd cell
+	sureName        // also alone
+)
+
+// rankInPlace ranks a cell that is unlike those below it. Where a remark may stand, such as max_time
+// above numbers or missing_file in a later column, most words are only likely to be a name.
+func rankInPlace(text string, body []sampled, column int, odd bool) rank {
+	words, rank := wordsOf(text), rankOf(text)
+	if len(words) == 0 {
+		return noName
+	}
+	last, mayBeRemark := words[len(words)-1], odd && (column > 0 || holdsValues(body, column))
+	switch {
+	case holdsValues(body, column) && quantityShape.MatchString(text) && !remarkOpeners[words[0]]:
+		return usualName
+	case mayBeRemark && subjectWords[last]:
+		return noName
+	case !odd && last != "id" && len(strings.Join(words, "")) <= 2: // above text, K or MP2 is no symbol of a quantity
+		return noName
+	case len(words) > 1 && share(body, column, func(cell string) bool { return slices.Contains(wordsOf(cell), last) }) >= 0.5:
+		return noName
+	case len(words) > 1 && (column > 0 || isFailure(words[0])), hasDigit(text), mayBeRemark && !neverRemarks[last]:
+		return min(rank, likelyName)
+	default:
+		return rank
+	}
+}
+
+// rankOf ranks text by its last word. A phrase with unlisted words, such as "test compound", may well be a cell.
+func rankOf(text string) rank {
+	if unit := strings.IndexAny(text, "(["); unit > 0 {
+		text = strings.TrimSpace(text[:unit])
+	}
+	words := wordsOf(text)
+	if len(words) == 0 || remarkOpeners[words[0]] {
+		return noName
+	}
+	last := words[len(words)-1]
+	unlisted := slices.ContainsFunc(words, func(word string) bool { return rankOfWord(word) == noName })
+	switch {
+	case namesSMILES(text):
+		return sureName
+	case unlisted && !neverRemarks[last] && (len(last) == 1 || strings.ContainsAny(text, " /")):
+		return noName
+	default:
+		return rankOfWord(last)
+	}
+}
+
+func rankOfWord(word string) rank {
+	switch {
+	case sureWords[word]:
+		return sureName
+	case usualWords[word]:
+		return usualName
+	case likelyWords[word], subjectWords[word], slices.ContainsFunc(gluedEndings, func(ending string) bool { return strings.HasSuffix(word, ending) }):
+		return likelyName
+	default:
+		return noName
+	}
+}
+
+// wordsOf returns the runs of letters in text, in lower case.
+func wordsOf(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
+}
+
+// isFailure reports whether text is what a program or a person puts for a missing number, such as #DIV/0! or a dash.
+func isFailure(text string) bool {
+	return failureWords[strings.ToLower(text)] || failureMark.MatchString(text)
+}
+
+var failureWords = wordSet("failed fail failure timeout pending unknown missing inactive insoluble skipped nd n.d. tbd")
+
+var failureMark = regexp.MustCompile(`(?i)^(#.+[!?]|#NV|##+|Err:\d+|[^\pL#%№]+|err(or)?|crashed|invalid|none|null|bdl|n[./]?[adt]\.?)$`)
+
+// The lists are frozen. A word that is added changes how files are read, and can make a header of a row of data.
+
+// sureWords are common in the names of columns and rare in their cells.
+var sureWords = wordSet(`id ids name names smiles smi inchi inchikey mol molecule compound ligand structure formula
+	title label key value param params parameter score path file filename url text description type kind category
+	sequence input job task code note notes comment date`)
+
+// neverRemarks are those of the sureWords that nobody puts for a number.
+var neverRemarks = wordSet("id name smiles score value label")
+
+// tupleWords are those of the sureWords that are as common as the first field of an exported tuple.
+var tupleWords = wordSet("job task param params parameter score")
+
+var usualWords = wordSet(`drug sample target protein receptor gene chain batch plate well run seed step index idx number num n
 	count rank size length width height mass weight mw molwt logp clogp tpsa charge energy affinity potency activity solubility
 	concentration dose time duration temperature price cost amount quantity age year ic pic ec pec ki kd binding docking molecular
-	cid sid cas chembl zinc pubchem uniprot pdb pdbid molid molname cmpd cpd lig entry complex pose conformer conf model frame replica cluster
+	cid sid cas chembl pubchem uniprot pdb pdbid molid molname cmpd cpd lig entry complex pose conformer conf model frame replica cluster
 	residue atom method basis mult rmsd rmsf resolution dg ddg exp pred predicted experimental vina glide gscore docked qed sa`)
 
-// likelyWords name a quantity too, but some are also remarks, as "rt" and "variable" are.
 var likelyWords = wordSet(`yield conversion selectivity purity ee de dr equiv equivalents eq loading ton tof conc molarity molality ph pka pkb pi logd logs logk
 	psa sasa hba hbd rotb fsp bp mp tm tg tc td rt rf km kcat vmax kon koff ksp keq ka kb kp pki pkd ld lc gi cc ed mic mbc auc cmax tmax
 	le lle inhibition viability response efficacy efficiency permeability clearance bioavailability toxicity stability fitness expression
@@ -38,8 +130,8 @@ var likelyWords = wordSet(`yield conversion selectivity purity ee de dr equiv eq
 	masse gewicht menge wert anzahl preis ausbeute temperatur energie dichte konzentration zeit poids valeur prix rendement
 	masa massa peso valor precio cantidad temperatura energia`)
 
-// subjectWords name a column of text. Above numbers they may be a remark, as "salt" is.
-var subjectWords = wordSet(`chemical substance material species element isotope ion cation anion metal mineral alloy oxide crystal phase
+// subjectWords are likely names above text. Above numbers they may be a remark, as "salt" is.
+var subjectWords = wordSet(`zinc chemical substance material species element isotope ion cation anion metal mineral alloy oxide crystal phase
 	solvent solute reagent reactant substrate product catalyst additive base acid salt amine aldehyde electrophile nucleophile precursor
 	monomer polymer surfactant electrolyte dye gas fuel analyte metabolite lipid inhibitor agonist antagonist binder hit candidate analog
 	analogue derivative fragment scaffold substituent linker warhead isomer tautomer enantiomer peptide enzyme kinase antibody antigen
@@ -52,7 +144,7 @@ var subjectWords = wordSet(`chemical substance material species element isotope 
 	substanz stoff verbindung probe bezeichnung nom composé produit nombre nome compuesto sustancia muestra`)
 
 // gluedEndings make a name of any word that ends in them, such as cmpdname or xlogp.
-var gluedEndings = strings.Fields("name logp energy mass weight index")
+var gluedEndings = strings.Fields("name logp energy mass weight index score")
 
 // remarkOpeners start a phrase that says why a number is missing.
 var remarkOpeners = wordSet("no not low high poor bad wrong out below above over under off")

@@ -163,10 +163,10 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 		return nil, err
 	}
 	if len(rows) == 1 && len(s.text) == headBytes && !header && o.Header == nil && !slices.ContainsFunc(rows[0].cells, isValue) {
-		return nil, askAboutHeader(rows[0]) // the rows below it are too long to sample
+		return nil, askAboutHeader(rows[0], nil) // the rows below it are too long to sample
 	}
-	if header && o.Header == nil && !provesHeader(rows[top], rows[top+1:]) {
-		return nil, askAboutHeader(rows[top])
+	if header && o.Header == nil && judgeHeader(rows[top], rows[top+1:]) != isHeader {
+		return nil, askAboutHeader(rows[top], rows[top+1:])
 	}
 	if top > 0 {
 		t.note("skipped what is above line %d as a title", rows[top].line)
@@ -206,7 +206,7 @@ func withoutComments(rows []sampled) []sampled {
 	rows = slices.DeleteFunc(rows, func(row sampled) bool { return row.hashed() && len(row.cells) != width })
 	// Of the comments above the first plain row, only the last can be a header, and only if that row is none.
 	if top := slices.IndexFunc(rows, func(row sampled) bool { return !row.hashed() }); top > 0 {
-		if judgeHeader(plain[0], plain[1:]) == isHeader {
+		if looksLikeHeader(plain[0], plain[1:]) || judgeHeader(plain[0], plain[1:]) == isHeader {
 			return rows[top:]
 		}
 		if count, _ := rows[top-1].filled(); count == width && judgeHeader(rows[top-1], plain) == isHeader {

@@ -59,7 +59,8 @@ func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
 	if len(body) == 0 || t.options.Notes == LoadNotes {
 		return rows
 	}
-	f := &noteFilter{rowReader: rows, table: t, body: body, headings: append([]string{"smiles"}, rows.names()...), leading: true}
+	declaredData := t.options.Header != nil && !*t.options.Header && t.options.Notes != SkipNotes
+	f := &noteFilter{rowReader: rows, table: t, body: body, headings: append([]string{"smiles"}, rows.names()...), leading: !declaredData}
 	width, _ := commonWidth(body)
 	for i := range width {
 		traits := columnTraits{spaced: share(body, i, func(text string) bool { return strings.Contains(text, " ") && !isMolecule(text) }) > 0}
@@ -84,9 +85,7 @@ func showsMolecules(head []sampled, column int) bool {
 	for len(head) > 0 && !isMolecule(head[len(head)-1].cell(column)) {
 		head = head[:len(head)-1]
 	}
-	return share(head, column, isMolecule) >= 0.5 && share(head, column, func(text string) bool {
-		return isMolecule(text) && closesRings(text) && (strings.Count(strings.ToUpper(text), "C") > 1 || strings.ContainsAny(text, "[(=#"))
-	}) > 0
+	return share(head, column, isMolecule) >= 0.5 && share(head, column, isPlainlyMolecule) > 0
 }
 
 // nextUnlabelled returns the next row that does not read as a note.
@@ -150,8 +149,16 @@ func (f *noteFilter) isNote(cells []cell) bool {
 	if label || !f.leading || len(f.traits) == 1 {
 		return label
 	}
-	seen := weigh(row, f.body) // units and types stand right below the header
-	return seen.overValues > 0 && seen.alike+seen.values == 0
+	// Units and types stand right below the header.
+	for i := range f.traits {
+		if holdsValues(f.body, i) && !isMissing([]byte(row.cell(i))) {
+			if failureWords[strings.ToLower(row.cell(i))] {
+				return false
+			}
+			label = true
+		}
+	}
+	return label && len(weigh(row, f.body).fitting) == 0
 }
 
 func (f *noteFilter) hasMolecule(cells []cell) bool {

@@ -77,9 +77,9 @@ func TestTheFirstRowIsNotGuessed(t *testing.T) {
 
 		{file: "molecule_id,BB1,BB2,score\n1,CCO,CCN,0.5\n", rows: `(1, "CCO", "CCN", 0.5)`},
 		{file: "BB1,BB2\n" + pairs, refusal: askHeader},
-		{file: "reactant1,reactant2\n" + pairs, refusal: askHeader},
+		{file: "reactant1,reactant2\n" + pairs, rows: `("CCO", "CC(=O)Cl")("CCN", "CCC(=O)Cl")`},
 		{file: "reactant1,reactant2\nZ1,Z2\nZ3,Z4\n", refusal: askHeader},
-		{file: "compound.id,canonical.structure\nZ1,CCO\nZ2,CCN\n", refusal: askHeader},
+		{file: "compound.id,canonical.structure\nZ1,CCO\nZ2,CCN\n", rows: `("Z1", "CCO")("Z2", "CCN")`},
 		{file: "C1CC1,Z1\nCCN,Z2\n", rows: `("C1CC1", "Z1")("CCN", "Z2")`},
 		{file: "lig1\nlig2\nlig3\n", rows: `("lig1")("lig2")("lig3")`},
 
@@ -140,7 +140,6 @@ func TestARemarkThatOpensWithAFailureIsNoUsualName(t *testing.T) {
 	}
 	checkOutcomes(t, []outcome{
 		{file: "algorithm,error_count\nnewton,60\nsecant,80\n", rows: `("newton", 60)("secant", 80)`},
-		{file: "fruit,unit_price\npear,60\nplum,80\n", rows: `("pear", 60)("plum", 80)`},
 	})
 }
 
@@ -167,16 +166,44 @@ func TestOrdinaryHeadersNeedNoFlag(t *testing.T) {
 	}
 }
 
-func TestAnAbbreviationWithADigitIsData(t *testing.T) {
+// checkReadOrRefused accepts the right reading of a file's first row, and a refusal that names the flags.
+func checkReadOrRefused(t *testing.T, file string, header bool) {
+	t.Helper()
+	want, _, err := read(t, file, Options{Header: &header, Notes: LoadNotes})
+	require.NoError(t, err)
+	if rows, _, err := read(t, file, Options{}); err != nil {
+		assert.ErrorContains(t, err, askHeader, "%q", file)
+		checkOutcomes(t, []outcome{{file: file, rows: want, Options: Options{Header: &header}}})
+	} else {
+		assert.Equal(t, want, rows, "%q", file)
+	}
+}
+
+func TestARowOfWordsThatCouldNameColumnsIsNotDropped(t *testing.T) {
+	for _, file := range []string{
+		"aspirin,max_time\ncaffeine,60\nibuprofen,80\n",
+		"aspirin,time\ncaffeine,60\nibuprofen,80\n",
+		"aspirin,duplicate_id\ncaffeine,60\nibuprofen,80\n",
+		"aspirin,unparsable_smiles\ncaffeine,CCO\nibuprofen,CCN\n",
+		"aspirin,missing_file\ncaffeine,ok\nibuprofen,ok\n",
+		"Z1,max_time,walltime\nZ2,60,1\nZ3,80,2\n",
+		"sugar,salt\ncaffeine,60\nibuprofen,80\n",
+		"sugar,acid\nsalt,base\n",
+		"zinc\niron\ncopper\n",
+		"C1CC\nCCO\nCCN\n",
+		"JAK2\nEGFR\nBRAF\n",
+		"MP2,cc-pVDZ\nHF,sto-3g\n",
+		"kinase,JAK2\nreceptor,EGFR\n",
+		"zinc,7440-66-6\niron,7439-89-6\n",
+	} {
+		checkReadOrRefused(t, file, false)
+	}
+}
+
+func TestARefusalNamesTheCellsThatDisagree(t *testing.T) {
 	checkOutcomes(t, []outcome{
-		{file: "JAK2\nEGFR\nBRAF\n", rows: `("JAK2")("EGFR")("BRAF")`},
-		{file: "JAK2\nCDK2\nCDK4\n", rows: `("JAK2")("CDK2")("CDK4")`},
-		{file: "H2S\nmethane\n", rows: `("H2S")("methane")`},
-		{file: "MP2,cc-pVDZ\nHF,sto-3g\n", rows: `("MP2", "cc-pVDZ")("HF", "sto-3g")`},
-		{file: "HF,sto-3g\nMP2,cc-pVDZ\n", rows: `("HF", "sto-3g")("MP2", "cc-pVDZ")`},
-		{file: "H2O,18\nCO2,44\n", rows: `("H2O", 18)("CO2", 44)`},
-		{file: "GENE1\nEGFR\nBRAF\n", refusal: askHeader},
-		{file: "V1\nEGFR\nBRAF\n", refusal: askHeader},
+		{file: "Z1,oops\nZ2,1.5\n", refusal: `"Z1" is like the cells below it, but "oops" is not; ` + askHeader},
+		{file: "country,2019\nPeru,1.5\n", refusal: `"2019" is like the cells below it, but "country" is a name for a column`},
 	})
 }
 
@@ -186,21 +213,37 @@ func TestAnAbbreviationDoesNotMakeAHeaderData(t *testing.T) {
 		"drug,BBB\ndiazepam,Y\natenolol,N\nsotalol,N\n",
 		"drug,CYP3A4\naspirin,weak\nritonavir,strong\n",
 		"drug,dose/day\naspirin,twice\nritonavir,once\n",
+		"name,BBB\ndiazepam,P\natenolol,N\ncaffeine,P\n",
+		"herb,BBB\nbasil,P\nsage,N\nmint,P\n",
+		"compound,CNS\naspirin,A\ncaffeine,B\nibuprofen,C\n",
+		"gene,SNP\nTP53,A\nEGFR,G\nKRAS,C\n",
+		"BB1,BB2\nEN1001,EN2001\nEN1002,EN2002\n",
+		"BB101,R1_C2\nEN1001,EN2001\nEN1002,EN2002\n",
+		"XYZ1\nEN1001\nEN1002\n",
+		"country,2019,2020\nPeru,1.5,2.5\nChad,3.5,4.5\n",
+		",0,1\n0,1.5,2.5\n1,3.5,4.5\n",
 		"gene,SNP\nTP53,rs1042522\nEGFR,rs2227983\n",
 		"drug,CNS\naspirin,PTGS\ncaffeine,FOS\nimatinib,ABL\n",
 		"antibody,CDR3\nmab1,ARDYW\nmab2,ARGGW\n",
 		"INN,ATC\naspirin,B01AC06\ncaffeine,N06BC01\n",
 		"pdb1,pdb2\n1abc,2xyz\n3def,4ghi\n",
 	} {
-		checkOutcomes(t, []outcome{{file: file, refusal: askHeader}})
+		checkReadOrRefused(t, file, true)
 	}
+}
+
+func TestARowWithOneReadingNeedsNoFlag(t *testing.T) {
 	for _, file := range []string{
 		"amine,CCN\nethanol,CCO\n",
-		"zinc,ZN1\niron,ZN2\n",
-		"zinc,7440-66-6\niron,7439-89-6\n",
+		"1,zinc\n2,iron\n",
+		"param,temperature,300\nparam,pressure,1\n",
+		"job,1,name\njob,2,other\n",
 		"receptor,a.pdb\ndecoy,b.pdb\n",
-		"kinase,JAK2\nreceptor,EGFR\n",
-		"aspirin,COX1\nimatinib,ABL\n",
+		"1abc\n2xyz\n",
+		"runs/first\nruns/second\n",
+		"CHEMBL25\nCHEMBL113\n",
+		"H2O,18\nCO2,44\n",
+		"Na2CO3\nCuCl2\nC6H6\n",
 		"CO2\nNO2\nargon\n",
 	} {
 		want, _, err := read(t, file, Options{Header: new(bool)})

@@ -16,6 +16,11 @@ var smilesShape = regexp.MustCompile(
 // isMolecule reports whether text is spelled as SMILES or CXSMILES is. It checks no chemistry.
 func isMolecule(text string) bool { return smilesShape.MatchString(text) }
 
+// isPlainlyMolecule reports whether text is a molecule that can hardly be a word, as BBB or no can.
+func isPlainlyMolecule(text string) bool {
+	return isMolecule(text) && closesRings(text) && (strings.Count(strings.ToUpper(text), "C") > 1 || strings.ContainsAny(text, "[(=#"))
+}
+
 // closesRings tells a molecule from a name that is spelled like one, such as BB1.
 func closesRings(molecule string) bool {
 	molecule, _, _ = strings.Cut(molecule, " ")
@@ -61,9 +66,9 @@ func (t *Table) openSMILES(s sample, lines *lines) (rowReader, error) {
 	case t.options.Header != nil:
 		header = *t.options.Header
 	case !header && !hasMolecule && molecules > 0:
-		header = isKnownName(named.cell(0), rows[1:], 0)
+		header = rankInPlace(named.cell(0), rows[1:], 0, true) == sureName
 		if !header && !strings.ContainsAny(named.cell(0), "0123456789()=[]") {
-			return nil, askAboutHeader(named)
+			return nil, askAboutHeader(named, rows[1:])
 		}
 	}
 	if header {

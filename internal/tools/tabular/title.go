@@ -16,7 +16,7 @@ func findTop(rows []sampled, given *bool) (top int, header bool, err error) {
 	top = firstFullRow(rows)
 	if top > 0 && top <= titleRows && !slices.ContainsFunc(rows[:top], func(row sampled) bool { return weigh(row, rows[top:]).certain > 0 }) {
 		above, table := rows[:top], rows[top:]
-		verdict, plain := judgeHeader(table[0], table[1:]), isPlainHeader(table[0], table[1:])
+		verdict, plain := judgeHeader(table[0], table[1:]), looksLikeHeader(table[0], table[1:])
 		apart := table[0].line > above[top-1].last+1
 		tabular := slices.ContainsFunc(above, func(row sampled) bool { return fitsTable(row, table) })
 		switch {
@@ -41,7 +41,7 @@ func findTop(rows []sampled, given *bool) (top int, header bool, err error) {
 	}
 	verdict := judgeHeader(rows[0], rows[1:])
 	if verdict == unsure {
-		return 0, false, askAboutHeader(rows[0])
+		return 0, false, askAboutHeader(rows[0], rows[1:])
 	}
 	return 0, verdict == isHeader, nil
 }
@@ -57,18 +57,12 @@ func firstFullRow(rows []sampled) int {
 	}
 	return slices.IndexFunc(rows, func(row sampled) bool {
 		count, _ := row.filled()
-		return count >= fullest || count == fullest-1 && row.cell(0) == "" && judgeHeader(row, rows[1:]) == isHeader
+		return count >= fullest || count == fullest-1 && row.cell(0) == "" && (looksLikeHeader(row, rows[1:]) || judgeHeader(row, rows[1:]) == isHeader)
 	})
 }
 
 func askAboutTitle(first sampled, otherwise string) error {
 	return lineError(first.line, "cannot tell whether what is above %.60q is a title; give --skip %d if it is, or %s", first.text(), first.line-1, otherwise)
-}
-
-// isPlainHeader reports whether row is a header in which nothing looks like data.
-func isPlainHeader(row sampled, body []sampled) bool {
-	seen := weigh(row, body)
-	return seen.values+seen.alike == 0 && judgeHeader(row, body) == isHeader
 }
 
 // fitsTable reports whether a row above a table could be its header or one of its rows.
@@ -86,14 +80,14 @@ func fitsTable(row sampled, table []sampled) bool {
 	}
 	seen := weigh(row, table)
 	return twins > 0 && twins*2 >= len(table)-1 ||
-		count > 1 && (isPlainHeader(row, table) && seen.known > 0 || seen.values+seen.alike+seen.constant == count)
+		count > 1 && (looksLikeHeader(row, table) && len(seen.names) > 0 || len(seen.fitting) == count)
 }
 
 // mayBeOneColumn reports whether the lines above a table could start a single column whose later cells hold commas.
 func mayBeOneColumn(above, table []sampled) bool {
 	name := above[0].cell(0)
 	return !slices.ContainsFunc(above, func(row sampled) bool { return len(row.cells) > 1 || row.hashed() }) &&
-		(!strings.Contains(name, " ") || isKnownName(name, nil, 0) || !slices.ContainsFunc(table, func(row sampled) bool {
+		(!strings.Contains(name, " ") || rankOf(name) == sureName || !slices.ContainsFunc(table, func(row sampled) bool {
 			return classify([]byte(strings.Join(row.cells, ",")), ',') == tuple.String
 		}))
 }
