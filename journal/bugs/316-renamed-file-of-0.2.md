@@ -12,6 +12,6 @@ Refusing every file with as many rows was rejected, since a library's parts usua
 
 A hash cannot be turned back into values. So a first row that 0.2 read in a spelling outside those, such as `+.5`, is recognised only under its file's name.
 
-**Tests.** `loader.TestLoads/renamed` and `tabular.TestSpelledHashesHaveTheUsualSpellings`.
+**Tests.** `loader.TestLoads/renamed`. The fix of [388](388-spellings-of-02.md) has since replaced the search with a refusal.
 
 **Cost.** Up to about 270,000 hashes for each file, and only beside plans of earlier releases. A different file that begins with such a plan's first row needs `--again`, or that original.

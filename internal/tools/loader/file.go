@@ -187,13 +187,9 @@ func (l *load) compare(ctx context.Context, f *file) error {
 	}
 	past := l.ledger.history(f.baseName(), pattern, f.schema.Rows, l.Again)
 	past.continues = func(cut *unendedRow) bool { return f.source.tail(cut.Size) == cut.Tail }
-	respellable := !slices.IsSorted(f.places) ||
+	past.respellable = !slices.IsSorted(f.places) ||
 		slices.ContainsFunc(l.shape.Fields, func(f field) bool { return f.Kind == tuple.Float || f.Kind == tuple.Bool })
-	past.respellable = respellable && f.source.name != pipeName
 	err := l.eachTuple(ctx, f, "comparing", func(r row, fields []tuple.Field) error {
-		if respellable && !l.Again && past.trail.rows == 0 {
-			past.respelled = f.findRespelled(past.textOnly(), fields)
-		}
 		if past.see(r); past.trail.rows == past.rows && f.unended && !f.growing {
 			text := fmt.Sprintf("%.200s", notation.Text(tuple.AppendFields(nil, fields[len(fields)-len(f.places):])))
 			past.unended = &unendedRow{Before: past.beforeLast, Text: text, Values: r.values, Size: f.source.size, Tail: f.source.tail(f.source.size)}

@@ -32,8 +32,6 @@ type history struct {
 	continues func(*unendedRow) bool
 	// respellable is set if the same values may have been saved as other text.
 	respellable bool
-	// respelled is a plan without values that began with the file's first row, in some spelling.
-	respelled *plan
 
 	compared []*plan           // as the ledger sorts them
 	ahead    []*plan           // by Rows; those that the file has not passed
@@ -201,20 +199,7 @@ func (h *history) checkUncertainPast(p *plan) error {
 			return errLoadedTwice("an earlier version of it", cut.Rows)
 		}
 	}
-	if old := h.respelled; old != nil && len(h.starts) == 0 {
-		return fmt.Errorf("a release before 0.3 loaded %d rows from %s, which began with the same row, and its record cannot tell whether this file has the others "+
-			"in another spelling; load that one again first, which writes nothing, or give --again if all the rows are new", old.Rows, old.File)
-	}
-	if !h.respellable || len(h.starts) > 0 {
-		return nil
-	}
-	// Plans without values know their rows only as they were spelled.
-	own := slices.DeleteFunc(slices.Clone(h.sorted), func(old *plan) bool { return old.File != h.file || !bytes.Equal(old.Pattern, h.pattern) })
-	if len(own) == 0 || own[0].Rows > h.rows || len(h.versions()) > 0 || slices.ContainsFunc(own, func(old *plan) bool { return old.Values != nil }) {
-		return nil
-	}
-	return fmt.Errorf("a release before 0.3 loaded %d rows from a file of this name, and its record cannot tell whether this one has them in another spelling; "+
-		"give --again if all the rows are new, or put only the new rows in another file", own[0].Rows)
+	return h.checkOldPlans(p.From)
 }
 
 // alias returns the plan that teaches the ledger the name and values of a file whose rows it had, or nil if it knows them.

@@ -395,7 +395,7 @@ func respelledFileOfTheRelease(l lab) {
 		require.ErrorContains(l, err, "in another spelling")
 	}
 	l.mustLoad(l.save("library.csv", spell([]int{5, 6}, 1)), Options{Again: true})
-	l.mustLoad(l.save("library.csv", spell([]int{7, 8}, 1)), Options{})
+	l.mustLoad(l.save("library.csv", spell([]int{5, 6, 7, 8}, 1)), Options{})
 	require.Len(l, l.jobs(tuple.Float, tuple.Bool), 4)
 }
 
@@ -406,13 +406,17 @@ func renamedFileOfTheRelease(l lab) {
 	require.NoError(l, newLedger(l.name, nil).record(l.Context(), l.space, &old))
 	for _, style := range []int{1, 2} {
 		_, err := l.load(l.Context(), l.save("library (1).csv", spell([]int{0, 1, 2}, style)), Options{})
-		require.ErrorContains(l, err, "began with the same row")
+		require.ErrorContains(l, err, "in another spelling")
 	}
-	l.mustLoad(l.save("next.csv", spell([]int{5, 6}, 1)), Options{})
+	next := l.save("next.csv", spell([]int{5, 6}, 1))
+	_, err := l.load(l.Context(), next, Options{})
+	require.ErrorContains(l, err, "a release before 0.3 loaded library.csv,", "hashes of text cannot show that these are other values")
+	l.mustLoad(l.save("shorter.csv", spell([]int{7}, 1)), Options{})
 	l.mustLoad(l.save("library.csv", spell([]int{0, 1}, 0)), Options{})
+	l.mustLoad(next, Options{})
 	require.EqualValues(l, 2, l.mustLoad(l.save("library (1).csv", spell([]int{0, 1, 2}, 1)), Options{}).Earlier)
 	l.mustLoad(l.save("picked.csv", spell([]int{0, 9}, 1)), Options{})
-	require.Len(l, l.jobs(tuple.Float, tuple.Bool), 5)
+	require.Len(l, l.jobs(tuple.Float, tuple.Bool), 6)
 }
 
 func redirectedFileThatIsBeingWritten(l lab) {

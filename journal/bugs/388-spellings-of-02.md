@@ -6,7 +6,9 @@ So take a file under a new name, and two pasts: 0.2 has loaded the same values i
 The first past needs a refusal, and the second a load, as the manual of 0.2 says of any other file. Only finding a text with such a hash tells them apart, and a number has no end of spellings:
 zeros, spaces, thousands marks and three kinds of sign, in each column separately. A search can prove that two tables are the same, but never that they differ.
 
-The search now also has a plus sign, a fraction without its zero, and exponents without padding, which ends the first report, `+0.50`. Thousands marks and padding remain outside it, as do some mixtures of styles in a row with many floats.
-Refusing every file that is as long as an old plan would close the bug, but would refuse each further part of a library that 0.2 began to load.
+**Fix.** The search for spellings from [316](316-renamed-file-of-0.2.md) is deleted. While a name has a plan whose values are unknown, any file that could hold its rows in another spelling is refused (`loader/old_plans.go`).
+A wider search was tried first, with plus signs and short fractions, and still missed thousands marks.
 
-Loading the original once with this release writes nothing, and ends the doubt for every spelling.
+**Test.** `loader.TestLoads/renamed`.
+
+**Cost.** Each further part of a library that 0.2 began to load is refused until the old parts have been loaded once more. That writes nothing, and ends the doubt for every spelling.

@@ -1,0 +1,39 @@
+package loader
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// checkOldPlans refuses a file that may have, after its first known rows, those of a plan of a release before 0.3.
+// Such a plan has only hashes of its rows' text, which cannot show that other text has other values.
+func (h *history) checkOldPlans(known uint64) error {
+	if !h.respellable {
+		return nil
+	}
+	learned := map[string]bool{}
+	for _, p := range h.sorted {
+		if p.isAlias() && p.Values != nil {
+			for base := h.plans[p.Base]; base != nil && !learned[base.ID]; base = h.plans[base.Base] {
+				learned[base.ID] = true
+			}
+		}
+	}
+	var files []string
+	for _, p := range h.sorted {
+		if p.Values == nil && !learned[p.ID] && known < p.Rows && p.Rows <= h.rows && bytes.Equal(p.Pattern, h.pattern) {
+			files = append(files, p.File)
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	slices.Sort(files)
+	named := files[0]
+	if others := len(slices.Compact(files)) - 1; others > 0 {
+		named += fmt.Sprintf(" and %d more", others)
+	}
+	return fmt.Errorf("a release before 0.3 loaded %s, and its record cannot tell whether this file has those rows in another spelling; "+
+		"first load the same again, which writes nothing, or give --again if all the rows are new", named)
+}
