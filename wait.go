@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // After names stages, in any order, whose jobs may still make matches of the pattern given to
@@ -24,30 +24,36 @@ func (o workOptions) earlierStages() []Pattern {
 	return *o.after
 }
 
-// Wait blocks until no match is waiting or claimed, and the effects of the finished
-// ones are stored. Parked jobs do not hold it up. Its only option is [After].
+// AllowParked makes parked jobs no error for [Client.Wait], or for [Client.Work] with [UntilDone].
+func AllowParked() Option {
+	return func(o options) options { o.work.allowParked = true; return o }
+}
+
+// Wait blocks until no match is waiting or claimed, and the effects of the finished ones are stored.
+// It then returns [ErrParked] if a job of any stage is parked. Its options are [After] and [AllowParked].
 func (c *Client) Wait(ctx context.Context, p Pattern, opts ...Option) error {
 	o := gather(opts)
-	if o != (options{work: workOptions{after: o.work.after}}) {
-		return errcode.New(errcode.Invalid, "Wait takes no option but After")
+	if o != (options{work: workOptions{after: o.work.after, allowParked: o.work.allowParked}}) {
+		return errcode.New(errcode.Invalid, "Wait takes no options but After and AllowParked")
 	}
-	stages, err := parseStages(o.work.earlierStages(), p)
+	awaited, err := o.work.campaign(p)
 	if err != nil {
 		return err
 	}
-	return c.space.Wait(ctx, stages)
+	return c.space.Wait(ctx, &awaited)
 }
 
-// parseStages returns the earlier stages, followed by the last.
-func parseStages(earlier []Pattern, last Pattern) (stages []*tuple.Pattern, err error) {
-	for _, p := range append(slices.Clip(earlier), last) {
-		stage, err := parsePattern(p)
+// campaign returns the campaign whose last stage is p.
+func (o workOptions) campaign(p Pattern) (loop.Campaign, error) {
+	c := loop.Campaign{Pattern: p, AllowParked: o.allowParked}
+	for _, stage := range append(slices.Clip(o.earlierStages()), p) {
+		parsed, err := parsePattern(stage)
 		if err != nil {
-			return nil, err
+			return c, err
 		}
-		stages = append(stages, stage)
+		c.Stages = append(c.Stages, parsed)
 	}
-	return stages, nil
+	return c, nil
 }
 
 // CheckNoneLeft returns [ErrJobsLeft] if a tuple is waiting that differs from p only by int

@@ -253,12 +253,12 @@ func TestRefusedResultsFailOnlyTheirOwnJob(t *testing.T) {
 	const jobs, bad = 1000, 700
 	s := newSpace(t, nil)
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(jobs)))
-	require.NoError(t, s.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+	require.ErrorIs(t, s.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
 		if job.Int(1) == bad { // only the node knows that this needs OrCreate
 			return sl.Effects{Outs: effectsOf(job).Outs, Updates: []sl.Update{sl.Add(sl.Pattern{"n", sl.Int}, 1, 1)}}, nil
 		}
 		return effectsOf(job), nil
-	}, sl.WithTries(2), sl.UntilDone()))
+	}, sl.WithTries(2), sl.UntilDone()), sl.ErrParked)
 	s.requireCounts(results, sl.Counts{Waiting: jobs - 1})
 	s.requireCounts(intJobs, sl.Counts{Parked: 1})
 	for parked, err := range s.ScanParked(s.ctx, intJobs) {
@@ -287,7 +287,7 @@ func TestAJobThatKillsItsWorkerIsParkedAlone(t *testing.T) {
 		stop()
 		require.Eventually(t, func() bool { return s.counts(intJobs).Claimed == 0 }, maxWait, 10*time.Millisecond)
 	}
-	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
+	require.ErrorIs(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()), sl.ErrParked)
 	s.requireCounts(results, sl.Counts{Waiting: jobs - 1})
 	s.requireCounts(sl.Pattern{"job", killer}, sl.Counts{Parked: 1})
 }
@@ -386,10 +386,10 @@ func TestAFailedJobRestsBetweenTries(t *testing.T) {
 	s := newSpace(t, nil)
 	s.out("job", 0)
 	var starts []time.Time
-	require.NoError(t, s.Work(s.ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
+	require.ErrorIs(t, s.Work(s.ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
 		starts = append(starts, time.Now())
 		return sl.Effects{}, errPoison
-	}, sl.WithTries(3), sl.UntilDone()))
+	}, sl.WithTries(3), sl.UntilDone()), sl.ErrParked)
 	require.Len(t, starts, 3)
 	require.Greater(t, starts[2].Sub(starts[0]), 600*time.Millisecond)
 }

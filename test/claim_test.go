@@ -111,7 +111,7 @@ func TestFailuresParkAJobAndRequeueRevivesIt(t *testing.T) {
 			require.Equal(t, try == 1, parked)
 		}
 		s.requireCounts(jobs, sl.Counts{Parked: 1})
-		require.NoError(t, s.Wait(s.ctx, jobs))
+		require.ErrorIs(t, s.Wait(s.ctx, jobs), sl.ErrParked)
 		var parked []sl.ParkedJob
 		for job, err := range s.ScanParked(s.ctx, jobs) {
 			require.NoError(t, err)
@@ -215,7 +215,7 @@ func TestWorkDoesGoodJobsAndParksBadOnes(t *testing.T) {
 				}, sl.WithTries(2))
 			})
 		}
-		require.NoError(t, s.Wait(s.ctx, jobs))
+		require.ErrorIs(t, s.Wait(s.ctx, jobs), sl.ErrParked)
 		stop()
 		require.NoError(t, workers.Wait())
 		s.requireDoneOnce(30)

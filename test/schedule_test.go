@@ -168,7 +168,7 @@ func TestALoopHoldsNoClaimWhileItBacksOff(t *testing.T) {
 	s := newSpace(t, nil)
 	s.out("job", 1)
 	var tries []time.Time
-	require.NoError(t, s.Work(s.ctx, anyJob, func(context.Context, sl.Tuple) (sl.Effects, error) {
+	require.ErrorIs(t, s.Work(s.ctx, anyJob, func(context.Context, sl.Tuple) (sl.Effects, error) {
 		tries = append(tries, time.Now())
 		return sl.Effects{}, errors.New("bad")
 	}, sl.UntilDone(), sl.WithTries(2), sl.WithObserver(func(r sl.JobReport) {
@@ -177,7 +177,7 @@ func TestALoopHoldsNoClaimWhileItBacksOff(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, counts.Delayed, counts.Claimed)
 		}
-	})))
+	})), sl.ErrParked)
 	require.GreaterOrEqual(t, tries[len(tries)-1].Sub(tries[0]), 200*time.Millisecond)
 	s.requireCounts(anyJob, sl.Counts{Parked: 1})
 }

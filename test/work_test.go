@@ -83,7 +83,7 @@ func TestALoneWorkerParksARunOfBadJobsThatComesFirst(t *testing.T) {
 			return sl.Effects{}, errPoison
 		}
 		return effectsOf(job), nil
-	}, sl.UntilDone()))
+	}, sl.UntilDone(), sl.AllowParked()))
 	s.requireDoneOnce(5)
 	s.requireCounts(intJobs, sl.Counts{Parked: 40})
 }
@@ -196,50 +196,9 @@ func TestBadUrgentJobsDoNotKeepAWorkerFromTheRest(t *testing.T) {
 	for id := range 10 {
 		require.NoError(t, s.Out(s.ctx, job(-1-id), sl.WithPriority(5)))
 	}
-	require.NoError(t, s.Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(2)))
+	require.NoError(t, s.Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.AllowParked(), sl.WithTries(2)))
 	s.requireDoneOnce(20)
 	s.requireCounts(intJobs, sl.Counts{Parked: 10})
-}
-
-func TestAWorkerThatParksItsLastJobsIsNoSuccess(t *testing.T) {
-	s := newSpace(t, nil)
-	for id := range 12 {
-		s.out("job", -id)
-	}
-	err := s.Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(1))
-	require.ErrorIs(t, err, sl.ErrWorkerBroken)
-	require.ErrorContains(t, err, "parked")
-
-	s.out("job", 1)
-	s.out("job", -1)
-	require.NoError(t, s.Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(1)), "the last batch is no concern of this one")
-}
-
-func TestAFleetThatParksOneLastJobEachIsNoSuccess(t *testing.T) {
-	const workers = 9
-	s := newSpace(t, nil)
-	require.NoError(t, s.OutMany(s.ctx, manyJobs(2*workers)))
-	var rounds [2]sync.WaitGroup
-	rounds[0].Add(workers)
-	rounds[1].Add(workers)
-	var fleet errgroup.Group
-	for range workers {
-		fleet.Go(func() error {
-			runs := 0
-			return s.Work(s.ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
-				if runs++; runs <= len(rounds) {
-					rounds[runs-1].Done()
-					rounds[runs-1].Wait()
-				}
-				if runs == 1 {
-					time.Sleep(2 * time.Second) // beside such a job, no failure lingers by waiting for the others
-					return sl.Effects{}, nil
-				}
-				return sl.Effects{}, errPoison
-			}, sl.UntilDone(), sl.WithTries(2), sl.WithAhead(0))
-		})
-	}
-	require.ErrorIs(t, fleet.Wait(), sl.ErrWorkerBroken)
 }
 
 func TestAWorkerTakesOverFromOneThatPassedOverBadJobs(t *testing.T) {
@@ -257,7 +216,7 @@ func TestAWorkerTakesOverFromOneThatPassedOverBadJobs(t *testing.T) {
 		return failNegatives(ctx, job)
 	}, sl.WithTries(1), sl.WithAhead(0)))
 	stop()
-	require.NoError(t, s.another().Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(1)))
+	require.NoError(t, s.another().Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.AllowParked(), sl.WithTries(1)))
 	s.requireDoneOnce(good)
 	s.requireCounts(intJobs, sl.Counts{Parked: bad})
 }

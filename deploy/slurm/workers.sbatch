@@ -4,6 +4,7 @@
 #
 # DIR is the one given to cluster.sbatch. The workers exit once no job is waiting, claimed or
 # being loaded, and wait 30 s for the first. SIGTERM makes them hand their jobs back.
+# Parked jobs do not fail the array. `shardline wait PATTERN` exits with 5 if there are any.
 #SBATCH --job-name=shardline-workers
 #SBATCH --cpus-per-task=8
 #SBATCH --time=12:00:00
@@ -12,4 +13,4 @@ set -euo pipefail
 
 usage="usage: sbatch workers.sbatch DIR PATTERN PROGRAM [ARGUMENT...]"
 export SHARDLINE_CREDENTIALS=${1:?$usage}/credentials/worker.json
-exec shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done -- "${3:?$usage}" "${@:4}"
+exec shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done --allow-parked -- "${3:?$usage}" "${@:4}"

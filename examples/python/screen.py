@@ -77,13 +77,14 @@ def work() -> None:
             tries=2,
             lease=2,
             until_done=True,
+            allow_parked=True,
         )
 
 
 def report() -> None:
     with shardline.connect() as space:
         space.read(*PARAMETERS)
-        space.wait(*MOLECULE)
+        space.wait(*MOLECULE, allow_parked=True)
         scores = [row[1:] for row in space.scan(*SCORE)]
         rejected = [job.tuple[1:] for job in space.parked(*MOLECULE)]
         print_report(scores, space.read(*BEST)[1], rejected)

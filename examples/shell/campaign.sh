@@ -5,8 +5,8 @@ here=$(dirname "$0")
 
 jobs=$(shardline load "${1:-$here/molecules.smi}" --as job --number)
 
-# Start as many workers as you like, on any machine.
-shardline work "$jobs" --jobs 4 --until-done --keep-max best:1 -- "$here/score.sh"
+# Start as many workers as you like, on any machine. Without --allow-parked, a bad molecule makes them exit with 5.
+shardline work "$jobs" --jobs 4 --until-done --allow-parked --keep-max best:1 -- "$here/score.sh"
 
 echo "The best:"
 shardline rd '("best", ?int, ?int)'

@@ -23,3 +23,8 @@ def assert_all_back(space, jobs):
     """No job is held or parked. Those that have just failed may still be delayed."""
     counts = space.count("job", int)
     assert counts == (jobs - counts.delayed, counts.delayed, 0)
+
+
+def for_each(space, handle, **options):
+    for job in space.jobs("job", int, until_done=True, **options):
+        handle(job)

@@ -1,13 +1,12 @@
 """A loop with until_done returns only once it has seen its campaign done."""
 
 import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import shardline
 from shardline._jobs import campaign
+from support import for_each
 
 
 def fail_negatives(job):
@@ -33,7 +32,7 @@ either_loop = pytest.mark.parametrize("run", [with_work, with_jobs])
 def test_bad_urgent_jobs_do_not_keep_a_loop_from_the_rest(space, run):
     space.out_many([("job", n) for n in range(20)])
     space.out_many([("job", -n) for n in range(1, 11)], priority=5)
-    run(space, tries=2)
+    run(space, tries=2, allow_parked=True)
     assert space.count("result", int).waiting == 20
     assert space.count("job", int).parked == 10
 
@@ -41,7 +40,7 @@ def test_bad_urgent_jobs_do_not_keep_a_loop_from_the_rest(space, run):
 @either_loop
 def test_a_loop_that_parks_its_last_jobs_raises(space, run):
     space.out_many([("job", -n) for n in range(12)])
-    with pytest.raises(shardline.WorkerFailing, match="bad molecule"):
+    with pytest.raises(shardline.Parked, match=r"11 of .* allow_parked=True"):
         run(space, tries=1)
 
 
@@ -77,28 +76,40 @@ def test_a_loop_takes_over_from_one_that_passed_over_bad_jobs(space, run):
     for job in space.jobs("job", int, keep_going=True, tries=1, limit=18):
         with job:
             fail_negatives(job)
-    run(space, tries=1)
+    run(space, tries=1, allow_parked=True)
     assert space.count("job", int) == (0, 0, 12)
 
 
-def test_a_fleet_that_parks_one_last_job_each_is_no_success(space):
-    workers = 9
-    space.out_many([("job", n) for n in range(2 * workers)])
-    all_started = threading.Barrier(workers)
+def park(space, *job):
+    space.out(*job)
+    assert space.claim(*job, tries=1).fail("bad molecule")
 
-    def work(_):
-        try:
-            for run, job in enumerate(space.jobs("job", int, until_done=True, tries=2)):
-                if run < 2:
-                    all_started.wait()
-                if run:
-                    job.fail("no licence")
-                else:
-                    time.sleep(2)  # beside such a job, no failure lingers by waiting for the others
-                    job.finish()
-        except shardline.WorkerFailing:
-            return False
-        return True
 
-    with ThreadPoolExecutor(workers) as threads:
-        assert not all(list(threads.map(work, range(workers))))
+@pytest.mark.parametrize("stage", ["job", "dock"])
+def test_a_parked_job_of_any_stage_raises_unless_it_is_allowed(space, either_api, stage):
+    park(space, stage, -1)
+    space.out("job", 1)
+    message = f"jobs: 1 of \\('{stage}', int\\);"
+    with pytest.raises(shardline.Parked, match=message):
+        for_each(either_api, lambda job: job.finish(), after=(stage, int))
+    with pytest.raises(shardline.Parked, match=message):
+        either_api.wait("job", int, after=(stage, int))
+    for_each(either_api, pytest.fail, after=(stage, int), allow_parked=True)
+    either_api.wait("job", int, after=(stage, int), allow_parked=True)
+    either_api.wait("job", 1)
+
+
+def test_a_requeue_just_after_the_wait_hides_no_job(space, monkeypatch):
+    look = campaign._is_all_finished
+
+    def requeue_and_look(*arguments):
+        space.requeue("job", int)
+        return look(*arguments)
+
+    monkeypatch.setattr(campaign, "_is_all_finished", requeue_and_look)
+    park(space, "job", 1)
+    with pytest.raises(shardline.Timeout):
+        space.wait("job", int, timeout=0.5)
+    park(space, "job", 2)
+    with_jobs(space)
+    assert space.count("result", int).waiting == 2

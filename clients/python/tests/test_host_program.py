@@ -37,7 +37,7 @@ def test_only_an_exit_with_an_error_costs_a_try(either_api, status, tries):
 def test_a_job_that_is_always_interrupted_is_parked_in_the_end(space, interruption):
     space.out("job", 1)
     runs = 0
-    for job in space.jobs("job", int, until_done=True, tries=2, limit=20):
+    for job in space.jobs("job", int, until_done=True, allow_parked=True, tries=2, limit=20):
         runs += 1
         with suppress(interruption), job:
             raise interruption
@@ -60,7 +60,9 @@ def test_an_error_keeps_its_host_and_traceback(space):
 def test_a_loop_runs_other_jobs_between_the_tries_of_a_bad_one(either_api):
     either_api.out_many(("job", n) for n in range(2))
     order = []
-    for job in either_api.jobs("job", int, until_done=True, keep_going=True, tries=2):
+    for job in either_api.jobs(
+        "job", int, until_done=True, allow_parked=True, keep_going=True, tries=2
+    ):
         with job:
             order.append(job.tuple[1])
             assert job.tuple[1] != 0

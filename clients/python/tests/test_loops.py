@@ -8,7 +8,7 @@ import queue
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures import TimeoutError as FutureTimeout
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from urllib.request import urlopen
 
 import pytest
@@ -17,7 +17,7 @@ import shardline
 from shardline import ANY
 from shardline._jobs import campaign, health, judge, pool_failures, survey
 from shardline._jobs.process_jobs import neighbours
-from support import assert_all_back, eventually
+from support import assert_all_back, eventually, for_each
 
 
 @pytest.fixture(autouse=True)
@@ -49,11 +49,6 @@ def raising(job):
 def catching(job):
     with suppress(OSError):
         raising(job)
-
-
-def for_each(space, handle, **options):
-    for job in space.jobs("job", int, until_done=True, **options):
-        handle(job)
 
 
 @pytest.mark.parametrize(
@@ -91,14 +86,11 @@ def failing_negatives(job):
             raise RuntimeError("no licence")
 
 
-@pytest.mark.parametrize(
-    ("bad", "good_after", "is_error"), [(8, 0, True), (7, 0, False), (8, 1, False)]
-)
-def test_a_loop_answers_for_the_last_jobs_that_its_pool_parks(space, bad, good_after, is_error):
+@pytest.mark.parametrize(("bad", "good_after"), [(8, 0), (1, 0), (8, 1)])
+def test_a_loop_raises_for_the_jobs_that_its_pool_parks(space, bad, good_after):
     space.out_many(("job", n) for n in [1, 2, *range(-bad, 0), *range(good_after)])
-    ending = pytest.raises(shardline.WorkerFailing, match="passed to other processes are parked")
     pool = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
-    with pool, ending if is_error else nullcontext():
+    with pool, pytest.raises(shardline.Parked):
         for_each(
             space,
             lambda job: pool.submit(failing_negatives, job).result(),
@@ -106,30 +98,6 @@ def test_a_loop_answers_for_the_last_jobs_that_its_pool_parks(space, bad, good_a
             keep_going=True,
         )
     assert space.count("job", int) == (0, 0, bad)
-
-
-@pytest.mark.parametrize(
-    ("bad", "before", "after", "is_error"),
-    [(3, 0, 7, True), (3, 0, 6, False), (2, 0, 20, False), (3, 20, 0, False)],
-)
-def test_a_loop_answers_for_what_the_fleet_parks_after_its_pool(
-    space, bad, before, after, is_error
-):
-    def park_elsewhere(count):
-        for n in range(count):
-            space.out("job", 100 + n)
-            space.claim("job", 100 + n, tries=1).fail("no licence")
-
-    def pass_on(job):
-        pool.submit(failing_negatives, job).result()
-        park_elsewhere({9: before, -1: after}.get(job.tuple[1], 0))
-
-    space.out_many(("job", n) for n in [*range(10), *range(-bad, 0)])
-    ending = pytest.raises(shardline.WorkerFailing, match="passed to other processes are parked")
-    pool = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
-    with pool, ending if is_error else nullcontext():
-        for_each(space, pass_on, tries=1, keep_going=True)
-    assert space.count("job", int) == (0, 0, bad + before + after)
 
 
 def writing_itself_again(job):
@@ -175,11 +143,11 @@ def test_a_job_is_left_for_a_worker_that_is_waiting(space, shardline_cluster):
 @pytest.mark.parametrize("tries", [1, 3])
 def test_bad_jobs_are_parked_and_do_not_stop_a_healthy_worker(either_api, bad, tries, caplog):
     either_api.out_many(("job", i) for i in range(40))
-    ends_failing = bad[0] == 20  # which a machine that broke half way would do too
-    with pytest.raises(shardline.WorkerFailing) if ends_failing else nullcontext():
+    with pytest.raises(shardline.Parked):
         run(either_api, is_bad=bad.__contains__, tries=tries)
     assert sorted(job.tuple[1] for job in either_api.parked("job", int)) == list(bad)
     assert either_api.count("result", int).waiting == 20
+    run(either_api, allow_parked=True)
     assert "parked jobs of ('job', int): 20" in caplog.text
 
 
@@ -417,7 +385,7 @@ KILLED_BY_JOB_3 = {
     "threads": """
         import os, threading, time
         def work():
-            for job in space.jobs("job", int, until_done=True, lease=1, tries=1):
+            for job in space.jobs("job", int, until_done=True, allow_parked=True, lease=1, tries=1):
                 with job:
                     time.sleep(0.3)
                     if job.tuple[1] == 3:
@@ -439,7 +407,7 @@ KILLED_BY_JOB_3 = {
                 job.out("result", job.tuple[1])
         async def main():
             own = await shardline.aio.connect(space=space.name)
-            jobs = own.jobs("job", int, until_done=True, lease=1, tries=1)
+            jobs = own.jobs("job", int, until_done=True, allow_parked=True, lease=1, tries=1)
             await asyncio.gather(*[asyncio.create_task(dock(job)) async for job in jobs])
         asyncio.run(main())
     """,

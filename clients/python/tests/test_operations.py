@@ -181,7 +181,7 @@ def test_a_job_past_its_max_age_is_lost_with_a_clear_error(space):
 
 def test_a_job_loop_runs_a_campaign_to_its_end(space):
     space.out_many(("job", i) for i in range(50))
-    for job in space.jobs("job", int, until_done=True, keep_going=True, tries=2):
+    for job in space.jobs("job", int, until_done=True, allow_parked=True, keep_going=True, tries=2):
         with job:
             job.out("result", job.tuple[1], 10 // (job.tuple[1] - 7))
     assert sorted(row[1] for row in space.scan("result", int, int)) == [*range(7), *range(8, 50)]

@@ -19,7 +19,7 @@ from shardline._work import supervisor
 from support import eventually
 
 JOB = ("job", int)
-SKIPPING = {"until_done": True, "lease": 1, "tries": 1}
+SKIPPING = {"until_done": True, "allow_parked": True, "lease": 1, "tries": 1}
 
 
 def skip_in_a_function(space):

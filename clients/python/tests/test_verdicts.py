@@ -98,10 +98,9 @@ class Campaign:
         worker, job, seconds = slot.worker, slot.holding, slot.free_at - slot.started_at
         if slot.fails:
             facts = job.failures == 0, job.failures == self.tries - 1, job.is_urgent
-            run = slot.started_at, "times_out" in self.scenario
-            self.fail(slot, job, Failure(job, seconds, *facts, *run, *job.mark))
+            self.fail(slot, job, Failure(job, seconds, *facts, slot.started_at, *job.mark))
         else:
-            worker.health.note_finish(slot.started_at, seconds, job, job.mark[0], job.failures)
+            worker.health.note_finish(slot.started_at, seconds, job, job.mark[0])
             worker.finished += 1
         slot.holding = None
         worker.held -= 1
@@ -116,10 +115,6 @@ class Campaign:
         if doubt := health.note_failure(failure):
             counts = self.count(now)
             verdict = health.judge(doubt, counts, worker.held + len(self.delayed), False, now)
-        spares = health.spares_a_full_bag
-        if health.needs_tally(failure) and not (spares and self.count(now).waiting):
-            first_tries = sum(not each.holding.failures for each in self.slots if each.holding)
-            health.note_tally(job, self.count(now), self.count(now).waiting + first_tries)
         job.due_at = now + (health.delay_seconds(job) if job.is_urgent else 0)
         if verdict is not Verdict.CHARGE:
             if streak := health.evidence.note_passed_over(job, health.streak_id):
@@ -147,9 +142,7 @@ class Campaign:
         health, counts = worker.health, self.count(float("inf"))
         if worker.ending or health.is_disproved(counts):
             return worker.ending or "stopped"
-        parked = len(health.evidence.answered_for() & {*self.parked})
-        in_doubt = parked > health.tolerated or counts.parked > health.most_parked
-        return "doubting" if in_doubt else "done"
+        return "done"
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS, ids=lambda scenario: scenario["name"])
@@ -162,34 +155,16 @@ def test_verdicts(scenario, seed):
         "finished": sum(worker.finished for worker in campaign.workers),
         "parked": len(campaign.parked),
         "stopped": endings.count("stopped"),
-        "doubting": endings.count("doubting"),
     }
     for what, (least, most) in scenario["expect"].items():
         assert least <= outcome[what] <= most, outcome
-    if not all(job.is_bad for job in campaign.parked):
-        assert outcome["stopped"] + outcome["doubting"]
     assert campaign.healthy_charged <= scenario.get("most_charged", 3 * max(1, outcome["stopped"]))
 
 
-@pytest.mark.parametrize(
-    ("seconds", "timed_out", "later_start", "answered"),
-    [(0, False, 50, 2), (0, False, 70, 1), (99, False, 70, 1), (99, True, 70, 0)],
-)
-def test_a_job_that_finished_before_two_failures(seconds, timed_out, later_start, answered):
-    evidence = Evidence()
-    evidence.note_success(later_start, 100, "good", 0, 0)
-    for job in "bad", "worse":
-        evidence.note_failure(Failure(job, seconds, True, False, False, 60, timed_out))
-    assert len(evidence.answered_for()) == answered
-
-
-def test_nobody_answers_for_a_slow_job_that_was_overtaken_and_then_passed_over():
-    first, second = Evidence(), Evidence()
-    for evidence in first, second:
-        evidence.note_success(60, 1, "good", 0, 0)
-    failure = Failure("bad", 120, True, False, False, started_at=0)
-    first.note_failure(failure)
-    streak = first.note_passed_over("bad", 2)
-    first.note_failure(failure._replace(started_at=200))
-    second.note_failure(failure._replace(started_at=200, streak=streak, passed_over_at=120))
-    assert not first.answered_for() | second.answered_for()
+def test_only_a_job_that_started_later_is_evidence_against_a_failed_one():
+    evidence, failure = Evidence(), Failure("bad", 1, True, False, False, started_at=60)
+    assert not evidence.note_failure(failure)
+    evidence.note_success(50, 100, "earlier", 0)
+    assert not evidence.note_failure(failure)
+    evidence.note_success(70, 100, "later", 0)
+    assert evidence.note_failure(failure)

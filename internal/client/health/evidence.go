@@ -7,14 +7,9 @@ import (
 )
 
 // The only evidence against a job is that it failed, and that a worker then started another and finished it.
-// Whoever first fails a job answers for it until it has such evidence. A few last jobs that are bad never get any.
-// So a campaign's end is in doubt only if it looks as a fault does, in which everything fails: see [Doubts].
 //
 // A job that is passed over stays new, and whoever meets it next must know that it has failed before. It
 // therefore carries a [Mark]. Marks belong to their jobs, so they say nothing about any other batch.
-
-// jitter is the difference in length between two runs that means nothing.
-const jitter = 10 * time.Millisecond
 
 // Mark says which streak last passed a job over, and when by this worker's clock. Streak is 0 if none has.
 type Mark struct {
@@ -27,9 +22,9 @@ func newStreakID() uint64 { return 1 + rand.Uint64N(1<<62) }
 
 // evidence is what a worker knows about the jobs that have failed.
 type evidence struct {
-	// finished counts the jobs that have, worked is the time that they took, and lastStart and lastEnd are the latest of any.
-	finished                   int
-	worked, lastStart, lastEnd time.Duration
+	// hasFinished is set once a job has, and lastStart is the latest start of any such job.
+	hasFinished bool
+	lastStart   time.Duration
 	// known has the jobs that failed before the worker started and finished another.
 	known map[uint64]knownJob
 	// strangers has the other failed jobs.
@@ -37,9 +32,6 @@ type evidence struct {
 	// refuted has the streaks that passed over a job which this worker has finished. They were faults
 	// of a machine, and so say nothing about their other jobs.
 	refuted map[uint64]bool
-	// guesses has the jobs that the worker parked on a guess before it succeeded again, each with its streak.
-	// It answers for one whose streak is refuted, or is 0.
-	guesses map[uint64]uint64
 }
 
 type knownJob struct {
@@ -50,30 +42,21 @@ type knownJob struct {
 }
 
 type stranger struct {
-	started     time.Duration
-	streak      uint64
-	answeredFor bool
-	// excused is set if there is evidence against the job, or another worker answers for it. That outlasts passing it over.
-	excused bool
-	// Each of these is 0, or what [Record.Witness] found that the campaign may end with.
-	// The second counts only while the worker answers for several jobs.
-	mostParked, mostParkedIfDoubted int64
-	// guessed is set if the worker parked the job when it was new here, or for want of another job to try.
-	parked, guessed bool
+	started time.Duration
+	streak  uint64
+	parked  bool
 }
 
 func newEvidence() evidence {
-	return evidence{known: map[uint64]knownJob{}, strangers: map[uint64]stranger{}, refuted: map[uint64]bool{}, guesses: map[uint64]uint64{}}
+	return evidence{known: map[uint64]knownJob{}, strangers: map[uint64]stranger{}, refuted: map[uint64]bool{}}
 }
 
 // succeeded notes what a success says about the jobs that have failed.
 func (e *evidence) succeeded(s Success) {
-	e.finished, e.worked = e.finished+1, e.worked+s.Took
-	e.lastStart, e.lastEnd = max(e.lastStart, s.Started), max(e.lastEnd, s.Started+s.Took)
-	if len(e.known)+len(e.refuted)+len(e.guesses) > mostKnownJobs {
+	e.hasFinished, e.lastStart = true, max(e.lastStart, s.Started)
+	if len(e.known)+len(e.refuted) > mostKnownJobs {
 		clear(e.known)
 		clear(e.refuted)
-		clear(e.guesses)
 	}
 	e.refute(s.Streak)
 	if len(e.known)+len(e.strangers) == 0 {
@@ -89,12 +72,7 @@ func (e *evidence) succeeded(s Success) {
 			continue
 		}
 		delete(e.strangers, failed)
-		switch {
-		case other.guessed && s.Retried && e.finished > 1: // a fault has come and gone, and may have parked this job
-			e.guesses[failed] = 0
-		case other.guessed:
-			e.guesses[failed] = other.streak
-		case !other.parked && !e.refuted[other.streak]:
+		if !other.parked && !e.refuted[other.streak] {
 			e.known[failed] = knownJob{streak: other.streak}
 		}
 	}
@@ -114,26 +92,14 @@ func (e *evidence) failed(f Failure) (known bool) {
 	}
 	streak := f.Mark.Streak
 	isMarked := streak != 0 && !e.refuted[streak]
-	if isMarked && e.finished > 0 && f.Mark.At <= e.lastStart {
+	if isMarked && e.hasFinished && f.Mark.At <= e.lastStart {
 		e.known[f.Job] = knownJob{streak: streak}
 		return true
 	}
-	s, seen := e.strangers[f.Job]
-	if !seen {
-		s.started = f.Started
+	if _, seen := e.strangers[f.Job]; !seen {
+		e.strangers[f.Job] = stranger{started: f.Started}
 	}
-	// A later job may have finished first. But a fault also ends the jobs under way, so successes must not be outnumbered.
-	overtaken := e.lastStart > f.Started && (len(e.strangers) < e.finished || e.lingered(f))
-	s.excused = !s.answeredFor && (overtaken || isMarked || s.excused && s.streak != 0)
-	s.answeredFor = s.answeredFor || f.New && !s.excused
-	e.strangers[f.Job] = s
 	return false
-}
-
-// lingered reports whether a failed run took clearly longer than the worker's jobs do. Such runs outlast
-// the others, so it is no wonder if a healthy campaign ends with many, and nothing is finished after one.
-func (e *evidence) lingered(f Failure) bool {
-	return f.TimedOut || e.finished > 0 && f.Took > e.worked/time.Duration(e.finished)*3/2+jitter
 }
 
 // passedOver notes that a job goes back at no cost, and returns the streak to mark it with. A known job keeps its mark.
@@ -147,11 +113,11 @@ func (e *evidence) passedOver(job, streak uint64) uint64 {
 	return streak
 }
 
-// parked notes that a job has failed its last try, in a streak. It is a last resort if the worker has found no other job to try.
-func (e *evidence) parked(job, streak uint64, lastResort bool) {
+// parked notes that a job has failed its last try, in a streak.
+func (e *evidence) parked(job, streak uint64) {
 	delete(e.known, job)
 	if s, ok := e.strangers[job]; ok {
-		s.streak, s.parked, s.guessed = streak, true, s.answeredFor || lastResort
+		s.streak, s.parked = streak, true
 		e.strangers[job] = s
 	}
 }

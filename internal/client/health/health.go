@@ -40,9 +40,7 @@ type Failure struct {
 	New, LastTry bool
 	// Urgent is set if the job has a priority, so that it comes back ahead of other jobs.
 	Urgent bool
-	// TimedOut is set if the run was stopped for taking too long.
-	TimedOut bool
-	Mark     Mark
+	Mark   Mark
 	// Started is a reading of the worker's clock.
 	Started, Took time.Duration
 }
@@ -51,8 +49,6 @@ type Failure struct {
 type Success struct {
 	// Job returns a hash of the job's tuple. It is called only after failures.
 	Job func() uint64
-	// Retried is set if the job had failed before, here or elsewhere.
-	Retried bool
 	// Streak is that of the job's [Mark].
 	Streak        uint64
 	Started, Took time.Duration
@@ -101,8 +97,6 @@ type streak struct {
 	broken  bool
 	// knownJobs counts the jobs that were known, which say nothing against the worker.
 	knownJobs int
-	// excused counts the other new jobs that the worker does not answer for.
-	excused int
 	// uncounted counts the failures of known jobs, and those that set a job aside.
 	uncounted int64
 	// delays has the last delay of each job that was set aside.
@@ -140,26 +134,26 @@ func (r *Record) Finished(s Success) {
 func (r *Record) Failed(f Failure, count func() *Census) Verdict {
 	believed, known, times := r.note(f)
 	if believed && (times == 1 || f.New) || f.Urgent && times == 1 && known {
-		return r.charge(f, false)
+		return r.charge(f)
 	}
 	// Failed jobs are served first, so a worker that has just broken would get this one until it
 	// was parked. It is believed again only if there is no other job to try it on.
 	c := count()
 	if believed && c != nil && c.Waiting < int64(r.Streak()) {
-		return r.charge(f, true)
+		return r.charge(f)
 	}
 	if verdict := r.judge(f, times, c); !verdict.CostsTry {
 		return verdict
 	}
-	return r.charge(f, true)
+	return r.charge(f)
 }
 
 // charge returns the verdict that a failure costs a try.
-func (r *Record) charge(f Failure, lastResort bool) Verdict {
+func (r *Record) charge(f Failure) Verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if f.LastTry {
-		r.parked(f.Job, r.streak.id, lastResort)
+		r.parked(f.Job, r.streak.id)
 	}
 	return Verdict{CostsTry: true, Delay: r.known[f.Job].delay}
 }
@@ -187,8 +181,6 @@ func (r *Record) note(f Failure) (believed, known bool, times int) {
 		if times == 1 {
 			s.knownJobs++
 		}
-	} else if f.New && times == 1 && !r.strangers[f.Job].answeredFor {
-		s.excused++
 	}
 	r.runs++
 	r.longestRun = max(r.longestRun, f.Took)

@@ -27,7 +27,6 @@ type scenario struct {
 	SameLengths    bool   `json:"same_lengths"`
 	GivesUp        bool   `json:"gives_up"`
 	CrashMillis    int    `json:"crash_ms"`
-	TimesOut       bool   `json:"times_out"`
 	ParkedBefore   int64  `json:"parked_before"`
 	MostCharged    int    `json:"most_charged"`
 	Expect         map[string][2]int
@@ -151,23 +150,17 @@ func (c *campaign) end(w *slot) {
 	w.killed = w.ran == w.KilledAfterRuns
 	if !w.fails {
 		w.Finished(Success{
-			Job: func() uint64 { return j.id }, Retried: j.failures > 0 || j.mark.Streak != 0, Streak: j.mark.Streak, Started: w.startedAt, Took: now - w.startedAt,
+			Job: func() uint64 { return j.id }, Streak: j.mark.Streak, Started: w.startedAt, Took: now - w.startedAt,
 		})
 		w.finished, w.stopped = w.finished+1, false
 		c.finished++
 		return
 	}
 	failure := Failure{
-		Job: j.id, New: j.failures == 0, LastTry: j.failures == c.Tries-1, Urgent: j.urgent, TimedOut: c.TimesOut, Mark: j.mark,
+		Job: j.id, New: j.failures == 0, LastTry: j.failures == c.Tries-1, Urgent: j.urgent, Mark: j.mark,
 		Started: w.startedAt, Took: now - w.startedAt,
 	}
 	verdict := w.Failed(failure, func() *Census { return c.census(now, w.held) })
-	w.Witness(failure, func(unlessWaiting bool) *Tally {
-		if census := c.census(now, w.held); census.Waiting == 0 || !unlessWaiting {
-			return &Tally{census.Waiting + census.Claimed, census.Waiting + c.firstTries(), census.Parked}
-		}
-		return nil
-	})
 	w.stopped, w.freeAt, j.dueAt = w.Broken(), now+verdict.Pause, now+verdict.Delay
 	if verdict.Streak != 0 {
 		j.mark = Mark{verdict.Streak, now}
@@ -190,15 +183,6 @@ func (c *campaign) end(w *slot) {
 	}
 }
 
-func (c *campaign) firstTries() (running int64) {
-	for _, s := range c.slots {
-		if s.holding != nil && s.holding.failures == 0 {
-			running++
-		}
-	}
-	return running
-}
-
 func (c *campaign) census(now time.Duration, held int) *Census {
 	var delayed int64
 	for _, j := range c.bag {
@@ -215,14 +199,8 @@ func (c *campaign) census(now time.Duration, held int) *Census {
 func (c *campaign) outcome() map[string]int {
 	outcome := map[string]int{"finished": c.finished, "parked": len(c.parked)}
 	for _, w := range c.workers {
-		doubts, parked := w.Doubts(), c.ParkedBefore+int64(len(c.parked))
-		answeredFor := slices.DeleteFunc(slices.Clone(c.parked), func(j *job) bool { return !doubts.Jobs[j.id] })
-		switch {
-		case w.killed:
-		case w.stopped || w.Disproved(int64(len(c.bag)), parked):
+		if !w.killed && (w.stopped || w.Disproved(int64(len(c.bag)), c.ParkedBefore+int64(len(c.parked)))) {
 			outcome["stopped"]++
-		case len(answeredFor) > doubts.Tolerated || doubts.MostParked >= 0 && parked > doubts.MostParked:
-			outcome["doubting"]++
 		}
 	}
 	return outcome
@@ -242,63 +220,20 @@ func TestVerdicts(t *testing.T) {
 				for what, bounds := range s.Expect {
 					require.True(t, bounds[0] <= outcome[what] && outcome[what] <= bounds[1], "seed %d: %s is not within %v in %v", seed, what, bounds, outcome)
 				}
-				if slices.ContainsFunc(c.parked, func(j *job) bool { return !j.bad }) {
-					require.Positive(t, outcome["stopped"]+outcome["doubting"], "seed %d: healthy jobs were parked", seed)
-				}
 				require.LessOrEqual(t, c.healthyCharged, cmp.Or(s.MostCharged, trustedFailures*max(1, outcome["stopped"])), "seed %d", seed)
 			}
 		})
 	}
 }
 
-func TestOnlyAJobThatStartedLaterClearsAWorker(t *testing.T) {
-	finish := func(r *Record, started time.Duration) {
+func TestOnlyAJobThatStartedLaterIsEvidenceAgainstAFailedOne(t *testing.T) {
+	r := NewRecord(2)
+	finish := func(started time.Duration) {
 		r.Finished(Success{Job: func() uint64 { return 0 }, Started: started, Took: time.Hour})
 	}
-	fail := func(r *Record, f Failure) {
-		f.Job, f.New, f.Started = 1+f.Job, true, time.Minute
-		r.Failed(f, func() *Census { return nil })
-	}
-	r := NewRecord(2)
-	fail(r, Failure{})
-	finish(r, 0)
-	require.NotEmpty(t, r.Doubts().Jobs)
-	finish(r, time.Hour)
-	require.Empty(t, r.Doubts().Jobs)
-
-	for f, answered := range map[Failure]int{{}: 1, {Took: time.Hour}: 1, {Took: 2 * time.Hour}: 0, {Took: time.Hour, TimedOut: true}: 0} {
-		r := NewRecord(3)
-		finish(r, 2*time.Minute)
-		fail(r, f)
-		require.Empty(t, r.Doubts().Jobs, "the later job finished first, and then came %+v", f)
-		f.Job++
-		fail(r, f)
-		require.Len(t, r.Doubts().Jobs, answered, "one success was followed by %+v twice", f)
-	}
-}
-
-func TestNobodyAnswersForASlowJobThatWasOvertakenAndThenPassedOver(t *testing.T) {
-	first, second := NewRecord(64), NewRecord(64)
-	for _, r := range []*Record{first, second} {
-		r.Finished(Success{Job: func() uint64 { return 0 }, Started: time.Minute, Took: time.Second})
-	}
-	noCensus := func() *Census { return nil }
-	for job := range uint64(20) {
-		f := Failure{Job: 1 + job, New: true, Took: 2 * time.Minute}
-		if verdict := first.Failed(f, noCensus); !verdict.CostsTry {
-			f.Started = time.Hour
-			first.Failed(f, noCensus) // as before cluster version 3
-			f.Mark = Mark{verdict.Streak, time.Hour}
-			second.Failed(f, noCensus)
-		}
-	}
-	require.Equal(t, 20-trustedFailures, second.Streak())
-	require.Empty(t, first.Doubts().Jobs)
-	require.Empty(t, second.Doubts().Jobs)
-}
-
-func TestAJobThatADoubtedSlotPassesOverIsAnsweredFor(t *testing.T) {
-	r := NewRecord(2)
-	require.EqualValues(t, 7, r.FailedInSlot(Failure{Job: 1, New: true}, Verdict{Streak: 7}).Streak)
-	require.Equal(t, map[uint64]bool{1: true}, r.Doubts().Jobs)
+	require.EqualValues(t, 7, r.FailedInSlot(Failure{Job: 1, New: true, Started: time.Minute}, Verdict{Streak: 7}).Streak)
+	finish(0)
+	require.Empty(t, r.known)
+	finish(time.Hour)
+	require.Contains(t, r.known, uint64(1))
 }

@@ -7,19 +7,15 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/depth"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Config says what a loop works on, and how. Its caller has checked it.
 type Config struct {
-	// Stages are those that must be done for the campaign to be. The loop claims matches of the last.
-	Stages []*tuple.Pattern
-	// Pattern is the last stage, as values.
-	Pattern []any
-	Lease   wire.Lease
-	Reads   *claimed.ReadPlan
-	Handle  Handler
+	Campaign
+	Lease  wire.Lease
+	Reads  *claimed.ReadPlan
+	Handle Handler
 	// Prepare, unless it is nil, is called before a slot that has no job waits for one. An error ends the loop.
 	Prepare func(context.Context, *Slot) error
 	// Observe is told what becomes of each job, unless it is nil.

@@ -1,11 +1,14 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/client/campaign"
 	"github.com/shardline/shardline/internal/protocol/mismatch"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -18,38 +21,84 @@ const (
 	firstJobWait = 30 * time.Second
 	// firstJobPoll is how often it looks whether other workers have had one meanwhile.
 	firstJobPoll = time.Second
-	// firstClaimWait is how long a loop gives its own claims before it asks for the list of bags.
+	// firstClaimWait is how long a loop gives its own claims before it asks whether its pattern has had a job.
 	firstClaimWait = 100 * time.Millisecond
 )
 
 var errDone = errors.New("the campaign is over")
 
-// awaitDone returns nil once the campaign has begun and ended.
+// Campaign says when the work on a pattern is done.
+type Campaign struct {
+	// Stages are those that must be done for the campaign to be. A loop claims matches of the last.
+	Stages []*tuple.Pattern
+	// Pattern is the last stage, as values.
+	Pattern []any
+	// AllowParked makes parked jobs no error.
+	AllowParked bool
+}
+
+// awaitDone returns once the loop's campaign has begun and ended, whatever the cluster's trouble.
 func (l *loop) awaitDone(ctx context.Context) error {
-	deadline := time.Now().Add(firstJobWait)
+	w := newEndWatch(l.space, &l.Campaign, l.unclaimed, func(ctx context.Context, stage *tuple.Pattern) uint8 {
+		ctx, cancel := context.WithTimeout(ctx, censusWait) // a fleet's counts may be long searches
+		defer cancel()
+		return l.space.PastOf(ctx, stage)
+	})
+	pace.Sleep(l.unclaimed, firstClaimWait) // most loops get a job at once, and need not ask for their past
 	for {
-		// Only a wait that starts after the campaign has begun can tell its end from its beginning.
-		unbegun, past := l.stageNotBegun(ctx)
-		begun := unbegun == nil
-		expired := time.Now().After(deadline)
-		if err := l.insist(ctx, func() error { return l.space.Wait(ctx, l.Stages) }); l.spaceWasEmptied(err) {
-			continue
-		} else if err != nil {
+		if err := l.insist(ctx, func() error { return w.await(ctx) }); !l.spaceWasEmptied(err) {
 			return err
 		}
-		if unbegun == l.jobs && l.unclaimed.Err() != nil {
+	}
+}
+
+// AwaitCampaign is Wait with the checks of a loop that runs until done, for a caller that claims no job.
+func (s *Space) AwaitCampaign(ctx context.Context, c *Campaign) error {
+	return newEndWatch(s, c, ctx, s.pastOfPart).await(ctx)
+}
+
+// endWatch waits for a campaign to begin and end.
+type endWatch struct {
+	*Campaign
+	space *Space
+	// unclaimed ends when the watcher has claimed a job of the last stage, or has been stopped.
+	unclaimed context.Context
+	pastOf    func(context.Context, *tuple.Pattern) uint8
+	// pasts is what is known of each stage.
+	pasts    []uint8
+	deadline time.Time
+}
+
+func newEndWatch(s *Space, c *Campaign, unclaimed context.Context, pastOf func(context.Context, *tuple.Pattern) uint8) *endWatch {
+	return &endWatch{c, s, unclaimed, pastOf, make([]uint8, len(c.Stages)), time.Now().Add(firstJobWait)}
+}
+
+func (w *endWatch) await(ctx context.Context) error {
+	own := w.Stages[len(w.Stages)-1]
+	// Only a wait that starts after the campaign has begun can tell its end from its beginning.
+	unbegun, _ := w.stageNotBegun(ctx)
+	for {
+		expired := time.Now().After(w.deadline)
+		parked := w.space.Wait(ctx, w.Campaign)
+		if parked != nil && !errors.Is(parked, campaign.ErrParked) {
+			return parked
+		}
+		still, past := w.stageNotBegun(ctx)
+		if still != unbegun { // it began during the wait
+			unbegun = still
 			continue
 		}
-		switch err := l.insist(ctx, func() error { return l.space.CheckNoneLeft(ctx, l.Pattern, l.jobs) }); {
-		case err != nil || begun:
-			return err
+		// Parked jobs of an earlier stage may be why a later one has had none.
+		switch err := w.space.CheckNoneLeft(ctx, w.Pattern, own); {
+		case err != nil || unbegun == nil || expired && parked != nil:
+			return cmp.Or(err, parked)
 		case expired && past == wire.PastUnknown:
 			return fmt.Errorf("%w, or the cluster no longer knows of one: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
 		case expired && past == wire.PastNone:
 			return fmt.Errorf("%w: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
 		}
-		if unbegun == l.jobs {
-			pace.Sleep(l.unclaimed, firstJobPoll)
+		if unbegun == own {
+			pace.Sleep(w.unclaimed, firstJobPoll)
 		} else {
 			pace.Sleep(ctx, firstJobPoll)
 		}
@@ -58,47 +107,48 @@ func (l *loop) awaitDone(ctx context.Context) error {
 
 // stageNotBegun returns a stage that is not known to have had a job, or nil. It also returns what is
 // known of that stage, which is wire.PastUntold if the cluster did not answer.
-func (l *loop) stageNotBegun(ctx context.Context) (*tuple.Pattern, uint8) {
-	// Most loops get a job at once, and need not ask.
-	own := wire.PastSome
-	if pace.Sleep(l.unclaimed, firstClaimWait) {
-		own = l.space.PastOf(ctx, l.jobs)
+func (w *endWatch) stageNotBegun(ctx context.Context) (*tuple.Pattern, uint8) {
+	own := &w.pasts[len(w.pasts)-1]
+	if w.unclaimed.Err() != nil {
+		*own = wire.PastSome
 	}
-	for _, stage := range l.Stages[:len(l.Stages)-1] {
-		// Where the cluster cannot tell, the loop's own jobs speak for the stages that make them.
-		if past := l.space.PastOf(ctx, stage); past != wire.PastSome && (past != wire.PastUnknown || own != wire.PastSome) {
-			return stage, past
+	for i, stage := range slices.Backward(w.Stages) {
+		if w.pasts[i] != wire.PastSome {
+			w.pasts[i] = w.pastOf(ctx, stage)
 		}
 	}
-	if own != wire.PastSome {
-		return l.jobs, own
+	for i, past := range w.pasts {
+		// Where the cluster cannot tell, the last stage's jobs speak for the stages that make them.
+		if past != wire.PastSome && (past != wire.PastUnknown || *own != wire.PastSome) {
+			return w.Stages[i], past
+		}
 	}
 	return nil, wire.PastSome
 }
 
 // PastOf says whether a pattern has had a job, or returns wire.PastUntold if the cluster did not answer.
 func (s *Space) PastOf(ctx context.Context, stage *tuple.Pattern) uint8 {
-	ctx, cancel := context.WithTimeout(ctx, censusWait)
-	defer cancel()
 	switch counts, err := s.Call(ctx, &wire.Request{Op: wire.OpCount, Pattern: stage.Encoded}); {
 	case err != nil:
 		return wire.PastUntold
 	case counts.Count+counts.Claimed+counts.Parked > 0:
 		return wire.PastSome
-	case counts.Past != wire.PastUntold:
+	default:
 		return counts.Past
 	}
-	// Before cluster version 3, only the list of bags tells.
-	switch bags, space, err := s.listBags(ctx); {
-	case err != nil:
-		return wire.PastUntold
-	case mismatch.Served(bags, space, stage):
-		return wire.PastSome
-	case bags.Cut || len(bags.Missing) > 0:
-		return wire.PastUnknown
-	default:
-		return wire.PastNone
+}
+
+// pastOfPart is PastOf for a pattern that may name a part of what workers have claimed, such as one job.
+// The cluster keeps few values of finished jobs. Where it cannot tell, it is enough that the name and types have had a job.
+func (s *Space) pastOfPart(ctx context.Context, stage *tuple.Pattern) uint8 {
+	if past := s.PastOf(ctx, stage); past != wire.PastUnknown || !stage.Selective() {
+		return past
 	}
+	fields := slices.Clone(stage.Fields)
+	for i := 1; i < len(fields); i++ {
+		fields[i] = tuple.Field{Kind: fields[i].Kind, Wild: true}
+	}
+	return s.PastOf(ctx, tuple.MustParsePattern(tuple.AppendFields(nil, fields)))
 }
 
 // CheckNoneLeft returns [ErrJobsLeft] if a tuple is waiting that differs from a pattern only by int
@@ -121,12 +171,21 @@ func (s *Space) CheckNoneLeft(ctx context.Context, pattern []any, wanted *tuple.
 	return nil
 }
 
-// Wait returns once there has been an instant at which no stage had work.
-func (s *Space) Wait(ctx context.Context, stages []*tuple.Pattern) error {
-	request := wire.Request{Op: wire.OpWait, Pattern: stages[len(stages)-1].Encoded}
-	for _, earlier := range stages[:len(stages)-1] {
+// Wait returns once there has been an instant at which no stage had work. Parked jobs are then
+// a *[campaign.Parked], unless they are allowed.
+func (s *Space) Wait(ctx context.Context, c *Campaign) error {
+	last := len(c.Stages) - 1
+	request := wire.Request{Op: wire.OpWait, Pattern: c.Stages[last].Encoded}
+	for _, earlier := range c.Stages[:last] {
 		request.After = append(request.After, earlier.Encoded)
 	}
-	_, err := s.Call(ctx, &request)
+	if c.AllowParked {
+		_, err := s.Call(ctx, &request)
+		return err
+	}
+	parked, err := campaign.Wait(request, func(request *wire.Request) (wire.Reply, error) { return s.Call(ctx, request) })
+	if parked != nil {
+		return parked
+	}
 	return err
 }

@@ -67,7 +67,7 @@ func (l *loop) conclude(claim *claimed.Job, run jobRun, err error) (health.Verdi
 
 func (l *loop) noteSuccess(claim *claimed.Job, run jobRun) {
 	l.health.Finished(health.Success{
-		Job: func() uint64 { return hashJob(claim.Tuple) }, Retried: claim.Failures > 0 || claim.Streak != 0, Streak: claim.Streak, Started: run.started, Took: run.took,
+		Job: func() uint64 { return hashJob(claim.Tuple) }, Streak: claim.Streak, Started: run.started, Took: run.took,
 	})
 }
 

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"hash/maphash"
 	"os"
 	"strings"
 	"sync"
@@ -14,7 +12,6 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -51,7 +48,6 @@ func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdi
 	}
 	failure := l.noteFailure(claim, run, cause)
 	verdict := l.health.Failed(failure, l.census)
-	l.health.Witness(failure, l.tally)
 	if !verdict.CostsTry {
 		return verdict, l.passOver(claim, cause, verdict)
 	}
@@ -96,19 +92,14 @@ func (l *loop) noteFailure(claim *claimed.Job, run jobRun, cause error) health.F
 	l.lastFailure.Store(&cause)
 	markAge := l.space.Session.ClusterClock() - time.Duration(claim.PassedOver)*time.Millisecond
 	return health.Failure{
-		Job:      hashJob(claim.Tuple),
-		New:      claim.Failures == 0,
-		LastTry:  l.isLastTry(claim),
-		Urgent:   claim.Priority > 0,
-		TimedOut: errors.Is(cause, context.DeadlineExceeded),
-		Mark:     health.Mark{Streak: claim.Streak, At: clock() - markAge},
-		Started:  run.started,
-		Took:     run.took,
+		Job:     hashJob(claim.Tuple),
+		New:     claim.Failures == 0,
+		LastTry: l.isLastTry(claim),
+		Urgent:  claim.Priority > 0,
+		Mark:    health.Mark{Streak: claim.Streak, At: clock() - markAge},
+		Started: run.started,
+		Took:    run.took,
 	}
-}
-
-func (l *loop) count(ctx context.Context) (wire.Reply, error) {
-	return l.space.Call(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
 }
 
 // census counts the campaign's jobs, or returns nil.
@@ -117,7 +108,7 @@ func (l *loop) census() *health.Census {
 	defer cancel()
 	l.drain(ctx)
 	own := l.hold(0)
-	counts, err := l.count(ctx)
+	counts, err := l.space.Call(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
 	if err != nil {
 		return nil
 	}
@@ -125,36 +116,6 @@ func (l *loop) census() *health.Census {
 	c.Own = max(own, l.hold(0)) + int64(counts.Delayed)
 	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.othersWait(ctx)
 	return c
-}
-
-// tally counts the campaign, or returns nil. A count of a full bag may be a long search.
-func (l *loop) tally(unlessWaiting bool) *health.Tally {
-	ctx, cancel := context.WithTimeout(l.working, censusWait)
-	defer cancel()
-	if unlessWaiting {
-		if found, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded}); err != nil || found.Count > 0 {
-			return nil
-		}
-	}
-	counts, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
-	if err != nil {
-		return nil
-	}
-	t := &health.Tally{Left: int64(counts.Count + counts.Claimed), Fresh: int64(counts.Count), Parked: int64(counts.Parked)}
-	if t.Left < health.ManyJobs || t.Fresh >= health.ManyJobs {
-		return t
-	}
-	for request := (wire.Request{Op: wire.OpHeld, Pattern: l.jobs.Encoded}); ; {
-		page, _ := l.space.callAtOnce(ctx, &request) // a failure has no claims
-		for _, held := range page.Held {
-			if held.Failures == 0 && t.Fresh < health.ManyJobs {
-				t.Fresh++
-			}
-		}
-		if request.Cursor = page.Cursor; len(page.Cursor) == 0 || t.Fresh >= health.ManyJobs {
-			return t
-		}
-	}
 }
 
 // othersWait reports whether more claims are blocked on the loop's pattern than its own.
@@ -190,55 +151,18 @@ func (l *loop) obey(verdict health.Verdict) error {
 	return err
 }
 
-// checkRecord returns an error if the campaign is over only because the jobs that failed here were
-// done by others, or parked.
+// checkRecord returns an error if others have finished the jobs that failed here.
 func (l *loop) checkRecord() error {
 	if l.health.Disproved(0, 0) {
 		if c := l.census(); c != nil && l.health.Disproved(c.Waiting+c.Claimed, c.Parked) {
 			return l.brokenError()
 		}
 	}
-	var inDoubt bool
-	err := l.insist(l.working, func() (err error) {
-		inDoubt, err = l.endsInDoubt(l.health.Doubts())
-		return err
-	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("could not tell whether the jobs that failed here last are parked: %w", errcode.OfLaterStep(err))
-	case inDoubt:
-		return l.withLastFailure(", or the last jobs are bad: they failed one after another and are parked")
-	default:
-		return nil
-	}
-}
-
-func (l *loop) endsInDoubt(doubts health.Doubts) (bool, error) {
-	if doubts.MostParked >= 0 {
-		if counts, err := l.count(l.working); err != nil || int64(counts.Parked) > doubts.MostParked {
-			return true, err
-		}
-	}
-	if len(doubts.Jobs) <= doubts.Tolerated {
-		return false, nil
-	}
-	parked := 0
-	for job, err := range l.space.scan(l.working, wire.Parked, l.jobs.Encoded) {
-		if err == nil && doubts.Jobs[maphash.Bytes(jobSeed, job)] {
-			parked++
-		}
-		if err != nil || parked > doubts.Tolerated {
-			return true, err
-		}
-	}
-	return false, nil
+	return nil
 }
 
 func (l *loop) brokenError() error {
-	return l.withLastFailure(fmt.Sprintf(": it failed %d jobs in a row, and has left them for other workers", l.health.Streak()))
-}
-
-func (l *loop) withLastFailure(sequel string) error {
 	// The cause is kept as text, because its code would say something false about the loop.
-	return fmt.Errorf("%w%s. The last failure: %s", ErrWorkerBroken, sequel, (*l.lastFailure.Load()).Error())
+	return fmt.Errorf("%w: it failed %d jobs in a row, and has left them for other workers. The last failure: %s",
+		ErrWorkerBroken, l.health.Streak(), (*l.lastFailure.Load()).Error())
 }

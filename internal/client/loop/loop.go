@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardline/shardline/internal/client/campaign"
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/client/session"
@@ -168,6 +169,8 @@ func (l *loop) run(ctx context.Context) error {
 		return l.err
 	case errors.Is(cause, errDone):
 		return l.checkRecord()
+	case errors.Is(cause, campaign.ErrParked):
+		return cmp.Or(l.checkRecord(), cause)
 	case errors.Is(cause, ErrWorkerBroken):
 		return cause
 	case ctx.Err() != nil && l.UntilDone:

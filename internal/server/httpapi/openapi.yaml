@@ -489,7 +489,7 @@ paths:
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
-        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        "200": {description: Every job is finished or parked., content: {application/json: {schema: {$ref: "#/components/schemas/Waited"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/empty:
     parameters: [{$ref: "#/components/parameters/Space"}]
@@ -669,6 +669,12 @@ components:
         claimed: {type: integer}
         parked: {type: integer}
         delayed: {type: integer, description: The part of claimed that is not due yet.}
+    Waited:
+      type: object
+      additionalProperties: false
+      required: [parked]
+      properties:
+        parked: {type: integer, description: The parked jobs of the pattern and of each earlier stage. It is 0 only if every job is finished.}
     Page:
       type: object
       additionalProperties: false

@@ -52,7 +52,7 @@ var operations = map[string]operation{
 	"requeue":   {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, printer.replyRequeued},
 	"move":      {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyMoved},
 	"cancel":    {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples)}, printer.replyCancelled},
-	"wait":      {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyEmpty},
+	"wait":      {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyWaited},
 }
 
 func operationNames() string { return strings.Join(slices.Sorted(maps.Keys(operations)), ", ") }
@@ -105,6 +105,9 @@ func (o operation) serve(x *exchange) error {
 	}
 	if request.Area == wire.Delayed {
 		return o.serveCancel(ctx, x, request)
+	}
+	if o.op == wire.OpWait {
+		return o.serveWait(ctx, x, request)
 	}
 	if o.op == wire.OpTop {
 		return o.serveTop(ctx, x, request, strictTypes, newPrinter(exact))

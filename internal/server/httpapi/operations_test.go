@@ -134,6 +134,8 @@ func exerciseClaims(a *api) {
 	a.expect("renew", held+`}`, `{}`)
 	a.expect("fail", held+`,"error":"broken"}`, `{"parked":true}`)
 	a.expect("parked", `{`+anyJob+`}`, `{"cursor":null,"jobs":[{"tuple":["job",5],"failures":2,"error":"broken"}]}`)
+	a.expect("wait", `{`+anyJob+`}`, `{"parked":1}`)
+	a.expect("wait", `{"pattern":["later"],"after":[["job",5]]}`, `{"parked":1}`)
 	a.expect("requeue", `{`+anyJob+`}`, `{"requeued":1}`)
 
 	batch := decode[struct{ Claims []job }](a.t, a.ok("claim", `{`+anyJob+`,"max":9}`))
@@ -144,8 +146,8 @@ func exerciseClaims(a *api) {
 		a.expect("finish", held+`,"id":"finish","tuples":[["result",5]],
 			"updates":[{"kind":"add","pattern":["n",{"any":"int"}],"field":1,"delta":1,"initial":["n",0]}]}`, `{}`)
 	}
-	a.expect("wait", `{`+anyJob+`}`, `{}`)
-	a.expect("wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]]}`, `{}`)
+	a.expect("wait", `{`+anyJob+`}`, `{"parked":0}`)
+	a.expect("wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]]}`, `{"parked":0}`)
 	a.refused("POST", inDefault+"wait", `{`+anyJob+`,"after":[["result",{"any":"int"}]],"timeout_ms":20}`, 504, "timeout", "")
 	a.expect("inp", `{"pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)
 	a.expect("rd", `{"pattern":["n",{"any":"int"}]}`, `{"tuple":["n",1]}`)

@@ -75,7 +75,7 @@ func (u Uneven) run(ctx context.Context, b *bench) error {
 	r.watchers.Go(func() error { return b.drive(running, &r.phase, make(clients, b.Workers), r.supervise) })
 	r.watchers.Go(func() error {
 		defer end()
-		return b.control.Wait(running, screen.JobPattern)
+		return b.control.Wait(running, screen.JobPattern, shardline.AllowParked())
 	})
 	if err := r.watchers.Wait(); err != nil {
 		return err

@@ -75,7 +75,7 @@ func brokenFile(s *shell) {
 	s.fails(2, "--columns", "load", s.write("wide.csv", strings.Repeat("1,", 63)+"1"), "--as", "job")
 	s.prints("", "load", s.write("empty.csv", ""), "--as", "job")
 	s.counts(jobs, 0, 0, 0)
-	s.ok("wait", jobs)
+	s.finishAndWait(`("job", 1, "C")`)
 }
 
 func severalFiles(s *shell) {
@@ -157,7 +157,7 @@ func slowPipe(s *shell) {
 	slow := s.startPipedLoad().feed(rows(0, 2))
 	worker := s.start("work", jobs, "--until-done", "--json", "--", "true")
 	s.start("load", "--as", "job").feed(rows(10, 13)).exits(0)
-	s.ok("wait", `("other", ?int)`)
+	s.finishAndWait(`("other", 1)`)
 	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
 	slow.feed(rows(2, 4)).exits(0)
 	require.Contains(s, worker.exits(0), `"finished":7`)
@@ -208,7 +208,7 @@ func silentPipe(s *shell) {
 	s.fails(3, "timed out", "wait", jobs, "--timeout", "200ms")
 	slow.feed(exported(0, 3))
 	s.untilPrints(`"unfinished_loads":[{"as":"job","file":"stdin"}]`, "status", "--json")
-	s.ok("wait", `("other", ?int)`)
+	s.finishAndWait(`("other", 1)`)
 	slow.exits(0)
 	s.prints("3", "cancel", jobs)
 

@@ -136,7 +136,7 @@ func parking(s *shell) {
 	s.ok("out", `("job", 1, "a")`)
 	s.prints("", "fail", s.claim("--tries", "2"))
 	s.prints("parked", "fail", s.claim("--tries", "2"), "no\n\x1bway")
-	s.ok("wait", jobs)
+	s.fails(5, "parked", "wait", jobs)
 	s.prints(`("job", 1, "a") failed 2 times:`+"\n    no\n    \ufffdway", "parked", "list", jobs)
 	s.prints("1", "parked", "requeue", jobs)
 	s.counts(jobs, 1, 0, 0)

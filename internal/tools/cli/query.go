@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -46,34 +45,6 @@ func newScanCommand() *cobra.Command {
 				}
 			}
 			return nil
-		})
-	})
-}
-
-func newWaitCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "wait PATTERN",
-		Short: "Wait until no match is waiting, claimed, delayed or being loaded",
-		Long:  "Wait until the campaign is over: every match is finished or parked, and no load of them is unfinished.",
-	}
-	after := addAfterFlag(cmd)
-	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
-		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
-			defer flags.explainLater(cmd, pattern)()
-			if err := client.Wait(ctx, valuesOf(pattern.Encoded), shardline.After(*after...)); err != nil {
-				return err
-			}
-			parked, err := countParked(ctx, cmd, client, pattern)
-			if err != nil {
-				return err
-			}
-			switch err := client.CheckNoneLeft(ctx, valuesOf(pattern.Encoded)); {
-			case errors.Is(err, shardline.ErrJobsLeft):
-				return exitError{exitFailed, err}
-			case err != nil:
-				return err
-			}
-			return flags.report(cmd, map[string]int64{"parked": parked}, "")
 		})
 	})
 }

@@ -24,6 +24,7 @@ const (
 	exitRefused  = 2
 	exitNoAnswer = 3
 	exitFailed   = 4 // stopped after changing something, or a check failed
+	exitParked   = 5
 )
 
 // errorCodeFlag is for the Python library, which runs load and export and raises their errors as its own.

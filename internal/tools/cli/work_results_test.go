@@ -76,17 +76,17 @@ func otherShapes(s *shell) {
 	program := s.script(`printf 'result\t%s\t%s\n' $2 $3`)
 	work := func(flags ...string) string {
 		worker := s.start(append(append([]string{"work", jobs, "--until-done"}, flags...), "--", "sh", "-c", `"$0" job $2 ${3#=}`, program)...)
-		worker.exits(0)
+		worker.exits(5)
 		return worker.stderr.String()
 	}
 	s.ok("out", `("job", 1, "=-7.5")`, `("job", 2, "=n/a")`, `("job", 3, "=-7,5")`)
 	log := work()
 	require.Contains(s, log, `("result", 2, "n/a") has another shape`)
-	require.Contains(s, log, "1 job parked")
+	require.Contains(s, log, "parked jobs: 1 of")
 	s.ok("out", `("job", 4, "=-9.5")`)
 	require.Contains(s, work(), `the bag ("result", ?int, ?string) holds 1`)
 	s.ok("out", `("job", 5, "=-11")`, `("job", 6, "=n/a")`)
-	require.Contains(s, work("--results", `("result", ?int, ?float)`), "2 jobs parked")
+	require.Contains(s, work("--results", `("result", ?int, ?float)`), "parked jobs: 2 of")
 	s.prints(`("result", 5, -11.0)`, "rdp", `("result", 5, ?)`)
 }
 

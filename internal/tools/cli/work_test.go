@@ -58,10 +58,10 @@ chatter) echo docking;;
 flood) yes;;
 retry) [ "$SHARDLINE_FAILURES" = 1 ];;
 esac`)
-	s.prints(`{"finished":1,"failed":9,"parked":4,"released":0,"lost":0}`, "work", jobs, "--until-done", "--tries", "2", "--json", "--", program)
+	s.prints(`{"finished":1,"failed":9,"parked":4,"released":0,"lost":0}`, "work", jobs, "--until-done", "--allow-parked", "--tries", "2", "--json", "--", program)
 	waiter := s.start("wait", jobs, "--json")
-	require.JSONEq(s, `{"parked":4}`, waiter.exits(0))
-	require.Contains(s, waiter.stderr.String(), "4 jobs parked")
+	require.JSONEq(s, `{"parked":4}`, waiter.exits(5))
+	require.Contains(s, waiter.stderr.String(), "parked jobs: 4 of")
 	s.prints(`("result", 5)`, "scan", `("result", ?int)`)
 	for id, cause := range map[int]string{1: `(?s)exit status 7.*4999\s+5000$`, 2: "line 2 of its output", 3: "printed more than", 4: "holds a NUL"} {
 		require.Regexp(s, cause, s.ok("parked", "list", fmt.Sprintf(`("job", %d, ?string)`, id)))
@@ -80,7 +80,7 @@ func (s *shell) watchStubborn() *process {
 
 func timeLimit(s *shell) {
 	child := s.watchStubborn()
-	s.ok("work", jobs, "--until-done", "--tries", "1", "--time-limit", "2s", "--", s.script(stubborn))
+	s.ok("work", jobs, "--until-done", "--allow-parked", "--tries", "1", "--time-limit", "2s", "--", s.script(stubborn))
 	require.Contains(s, s.ok("parked", "list", jobs), "time limit of 2s")
 	child.exits(0)
 }

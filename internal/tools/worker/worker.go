@@ -107,7 +107,11 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error
 	err = client.Work(ctx, c.Pattern, handle, append(slices.Clip(c.Options), observer)...)
 	w.widened.Range(func(job, _ any) bool { w.endWidening(job); return true }) // those that an error left unreported
 	w.compareShapes(ending, client)
-	return w.totals, cmp.Or(err, w.merger.Settle(ending), w.columns.failure())
+	ownErr := cmp.Or(w.merger.Settle(ending), w.columns.failure())
+	if errors.Is(err, shardline.ErrParked) { // that must not hide an error of this worker
+		return w.totals, cmp.Or(ownErr, err)
+	}
+	return w.totals, cmp.Or(err, ownErr)
 }
 
 // compareShapes logs the results of other workers that have another shape. It is only a hint, so it keeps its own errors.

@@ -208,6 +208,7 @@ class Space:
         self,
         *pattern: object,
         until_done: bool = False,
+        allow_parked: bool = False,
         after: Stages = (),
         idle_timeout: float | None = None,
         limit: int | None = None,
@@ -219,7 +220,7 @@ class Space:
     ) -> AsyncGenerator[Job, None]:
         terms = lease_terms(lease, max_age, tries)
         options = check_options(
-            self.name, pattern, terms, reads, limit, idle_timeout, until_done, after
+            self.name, pattern, terms, reads, limit, idle_timeout, until_done, after, allow_parked
         )
         loop, hand_over = JobLoop(options, keep_going), HandOver()
         try:
@@ -243,6 +244,7 @@ class Space:
         on_finish: Callable[[Finish], object] | None = None,
         stop_event: Event | None = None,
         until_done: bool = False,
+        allow_parked: bool = False,
         after: Stages = (),
         idle_timeout: float | None = None,
         limit: int | None = None,
@@ -256,7 +258,7 @@ class Space:
 
         terms = lease_terms(lease, max_age, tries)
         options = check_options(
-            self.name, pattern, terms, reads, limit, idle_timeout, until_done, after
+            self.name, pattern, terms, reads, limit, idle_timeout, until_done, after, allow_parked
         )
         settings = check_settings(
             function,
@@ -347,9 +349,13 @@ class Space:
         return await self._drive(operations.cancel(self.name, pattern, timeout))
 
     async def wait(
-        self, *pattern: object, after: Stages = (), timeout: float | None = None
+        self,
+        *pattern: object,
+        after: Stages = (),
+        allow_parked: bool = False,
+        timeout: float | None = None,
     ) -> None:
-        await self._drive(campaign.wait(self.name, pattern, after, timeout))
+        await self._drive(campaign.wait(self.name, pattern, after, allow_parked, timeout))
 
     def space(self, name: str) -> Space:
         return Space(self._client, name)

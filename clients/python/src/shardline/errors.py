@@ -122,7 +122,13 @@ class OutcomeUnknown(ShardlineError):
 
 
 class LoopError(ShardlineError):
-    """A loop of jobs stopped although its campaign is not done. No node sends these."""
+    """A loop or a wait ended although not every job is done. No node sends these."""
+
+
+class Parked(LoopError):
+    """The campaign is over, but some of its jobs are parked. `allow_parked=True` accepts that."""
+
+    code = "parked"
 
 
 class WorkerFailing(LoopError):

@@ -71,7 +71,7 @@ func TestJobThatKillsItsWorkersIsParked(t *testing.T) {
 		require.NotEmpty(t, claim.ID()) // so that Close only hangs up, as a death does
 		require.NoError(t, worker.Close())
 	}
-	require.NoError(t, c.client.Wait(c.within(limits.MinLease+verdict.Bound), anyJob))
+	require.ErrorIs(t, c.client.Wait(c.within(limits.MinLease+verdict.Bound), anyJob), shardline.ErrParked)
 	c.CutPower(c.Members...)
 	c.Mend()
 	c.out("job", 2)

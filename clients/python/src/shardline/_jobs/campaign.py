@@ -5,19 +5,17 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
 from .._log import warn
 from .._requests import operations
-from .._requests.fields import as_fields, decode_pattern, encode_pattern
-from .._requests.held import Listing
+from .._requests.fields import as_fields, encode_pattern
 from .._requests.operations import Counts, Fields, new_call
 from .._transport import wire
 from .._transport.call import Steps, ignore, seconds
 from .._transport.wire import Message
-from ..errors import Invalid, JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout, Unfinished
+from ..errors import Invalid, JobsLeft, NoJobs, NoSpace, Parked, ShardlineError, Timeout, Unfinished
 from . import claims, survey
 from .claims import Claimed
 from .reads import Reads
@@ -43,6 +41,7 @@ class Options(NamedTuple):
     until_done: bool
     # The patterns of earlier stages.
     after: list[bytes]
+    allow_parked: bool
 
     @property
     def patience(self) -> float | None:
@@ -61,6 +60,7 @@ def check_options(
     idle_timeout: float | None,
     until_done: bool,
     after: Stages,
+    allow_parked: bool,
 ) -> Options:
     if after and not until_done:
         raise Invalid("after= says when the loop is done, so it needs until_done=True")
@@ -73,14 +73,44 @@ def check_options(
         None if idle_timeout is None else seconds("idle_timeout", idle_timeout),
         until_done,
         _encode_stages(after),
+        allow_parked,
     )
 
 
-def wait(space: str, pattern: Fields, after: Stages, timeout: float | None) -> Steps[None]:
+def wait(
+    space: str, pattern: Fields, after: Stages, allow_parked: bool, timeout: float | None
+) -> Steps[None]:
     """Return once no match is left, and no earlier stage could make one."""
-    call = new_call(space, _wait_request(_encode_stages(after), encode_pattern(pattern)), ignore)
-    call.timeout = None if timeout is None else seconds("timeout", timeout)
-    yield call
+    earlier, last = _encode_stages(after), encode_pattern(pattern)
+    deadline = math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
+    while True:
+        call = new_call(space, _wait_request(earlier, last), ignore)
+        call.timeout = _seconds_until(deadline)
+        yield call
+        if allow_parked or (yield from _is_all_finished(space, [*earlier, last], deadline)):
+            return
+
+
+def _is_all_finished(space: str, stages: list[bytes], deadline: float = math.inf) -> Steps[bool]:
+    """After a wait, raise Parked if a stage has parked jobs.
+
+    Return False if one has work again, since that may be parked jobs which were just requeued.
+    """
+    parked, work = {}, 0
+    for stage in dict.fromkeys(stages):
+        call = survey.count(space, stage)
+        call.timeout = _seconds_until(deadline)
+        counts: Counts = yield call
+        work += counts.waiting + counts.claimed
+        if counts.parked:
+            parked[stage] = counts.parked
+    if parked:
+        listed = ", ".join(f"{jobs} of {survey.describe(stage)}" for stage, jobs in parked.items())
+        raise Parked(
+            f"the campaign ended with parked jobs: {listed}; "
+            "`space.parked` gives their errors, and allow_parked=True accepts them"
+        )
+    return not work
 
 
 def _wait_request(after: list[bytes], pattern: bytes) -> Message:
@@ -108,6 +138,8 @@ class Campaign:
         self._not_idle_before = -math.inf
         # Whether the last claim ended because all stages had begun and run out.
         self._has_seen_end = False
+        # What the loop must raise for the jobs that were parked then.
+        self.parked: Parked | None = None
 
     def expect_job_in(self, delay: float) -> None:
         """Keep the loop from counting as idle while a job that failed in it is delayed."""
@@ -124,6 +156,8 @@ class Campaign:
         while True:
             try:
                 granted = yield from self._claim_while_busy(most, terms, idle_at)
+                if not (granted or (yield from self._confirm_end())):
+                    continue
             except Timeout:
                 return []
             except WAITS:
@@ -156,13 +190,23 @@ class Campaign:
         call.timeout = _seconds_until(idle_at)
         return claims.without_stale_reads((yield call), asked_at)
 
+    def _confirm_end(self) -> Steps[bool]:
+        """Look for parked jobs once all stages have run out. Return False if work has come."""
+        options, self.parked = self.options, None
+        look = partial(_is_all_finished, options.space, [*options.after, options.pattern])
+        try:
+            return options.allow_parked or (yield from insist(look))
+        except Parked as parked:
+            self.parked = parked
+            return True
+
     def check_end(self) -> Steps[Counts | None]:
         """Raise if the campaign is not really done, and log how many jobs are parked."""
         yield from self._refuse_twins()
         if self.options.until_done and not self._has_seen_end:
             raise Unfinished("no job came within idle_timeout, but the campaign is not done")
         counts = yield from self.count()
-        if counts is not None and counts.parked:
+        if counts is not None and counts.parked and not self.parked:
             pattern = survey.describe(self.options.pattern)
             warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
         return counts
@@ -176,28 +220,6 @@ class Campaign:
         except ShardlineError:
             return None
         return counts
-
-    def count_unless_waiting(self) -> Steps[Counts | None]:
-        """Return None if a job is waiting, since a count of a full bag may be a long search."""
-        call = new_call(self.options.space, {"op": wire.RDP, "pattern": self.options.pattern}, dict)
-        call.timeout = COUNT_SECONDS
-        try:
-            found = yield call
-        except ShardlineError:
-            return None
-        return None if found.get("count") else (yield from self.count())
-
-    def count_fresh(self, counts: Counts, enough: int) -> Steps[int]:
-        """Count the jobs that wait or are claimed for a first try, until there are enough."""
-        fresh = counts.waiting
-        listing = Listing(self.options.space, decode_pattern(self.options.pattern))
-        with suppress(ShardlineError):
-            while fresh < enough <= counts.waiting + counts.claimed and not listing.done:
-                call = listing.next_page()
-                call.timeout = COUNT_SECONDS
-                page = yield call
-                fresh += sum(job.tries == 1 for job in page)
-        return fresh
 
     def _await_first_jobs(self) -> Steps[None]:
         """Note which stages have begun. If one has not, pause."""
@@ -213,7 +235,8 @@ class Campaign:
         if expired:
             is_sure = pasts[self._unbegun[0]] is not None
             past = "none ever has" if is_sure else "the cluster knows of none that ever has"
-            raise NoJobs(
+            # Parked jobs of an earlier stage may be why a later one has had none.
+            raise self.parked or NoJobs(
                 f"no job matched {survey.describe(self._unbegun[0])} in the space "
                 f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and {past}; "
                 "check its values, and compare its types with the bags of `shardline status`"

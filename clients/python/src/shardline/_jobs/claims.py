@@ -80,16 +80,12 @@ class Claimed(NamedTuple):
 
     @property
     def identity(self) -> int:
-        return identity_of(self.space, self.fields)
+        """The same for equal tuples, and different for 1, 1.0 and True."""
+        return hash((self.space, repr(self.fields)))
 
     @property
     def is_suspect(self) -> bool:
         return self.losses >= _SUSPECT_LOSSES
-
-
-def identity_of(space: int, fields: Tuple) -> int:
-    """The same for equal tuples, and different for 1, 1.0 and True."""
-    return hash((space, repr(fields)))
 
 
 def wanted(pattern: bytes, limit: int, terms: Message, reads: Reads | None) -> Message:

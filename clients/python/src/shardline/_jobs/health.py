@@ -15,7 +15,7 @@ from .._requests.operations import Counts
 from .evidence import Evidence, Failure, new_streak_id
 
 # A worker is believed until it has failed this many new jobs in a row.
-TRUSTED_FAILURES = 3
+_TRUSTED_FAILURES = 3
 # It is broken once others have finished this many of the jobs that it failed.
 _DISPROOFS = 8
 _FIRST_ALLOWANCE, _BASE_ALLOWANCE, _RUNS_PER_ALLOWED_JOB = 7, 100, 10
@@ -24,8 +24,6 @@ _MOST_PASSED_OVER = 1000
 _FIRST_STALL_SECONDS, _STALL_SECONDS = 60.0, 5.0
 _PAUSE_SECONDS, _REPEAT_PAUSE_SECONDS = 0.025, 1.0
 _QUICK_SECONDS = 1.0
-# The fewest jobs that are more than a campaign's few bad last ones.
-MANY_JOBS = _FIRST_ALLOWANCE + 1
 
 
 class Verdict(enum.Enum):
@@ -49,9 +47,8 @@ class Doubt(NamedTuple):
 class Health:
     """One worker's record. Its streak is the jobs that it has failed since it last finished one."""
 
-    def __init__(self, jobs_at_once: int, is_serial: bool = False) -> None:
-        """A serial worker's jobs never overlap, though the times given for their starts may."""
-        self._jobs_at_once, self._is_serial = jobs_at_once, is_serial
+    def __init__(self, jobs_at_once: int) -> None:
+        self._jobs_at_once = jobs_at_once
         self._runs = 0
         self._runs_at_last_finish = 0
         self._longest_run = 0.0
@@ -64,8 +61,6 @@ class Health:
         self._new_jobs = 0
         # How many of its jobs were known, and so say nothing against the worker.
         self._known_jobs = 0
-        # How many of its other new jobs the worker does not answer for.
-        self._excused = 0
         # The failures of known jobs, and those that set a job aside.
         self._uncounted = 0
         # How many jobs are known to have been parked before it began.
@@ -81,13 +76,11 @@ class Health:
     def remembers_failures(self) -> bool:
         return bool(self.streak or self.evidence.known or self.evidence.strangers)
 
-    def note_finish(
-        self, started_at: float, seconds: float, job: Hashable, streak: int, failures: int
-    ) -> None:
+    def note_finish(self, started_at: float, seconds: float, job: Hashable, streak: int) -> None:
         """The job matters only if the worker `remembers_failures`. The streak passed it over."""
         self._note_run(seconds)
         self._runs_at_last_finish = self._runs
-        self.evidence.note_success(started_at, seconds, job, streak, failures)
+        self.evidence.note_success(started_at, seconds, job, streak)
         if not (self.streak or self._delays):
             return
         for failed in self._delays.keys() & self.evidence.known.keys():
@@ -99,7 +92,7 @@ class Health:
         self._note_run(failure.seconds)
         self.streak[failure.job] += 1
         times = self.streak[failure.job]
-        trusted = self._new_jobs < TRUSTED_FAILURES
+        trusted = self._new_jobs < _TRUSTED_FAILURES
         by_rule_1 = trusted and self._has_finished
         by_rule_2 = trusted and failure.is_new and not failure.is_last_try
         is_known = self.evidence.note_failure(failure)
@@ -108,17 +101,15 @@ class Health:
         if times == 1:
             self._pass_seconds += failure.seconds + _PAUSE_SECONDS * self._jobs_at_once
             self._known_jobs += is_known
-            if failure.is_new and not is_known:
-                self._excused += not self.evidence.strangers[failure.job].is_answered_for
         # Equal tuples are different jobs if each was new and cost a try.
         self._new_jobs += failure.is_new and (charged or by_rule_1 or times == 1)
         if charged:
-            self._charge(failure, is_last_resort=False)
+            self._charge(failure)
         return None if charged else Doubt(times, by_rule_1, failure)
 
-    def _charge(self, failure: Failure, is_last_resort: bool = True) -> Verdict:
+    def _charge(self, failure: Failure) -> Verdict:
         if failure.is_last_try:
-            self.evidence.note_parked(failure.job, self.streak_id, is_last_resort)
+            self.evidence.note_parked(failure.job, self.streak_id)
         return Verdict.CHARGE
 
     def judge(
@@ -168,55 +159,6 @@ class Health:
         """How long a failed job is set aside, so that jobs of lower priority get through."""
         known = self.evidence.known.get(job)
         return self._delays.get(job) or (known.delay_seconds if known else 0.0)
-
-    def needs_tally(self, failure: Failure) -> bool:
-        """Whether `note_tally` should follow a failure, unless `spares_a_full_bag` forbids it."""
-        stranger = self.evidence.strangers.get(failure.job)
-        # A worker that has finished nothing cannot tell whether a run lingered. But it parks no job
-        # while many are left.
-        ran_alone = self._is_serial or self.evidence.last_end <= failure.started_at
-        is_usual = self._has_finished and ran_alone and not self.evidence.has_lingered(failure)
-        is_telling = is_usual or self._unexcused >= TRUSTED_FAILURES
-        is_first = failure.is_new and self.streak[failure.job] == 1
-        is_answered_for = stranger is not None and stranger.is_answered_for
-        return is_first and is_telling and is_answered_for and self._unexcused < MANY_JOBS
-
-    @property
-    def _unexcused(self) -> int:
-        return self._new_jobs - self._excused
-
-    @property
-    def spares_a_full_bag(self) -> bool:
-        return len(self.streak) < TRUSTED_FAILURES
-
-    def note_tally(self, job: Hashable, counts: Counts, fresh: int) -> None:
-        """Prepare to find a fault that costs each worker only a few jobs.
-
-        It is one if many jobs are fresh and nobody finishes another, or if this worker doubts
-        itself and many are parked from now on. Fresh jobs wait, or are claimed for a first try.
-        """
-        stranger = self.evidence.strangers.get(job)
-        if stranger is None or counts.waiting + counts.claimed < MANY_JOBS:
-            return
-        if self._unexcused >= TRUSTED_FAILURES:
-            stranger.most_parked_if_doubted = counts.parked + _FIRST_ALLOWANCE
-        elif fresh >= MANY_JOBS:
-            stranger.most_parked = sum(counts) - 1
-
-    @property
-    def tolerated(self) -> int:
-        """How many of the jobs that the worker answers for may be parked at the campaign's end."""
-        earned = 0 if self.evidence.parked_in_faults() else self.evidence.finished
-        return min(_FIRST_ALLOWANCE, max(earned, TRUSTED_FAILURES - 1))
-
-    @property
-    def most_parked(self) -> float:
-        """How many jobs may be parked in all at the campaign's end."""
-        strangers = self.evidence.strangers.values()
-        limits = [stranger.most_parked for stranger in strangers]
-        if sum(stranger.is_answered_for for stranger in strangers) >= TRUSTED_FAILURES:
-            limits += [stranger.most_parked_if_doubted for stranger in strangers]
-        return min(limits, default=math.inf)
 
     def is_disproved(self, counts: Counts, uncounted: int = 0) -> bool:
         """Rule 3: other workers have finished jobs that this one failed."""
@@ -296,7 +238,7 @@ class Slots:
     def note_success(self, slot: int, seconds: float, job: Hashable) -> None:
         self.streaks.pop(slot, None)
         for streak in self.streaks.values():
-            if len(streak.jobs) >= TRUSTED_FAILURES:
+            if len(streak.jobs) >= _TRUSTED_FAILURES:
                 streak.is_outdone = True
                 streak.quick_seconds = max(streak.quick_seconds, _QUICK_SECONDS, 2 * seconds)
                 if streak.jobs.get(job):

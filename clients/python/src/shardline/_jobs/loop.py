@@ -80,8 +80,6 @@ class JobLoop:
             granted = self._resume() or (yield from self._campaign.claim(1, self._terms))
             if not granted:
                 yield from self._judge.check_end()
-                passed_on = self._comebacks
-                yield from self._judge.check_passed_on(passed_on.last_new, passed_on.parked_before)
                 break
             job = new_job(granted[0], self)
             if not self._start_at_once(job):
@@ -203,7 +201,6 @@ class JobLoop:
         seconds = time.monotonic() - job._started_at
         failure = self._judge.describe(job._claimed, job._started_at, seconds, reason)
         doubt = self._judge.note_failure(failure)
-        yield from self._judge.witness(failure)
         if doubt is None or (is_first and may_end_loop):
             return Verdict.CHARGE
         verdict, pause = yield from self._judge.weigh(doubt, self._count_held)

@@ -1,19 +1,17 @@
 """Finds a broken pool behind a `jobs` loop, which never hears how the jobs that it passes on end.
 
-Such a pool hands every job back at no cost, and the loop would claim them again for ever. If it
-breaks near the campaign's end, it parks the last jobs instead.
+Such a pool hands every job back at no cost, and the loop would claim them again for ever.
 """
 
 from __future__ import annotations
 
 import time
-from collections import Counter, deque
+from collections import Counter
 
 from .._transport.call import Steps
 from . import survey
 from .campaign import COUNT_SECONDS, Campaign
 from .claims import Claimed
-from .health import MANY_JOBS, TRUSTED_FAILURES
 
 # This outlasts the wait of the pool's processes, after which they would park bad jobs.
 STALL_SECONDS = 75.0
@@ -28,22 +26,11 @@ class Comebacks:
         self._came_back = 0
         self._ended: int | None = None
         self._look_at = 0.0
-        # The latest jobs that had never failed, since one last ended in the loop's own process.
-        self.last_new: deque[Claimed] = deque(maxlen=MANY_JOBS)
-        # How many jobs were parked before there were enough of those to doubt.
-        self.parked_before = 0
-        self._has_counted = False
 
     def note_grant(self, job: Claimed) -> Steps[bool]:
         """Return whether every job that is left has come back, while none has ended for long."""
         key = _key(job)
         self._grants[key] += 1
-        if self._grants[key] == 1 and not (job.failures or job.streak):
-            self.last_new.append(job)
-        if len(self.last_new) == TRUSTED_FAILURES and not self._has_counted:
-            self._has_counted = True
-            if counts := (yield from self._campaign.count()):
-                self.parked_before = counts.parked
         self._came_back += self._grants[key] == 2
         if len(self._grants) > _REMEMBERED_JOBS:
             self._forget()
@@ -60,7 +47,6 @@ class Comebacks:
 
     def note_own_end(self, job: Claimed) -> None:
         """A job that ends in the loop's own process is for `Health` to judge."""
-        self.last_new.clear()
         if self._grants:
             self._grants.pop(_key(job), None)
 

@@ -18,7 +18,6 @@ from .._transport.call import Call, Steps
 from ..errors import ShardlineError
 
 _NUMBERS = (int, float)
-_JOB_STATES = ("waiting", "claimed", "done", "parked", "removed", "dropped")
 # The sure answers of a count to whether a pattern has had a job.
 _PASTS = {1: False, 3: True}
 # Each whole number in a pattern doubles the scans, so later ones are left open instead.
@@ -35,23 +34,16 @@ def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
     if not any(_kind(field) in _NUMBERS for field in wanted):
         return None
     for loosened in itertools.product(*_spellings(wanted)):
-        twin = yield from _find(space, loosened, wire.WAITING, partial(_is_twin, wanted))
+        twin = yield from _find(space, loosened, partial(_is_twin, wanted))
         if twin is not None:
             return twin
     return None
 
 
-def find_parked(space: str, pattern: bytes, fits: Callable[[Tuple], bool]) -> Steps[Tuple | None]:
-    """Return a parked job that fits."""
-    return _find(space, decode_pattern(pattern), wire.PARKED, fits)
-
-
-def _find(
-    space: str, pattern: Fields, area: int, fits: Callable[[Tuple], bool]
-) -> Steps[Tuple | None]:
+def _find(space: str, pattern: Fields, fits: Callable[[Tuple], bool]) -> Steps[Tuple | None]:
     cursor: bytes | None = b""
     while cursor is not None:
-        call = operations.scan(space, pattern, area)
+        call = operations.scan(space, pattern, wire.WAITING)
         if cursor:
             call.request["cursor"] = cursor
         page = yield call
@@ -74,15 +66,7 @@ def _has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
     reply = yield operations.new_call(space, {"op": wire.COUNT, "pattern": pattern}, dict)
     if any(operations.counts(reply)):
         return True
-    if "past" in reply:
-        return _PASTS.get(reply["past"])
-    # Before cluster version 3, only the list of bags tells.
-    space_id, listing = yield from _list_bags(space)
-    if any(
-        bag.get(state) for bag in _bags_of(space_id, [pattern], listing) for state in _JOB_STATES
-    ):
-        return True
-    return None if listing.get("cut") or listing.get("missing") else False
+    return _PASTS.get(reply.get("past"))
 
 
 def count_ended(space: str, pattern: bytes, timeout: float) -> Steps[int | None]:

@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Callable, Coroutine
 
 from .._jobs import blame
-from .._jobs.evidence import Failure
 from .._jobs.health import Doubt, Slots, Verdict
 from .._jobs.judge import Judge
 from .._transport import wire
@@ -48,7 +47,7 @@ class Failures:
 
     def fail(self, job: Held, reason: str) -> None:
         self._warn(job, f"failed: {reason}")
-        failure = self._judge.describe(job.claimed, job.turn_at, job.seconds, reason, job.timed_out)
+        failure = self._judge.describe(job.claimed, job.turn_at, job.seconds, reason)
         against_slot = self._slots.note_failure(
             job.seat, job.seconds, failure.job, failure.is_urgent
         )
@@ -65,7 +64,7 @@ class Failures:
             return
         doubt = self._judge.note_failure(failure)
         if doubt is None:
-            self._tasks.spawn(self._witness_and_charge(job, reason, failure))
+            self._tasks.spawn(self._charge(job, reason))
         else:
             self._rest()
             self._tasks.spawn(self._weigh(job, reason, doubt))
@@ -88,7 +87,6 @@ class Failures:
 
     async def _weigh(self, job: Held, reason: str, doubt: Doubt) -> None:
         finisher = self._finisher
-        await self._tasks.drive(self._judge.witness(doubt.failure))
         steps = self._judge.weigh(doubt, lambda: len(finisher.held) + finisher.asked)
         verdict, pause = await self._tasks.drive(steps)
         if verdict is Verdict.CHARGE:
@@ -96,10 +94,6 @@ class Failures:
             self._tasks.spawn(self._charge(job, reason))
         else:
             await self._pass_over(job, pause)
-
-    async def _witness_and_charge(self, job: Held, reason: str, failure: Failure) -> None:
-        await self._tasks.drive(self._judge.witness(failure))
-        await self._charge(job, reason)
 
     async def _charge(self, job: Held, reason: str) -> None:
         if job.had_program and not await self._tasks.sleep(SIGNAL_SKEW):

@@ -1,0 +1,69 @@
+// Package campaign waits for the end of a campaign, and tells whether it left jobs parked. It needs
+// only waits and counts, so it gives the same answer through a node of any release.
+package campaign
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Call runs a request, and leaves the ID of its space in it.
+type Call func(*wire.Request) (wire.Reply, error)
+
+// Wait runs a wait, and returns the jobs that are parked at its end, or nil if none is.
+//
+// They are counted after the wait, so someone may have requeued them in between. A count that finds
+// work but nothing parked therefore proves nothing, and the wait begins again.
+func Wait(wait wire.Request, call Call) (*Parked, error) {
+	stages := slices.Concat(wait.After, [][]byte{wait.Pattern})
+	slices.SortFunc(stages, bytes.Compare)
+	stages = slices.CompactFunc(stages, bytes.Equal)
+	for {
+		if _, err := call(&wait); err != nil {
+			return nil, err
+		}
+		var parked Parked
+		var work uint64
+		for _, stage := range stages {
+			counts, err := call(&wire.Request{Op: wire.OpCount, Space: wait.Space, Pattern: stage})
+			if err != nil {
+				return nil, err
+			}
+			if work += counts.Count + counts.Claimed; counts.Parked > 0 {
+				parked.Jobs += counts.Parked
+				parked.stages = append(parked.stages, fmt.Sprintf("%d of %s", counts.Parked, notation.Text(stage)))
+			}
+		}
+		switch {
+		case parked.Jobs > 0:
+			return &parked, nil
+		case work == 0:
+			return nil, nil
+		}
+	}
+}
+
+// ErrParked is what a [Parked] is for [errors.Is].
+var ErrParked = errors.New("the campaign ended with parked jobs")
+
+// Parked is the error of a campaign that ended with parked jobs.
+type Parked struct {
+	// Jobs adds up those of all the stages.
+	Jobs   uint64
+	stages []string
+}
+
+// Summary says what is parked. The remedy is left to the caller, since each interface has its own names for it.
+func (p *Parked) Summary() string { return ErrParked.Error() + ": " + strings.Join(p.stages, ", ") }
+
+func (p *Parked) Error() string {
+	return p.Summary() + ". ScanParked gives their errors, and AllowParked accepts them"
+}
+
+func (p *Parked) Unwrap() error { return ErrParked }

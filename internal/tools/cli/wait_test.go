@@ -1,0 +1,62 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWait(t *testing.T) {
+	runAll(t, map[string]func(*shell){"parked jobs": parkedJobsFail, "misspelt": misspeltWait, "early": waitBeforeFirstJob, "part": waitForAPart})
+}
+
+// finishAndWait runs a campaign of one job, and checks that nothing holds up its wait.
+func (s *shell) finishAndWait(job string) {
+	s.ok("out", job)
+	s.ok("in", job)
+	s.ok("wait", job)
+}
+
+// A licence expires after 13 of 20 jobs.
+func parkedJobsFail(s *shell) {
+	const pattern = `("job", ?int)`
+	s.start("out", "-").feed(numbered(`("job", %d)`+"\n", 0, 20)).exits(0)
+	s.start("work", pattern, "--until-done", "--tries", "2", "--", s.script(`[ $2 -lt 13 ]`)).exits(5)
+	s.counts(pattern, 0, 0, 7)
+	s.fails(5, "--allow-parked", "wait", pattern)
+	s.ok("work", pattern, "--until-done", "--allow-parked", "--", "true")
+	s.prints(`{"parked":7}`, "wait", pattern, "--allow-parked", "--json")
+	s.finishAndWait(`("later", 1)`)
+	s.fails(5, `7 of ("job", ?int)`, "wait", `("later", ?int)`, "--after", pattern)
+}
+
+// Each of these waits half a minute for a first job.
+func misspeltWait(s *shell) {
+	s.ok("out", `("job", 1, "kras")`)
+	s.ok("work", jobs, "--until-done", "--", "true")
+	for _, waiter := range []*process{
+		s.start("wait", `("jobs", ?int, ?string)`),
+		s.start("wait", `("jobs", ?int>0, ?string)`),
+		s.start("wait", `("job", ?int)`),
+		s.start("wait", `("job", ?int, "KRAS")`),
+		s.start("wait", jobs, "--after", `("dok", ?int)`),
+	} {
+		waiter.exits(1)
+		require.Contains(s, waiter.stderr.String(), "has never had a job")
+	}
+}
+
+func waitBeforeFirstJob(s *shell) {
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "300ms")
+	waiter := s.start("wait", jobs)
+	s.finishAndWait(`("job", 1, "C")`)
+	waiter.exits(0)
+}
+
+// The cluster remembers fewer values than these jobs have.
+func waitForAPart(s *shell) {
+	s.start("out", "-").feed(numbered(`("job", %d)`+"\n", 0, 100)).exits(0)
+	s.ok("work", `("job", ?int)`, "--until-done", "--", "true")
+	s.ok("wait", `("job", 99)`)
+	s.ok("wait", `("job", ?int>=50)`)
+}
