@@ -51,7 +51,7 @@ def test_a_redirect_is_followed_if_it_can_be(gateway_up):
     def greet(listener, welcome):
         with listener.accept()[0] as connection:
             connection.recv(4096)
-            connection.sendall(wire.frame(welcome))
+            connection.sendall(wire.frame(welcome | {"cluster_version": 3}))
 
     def address(listener):
         return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -118,10 +118,10 @@ def test_a_node_that_is_slow_to_greet_is_given_longer_each_time():
         opening = pool.submit(dialer.open, address, {})
         with listener.accept()[0] as connection:
             time.sleep(0.6)  # too long for a first try
-            connection.sendall(wire.frame({"cluster": 7}))
+            connection.sendall(wire.frame({"cluster": 7, "cluster_version": 3}))
             sock, welcome = opening.result()
     sock.close()
-    assert welcome == {"cluster": 7}
+    assert welcome == {"cluster": 7, "cluster_version": 3}
 
 
 def test_the_space_comes_from_the_environment(shardline_cluster, space, monkeypatch):
@@ -156,3 +156,9 @@ def test_a_python_that_was_built_against_old_headers_connects(shardline_cluster,
     monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
     with shardline.connect(shardline_cluster.nodes) as opened:
         assert opened.status()["nodes"]
+
+
+def test_a_cluster_of_an_old_version_is_refused_at_once(proxy):
+    proxy.hidden.add("cluster_version")
+    with pytest.raises(shardline.VersionMismatch, match=r"has version 1.*upgrade every node"):
+        shardline.connect(proxy.address, timeout=None)

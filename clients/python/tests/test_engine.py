@@ -122,36 +122,6 @@ def test_a_take_that_beats_its_time_out_is_returned(script):
     assert call.parse(call.reply) == ("job", 1)
 
 
-def test_an_undecided_take_keeps_its_slot_and_a_late_win_is_put_back(script):
-    call = script.take(timeout=0.1)
-    request = script.sent_one()
-    script.run_for(1.2)
-    assert isinstance(call.error, shardline.OutcomeUnknown)
-    script.take()
-    assert script.sent()[-1]["slot"] != request["slot"]
-    script.reply(request, tuples=JOB, count=1)
-    out = script.sent_one()
-    assert (out["op"], out["space"], out["tuples"]) == (wire.OUT, SPACE, JOB)
-
-
-@pytest.mark.parametrize("answered_first", [True, False])
-def test_an_abandoned_take_is_put_back_even_through_a_full_disk(script, answered_first):
-    call, settled = script.take(), []
-    request = script.sent_one()
-    if answered_first:
-        script.reply(request, tuples=JOB, count=1)
-    script.engine.abandon(call, lambda: settled.append(True))
-    if not answered_first:
-        script.reply(script.sent_one(), tuples=JOB, count=1)
-    script.reply(script.sent_one(), code="disk_full")
-    script.run_for(0.6)
-    assert not settled
-    out = script.sent_one()
-    assert out["tuples"] == JOB
-    script.reply(out)
-    assert settled
-
-
 def test_an_abandoned_named_take_stays_with_its_name(script):
     script.engine.abandon(script.take(name="n"), ignore)
     script.reply(script.sent()[0], tuples=JOB, count=1)
@@ -295,15 +265,6 @@ def test_close_hands_back_held_claims_but_not_one_being_finished(script):
     assert not script.engine.closed
     script.reply(finish)
     assert script.engine.closed
-
-
-def test_requests_past_the_last_slot_wait_their_turn(script):
-    for _ in range(wire.MAX_SLOTS + 1):
-        script.submit(operations.match("default", wire.INP, PATTERN, None))
-    sent = script.sent()
-    assert len(sent) == wire.MAX_SLOTS
-    script.reply(sent[5], tuples=JOB, count=1)
-    assert script.sent_one()["slot"] == sent[5]["slot"]
 
 
 def test_a_repeated_request_never_moves_to_a_new_space_of_the_same_name(script):
@@ -479,7 +440,7 @@ def test_a_transfer_that_stalls_now_and_then_ends_at_last(script):
 def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
     claims = {(0, secret) for secret in range(100_000)}
     script.engine.holdings.claims.update(dict.fromkeys(claims, SPACE))
-    listed = claim_lists.for_hello(script.engine.holdings, 3)
+    listed = claim_lists.for_hello(script.engine.holdings)
     assert len(listed) == claim_lists.MAX_LISTED
     script.engine.connected({}, True, 0, listed)
     refused, *pings = script.sent(pings=True)
@@ -490,10 +451,6 @@ def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
             script.reply(ping)
         pings = script.sent(pings=True)
     assert set(listed) == claims
-
-
-def allow_spare_slots(script):
-    script.reply({"slot": 0, "seq": 0}, cluster_version=wire.SPARE_SLOTS_VERSION)
 
 
 def take_named(script, name, number):
@@ -508,7 +465,6 @@ def sent_in_a_turn(script):
 
 
 def test_as_many_takes_block_as_the_limit_says_and_hold_up_no_other_call(script):
-    allow_spare_slots(script)
     for _ in range(wire.MAX_SLOTS + 1):
         script.take()
     assert len(script.sent()) == wire.MAX_SLOTS
@@ -516,17 +472,8 @@ def test_as_many_takes_block_as_the_limit_says_and_hold_up_no_other_call(script)
     assert script.sent_one()["op"] == wire.OUT
 
 
-def test_no_spare_slot_is_used_before_the_cluster_has_them(script, monkeypatch):
-    monkeypatch.setattr(wire, "MAX_SLOTS", 2)
-    for number in range(3):
-        take_named(script, str(number), number)
-    script.submit(Call({"op": wire.OUT, "space": SPACE, "tuples": JOB}, ignore))
-    assert [request["slot"] for request in sent_in_a_turn(script)] == [0, 1]
-
-
 def test_takes_of_one_pattern_keep_their_order_past_the_limit(script, monkeypatch):
     monkeypatch.setattr(wire, "MAX_SLOTS", 2)
-    allow_spare_slots(script)
     for number in range(6):
         script.take(str(number))
     blocked = script.sent()
@@ -541,7 +488,6 @@ def test_takes_of_one_pattern_keep_their_order_past_the_limit(script, monkeypatc
 def test_only_takes_past_the_limit_take_turns(script, monkeypatch, has_won):
     monkeypatch.setattr(wire, "MAX_SLOTS", 1)
     monkeypatch.setattr(wire, "SPARE_SLOTS", 2)
-    allow_spare_slots(script)
     take_named(script, "seated", 0)
     first, second = take_named(script, "first", 2), take_named(script, "second", 1)
     assert script.sent_one()["name"] == "seated"
@@ -559,36 +505,29 @@ def test_only_takes_past_the_limit_take_turns(script, monkeypatch, has_won):
     assert again == ([] if has_won else [("first", False)])
 
 
-@pytest.mark.parametrize(
-    ("version", "ending"), [(2, shardline.OutcomeUnknown), (3, shardline.Timeout)]
-)
-def test_a_resent_named_take_times_out_only_where_every_copy_ends(script, version, ending):
+def test_a_resent_named_take_times_out(script):
     call = script.take("a", timeout=0.1)
     assert script.sent_one()["fresh"]
     script.reconnect()
     assert "fresh" not in script.sent_one()
     script.run_for(0.2)
-    script.reply(script.sent_one(), code="timeout", cluster_version=version)
-    assert type(call.error) is ending
+    script.reply(script.sent_one(), code="timeout")
+    assert type(call.error) is shardline.Timeout
 
 
 @pytest.mark.parametrize("code", ["disk_full", "overloaded"])
-@pytest.mark.parametrize("version", [2, 3])
 @pytest.mark.parametrize("is_resent", [False, True])
-def test_a_resent_named_take_is_refused_only_where_every_copy_ends(
-    script, code, version, is_resent
-):
+def test_a_named_take_is_refused_also_after_a_resend(script, code, is_resent):
     call = script.take("a")
     request = script.sent_one()
     if is_resent:
         script.reconnect()
-    script.reply(request, code=code, message="no room", cluster_version=version)
-    assert call.error.code == ("outcome_unknown" if is_resent and version == 2 else code)
+    script.reply(request, code=code, message="no room")
+    assert call.error.code == code
     assert "no room" in str(call.error)
 
 
 def test_calls_past_the_spare_slots_wait_for_one_in_order(script):
-    allow_spare_slots(script)
     for number in range(20_482):
         script.submit(Call({"op": wire.OUT, "space": SPACE, "name": str(number)}, ignore))
     sent = script.sent()

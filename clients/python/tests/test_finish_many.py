@@ -51,7 +51,7 @@ def test_a_new_connection_names_the_cluster_version(behind_proxy, proxy):
     proxy.cut()
     behind_proxy.count("job", int)
     hellos = [request for request in list(proxy.requests.queue) if "client" in request]
-    assert hellos[-1]["cluster_version"] >= wire.SETTLE_VERSION
+    assert hellos[-1]["cluster_version"] >= wire.OLDEST_CLUSTER_VERSION
 
 
 def test_a_job_that_is_listed_twice_is_refused(either_api, jobs):

@@ -1,4 +1,4 @@
-"""`cancel`, `set`, a cancelled `work`, and what a cluster of version 1 refuses."""
+"""`cancel`, `set`, `top`, and a cancelled `work`."""
 
 import asyncio
 import time
@@ -7,7 +7,6 @@ import pytest
 
 import shardline
 from shardline._requests.fields import encode_pattern
-from shardline._transport import wire
 
 JOB = ("job", int)
 CUTOFF = ("cutoff", float)
@@ -83,67 +82,6 @@ def test_a_job_that_outlasts_every_cancelled_work_is_parked_in_the_end(space, sh
         asyncio.run(cancel_once_started())
         assert space.count(*JOB) == counts
     assert next(space.parked(*JOB)).error.startswith("CancelledError")
-
-
-@pytest.fixture
-def old_space(proxy, space):
-    """A cluster that tells of no version, as release 0.1 does."""
-    proxy.hidden.add("cluster_version")
-    with shardline.connect(proxy.address, space=space.name) as proxied:
-        yield proxied
-
-
-@pytest.mark.parametrize(
-    "call",
-    [
-        lambda space: space.out("job", 1, priority=1),
-        lambda space: space.out_many([("job", 1)], delay=1),
-        lambda space: space.move(*JOB, priority=1),
-        lambda space: space.try_read("job", shardline.where(int, gt=0)),
-        lambda space: space.top(*JOB),
-        lambda space: space.update(shardline.set(CUTOFF, ("cutoff", 1.0))),
-    ],
-    ids=["priority", "delay", "move", "range", "top", "set"],
-)
-def test_what_release_0_1_calls_invalid_is_a_version_mismatch(old_space, proxy, call):
-    def refuse(reply):
-        reply.update(code="invalid", message="malformed")
-        return True
-
-    proxy.on_reply = refuse
-    with pytest.raises(shardline.VersionMismatch, match="cluster version 2"):
-        call(old_space)
-
-
-def test_nothing_is_sent_that_release_0_1_would_ignore_or_misread(old_space, proxy):
-    old_space.out_many([("job", 1), ("job", 2)])
-    job = old_space.claim(*JOB)
-    with pytest.raises(shardline.VersionMismatch):
-        job.release(delay=60)
-    assert old_space.cancel(*JOB) == 1
-    assert old_space.count(*JOB) == (0, 1, 0)
-    sent = list(proxy.requests.queue)
-    assert not [each for each in sent if "delay_ms" in each or each.get("area") == wire.DELAYED]
-
-
-def test_after_is_refused_at_once_under_cluster_version_1(old_space):
-    old_space.out_many([("job", 1), ("rescore", 1)])
-    with pytest.raises(shardline.VersionMismatch, match="after="):
-        old_space.wait("rescore", int, after=JOB, timeout=5)
-    with pytest.raises(shardline.VersionMismatch, match="after="):
-        next(old_space.jobs("rescore", int, after=JOB, until_done=True))
-    assert old_space.count("rescore", int) == (1, 0, 0)
-
-
-def test_cancel_asks_for_the_version_before_it_skips_delayed_jobs(old_space, proxy, space):
-    def tell_of_the_raise(reply):
-        reply["cluster_version"] = wire.SETTLE_VERSION
-        return True
-
-    space.out("job", 1, delay=3600)
-    proxy.hidden.clear()
-    proxy.on_reply = tell_of_the_raise
-    assert old_space.cancel(*JOB) == 1
 
 
 def test_top_is_not_refused_for_large_worse_scores_of_the_other_kind(either_api):

@@ -17,9 +17,7 @@ from test_engine import JOB, Script
 
 @pytest.fixture
 def script():
-    scripted = Script()
-    scripted.engine.cluster_version = wire.UNDO_VERSION
-    return scripted
+    return Script()
 
 
 def assert_undoes(undo, take):
@@ -80,9 +78,7 @@ def test_a_request_gets_the_slot_that_a_won_take_lets_go(script, monkeypatch):
     assert script.sent_one()["slot"] == 0
 
 
-@pytest.mark.parametrize("version", [2, 3])
-def test_a_close_and_a_caller_never_both_get_a_tuple(script, version):
-    script.engine.cluster_version = version
+def test_a_close_and_a_caller_never_both_get_a_tuple(script):
     collected, left = script.take(), script.take()
     for number, request in enumerate(script.sent()):
         script.reply(request, tuples=msgpack.packb(("job", number)), count=1)
@@ -92,10 +88,7 @@ def test_a_close_and_a_caller_never_both_get_a_tuple(script, version):
         left.collect()
     script.engine.abandon(left, ignore)
     back = script.sent_one()
-    if version == 3:
-        assert_undoes(back, left.request)
-    else:
-        assert back["tuples"] == msgpack.packb(("job", 1))
+    assert_undoes(back, left.request)
     assert not script.engine.closed
     script.reply(back)
     assert script.engine.closed

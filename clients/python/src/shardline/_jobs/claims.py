@@ -410,7 +410,6 @@ class BaseJob(Results):
         call = new_call(None, request, self._note_end, name)
         if delay != 0:
             request["delay_ms"] = schedule.delay_millis(delay)
-            call.needs_version = wire.SETTLE_VERSION
         return call
 
     def _renew(self) -> Call[None]:

@@ -116,17 +116,6 @@ def _bound(bound: object) -> float | None:
     return number
 
 
-def needs_ranges(request: wire.Message) -> bool:
-    """Return whether release 0.1 calls a request invalid for want of ranges and top."""
-    patterns = [
-        *filter(None, [request.get("pattern")]),
-        *request.get("after", ()),
-        *(update["pattern"] for update in request.get("updates", ())),
-    ]
-    fields = (field for each in patterns for field in decode_pattern(each))
-    return request["op"] == wire.TOP or any(isinstance(field, Range) for field in fields)
-
-
 # Only these are cached, because equal numbers of different types must be encoded differently.
 _NAMES_AND_TYPES = frozenset({str, type})
 _encode_usual_pattern = lru_cache(maxsize=16)(_encode_pattern)

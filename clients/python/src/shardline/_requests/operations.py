@@ -296,7 +296,6 @@ def requeue(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     request["max"] = wire.MAX_BATCH_TUPLES
     cursor = b""
     with Progress("jobs were put back") as moved:
-        # Below cluster version 3 there is no cursor, and only the count can end the loop.
         while cursor or moved.count < parked:
             call = batches.call(request | {"cursor": cursor}, dict)
             call.timeout = counting.timeout
@@ -358,8 +357,6 @@ def _repeat(
         call = batches.call(request, lambda reply: reply)
         call.timeout = None if timeout is None else seconds("timeout", timeout)
         call.discards = True
-        if request.get("area") == wire.DELAYED:
-            call.needs_version = wire.SETTLE_VERSION
         reply: Message = yield call
         if not reply.get("count"):
             return reply

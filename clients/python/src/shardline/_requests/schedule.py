@@ -7,7 +7,6 @@ import operator
 
 from .._transport import wire
 from .._transport.call import seconds
-from .._transport.wire import Message
 from ..errors import Invalid
 from .fields import decode_all
 
@@ -46,7 +45,3 @@ def enclose(schedule: bytes, tuples: bytes | bytearray) -> bytes | bytearray:
 def tuples_of(batch: bytes) -> list[tuple[object, ...]]:
     """Decode a request's tuples, without their schedules."""
     return [item for item in decode_all(batch) if not isinstance(item, dict)]
-
-
-def is_in(request: Message) -> bool:
-    return any(isinstance(item, dict) for item in decode_all(request.get("tuples", b"")))

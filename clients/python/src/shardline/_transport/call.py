@@ -40,15 +40,10 @@ class Call(Generic[T]):
     # For the end of a claim that its caller has let go of: a time-out ends only the caller's wait.
     must_be_sent = False
 
-    # For a request with keys that an earlier cluster version would ignore: the one that it needs.
-    needs_version = 1
-
     # For a named claim: whether its caller has got the jobs, or None while that is open.
     delivered: bool | None = None
 
     # The rest is the engine's.
-    # The node has been asked for the cluster's version since this call began.
-    knows_version = False
     deadline = math.inf
     sent = False
     resent = False

@@ -18,19 +18,14 @@ from .wire import ClaimID, Message
 
 # The slot that marks these pings.
 SLOT = 2
-# The cluster version that has them.
-VERSION = 3
 MAX_LISTED = 4096
-# This fills a frame, at 13 bytes each.
-_MOST_IN_OLD_HELLO = wire.MAX_FRAME_BYTES // 14
 # Other requests wait behind no more pings than this.
 _AT_ONCE = 16
 _AGAIN_AFTER = 0.5
 
 
-def for_hello(holdings: Holdings, cluster_version: int) -> list[ClaimID]:
-    most = MAX_LISTED if cluster_version >= VERSION else _MOST_IN_OLD_HELLO
-    return list(islice(holdings.claims, most))
+def for_hello(holdings: Holdings) -> list[ClaimID]:
+    return list(islice(holdings.claims, MAX_LISTED))
 
 
 class ClaimLists:

@@ -258,6 +258,11 @@ class Dialer:
             raise errors.Invalid(
                 "the nodes now belong to another cluster than this client began with"
             )
+        if (version := welcome.get("cluster_version", 1)) < wire.OLDEST_CLUSTER_VERSION:
+            raise errors.VersionMismatch(
+                f"the cluster has version {version}, and this library needs "
+                f"{wire.OLDEST_CLUSTER_VERSION}; upgrade every node to release 0.3 or later"
+            )
         self.cluster = welcome.get("cluster")
 
 

@@ -16,13 +16,11 @@ from typing import Any
 
 from .. import errors
 from .._log import warn
-from .._requests import schedule
-from .._requests.fields import needs_ranges
 from . import claim_lists, wire
 from . import undo as _undo
 from .call import Call, ignore
 from .clock import Clock
-from .holdings import PUT_BACK_AGAIN_AFTER, Holdings, Then
+from .holdings import Holdings, Then
 from .slot_queue import SlotQueue
 from .stream import Stream
 from .watchdog import PongTimeout
@@ -36,13 +34,12 @@ _HASTY_SETTLE_SECONDS = 0.2
 _CONFIRM_SECONDS = 1.0
 _ASK_IF_DONE_AFTER = 0.05
 _STAY_AT_LEAST = 1.0
+_UNDO_AGAIN_AFTER = 0.5
 # Nothing wakes the engine when a caller lets go of a won take's slot.
 _LOOK_FOR_SLOTS_AFTER = 0.01
 _MAX_HINTS = 256
 # Room for the keys that a request gains when it is offered a match or cancelled.
 _LATER_BYTES = 128
-_NO_STAGES = "after= needs cluster version 2; upgrade every node"
-_NO_SCHEDULES = "priorities, delays and moves need cluster version 2; upgrade every node"
 # Stopping these half way could lose work that is already done.
 _RUN_TO_THE_END = wire.CLAIM_ENDINGS | {wire.OUT}
 # That these ran still matters once their space is gone, and a shard cannot tell then.
@@ -50,8 +47,6 @@ _OUTLASTING_THEIR_SPACE = {wire.OUT, wire.UPDATE, wire.MOVE}
 _DROPPED_MEANWHILE = (
     "the space was dropped or emptied, and the request may have taken effect before that"
 )
-_ENDS_ALL_COPIES_VERSION = 3
-_LEFT_AT_A_NODE = "an earlier node may still run the request; repeat it with the same ID"
 # Nodes refuse a stamp that is twice this far ahead, so stamps follow a clock that is set back more.
 _STAMP_LEAD_MILLIS = 12 * 3600 * 1000
 _CANCELLABLE = wire.TAKES | (wire.READS - {wire.SPACE}) | {wire.UPDATE, wire.REQUEUE, wire.MOVE}
@@ -75,7 +70,7 @@ class Engine:
         self._known_as = client_id
         self.connections = 0
         # The highest that any node has told this client.
-        self.cluster_version = 1
+        self.cluster_version = 0
         # What nodes have said of other nodes, for the owner to act on.
         self.advice: list[Message] = []
         self._close_by = math.inf
@@ -165,7 +160,7 @@ class Engine:
 
     def _acknowledge_large_answers(self) -> None:
         """Give their slots one more request. Otherwise the shards keep the tuples for a day."""
-        if self.stream is None or self.cluster_version < wire.UNDO_VERSION:
+        if self.stream is None:
             return
         self._won.move_unused(self._free_slots)
         for slot in self._large_answers.keys() & set(self._free_slots):
@@ -183,7 +178,7 @@ class Engine:
         if not self.closing:
             return False
         busy = any(call.request["op"] not in wire.READS for call in self._calls)
-        return not (busy or self.holdings.retrying) or self.clock.now >= self._close_by
+        return not busy or self.clock.now >= self._close_by
 
     def stop(self, ending: errors.ShardlineError) -> None:
         """End every call for good."""
@@ -332,16 +327,11 @@ class Engine:
         if self.is_paused:
             return
         self._won.move_unused(self._free_slots)
-        while self.stream is not None and (
-            call := self._queue.pop(self._slots_in_use, self.cluster_version)
-        ):
+        while self.stream is not None and (call := self._queue.pop(self._slots_in_use)):
             request = call.request
             if request["op"] == wire.PING and call.space is not None:
                 # A greeting: reaching this point is its answer.
                 self._end(call, {})
-                continue
-            if self._lacks_version(call):
-                self._check_version(call)
                 continue
             slot = self._free_slots.pop() if self._free_slots else self._slots_in_use
             self._slots[slot] = call
@@ -369,25 +359,6 @@ class Engine:
             message = f"a frame of {size} bytes is over the limit of {wire.MAX_FRAME_BYTES}"
             self._end(call, errors.TooLarge(message))
 
-    def _lacks_version(self, call: Call[Any]) -> bool:
-        if self.cluster_version < wire.SETTLE_VERSION and _has_stages(call):
-            return True
-        return call.needs_version > self.cluster_version
-
-    def _check_version(self, call: Call[Any]) -> None:
-        """Refuse a call for its version only after a ping. An idle client hears of a raise late."""
-        if call.knows_version:
-            why = _NO_STAGES if _has_stages(call) else _NO_SCHEDULES
-            self._end(call, errors.VersionMismatch(why))
-        else:
-            call.knows_version = True
-            self._queue.remove(call)
-            self._start_own({"op": wire.PING}, partial(self._version_heard, call))
-
-    def _version_heard(self, call: Call[Any], _ping: Call[None]) -> None:
-        if not call.ended:
-            self._queue.add(call)
-
     @property
     def _slots_in_use(self) -> int:
         return len(self._slots) + len(self._won)
@@ -413,13 +384,13 @@ class Engine:
     def _answered(self, call: Call[Any], reply: Message) -> None:
         request, code = call.request, reply.get("code")
         if request["op"] == wire.UNDO and code == "overloaded":
-            self.clock.after(PUT_BACK_AGAIN_AFTER, partial(self._send_again, call))
+            self.clock.after(_UNDO_AGAIN_AFTER, partial(self._send_again, call))
             return
         if code == "timeout" and call.yields_slot and not call.given_up:
             self._queue.make_way(call)
             return
         self.holdings.note(call, reply)
-        if "claims" in reply and self.cluster_version >= claim_lists.VERSION:
+        if "claims" in reply:
             self._claim_lists.check_if_due()
         if _undo.leaves_large_answer(request, reply):
             self._large_answers[request["slot"]] = request["space"]
@@ -450,32 +421,16 @@ class Engine:
         elif code == "unauthorized" and call.resent and request["op"] in _RUN_TO_THE_END:
             message = "the token was revoked, and the request may have taken effect before that"
             self._end(call, errors.OutcomeUnknown(message))
-        elif "after" in request and self.cluster_version < wire.SETTLE_VERSION:
-            self._end(call, errors.VersionMismatch(_NO_STAGES))
         elif code is None:
             self._end(call, reply)
-        elif request["op"] == wire.SETTLE and self.cluster_version < wire.SETTLE_VERSION:
-            message = "ending several claims at once needs every node to run a later release"
-            self._end(call, errors.VersionMismatch(message))
-        elif code == "invalid" and self.cluster_version == 1 and (why := _why_too_new(request)):
-            self._end(call, errors.VersionMismatch(why))
         elif reply.get("taken_back"):
             lost = errors.ClaimLost(reply["message"])
             lost.taken_back = True
             self._end(call, lost)
-        elif code == "timeout" and self._may_run_elsewhere(call):
-            self._end(call, errors.OutcomeUnknown(_LEFT_AT_A_NODE))
-        elif code in ("disk_full", "overloaded") and self._may_run_elsewhere(call):
-            self._end(call, errors.OutcomeUnknown(f"{_LEFT_AT_A_NODE}: {reply.get('message')}"))
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:
             self._end(call, errors.from_code(code, reply.get("message", "")))
-
-    def _may_run_elsewhere(self, call: Call[Any]) -> bool:
-        """Whether a cancel or a refusal may have missed the copy at an earlier node."""
-        is_old = self.cluster_version < _ENDS_ALL_COPIES_VERSION
-        return is_old and call.resent and _is_named_take(call.request)
 
     def _end(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
         call.ended = True
@@ -521,8 +476,7 @@ class Engine:
 
     def _can_undo(self, call: Call[Any]) -> bool:
         """Whether call is an undecided take that an undo can end."""
-        is_possible = self.cluster_version >= wire.UNDO_VERSION
-        return is_possible and call.sent and _undo.returns_tuples(call)
+        return call.sent and _undo.returns_tuples(call)
 
     def _undo_undecided(self, take: Call[Any], why: str) -> None:
         take.sent = False
@@ -534,11 +488,8 @@ class Engine:
             self.holdings.put_back(take, reply)
         elif not self._won.remove(take):  # a close has done it
             take.settle()
-        elif self.cluster_version >= wire.UNDO_VERSION:
-            self._start_undo(take)
         else:
-            self._free_slots.append(take.request["slot"])
-            self.holdings.put_back(take, reply)
+            self._start_undo(take)
 
     def _start_undo(self, take: Call[Any]) -> Message:
         """Give a take's slot to its undo, and return that request."""
@@ -612,24 +563,6 @@ class Engine:
         wait.space, wait.notify = claim.space, answered
         claim.companion = wait
         self._start(wait)
-
-
-def _has_stages(call: Call[Any]) -> bool:
-    """Whether it is a wait for earlier stages, or a claim that such a wait would end."""
-    return "after" in (call.until_done or call.request)
-
-
-def _why_too_new(request: Message) -> str | None:
-    """Name the feature for which a cluster of version 1 calls this request invalid, if any."""
-    if request["op"] == wire.HELD:
-        return "listing claims needs cluster version 2"
-    if needs_ranges(request):
-        return "ranges and top need cluster version 2"
-    if any(update["kind"] == wire.SET for update in request.get("updates", ())):
-        return "a set needs cluster version 2"
-    if request["op"] == wire.MOVE or schedule.is_in(request):
-        return _NO_SCHEDULES
-    return None
 
 
 def _is_named_take(request: Message) -> bool:

@@ -5,18 +5,14 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any
 
-from .. import errors
 from .._jobs.blame import with_host
 from .._log import warn
-from .._requests import schedule
-from .._requests.fields import decode_tuples
 from . import wire
 from .call import Call, ignore
 from .clock import Clock
 from .wire import ClaimID, Message
 
 SPARE_SECONDS = 0.1
-PUT_BACK_AGAIN_AFTER = 0.5
 # How long a named claim that no caller has got is held for its retry.
 RETRY_SECONDS = 60.0
 _LOOK_FOR_CALLERS_EVERY = 1.0
@@ -36,8 +32,6 @@ class Holdings:
         self.handed_on: set[ClaimID] = set()
         # The calls that have won each named claim.
         self._named: dict[ClaimID, list[Call[Any]]] = {}
-        # How many outs wait to be tried again.
-        self.retrying = 0
         self._clock, self._start, self._reconnect = clock, start, reconnect
 
     def note(self, call: Call[Any], reply: Message) -> None:
@@ -142,12 +136,9 @@ class Holdings:
         self._clock.after(SPARE_SECONDS, release_if_unused)
 
     def put_back(self, take: Call[Any], reply: Message) -> None:
-        """Release an unnamed claim, or write an unnamed take back if the cluster cannot undo it.
-
-        A named one's answer stays with its name, for a retry.
-        """
+        """Release an unnamed claim. A named take's answer stays with its name, for a retry."""
         request, claims = take.request, reply.get("claims", ())
-        remaining = len(claims) or 1
+        remaining = len(claims)
 
         def one_done(_call: object = None) -> None:
             nonlocal remaining
@@ -156,32 +147,12 @@ class Holdings:
                 take.settle()
 
         # A spare job has a timer of its own.
-        has_won = request["op"] in wire.TAKES or (bool(claims) and take.spare is None)
+        has_won = claims and (request["op"] in wire.TAKES or take.spare is None)
         if claims and "name" in request:
             take.orphaned = True
             self._hold_for_retry(claims, self._clock.now)
         if not has_won or "name" in request or "tuples" not in reply:
             take.settle()
-        elif claims:
+        else:
             for claim in claims:
                 self.release(claim, request["space"], one_done)
-        else:
-            self._out(request["space"], reply, one_done)
-
-    def _out(self, space: int, taken: Message, then: Then) -> None:
-        def again() -> None:
-            self.retrying -= 1
-            self._out(space, taken, then)
-
-        def answered(out: Call[None]) -> None:
-            if out.error is not None and not isinstance(out.error, errors.NoSpace):
-                tuples = decode_tuples(taken, taken["count"])
-                warn(f"a cancelled take won {tuples}, and putting that back failed: {out.error}")
-            if isinstance(out.error, (errors.Overloaded, errors.DiskFull)):
-                self.retrying += 1
-                self._clock.after(PUT_BACK_AGAIN_AFTER, again)
-            else:
-                then(out)
-
-        batch = schedule.encode(taken.get("priority", 0), 0) + taken["tuples"]
-        self._start({"op": wire.OUT, "space": space, "tuples": batch}, answered)

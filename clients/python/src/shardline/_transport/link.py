@@ -342,7 +342,7 @@ class Link:
             self._backoff = min(self._backoff, _FIRST_BACKOFF)
         self._disconnect(trouble)
         if not self._is_bound:
-            self._dialer.cluster, self._engine.cluster_version = None, 1
+            self._dialer.cluster, self._engine.cluster_version = None, 0
         self._redial()
 
     def _disconnect(self, trouble: str) -> None:
@@ -360,8 +360,8 @@ class Link:
         hello.update(host=_machine_name(), machine=_machine_name(), process=os.getpid())
         hello.update(resends=True, receipts=True)
         if self._engine.holdings.claims:
-            hello["claims"] = claim_lists.for_hello(self._engine.holdings, self.cluster_version)
-        if self.cluster_version > 1:
+            hello["claims"] = claim_lists.for_hello(self._engine.holdings)
+        if self.cluster_version:
             hello["cluster_version"] = self.cluster_version
         return hello
 

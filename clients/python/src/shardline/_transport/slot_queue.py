@@ -54,10 +54,9 @@ class SlotQueue:
             self._unseated.pop(call, None)
             self._guests.pop(call, None)
 
-    def pop(self, slots_in_use: int, cluster_version: int) -> Call[Any] | None:
+    def pop(self, slots_in_use: int) -> Call[Any] | None:
         """Return the call that gets a slot now, if any does."""
-        spare = wire.SPARE_SLOTS if cluster_version >= wire.SPARE_SLOTS_VERSION else 0
-        if slots_in_use >= wire.MAX_SLOTS + spare:
+        if slots_in_use >= wire.MAX_SLOTS + wire.SPARE_SLOTS:
             return None
         if self._unseated and (call := self._seat_oldest()):
             return call
@@ -69,7 +68,7 @@ class SlotQueue:
                 self._seated.add(call)
                 return call
             self._unseated[call] = 0
-        return self._next_guest(spare) if self._unseated else None
+        return self._next_guest() if self._unseated else None
 
     def make_way(self, guest: Call[Any]) -> None:
         """Take back a guest's slot, once its cancelled request is sure to change nothing."""
@@ -91,13 +90,13 @@ class SlotQueue:
             del self._guests[call]
         return None
 
-    def _next_guest(self, spare: int) -> Call[Any] | None:
+    def _next_guest(self) -> Call[Any] | None:
         if not self._is_turn_due:
             self._is_turn_due = True
             # On a slow link a turn lasts several round trips, which an open take needs.
             self._clock.after(max(_TURN_SECONDS, 2 * self._pong_timeout.seconds), self._take_turns)
         # The other spare slots are for the calls that wake blocked ones.
-        while self._invited and len(self._guests) < spare * 3 // 4:
+        while self._invited and len(self._guests) < wire.SPARE_SLOTS * 3 // 4:
             if (call := self._invited.popleft()) in self._unseated:
                 self._unseated[call], self._guests[call] = self._turn, None
                 return call

@@ -11,6 +11,7 @@ Message = dict[str, Any]
 ClaimID = tuple[int, int]
 
 VERSION = 1
+OLDEST_CLUSTER_VERSION = 3
 PREAMBLE = b"\x00SLC"
 HEADER_BYTES = 4
 
@@ -44,10 +45,6 @@ ADD, KEEP_MAX, KEEP_MIN, SWAP, SET = range(1, 6)
 WAITING, PARKED, LOADING, DELAYED = range(4)
 END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
 END_TAKE_BACK = 6
-# The cluster version that has SETTLE, TOP, MOVE, HELD, SET, ranges and schedules.
-SETTLE_VERSION = 2
-# The cluster version that has UNDO.
-UNDO_VERSION = 3
 
 TAKES = frozenset({IN, INP, CLAIM})
 CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL, SETTLE})
@@ -74,8 +71,8 @@ MAX_DELAY_DAYS = 366
 DEFAULT_TRIES = 5
 _DEFAULT_LEASE_MS, _LEAST_LEASE_MS = 10_000, 1000
 MAX_SLOTS = 16384
-# These come on top, from this cluster version.
-SPARE_SLOTS, SPARE_SLOTS_VERSION = 4096, 3
+# These come on top, and are kept free of calls that stay blocked.
+SPARE_SLOTS = 4096
 HINT_SECONDS = 0.1
 
 

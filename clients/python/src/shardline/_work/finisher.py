@@ -57,7 +57,7 @@ class Finisher:
 
     @property
     def has_settle(self) -> bool:
-        return self._link.cluster_version >= wire.SETTLE_VERSION
+        return True
 
     def may_claim_ahead(self, processes: int) -> bool:
         """Requests overtake each other, and the jobs of a single process must stay in order."""
