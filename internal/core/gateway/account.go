@@ -63,7 +63,7 @@ func (c *Client) admit(r *Request) {
 		r.operation.start()
 	case !r.Op.Writes():
 		r.fail(r.unwelcome)
-	case r.Op == wire.OpUpdate && r.client.resends && r.gateway.clusterVersion() >= wire.Version3 && r.gateway.links.IsStuck(r.span.Home()):
+	case r.Op == wire.OpUpdate && r.client.resends && r.gateway.links.IsStuck(r.span.Home()):
 		r.standBy(r.span.Home(), &command.Standby{})
 	case r.isClosable():
 		r.refuseByLog()
@@ -137,11 +137,7 @@ func (o *loggedRefusal) start() { o.inTurn(cancellation, o.close) }
 
 func (o *loggedRefusal) close() {
 	o.digest, o.digests = o.digests[0], o.digests[1:]
-	ending := command.Refused
-	if o.gateway.clusterVersion() < wire.Version2 {
-		ending = command.Cancelled
-	}
-	o.callWrite(o.shard, &command.Close{Request: o.identity(), Ending: ending}, func(a *command.Answer) {
+	o.callWrite(o.shard, &command.Close{Request: o.identity(), Ending: command.Refused}, func(a *command.Answer) {
 		switch code := errcode.Code(a.Outcome.Code); {
 		case code == errcode.IDMismatch && len(o.digests) > 0:
 			o.close()

@@ -48,7 +48,7 @@ type haul struct {
 }
 
 func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
-	if len(outcome.Tuples) < largeHaulBytes || r.Name != "" || r.gateway.clusterVersion() < wire.Version2 {
+	if len(outcome.Tuples) < largeHaulBytes || r.Name != "" {
 		return
 	}
 	if r.client.hauls == nil {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestANamedInCanBeAcknowledgedToo(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w, request := r.connect(1), wire.Request{Op: wire.OpIn, Name: "n", Pattern: encode("job", 1)}
 	w.send(request)
 	take, call := expectCall[*command.Take](r)

@@ -19,7 +19,7 @@ const surveyTimeout = 300 * time.Millisecond
 // activities adds up what the shards report of the work on each bag.
 type activities map[queryKey]*command.Activity
 
-// add takes a shard's report, which is nil from a leader of release 0.1.
+// add takes a shard's report, which may be nil.
 func (all activities) add(report *command.Shown) {
 	for i := 0; report != nil && i < len(report.Activity); i++ {
 		part := &report.Activity[i]

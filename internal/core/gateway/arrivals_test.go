@@ -21,7 +21,7 @@ func (r *rig) connectWith(id, firstSecret uint64, count int) wire.Welcome {
 
 func TestALongListOfClaimsIsTakenInByPartsAndPassedByShortOnes(t *testing.T) {
 	const listed, honest = 100_000, 1 << 40
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	r.connectWith(1, 1, listed)
 	r.connectWith(2, honest, 1)
 	require.Len(t, r.gateway.holds.on(0), arrivalsPerCall)
@@ -49,7 +49,7 @@ func TestALongListOfClaimsIsTakenInByPartsAndPassedByShortOnes(t *testing.T) {
 }
 
 func TestLongListsOfClaimsWaitOutsideWhileTooManyAreInside(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	require.Empty(t, r.connectWith(1, 1, mostArrivals+2*arrivalsPerCall).Code)
 	require.EqualValues(t, errcode.Overloaded, r.connectWith(2, 1, arrivalsPerCall+1).Code)
 	require.Empty(t, r.connectWith(3, 1, arrivalsPerCall).Code)

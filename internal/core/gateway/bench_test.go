@@ -66,7 +66,7 @@ func answerCampaign(r *rig, jobs []byte) {
 func BenchmarkCampaign(b *testing.B) {
 	for _, batch := range []int{1, 64} {
 		b.Run(fmt.Sprint("batches of ", batch), func(b *testing.B) {
-			r := newRig(b, wire.Version2)
+			r := newRig(b, wire.LatestVersion)
 			var jobs []byte
 			for job := range batch {
 				jobs = append(jobs, encode("job", job%40)...)

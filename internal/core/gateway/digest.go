@@ -26,7 +26,7 @@ type arguments struct {
 	move, terms []byte
 }
 
-// setDigests puts first the digest that all gateways of this cluster version would accept.
+// setDigests puts first the digest with which a new request is recorded.
 func (r *Request) setDigests(view *topology.View) {
 	if r.Name == "" {
 		return
@@ -41,20 +41,13 @@ func (r *Request) setDigests(view *topology.View) {
 		digests = []uint64{r.digestOf(&arguments{op: wire.OpInp}), r.digestOf(&arguments{op: wire.OpIn})}
 	case len(r.Reads) > 0:
 		first := second
-		first.reads = nil // release 0.1 ignores them
-		digests = withDigest(digests, r.digestOf(&first), view.ClusterVersion < wire.Version2)
+		first.reads = nil // The records of release 0.1 leave them out.
+		digests = append(digests, r.digestOf(&first))
 	}
 	if third, differs := r.argumentsInVersion3(second, view); differs {
-		digests = withDigest(digests, r.digestOf(&third), view.ClusterVersion >= wire.Version3)
+		digests = slices.Insert(digests, 0, r.digestOf(&third))
 	}
 	r.digest, r.otherDigests = digests[0], digests[1:]
-}
-
-func withDigest(digests []uint64, digest uint64, isFirst bool) []uint64 {
-	if isFirst {
-		return slices.Insert(digests, 0, digest)
-	}
-	return append(digests, digest)
 }
 
 // argumentsInVersion3 covers what the request means, however its client has encoded that.

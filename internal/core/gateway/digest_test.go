@@ -16,16 +16,16 @@ import (
 )
 
 // digestsIn returns the digests that a named request tries, in a cluster whose space "to" has the ID target.
-func digestsIn(t *testing.T, version uint32, target uint64, request wire.Request) []uint64 {
+func digestsIn(t *testing.T, target uint64, request wire.Request) []uint64 {
 	spaces := []catalog.Space{{ID: 1, Name: "default"}, {ID: target, Name: "to"}}
 	request.Space, request.Name = 1, "n"
-	r := Prepare(&request, topology.NewView(&catalog.State{Shards: 64, Spaces: spaces, ClusterVersion: version}))
+	r := Prepare(&request, topology.NewView(&catalog.State{Shards: 64, Spaces: spaces}))
 	require.NotZero(t, r.digest, "%+v", r.operation)
 	return append([]uint64{r.digest}, r.otherDigests...)
 }
 
 func digestOf(t *testing.T, request wire.Request) uint64 {
-	return digestsIn(t, wire.Version3, 2, request)[0]
+	return digestsIn(t, 2, request)[0]
 }
 
 func TestANamedClaimMustRepeatItsLease(t *testing.T) {
@@ -58,7 +58,7 @@ func TestAMoveKeepsItsDigestWhenItsTargetIsEmptiedOrDropped(t *testing.T) {
 	move := func(target uint64) wire.Request {
 		return wire.Request{Op: wire.OpMove, Pattern: encode("job", tuple.Int), ToSpace: target, Body: []byte("to")}
 	}
-	require.Equal(t, digestOf(t, move(2)), digestsIn(t, wire.Version3, 3, move(3))[0])
+	require.Equal(t, digestOf(t, move(2)), digestsIn(t, 3, move(3))[0])
 	require.Equal(t, digestOf(t, move(2)), digestOf(t, move(0)))
 }
 
@@ -86,8 +86,6 @@ func TestTheDigestsOfEarlierReleasesAreStillTried(t *testing.T) {
 	const withoutReads, withReads, move = 0xae9c5e5ff9c54ed, 0x8aa13a5c800a78fa, 0x40838c675c8d3eeb
 	claim := wire.Request{Op: wire.OpClaim, Pattern: encode("job", tuple.Int), Reads: wire.Templates{encode("param", tuple.Int)}}
 	latest := digestOf(t, claim)
-	require.Equal(t, []uint64{withoutReads, withReads, latest}, digestsIn(t, wire.Version1, 2, claim))
-	require.Equal(t, []uint64{withReads, withoutReads, latest}, digestsIn(t, wire.Version2, 2, claim))
-	require.Equal(t, []uint64{latest, withReads, withoutReads}, digestsIn(t, wire.Version3, 2, claim))
-	require.Contains(t, digestsIn(t, wire.Version3, 2, wire.Request{Op: wire.OpMove, Pattern: claim.Pattern, ToSpace: 2}), uint64(move))
+	require.Equal(t, []uint64{latest, withReads, withoutReads}, digestsIn(t, 2, claim))
+	require.Contains(t, digestsIn(t, 2, wire.Request{Op: wire.OpMove, Pattern: claim.Pattern, ToSpace: 2}), uint64(move))
 }

@@ -21,7 +21,7 @@ const manyShards = 1024
 
 // newWideRig has a keyed bag of jobs on manyShards.
 func newWideRig(t *testing.T) *rig {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	r.showCatalog(nil)
 	for shard := r.placement.Shards; shard < manyShards; shard++ {
 		r.links.OpenServer(shard, rigLeader{r, shard})
@@ -31,7 +31,7 @@ func newWideRig(t *testing.T) *rig {
 
 func (r *rig) showCatalog(members []catalog.Member) {
 	keyed := catalog.Space{ID: 1, Name: "keyed", Keys: map[string]int{"job": 1}}
-	r.view = topology.NewView(&catalog.State{Shards: manyShards, Members: members, Spaces: []catalog.Space{keyed}, ClusterVersion: wire.Version2})
+	r.view = topology.NewView(&catalog.State{Shards: manyShards, Members: members, Spaces: []catalog.Space{keyed}, ClusterVersion: wire.LatestVersion})
 }
 
 // takeCalls ends the turn, and returns all the calls that have been made.
@@ -143,7 +143,7 @@ func TestALargeClustersGatewayReportsScatteredClaimsLessOftenButADeathAtOnce(t *
 }
 
 func TestATakerThatAlwaysMeetsANewPoolReachesEveryShard(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w, reached := r.connect(1), map[uint32]bool{}
 	for range 4 * r.placement.Shards {
 		w.send(wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Any, 1)})
@@ -168,7 +168,7 @@ func TestAHeadStartKeepsATakeFromNoOtherShard(t *testing.T) {
 		"silent": func(r *rig, _ *leaderCall) { r.pass(2 * askTimeout) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version2)
+			r := newRig(t, wire.LatestVersion)
 			for i := range r.gateway.headStarts {
 				r.gateway.headStarts[i] = 1
 			}

@@ -125,9 +125,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	return g
 }
 
-// call sends a command, without the options that the cluster's version lacks.
 func (g *Gateway) call(shard uint32, c command.Command, handler link.Handler) *link.Call {
-	command.FitTo(c, g.clusterVersion())
 	return g.links.Call(shard, c, handler)
 }
 

@@ -65,7 +65,6 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 		lone.asked[0].Ending, lone.asked[0].Error = wire.EndPassOver, command.EncodePassOver(o.Streak, o.Stamp)
 	}
 	o.groups = append(lone.checked[:0], group{Group: &lone.asked[0], effects: effects})
-	o.scheduled = r.scheduled
 	return err
 }
 

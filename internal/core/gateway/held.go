@@ -25,10 +25,8 @@ type heldList struct {
 	endBy time.Duration
 }
 
-func (o *heldList) check(p *preparer) error {
+func (o *heldList) check(*preparer) error {
 	switch {
-	case p.view.ClusterVersion < wire.Version2:
-		return errcode.New(errcode.Version, "listing claims needs cluster version 2; upgrade every node")
 	case o.Area != wire.Waiting:
 		return errcode.New(errcode.Invalid, "this operation cannot use area %d", o.Area)
 	case len(o.Cursor) == 0:

@@ -9,22 +9,13 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-func TestHeldIsRefusedBeforeVersion2(t *testing.T) {
-	r := newRig(t, wire.Version1)
-	w := r.connect(1)
-	w.send(wire.Request{Op: wire.OpHeld, Pattern: encode("job", tuple.Int)})
-	require.Equal(t, string(errcode.Version), w.expectReply().Code)
-	r.expectNoCall()
-}
-
 func TestASlowListingOfClaimsEndsItsPageWithACursor(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w, request := r.connect(1), wire.Request{Op: wire.OpHeld, Pattern: encode(tuple.Int)}
 	asked := map[uint32]bool{}
 	for range r.placement.Shards / 2 {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestCursorThatIsCutShortIsRefused(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w, pattern := r.connect(1), encode(tuple.Where(tuple.Int).Ge(0), tuple.Int)
 	whole := clientCursor(0, command.Cursor{Signature: tuple.AppendSignature(nil, tuple.Fields(encode(7, 1), nil))}.Encode())
 	for size := 5; size < len(whole); size++ {
@@ -37,7 +37,7 @@ func TestOutcomeOfAnotherRequestIsAMismatch(t *testing.T) {
 		"a take after a claim":          {wire.Request{Op: wire.OpIn, Pattern: claim.Pattern}, granted(5, encode("job", 1, 2))},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version2)
+			r := newRig(t, wire.LatestVersion)
 			w := r.connect(1)
 			w.send(c.request)
 			_, call := expectCall[*command.Take](r)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestFewLargeTopsAreUnderWayAndSmallOnesPassThem(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	greedy, pattern := r.connect(1), encode(tuple.Int, tuple.Int)
 	for slot := range uint32(30) {
 		greedy.send(wire.Request{Op: wire.OpTop, Slot: slot, Pattern: pattern, Field: 1, Max: 1 << 16})
@@ -27,7 +27,7 @@ func TestFewLargeTopsAreUnderWayAndSmallOnesPassThem(t *testing.T) {
 
 func TestALargeTopIsMergedALittleInEachTurn(t *testing.T) {
 	const most = 2000
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpTop, Pattern: encode(tuple.Int, tuple.Int), Field: 1, Max: most})
 	var batch []byte
@@ -52,7 +52,7 @@ func TestALargeTopIsMergedALittleInEachTurn(t *testing.T) {
 
 func TestTheClaimsOfADeadBulkWorkerAreReportedALittleInEachTick(t *testing.T) {
 	const claims = 100_000
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
 	_, call := expectCall[*command.Take](r)
@@ -76,7 +76,7 @@ func TestTheClaimsOfADeadBulkWorkerAreReportedALittleInEachTick(t *testing.T) {
 
 func TestLaterShardsOfALargeTopAreAskedOnlyForWhatCanStillWin(t *testing.T) {
 	const most = 1 << 16
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	r.connect(1).send(wire.Request{Op: wire.OpTop, Pattern: encode(tuple.Int, tuple.Where(tuple.Float).Lt(1e9)), Field: 1, Max: most})
 	var batch []byte
 	for i := range most {

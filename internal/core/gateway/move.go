@@ -15,10 +15,7 @@ import (
 // checkMove sets where a move's tuples go. The view has both spaces.
 func (r *Request) checkMove(view *topology.View) error {
 	to, _ := view.SpaceByID(targetOf(r.Request))
-	switch {
-	case view.ClusterVersion < wire.Version2:
-		return errcode.New(errcode.Version, "moving tuples needs cluster version 2; upgrade all the nodes first")
-	case to.ID == r.Space && r.ToPriority == nil:
+	if to.ID == r.Space && r.ToPriority == nil {
 		return errcode.New(errcode.Invalid, "a move needs a priority or another space")
 	}
 	r.move = &command.Move{Space: to.ID, Shards: view.Shards, Priority: r.ToPriority}

@@ -30,7 +30,7 @@ type moveSteps struct {
 
 // addMoveSteps is for a request whose move, if it has one, has been checked.
 func (p *preparer) addMoveSteps(r *Request) {
-	if r.move == nil || p.view.ClusterVersion < wire.Version3 {
+	if r.move == nil {
 		return
 	}
 	r.steps = &moveSteps{operation: r.operation, shardCount: p.view.Shards}

@@ -21,8 +21,7 @@ func waitsByOffer(r *wire.Request) bool {
 func (t *openTake) reserveAlone() {
 	shard := t.span.Home()
 	t.isDry = false
-	ask := command.QueueOrReserve(t.query(), t.gateway.clusterVersion())
-	t.reserving = t.gateway.call(shard, ask, func(a *command.Answer) {
+	t.reserving = t.gateway.call(shard, &command.Queue{Query: t.query()}, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Dry:
 			t.isDry = true

@@ -19,7 +19,7 @@ func offeredWorkers(r *rig, workers []*worker) (count int) {
 }
 
 func TestAnUnansweredOfferGoesToEverMoreTakersUntilOneAccepts(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	var workers []*worker
 	for id := range uint64(200) {
 		workers = append(workers, r.connect(id+1))
@@ -42,7 +42,7 @@ func TestAnUnansweredOfferGoesToEverMoreTakersUntilOneAccepts(t *testing.T) {
 }
 
 func TestAReservationThatOnlySilentTakersWantIsGivenUp(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: encode("job", tuple.Any)})
 	reserveOne(r, 5)
 	r.pass(leastOfferTimeout)

@@ -104,7 +104,7 @@ func (t *openTake) cancel() {
 
 // endsOtherCopies reports whether an ending must go through the name's home shard. A fresh request has no other copy.
 func (t *openTake) endsOtherCopies() bool {
-	return t.Name != "" && !t.Fresh && t.gateway.clusterVersion() >= wire.Version3
+	return t.Name != "" && !t.Fresh
 }
 
 // giveUp ends a take that has no undecided attempt, with a time-out or for lack of room.

@@ -22,7 +22,7 @@ func reserveOne(r *rig, token uint64) (shard uint32) {
 func TestACancelEndsAnOpenTakeOnlyWhileNoAttemptIsUndecided(t *testing.T) {
 	open := wire.Request{Op: wire.OpIn, Pattern: encode("job", tuple.Any)}
 	t.Run("offered", func(t *testing.T) {
-		r := newRig(t, wire.Version2)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(open)
 		reserveOne(r, 5)
@@ -33,7 +33,7 @@ func TestACancelEndsAnOpenTakeOnlyWhileNoAttemptIsUndecided(t *testing.T) {
 		require.EqualValues(t, 5, decline.Token)
 	})
 	t.Run("undecided", func(t *testing.T) {
-		r := newRig(t, wire.Version2)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(open)
 		reserveOne(r, 5)
@@ -48,7 +48,7 @@ func TestACancelEndsAnOpenTakeOnlyWhileNoAttemptIsUndecided(t *testing.T) {
 }
 
 func TestANamedTakeThatLosesTheCompareAndSetFollowsTheWinner(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpIn, Name: "a", Pattern: encode("job", tuple.Any)})
 	_, home := expectCall[*command.Home](r)

@@ -13,11 +13,9 @@ import (
 type out struct {
 	Request
 	parcels []command.Parcel
-	// scheduled is set if the tuples have a priority or delay.
-	scheduled bool
-	pending   int
-	stored    bool
-	refusal   *command.Outcome
+	pending int
+	stored  bool
+	refusal *command.Outcome
 }
 
 func (o *out) check(p *preparer) (err error) {
@@ -26,8 +24,7 @@ func (o *out) check(p *preparer) (err error) {
 	}
 	r := router{preparer: p, placement: &o.placement}
 	o.parcels, err = r.route(o.Tuples, nil)
-	o.scheduled = r.scheduled
-	if o.scheduled && o.Area != wire.Waiting {
+	if r.scheduled && o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "tuples of area %d cannot have a priority or delay", o.Area)
 	}
 	return err
@@ -35,8 +32,6 @@ func (o *out) check(p *preparer) (err error) {
 
 func (o *out) start() {
 	switch crowded := slices.IndexFunc(o.parcels, func(p command.Parcel) bool { return o.hasNoRoomFor(p.Shard) }); {
-	case o.scheduled && o.gateway.clusterVersion() < wire.Version2:
-		o.fail(errNoSchedules)
 	case len(o.parcels) == 0:
 		o.reply(&wire.Reply{})
 	case crowded >= 0:
@@ -84,5 +79,3 @@ func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handle
 	})
 	call = r.calls[len(r.calls)-1]
 }
-
-var errNoSchedules = errcode.New(errcode.Version, "priorities and delays need cluster version 2; upgrade all the nodes first")

@@ -39,7 +39,7 @@ func (o *count) askShards() {
 			case len(a.Cursor) > 0:
 				page(shard, a.Cursor)
 			case pending == 1:
-				if total.Count+total.Claimed+total.Parked > 0 || o.gateway.clusterVersion() < wire.Version3 {
+				if total.Count+total.Claimed+total.Parked > 0 {
 					total.Past = wire.PastUntold
 				}
 				o.reply(&total)

@@ -36,12 +36,6 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	if !known {
 		return bind(new(unknownSpace), r)
 	}
-	if err := r.CheckVersion(view.ClusterVersion); err != nil {
-		return bind(&refusal{cause: err}, r)
-	}
-	if r.Area == wire.Delayed && view.ClusterVersion < wire.Version2 {
-		return bind(&refusal{cause: errNoSchedules}, r)
-	}
 	p := preparers.Get().(*preparer)
 	if p.view != view {
 		p.view, p.routes, p.lastKeepBest = view, routes{}, checkedUpdate{}
@@ -88,7 +82,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	switch {
 	case recallsMove(from):
 		r = bind(new(moveRecall), from)
-	case p.walksParked(from):
+	case walksParked(from):
 		r = bind(new(requeueStep), from)
 	case isReceipt(from):
 		r = bind(new(receipt), from)

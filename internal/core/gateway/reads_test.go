@@ -22,7 +22,7 @@ var (
 )
 
 func TestACopyIsServedOnlyOnceALaterCheckConfirmsIt(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	r.keepCopy(param7, oldParam)
 	early, late := r.connect(1), r.connect(2)
 
@@ -44,7 +44,7 @@ func TestACopyIsServedOnlyOnceALaterCheckConfirmsIt(t *testing.T) {
 }
 
 func TestABlockingReadWhoseMatchHasGoneWaits(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	r.keepCopy(param7, oldParam)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpRd, Pattern: param7})
@@ -62,7 +62,7 @@ func TestABlockingReadWhoseMatchHasGoneWaits(t *testing.T) {
 }
 
 func TestCopiesStayWithinTheirMemory(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	r.gateway.reads.lookups.maxBytes = 64 << 10
 	most := 0
 	for i := range 100 {
@@ -88,7 +88,7 @@ func claimJob7(r *rig, w *worker, lease *wire.Lease) {
 }
 
 func TestAClaimIsHeldWhileItsReadIsSlowAndThenComesWithoutIt(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	claimJob7(r, w, nil)
 	read, call := expectCall[*command.Read](r)
@@ -113,7 +113,7 @@ func TestReadsNeverCostAClaim(t *testing.T) {
 		"slow while the lease runs": func(r *rig, _ *worker, _ *leaderCall) { r.pass(detachedTimeout) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version2)
+			r := newRig(t, wire.LatestVersion)
 			w := r.connect(1)
 			claimJob7(r, w, &wire.Lease{Detached: true})
 			_, call := expectCall[*command.Read](r)
@@ -126,28 +126,13 @@ func TestReadsNeverCostAClaim(t *testing.T) {
 }
 
 func TestANamedClaimWithReadsCanBeRetriedAcrossAnUpgrade(t *testing.T) {
-	claim := wire.Request{Op: wire.OpClaim, Name: "a", Pattern: anyJob}
-	old := newRig(t, wire.Version1)
-	asReleased := Prepare(&wire.Request{Op: claim.Op, Space: 1, Name: claim.Name, Pattern: claim.Pattern}, old.view).digest
-	claim.Reads = paramOfJob
-	old.connect(1).send(claim)
-	take, _ := expectCall[*command.Take](old)
-	require.Equal(t, asReleased, take.Digest)
-
-	firstDigest := func(version uint32) uint64 {
-		r := newRig(t, version)
-		r.connect(1).send(claim)
-		take, _ := expectCall[*command.Take](r)
-		return take.Digest
-	}
-	second, third := firstDigest(wire.Version2), firstDigest(wire.Version3)
-	require.NotContains(t, []uint64{asReleased, third}, second)
-	require.NotEqual(t, asReleased, third)
-
-	r := newRig(t, wire.Version2)
+	claim := wire.Request{Op: wire.OpClaim, Name: "a", Pattern: anyJob, Reads: paramOfJob}
+	digests := digestsIn(t, 2, claim)
+	require.Len(t, digests, 3)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(claim)
-	for _, want := range []uint64{second, asReleased, third} { // the last is for a cluster that has just reached version 3
+	for _, want := range digests {
 		take, call := expectCall[*command.Take](r)
 		require.Equal(t, want, take.Digest)
 		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Refused, Code: "id_mismatch"}})
@@ -156,7 +141,7 @@ func TestANamedClaimWithReadsCanBeRetriedAcrossAnUpgrade(t *testing.T) {
 }
 
 func TestABatchReadsEachPatternOnce(t *testing.T) {
-	r := newRig(t, wire.Version1)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Max: 3, Reads: paramOfJob})
 	_, call := expectCall[*command.Take](r)
@@ -165,8 +150,7 @@ func TestABatchReadsEachPatternOnce(t *testing.T) {
 	}})
 	_, call = expectCall[*command.Read](r)
 	call.answer(status(command.None))
-	read, call := expectCall[*command.Read](r)
-	require.False(t, read.WantVersion, "a released leader cannot give one")
+	_, call = expectCall[*command.Read](r)
 	call.answer(command.Answer{Outcome: granted(0, oldParam)})
 	require.Equal(t, wire.AppendSameRead(append(wire.AppendNoMatch(nil), oldParam...), 1), w.expectReply().Reads)
 	r.expectNoCall()
@@ -186,7 +170,7 @@ func finishWithReads(r *rig, w *worker, results []byte) (settle, check *leaderCa
 
 func TestReadsAreCheckedWhileResultsAreDelivered(t *testing.T) {
 	for _, checkIsFirst := range []bool{true, false} {
-		r := newRig(t, wire.Version2)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		settle, check := finishWithReads(r, w, encode("result", 1))
 		steps := []func(){
@@ -214,7 +198,7 @@ func TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede(t *testing.T) {
 		"the results were a long time on their way": {results: encode("result", 1), noticed: true, isSlow: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version2)
+			r := newRig(t, wire.LatestVersion)
 			w := r.connect(1)
 			settle, check := finishWithReads(r, w, c.results)
 			check.answer(versions(1))
@@ -232,7 +216,7 @@ func TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede(t *testing.T) {
 }
 
 func TestANoticeBeforeTheCommitServesNoReadOfItsOwnShard(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	job := encode("job", 7)
 	r.keepCopy(job, job)

@@ -13,9 +13,9 @@ type requeueStep struct {
 	index int
 }
 
-// walksParked reports whether a request is a requeueStep. One with an attempt was begun under an earlier cluster version.
-func (p *preparer) walksParked(r *wire.Request) bool {
-	return r.Op == wire.OpRequeue && r.Walk && r.Attempt == nil && p.view.ClusterVersion >= wire.Version3
+// walksParked reports whether a request is a requeueStep.
+func walksParked(r *wire.Request) bool {
+	return r.Op == wire.OpRequeue && r.Walk && r.Attempt == nil
 }
 
 func (o *requeueStep) check(*preparer) error {

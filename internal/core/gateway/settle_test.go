@@ -42,7 +42,7 @@ func TestThePrecheckLeavesOutOnlyLeadingLosers(t *testing.T) {
 		"a loser follows another update": {[]wire.Update{keepBest(1), lower, keepBest(2)}, []wire.Update{lower, keepBest(2)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version2)
+			r := newRig(t, wire.LatestVersion)
 			r.connect(1).send(settleScores(r, c.asked...))
 			_, read := expectCall[*command.Read](r)
 			r.expectNoCall()
@@ -55,7 +55,7 @@ func TestThePrecheckLeavesOutOnlyLeadingLosers(t *testing.T) {
 }
 
 func TestAFinishGoesOnWholeIfThePrecheckIsSlow(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	r.connect(1).send(settleScores(r, keepBest(1)))
 	expectCall[*command.Read](r)
 	r.pass(readTimeout)
@@ -64,7 +64,7 @@ func TestAFinishGoesOnWholeIfThePrecheckIsSlow(t *testing.T) {
 }
 
 func TestGroupsAreRefusedOneByOne(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	shard, result, wildcard := r.shardOf(anyJob), encode("result", 1), encode("result", tuple.Int)
 	w := &worker{rig: r}
 	hello := wire.Hello{Version: wire.Version, Client: 1}
@@ -108,7 +108,7 @@ func finishTogether(r *rig, results ...[]byte) (workers []*worker) {
 }
 
 func TestATurnsFinishesShareACommandIfTheirResultsShareAShard(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	workers := finishTogether(r, encode("result", 1), encode("elsewhere"), encode("result", 2), encode("result", 3))
 	merged, call := expectCall[*command.Settle](r)
 	require.Equal(t, []uint64{0, 2, 3}, merged.Claims, "the wrong finishes were merged")
@@ -123,7 +123,7 @@ func TestATurnsFinishesShareACommandIfTheirResultsShareAShard(t *testing.T) {
 }
 
 func TestOnlyOneTokensHeldClaimsGetConsecutiveSecrets(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	for i, c := range []struct {
 		token    string
 		detached bool
@@ -139,7 +139,7 @@ func TestOnlyOneTokensHeldClaimsGetConsecutiveSecrets(t *testing.T) {
 }
 
 func TestAWorkerThatDiesInAMergedCommandLosesItsNextJob(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	workers := finishTogether(r, encode("result", 1), encode("result", 2))
 	_, merged := expectCall[*command.Settle](r)
 	workers[0].client.Close()
@@ -153,17 +153,4 @@ func TestAWorkerThatDiesInAMergedCommandLosesItsNextJob(t *testing.T) {
 	require.True(t, orphan.client != nil && !orphan.connected())
 	call.answer(command.Answer{Outcome: granted(80, encode("job", 8))})
 	require.Len(t, workers[1].expectReply().Claims, 1)
-}
-
-func TestVersion1GetsOnlyTheReleasedCommands(t *testing.T) {
-	r := newRig(t, wire.Version1)
-	workers := finishTogether(r, encode("result", 1), encode("result", 2))
-	for range workers {
-		settle, _ := expectCall[*command.Settle](r)
-		require.EqualValues(t, wire.Version1, command.Needs(settle))
-	}
-	w := r.connect(9)
-	w.send(settleScores(r, keepBest(1)))
-	require.Equal(t, "version", w.expectReply().Code)
-	r.expectNoCall()
 }

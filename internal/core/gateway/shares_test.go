@@ -25,7 +25,7 @@ func floodWithScans(r *rig) (underWay []*leaderCall) {
 }
 
 func TestClientsTakeTurnsAtLargePages(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	underWay, pattern := floodWithScans(r), encode("modest", tuple.Int)
 	r.connect(3).send(wire.Request{Op: wire.OpScan, Pattern: pattern})
 	r.expectNoCall()
@@ -41,7 +41,7 @@ func TestClientsTakeTurnsAtLargePages(t *testing.T) {
 }
 
 func TestOtherKindsDoNotWaitForLargePages(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	floodWithScans(r)
 	w := r.connect(3)
 	w.send(wire.Request{Op: wire.OpCount, Pattern: encode("job", 7)})
@@ -51,14 +51,14 @@ func TestOtherKindsDoNotWaitForLargePages(t *testing.T) {
 }
 
 func TestSlowRequestsGiveUpTheirPlaces(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	floodWithScans(r)
 	r.pass(slowRequest * 3 / 2)
 	require.Len(t, r.calls, mostUnderWay[largePage])
 }
 
 func TestAWaitingCancelIsLoggedAfterItsClientHasGone(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpIn, Pattern: encode("job", 7)})
 	expectCall[*command.Take](r)
@@ -68,7 +68,7 @@ func TestAWaitingCancelIsLoggedAfterItsClientHasGone(t *testing.T) {
 }
 
 func TestACountOfManyShardsTakesOnePlace(t *testing.T) {
-	r := newRig(t, wire.Version2)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	for slot := range uint32(mostUnderWay[search] + 1) {
 		w.send(wire.Request{Op: wire.OpCount, Slot: slot, Pattern: encode(tuple.Int, "parameter")})

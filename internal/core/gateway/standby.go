@@ -13,7 +13,7 @@ import (
 // each, so past that share the gateway keeps just the request's slot, and asks for the rest again when the
 // wait is over. It is still the same request, so it runs once.
 //
-// An older library cannot be asked, and its loops end on a refusal. So stalled calls never get it refused.
+// A client that follows no resends cannot be asked, and its loops may end on a refusal. So stalled calls never get it refused.
 // Its settles past the share count as backlog, which makes the node stop reading before memory runs out.
 
 // errNoRoom ends the write of a client that cannot send it again. It may be a retry, so its outcome is not known.
@@ -32,7 +32,7 @@ func (c *Client) isOlderLibrary() bool {
 	return !c.resends && !slices.Contains(c.gateway.cutOff.clients, c)
 }
 
-// hasNoRoomFor is the gateway's, but leaves stalled calls out for an older library.
+// hasNoRoomFor is the gateway's, but leaves stalled calls out for a client that follows no resends.
 func (r *Request) hasNoRoomFor(shard uint32) bool {
 	g := r.gateway
 	return g.hasNoRoomFor(shard) && (!r.client.isOlderLibrary() || g.links.StuckBytes()-g.links.StalledBytes() >= g.maxStuckBytes)
@@ -48,7 +48,7 @@ type standby struct {
 
 // standBy gives the slot of a write that there is no room for to its standby.
 func (r *Request) standBy(shard uint32, await *command.Standby) {
-	if r.ended || !r.client.resends || r.gateway.clusterVersion() < wire.Version3 {
+	if r.ended || !r.client.resends {
 		r.fail(errNoRoom)
 		return
 	}

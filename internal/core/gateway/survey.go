@@ -108,7 +108,7 @@ func (g *Gateway) survey(q question, maxWait time.Duration, done func(*findings)
 	s.found.isWhole = all
 	id := g.env.Random()
 	g.surveys[id] = s
-	if len(s.silent) == 0 || g.clusterVersion() < wire.Version2 {
+	if len(s.silent) == 0 {
 		g.endSurvey(id)
 		return
 	}

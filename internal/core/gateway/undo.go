@@ -14,11 +14,8 @@ type undo struct {
 	decided bool
 }
 
-func (o *undo) check(p *preparer) error {
-	switch {
-	case p.view.ClusterVersion < wire.Version3:
-		return errcode.New(errcode.Version, "undoing a take needs cluster version %d; upgrade all the nodes first", wire.Version3)
-	case o.Name != "":
+func (o *undo) check(*preparer) error {
+	if o.Name != "" {
 		return errcode.New(errcode.Invalid, "a named take cannot be undone; repeat it to get its tuples")
 	}
 	return nil

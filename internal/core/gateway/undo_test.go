@@ -71,9 +71,3 @@ func TestATakeNamedAfterAnUndoMakesThatFirst(t *testing.T) {
 		require.EqualValues(t, errcode.IDMismatch, w.expectReply().Code)
 	}
 }
-
-func TestAnUndoNeedsVersion3(t *testing.T) {
-	w := newRig(t, wire.Version2).connect(1)
-	w.send(wire.Request{Op: wire.OpUndo, Pattern: encode("job", 1)})
-	require.EqualValues(t, errcode.Version, w.expectReply().Code)
-}

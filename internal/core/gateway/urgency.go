@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Priorities order the jobs of one shard. The workers of an open pattern stay on their shards while
@@ -37,7 +36,7 @@ type urgency struct {
 // watchUrgency starts the table's calls, if it has none and the gateway has room for them.
 func (s *stockTable) watchUrgency() {
 	g := s.gateway
-	if s.watching || g.watchingTables >= watchingTables || g.clusterVersion() < wire.Version2 {
+	if s.watching || g.watchingTables >= watchingTables {
 		return
 	}
 	s.watching = true

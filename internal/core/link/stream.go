@@ -197,7 +197,7 @@ func (l *Links) clusterVersion() uint32 {
 	if view := l.router.View(); view != nil {
 		return view.ClusterVersion
 	}
-	return wire.Version1
+	return wire.OldestVersion
 }
 
 func (l *Links) markDirty(s *stream) {

@@ -28,7 +28,7 @@ type View struct {
 	ClusterID uint64
 	Shards    uint32
 	Version   uint64
-	// ClusterVersion is at least 1, and every member can follow it. See wire.LatestVersion.
+	// ClusterVersion is at least wire.OldestVersion, and every member that is heard can follow it.
 	ClusterVersion uint32
 	// Restoring, unless it is nil, is why clients must still wait for a restored cluster.
 	Restoring *errcode.Error
@@ -44,7 +44,7 @@ type View struct {
 func NewView(state *catalog.State) *View {
 	v := &View{
 		ClusterID: state.Cluster, Shards: state.Shards, Version: state.Version, Restoring: restoring(state), state: state,
-		ClusterVersion: wire.OrVersion1(state.ClusterVersion),
+		ClusterVersion: max(state.ClusterVersion, wire.OldestVersion),
 		byName:         make(map[string]admin.Space, len(state.Spaces)),
 		byID:           make(map[uint64]admin.Space, len(state.Spaces)),
 		gateways:       sync.OnceValue(func() *gateways { return chooseGateways(state.Members) }),
