@@ -8,36 +8,27 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// In version 2 a command is its kind and an array of its fields. A log entry holds those
+// A command is its kind and an array of its fields. A log entry holds those
 // bytes as the caller sent them, and then the leader's Decision or a nil. A command of version 1
-// is a map, so the first byte tells the two apart. From version 3 on, a call has versionTag and
+// is a map, so the first byte tells the two apart. A call has versionTag and
 // the version before its kind. Those two bytes are not logged.
 
 // versionTag is no Kind.
 const versionTag = 0
 
-// untag splits a call into the cluster version that it proves and its command.
+// untag splits a call into the cluster version that it proves, if any, and its command.
 func untag(call []byte) (version uint32, encoded []byte) {
-	switch {
-	case len(call) == 0 || isV1(call):
-		return wire.Version1, call
-	case len(call) > 2 && call[0] == versionTag:
+	if len(call) > 2 && call[0] == versionTag {
 		return uint32(call[1]), call[2:]
 	}
-	return wire.Version2, call
+	return 0, call
 }
 
 func isV1(encoded []byte) bool { return encoded[0] > 0x7f }
 
-// Append encodes a call in a cluster version, or in a later one if c needs that.
+// Append encodes a call in a cluster version.
 func Append(dst []byte, c Command, version uint32) []byte {
-	switch {
-	case version >= wire.Version3:
-		dst = append(dst, versionTag, byte(version))
-	case version < wire.Version2 && Needs(c) < wire.Version2:
-		return appendV1(dst, c, &Decision{})
-	}
-	return appendArray(dst, c)
+	return appendArray(append(dst, versionTag, byte(version)), c)
 }
 
 func appendArray(dst []byte, c Command) []byte { return wire.Append(append(dst, byte(c.Kind())), c) }
@@ -48,15 +39,11 @@ func VersionOf(call []byte) uint32 {
 	return version
 }
 
-// AppendLogged encodes c for a log that has reached this version. call is the bytes that
-// c.Command was decoded from, or nil.
-func AppendLogged(dst []byte, c *Logged, call []byte, version uint32) []byte {
-	switch sentIn, encoded := untag(call); {
-	case version < wire.Version2:
-		return appendV1(dst, c.Command, &c.Decision)
-	case sentIn >= wire.Version2:
+// AppendLogged encodes c for a log. call is the bytes that c.Command was decoded from, or nil.
+func AppendLogged(dst []byte, c *Logged, call []byte, _ uint32) []byte {
+	if _, encoded := untag(call); len(encoded) > 0 {
 		dst = append(dst, encoded...)
-	default:
+	} else {
 		dst = appendArray(dst, c.Command)
 	}
 	if c.isEmpty() {
@@ -71,10 +58,7 @@ func Decode(encoded []byte) (c Command, rest []byte, err error) {
 	switch {
 	case len(encoded) == 0:
 		return nil, nil, msgp.ErrShortBytes
-	case isV1(encoded):
-		logged, rest, err := decodeV1(encoded)
-		return logged.Command, rest, err
-	case kinds[encoded[0]].empty == nil:
+	case encoded[0] >= Kinds || kinds[encoded[0]].empty == nil:
 		return nil, nil, fmt.Errorf("unknown command %d", encoded[0])
 	}
 	c = kinds[encoded[0]].empty()

@@ -1,6 +1,10 @@
 package command
 
 import (
+	"encoding/hex"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,24 +31,34 @@ func oneOfEachInVersion1() []Command {
 	}
 }
 
-func TestEveryCommandMeansTheSameInEveryVersion(t *testing.T) {
-	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6, 0, nil}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10, 0}}}
+func TestACallProvesItsVersionAndEndsWhereItShould(t *testing.T) {
 	for _, c := range oneOfEachInVersion1() {
-		for _, version := range []uint32{wire.Version1, wire.Version2, wire.Version3} {
-			call := Append(nil, c, version)
-			require.Equal(t, version, VersionOf(call))
-			decoded, rest, err := Decode(append(call, 42))
-			require.NoError(t, err)
-			require.Equal(t, []byte{42}, rest)
-			require.Equal(t, Append(nil, c, wire.Version2), Append(nil, decoded, wire.Version2), "%T", c)
-			if c.Kind() >= KindRead {
-				continue
-			}
+		call := Append(nil, c, wire.Version3)
+		require.EqualValues(t, wire.Version3, VersionOf(call))
+		decoded, rest, err := Decode(append(call, 42))
+		require.NoError(t, err)
+		require.Equal(t, []byte{42}, rest)
+		require.Equal(t, call, Append(nil, decoded, wire.Version3), "%T", c)
+	}
+}
+
+// The file has a line for each logged command, as version 1 encodes it.
+func TestALoggedCommandMeansTheSameInVersion1(t *testing.T) {
+	text, err := os.ReadFile("testdata/version1.hex")
+	require.NoError(t, err)
+	commands := slices.DeleteFunc(oneOfEachInVersion1(), func(c Command) bool { return c.Kind() >= KindRead })
+	lines := strings.Fields(string(text))
+	require.Len(t, lines, len(commands))
+	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6, 0, nil}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10, 0}}}
+	for i, c := range commands {
+		old, err := hex.DecodeString(lines[i])
+		require.NoError(t, err)
+		for _, entry := range [][]byte{old, AppendLogged(nil, &Logged{c, decision}, Append(nil, c, wire.Version3), wire.Version2)} {
 			var logged Logged
-			rest, err = new(Decoder).Next(&logged, AppendLogged(nil, &Logged{c, decision}, call, version))
+			rest, err := new(Decoder).Next(&logged, entry)
 			require.NoError(t, err)
 			require.Empty(t, rest)
-			require.Equal(t, Append(nil, c, wire.Version2), Append(nil, logged.Command, wire.Version2))
+			require.Equal(t, appendArray(nil, c), appendArray(nil, logged.Command), "%T", c)
 			require.Equal(t, decision, logged.Decision)
 		}
 	}

@@ -2,8 +2,6 @@ package command
 
 import (
 	"fmt"
-
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A group can gain no fields, so one that passes jobs over has its streak and stamp in place of an error.
@@ -16,21 +14,4 @@ func EncodePassOver(streak, stamp uint64) string { return fmt.Sprintf(passOverFo
 func (g *Group) PassOver() (streak, stamp uint64) {
 	_, _ = fmt.Sscanf(g.Error, passOverFormat, &streak, &stamp) // a gateway wrote it
 	return streak, stamp
-}
-
-func (c *Settle) passesOver() bool {
-	for i := range c.Groups {
-		if c.Groups[i].Ending == wire.EndPassOver {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *Settle) releaseInsteadOfPassingOver() {
-	for i := range c.Groups {
-		if group := &c.Groups[i]; group.Ending == wire.EndPassOver {
-			group.Ending, group.Error = wire.EndRelease, ""
-		}
-	}
 }

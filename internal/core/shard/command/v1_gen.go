@@ -11,8 +11,8 @@ import (
 func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(33)
-	var zb0001Mask uint64 /* 33 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.IfNone == 0 {
 		zb0001Len--
@@ -82,61 +82,45 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.InProgress == false {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Alone == false {
+	if z.Claim == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Claim == 0 {
+	if z.Error == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Error == "" {
+	if z.Position == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Position == 0 {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Token == 0 {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Claims == nil {
+	if z.Orphans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Orphans == nil {
+	if z.Pick == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Cursor == nil {
+	if z.DiskFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Split == false {
-		zb0001Len--
-		zb0001Mask |= 0x10000000
-	}
-	if z.Moved == false {
-		zb0001Len--
-		zb0001Mask |= 0x20000000
-	}
-	if z.Pick == nil {
-		zb0001Len--
-		zb0001Mask |= 0x40000000
-	}
-	if z.DiskFull == false {
-		zb0001Len--
-		zb0001Mask |= 0x80000000
-	}
 	if z.SearchHints == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -261,36 +245,31 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Requeue)
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
-			// string "i"
-			o = append(o, 0xa1, 0x69)
-			o = msgp.AppendBool(o, z.InProgress)
-		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "A"
 			o = append(o, 0xa1, 0x41)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "C"
 			o = append(o, 0xa1, 0x43)
 			o = msgp.AppendUint64(o, z.Claim)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "E"
 			o = append(o, 0xa1, 0x45)
 			o = msgp.AppendString(o, z.Error)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendUint64(o, z.Position)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "T"
 			o = append(o, 0xa1, 0x54)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "S"
 			o = append(o, 0xa1, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -298,7 +277,7 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0003])
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Orphans)))
@@ -306,22 +285,7 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Orphans[za0004])
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "u"
-			o = append(o, 0xa1, 0x75)
-			o = msgp.AppendBytes(o, z.Cursor)
-		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "split"
-			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
-			o = msgp.AppendBool(o, z.Split)
-		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "moved"
-			o = append(o, 0xa5, 0x6d, 0x6f, 0x76, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.Moved)
-		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "K"
 			o = append(o, 0xa1, 0x4b)
 			if z.Pick == nil {
@@ -334,12 +298,12 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			o = msgp.AppendBool(o, z.DiskFull)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SearchHints)))
@@ -536,12 +500,6 @@ func (z *v1) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Requeue")
 				return
 			}
-		case "i":
-			z.InProgress, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "InProgress")
-				return
-			}
 		case "A":
 			z.Alone, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -609,24 +567,6 @@ func (z *v1) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Orphans", za0004)
 					return
 				}
-			}
-		case "u":
-			z.Cursor, bts, err = msgp.ReadBytesZC(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cursor")
-				return
-			}
-		case "split":
-			z.Split, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Split")
-				return
-			}
-		case "moved":
-			z.Moved, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moved")
-				return
 			}
 		case "K":
 			if msgp.IsNil(bts) {
@@ -698,7 +638,7 @@ func (z *v1) Msgsize() (s int) {
 	} else {
 		s += z.Lease.Msgsize()
 	}
-	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.Error) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Orphans) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 2
+	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.Error) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Orphans) * (msgp.Uint64Size)) + 2
 	if z.Pick == nil {
 		s += msgp.NilSize
 	} else {

@@ -4,7 +4,6 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Each gateway bounds what its own clients wait for, but many gateways may send their waiters to one node. So
@@ -34,7 +33,7 @@ func (g *group) bytes() int {
 func (l *leader) turnsAway(c *call) bool {
 	used, memory := l.host.memory.waiterBytes, l.host.memoryBytes()
 	share := limits.OpenPatternBytes(memory) + limits.WaitingBytes(memory)
-	if used <= share || c.IfNone != command.Wait || c.Kind == command.KindSettle || l.logVersion() < wire.Version2 {
+	if used <= share || c.IfNone != command.Wait || c.Kind == command.KindSettle {
 		return false
 	}
 	if g := c.group; used <= share+memory/2 && len(c.encoded) <= smallCallBytes && (g.users > 0 || !g.pattern.Selective()) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // If each new leader started every lease in full, frequent elections would keep a dead worker's
@@ -49,7 +48,7 @@ func (t *timer) usageAt(now time.Duration) (u command.Usage) {
 
 // noteUsage adds a running timer to an entry, if the log is behind it.
 func (l *leader) noteUsage(t *timer, entry *command.Elapse) {
-	if usage := t.usageAt(l.now()); usage != t.noted && l.logVersion() >= wire.Version2 {
+	if usage := t.usageAt(l.now()); usage != t.noted {
 		t.noted, t.everNoted = usage, t.everNoted || usage.LeaseLeft > 0
 		entry.Claims, entry.Usages = append(entry.Claims, t.claim.Secret()), append(entry.Usages, usage)
 	}

@@ -5,12 +5,10 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A request's record may hold the only copy of what a take has won, so other clients' traffic must not
-// shorten its life, and neither must a full disk. A crowded shard moves its idle records to the store. It forgets
-// them early only in a cluster of version 1, which cannot do that, and then only if they fill the memory.
+// shorten its life, and neither must a full disk. A crowded shard moves its idle records to the store.
 
 type forgetting struct {
 	dueAt time.Duration
@@ -58,12 +56,8 @@ func (l *leader) forgetRecords() {
 	}
 	// A taker gets its record long before it needs one, since it may be away in that round.
 	l.keepBlockedTakers(idleBefore)
-	switch {
-	case !l.machine.Crowded():
-	case l.logVersion() >= wire.Version2:
+	if l.machine.Crowded() {
 		l.upkeep.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
-	case l.host.RecordBytes() > l.host.memoryBytes()/recordsShare:
-		before, mustWait = idleBefore, false
 	}
 	if !mustWait && l.machine.Forgets(before) {
 		l.proposeOwn(&command.Forget{Before: before})

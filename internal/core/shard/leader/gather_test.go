@@ -29,13 +29,10 @@ func (r *rig) takeMany(most uint32) command.Outcome {
 	return r.do(r.request(&command.Take{Pattern: idFirst, IfNone: command.Probe, Max: most})).Outcome
 }
 
-func TestABatchSpansBagsOfTheSameTypesFromVersion2On(t *testing.T) {
+func TestABatchSpansBagsOfTheSameTypes(t *testing.T) {
 	r := newRig(t, 1)
 	numbers, _ := r.outEach(3000, 7), r.outEach(5, true)
-	taken := r.takeMany(limits.BatchTuples).Tuples
-	require.Equal(t, encode(0, 7), taken)
-
-	r.startCampaign(0, 0)
+	var taken []byte
 	r.checkpoint()
 	r.restart()
 	takes := 0

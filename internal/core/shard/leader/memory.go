@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Every replica keeps claimed jobs and the records of requests in memory, and a follower cannot
@@ -108,7 +107,7 @@ func (h *Host) measureSpaces() {
 // spillRecords picks the fullest shard that may spill now, unless that holds much less than the average.
 func (h *Host) spillRecords(averageBytes int, age time.Duration) {
 	weight := func(l *leader) int {
-		if l.now() < l.nextSpill || l.logVersion() < wire.Version2 {
+		if l.now() < l.nextSpill {
 			return 0
 		}
 		return l.machine.RecordBytes()
@@ -143,7 +142,7 @@ func (l *leader) keepRoomForRecord(bytes int) {
 	h := l.host
 	h.memory.takenBytes, l.takenBytes = h.memory.takenBytes+bytes, l.takenBytes+bytes
 	share := h.memoryBytes() / recordsShare
-	if h.memory.recordBytes+h.memory.takenBytes > share && l.takenBytes > share/len(h.memory.replicas)/2 && l.logVersion() >= wire.Version2 {
+	if h.memory.recordBytes+h.memory.takenBytes > share && l.takenBytes > share/len(h.memory.replicas)/2 {
 		l.spill(0)
 	}
 }
@@ -170,8 +169,7 @@ func (c *call) pickedCount() int {
 // withholdJobs takes a call's picked jobs back if there is no room for them. A Take is then refused,
 // and a Settle only ends its claims.
 func (l *leader) withholdJobs(c *call) {
-	if c.Pick == nil || c.lease == nil || l.logVersion() < wire.Version2 ||
-		l.host.useReserve(c.Space, machine.ClaimMemory(c.pickedCount(), int(c.Pick.Bytes))) {
+	if c.Pick == nil || c.lease == nil || l.host.useReserve(c.Space, machine.ClaimMemory(c.pickedCount(), int(c.Pick.Bytes))) {
 		return
 	}
 	l.release(c.held)

@@ -13,8 +13,6 @@ type model struct {
 	waiting, parked, delayed []job
 	claims                   map[uint64]job
 	answers                  map[string][]item
-	// ranks is set from version 2 on, when jobs that come back are served first.
-	ranks bool
 	// far is what was sent to the other shard.
 	far []item
 }
@@ -168,7 +166,7 @@ func (m *model) claim(q query, secret uint64) []item {
 func (m *model) end(secret uint64, ending wire.Ending, delayed bool) (held bool) {
 	j, held := m.claims[secret]
 	delete(m.claims, secret)
-	j.returned = m.ranks && ending != wire.EndRelease
+	j.returned = ending != wire.EndRelease
 	if ending == wire.EndFail {
 		j.failures++
 	}

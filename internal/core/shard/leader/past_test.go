@@ -13,7 +13,7 @@ import (
 func TestAShardRemembersTheValuesOfFinishedJobsAcrossARestart(t *testing.T) {
 	r := newRig(t, 1)
 	r.startCampaign(2, 0)
-	r.do(r.request(command.SettleOne(command.Request{}, wire.EndPassOver, r.claim(1).Outcome.Secret, command.EncodePassOver(1, 1)))) // raises the log to version 3
+	r.do(r.request(command.SettleOne(command.Request{}, wire.EndPassOver, r.claim(1).Outcome.Secret, command.EncodePassOver(1, 1))))
 	claim := r.claim(1).Outcome
 	r.do(r.request(settleOne(wire.EndFinish, claim.Secret)))
 	r.checkpoint()
@@ -26,7 +26,8 @@ func TestJobsThatFinishedBeforeVersion3LeaveTheirValuesUnknown(t *testing.T) {
 	r := newRig(t, 1)
 	r.startCampaign(3, 0)
 	r.do(r.request(settleOne(wire.EndFinish, r.claim(1).Outcome.Secret)))
-	r.do(r.request(command.SettleOne(command.Request{}, wire.EndPassOver, r.claim(1).Outcome.Secret, command.EncodePassOver(1, 1)))) // raises the log to version 3
+	r.restartFromVersion(wire.Version2)
+	r.do(r.request(settleOne(wire.EndRelease, r.claim(1).Outcome.Secret)))
 	r.do(r.request(settleOne(wire.EndFinish, r.claim(1).Outcome.Secret)))
 	r.checkpoint()
 	r.restart()

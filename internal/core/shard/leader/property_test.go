@@ -13,19 +13,14 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// TestAShardBehavesLikeTheModel runs random commands, retries, checkpoints and restarts,
-// before and after the log reaches version 2.
+// TestAShardBehavesLikeTheModel runs random commands, retries, checkpoints and restarts.
 func TestAShardBehavesLikeTheModel(t *testing.T) {
 	for seed := range uint64(36) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			p := &property{rig: newRig(t, seed), model: &model{claims: map[uint64]job{}, answers: map[string][]item{}}}
 			p.schedules = seed >= 12
-			for step := range 2500 {
-				if step == 500*int(seed%6) {
-					p.startCampaign(0, 0)
-					p.model.ranks = true
-				}
+			for range 2500 {
 				p.step()
 			}
 			require.Equal(t, p.model.far, p.far.items)
@@ -54,7 +49,7 @@ func (p *property) query(anyKey bool) query {
 }
 
 func (p *property) schedulesOneIn(n int) bool {
-	return p.schedules && p.model.ranks && p.random.IntN(n) == 0
+	return p.schedules && p.random.IntN(n) == 0
 }
 
 func (p *property) priority() uint8 { return []uint8{0, 1, 5, 9}[p.random.IntN(4)] }
@@ -148,7 +143,7 @@ func (p *property) step() {
 			return m.claim(q, a.Outcome.Secret)
 		})
 	case 8, 9, 10:
-		if m.ranks && p.random.IntN(2) == 0 {
+		if p.random.IntN(2) == 0 {
 			p.endClaims()
 		} else {
 			p.endClaim()

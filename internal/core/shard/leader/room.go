@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A full disk refuses growth, and nothing else. Replicas have different disks and must agree, so only
@@ -27,7 +26,7 @@ func (l *leader) withholdClose(c *call, asked *command.Close) {
 
 // withholdAdvance may refuse a name's first Advance, since only that makes a record.
 func (l *leader) withholdAdvance(c *call, asked *command.Advance) {
-	c.DiskFull = asked.Attempt == 0 && !asked.LeavesNameOpen() && l.logVersion() >= wire.Version3 && !l.admitsEmptyRecord(c)
+	c.DiskFull = asked.Attempt == 0 && !asked.LeavesNameOpen() && !l.admitsEmptyRecord(c)
 }
 
 // withholdMove refuses a move, since that leaves its tuples' old copies behind, among others that stay.

@@ -223,17 +223,12 @@ func TestAJobKeepsTheMarkOfTheLastStreakThatPassedItOver(t *testing.T) {
 	r.startCampaign(1, 0)
 	for streak := range uint64(2) {
 		c := command.SettleOne(command.Request{}, wire.EndPassOver, r.claim(1).Outcome.Secret, command.EncodePassOver(1+streak, 5000))
-		require.EqualValues(t, wire.Version3, command.Needs(c))
 		r.do(r.request(c))
 	}
 	r.do(r.request(settleOne(wire.EndRelease, r.claim(1).Outcome.Secret)))
 	r.checkpoint()
 	r.restart()
 	require.Equal(t, []wire.Note{{Streak: 2, PassedOver: 5000}}, r.claim(1).Outcome.Notes)
-
-	early := command.SettleOne(command.Request{}, wire.EndPassOver, 1, command.EncodePassOver(1, 5000))
-	command.FitTo(early, wire.Version2)
-	require.Equal(t, []command.Group{{Ending: wire.EndRelease, Claims: 1}}, early.Groups)
 }
 
 func TestAMoveIsAnsweredOnlyOnceItsTuplesHaveArrived(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // This is a source's part in a shipment (machine/shipments.go). Between its two entries the Take waits here for its
@@ -39,7 +38,6 @@ type shipments struct {
 const mostDoublings = 6
 
 func (l *leader) serveShip(c *call, asked *command.Ship) {
-	l.reachVersion(wire.Version3)
 	take := l.newCall(&asked.Take)
 	take.ticket, take.arrival = c.ticket, c.arrival
 	take.shipping = &shipping{shipment: l.host.env.Random() | 1, stopsAtLoads: asked.StopsAtLoads}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A new timer has no time until a Promote starts it (machine/delays.go). If a crash came in between, the
@@ -52,16 +51,13 @@ func (l *leader) startDelays() {
 	s.release()
 }
 
-// timerStart returns the Promote that starts a space's new timers, or nil. Without room it must move nothing, which needs version 3.
+// timerStart returns the Promote that starts a space's new timers, or nil. Without room it must move nothing.
 func (l *leader) timerStart(space uint64) *call {
 	budget := l.machine.BudgetToStart(space)
 	if budget == 0 {
 		return nil
 	}
 	if l.host.majorityOutOfRoom(l.shard) {
-		if l.logVersion() < wire.Version3 {
-			return nil
-		}
 		budget = 0
 	}
 	return l.newCall(&command.Promote{Space: space, At: l.shardTime(), Budget: budget})

@@ -1,6 +1,9 @@
 package leader
 
-import "github.com/shardline/shardline/internal/core/shard/command"
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 // followClusterVersion brings the shard's log up to the version in this node's catalog.
 func (l *leader) followClusterVersion() {
@@ -9,11 +12,12 @@ func (l *leader) followClusterVersion() {
 	}
 }
 
-// reachVersion logs Version, unless an earlier entry has this version or a later one.
+// reachVersion logs Version, unless an earlier entry has this version or a later one. It precedes every
+// proposal, so a log that release 0.1 or 0.2 has left is raised before anything is added to it.
 func (l *leader) reachVersion(version uint32) {
-	if version > l.logVersion() {
-		l.proposeOwn(&command.Version{Number: version})
+	if version = max(version, wire.OldestVersion); version > l.logVersion() {
 		l.log.version = version
+		l.proposeOwn(&command.Version{Number: version})
 	}
 }
 

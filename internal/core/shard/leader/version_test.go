@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,33 +11,41 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// restartFromVersion makes the log so far one that an earlier release has left.
+func (r *rig) restartFromVersion(version uint32) {
+	logged := func(number uint32) []byte {
+		return command.AppendLogged(nil, &command.Logged{Command: &command.Version{Number: number}}, nil, wire.Version2)
+	}
+	r.close()
+	require.True(r.t, bytes.Contains(r.log[0], logged(wire.OldestVersion)))
+	r.log[0] = bytes.Replace(r.log[0], logged(wire.OldestVersion), logged(version), 1)
+	r.open()
+}
+
+func (r *rig) loggedKinds() (kinds []command.Kind) {
+	for _, entry := range r.log {
+		for rest := new(machine.Machine).Enter(entry); len(rest) > 0; {
+			var c command.Logged
+			var err error
+			rest, err = new(command.Decoder).Next(&c, rest)
+			require.NoError(r.t, err)
+			kinds = append(kinds, c.Command.Kind())
+		}
+	}
+	return kinds
+}
+
 // The rig's node has no catalog, like a leader that learns of a raise after a gateway does.
 func TestVersionIsLoggedOnceAndAheadOfTheFirstCommandThatNeedsIt(t *testing.T) {
 	r := newRig(t, 1)
-	claim := func(lease wire.Lease) {
-		r.send(r.request(&command.Take{Pattern: query{tag: "a", key: -1}.pattern(), Lease: &lease}))
-	}
-	logged := func() (kinds []command.Kind) {
-		r.settle()
-		for _, entry := range r.log {
-			for rest := new(machine.Machine).Enter(entry); len(rest) > 0; {
-				var c command.Logged
-				var err error
-				rest, err = new(command.Decoder).Next(&c, rest)
-				require.NoError(t, err)
-				kinds = append(kinds, c.Command.Kind())
-			}
-		}
-		return kinds
-	}
-	r.do(r.request(outOf(item{"a", 1, 1}, item{"a", 1, 2}, item{"a", 1, 3}, item{"a", 1, 4})))
-	claim(wire.Lease{})
-	claim(wire.Lease{Shared: true})
-	claim(wire.Lease{Shared: true})
-	require.Equal(t, []command.Kind{command.KindOut, command.KindTake, command.KindVersion, command.KindTake, command.KindTake}, logged())
+	r.do(r.request(outOf(item{"a", 1, 1})))
+	r.restartFromVersion(wire.Version2)
+	r.do(r.request(&command.Undo{}))
+	r.do(r.request(&command.Undo{}))
+	require.Equal(t, []command.Kind{command.KindVersion, command.KindOut, command.KindVersion, command.KindUndo, command.KindUndo}, r.loggedKinds())
 
 	r.checkpoint()
 	r.restart()
-	claim(wire.Lease{Shared: true})
-	require.Equal(t, []command.Kind{command.KindTake}, logged())
+	r.do(r.request(&command.Undo{}))
+	require.Equal(t, []command.Kind{command.KindUndo}, r.loggedKinds())
 }

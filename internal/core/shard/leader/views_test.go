@@ -227,19 +227,6 @@ func TestAMoveWaitsWhileAScansCopiesFillTheirMemory(t *testing.T) {
 	}
 }
 
-func TestAScanFromBeforeVersion3GoesOnUnlessMatchesWereReplaced(t *testing.T) {
-	r := newRig(t, 1)
-	r.do(r.request(outOf(item{"a", 1, 0}, item{"a", 2, 0}, item{"a", 3, 0})))
-	scan := command.Scan{Query: queryOf(anyItem), Max: 1}
-	scan.Cursor = r.do(&scan).Cursor
-	at, _ := command.ReadCursor(scan.Cursor)
-	require.Zero(t, at.View)
-	r.raiseVersion()
-	require.EqualValues(t, 1, r.do(&scan).Outcome.Count)
-	r.do(r.request(moveTo(1, anyItem, 3)))
-	require.EqualValues(t, errcode.ScanLost, r.do(&scan).Outcome.Code)
-}
-
 func TestAMovesWaitDoesNotGrowWithTheNumberOfScans(t *testing.T) {
 	for areRead, most := range map[bool]time.Duration{false: 4 * time.Second, true: 22 * time.Second} {
 		r := newRig(t, 1)

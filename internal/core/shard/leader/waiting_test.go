@@ -29,11 +29,12 @@ func TestOneOutWakesTheOldestTakerInOneEntry(t *testing.T) {
 		takers = append(takers, r.send(r.request(takeJob())))
 	}
 	r.settle()
+	entries := len(r.log)
 
 	r.do(r.request(outOf(jobNumber(1))))
 	require.Equal(t, []item{jobNumber(1)}, itemsOf(selective))
 	require.Equal(t, []item{jobNumber(1)}, itemsOf(reader), "a reader sees a tuple that is handed straight on")
-	require.Len(t, r.log, 1)
+	require.Len(t, r.log, entries+1)
 
 	r.do(r.request(outOf(jobNumber(2), jobNumber(3))))
 	require.Equal(t, []item{jobNumber(2)}, itemsOf(takers[0]))
