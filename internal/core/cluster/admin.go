@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -195,10 +194,7 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 			reply(nil, err)
 			return
 		}
-		if c.version() < wire.Version3 {
-			change.Given = nil
-		}
-		if !change.GoesByName() || c.version() < wire.Version2 {
+		if !change.GoesByName() {
 			change.Request = 0
 		} else if change.Request == 0 {
 			change.Request = c.env.Random()

@@ -15,7 +15,7 @@ func TestSettingsAreAmendedBeforeTheVersionRises(t *testing.T) {
 	r := found(t, 3, config)
 	require.NoError(t, r.admin(r.nodes[0], admin.PutSetting, admin.Setting{Key: "key", Value: "old"}, nil))
 	for _, n := range r.nodes {
-		n.runProgram(wire.Version2)
+		n.runProgram(wire.LatestVersion)
 	}
 	r.awaitRaise()
 	value, _ := r.nodes[1].View().Setting("key")

@@ -9,7 +9,6 @@ import (
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -240,7 +239,7 @@ func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup) {
 // tell sends a member what it has not been told.
 func (o *catalogLeadership) tell(id NodeID, a *reportingMember) {
 	m := o.c.newsSince(a.version)
-	m.Mark, m.Silent, m.Whole = o.agreed, o.silentShards(), a.newSince != 0 && o.c.version() >= wire.Version3 && o.isWholeSince(a.newSince)
+	m.Mark, m.Silent, m.Whole = o.agreed, o.silentShards(), a.newSince != 0 && o.isWholeSince(a.newSince)
 	m.Cursor = (cursor{o.term, o.serial})
 	if a.cursor.Term == o.term {
 		m.Since = a.cursor

@@ -275,13 +275,6 @@ func (c *Cluster) condemn(cause error) {
 // Close releases the data folder, after all env.Go work has ended.
 func (c *Cluster) Close() error {
 	err := errors.Join(c.host.Close(), c.engine.Close(), c.noteStoreDamage(c.engine.Err()))
-	if c.me.Marked < wire.Version3 {
-		// The node may go back to an older program, which would never free these. A repair may need the snapshots.
-		c.engine.DropBallast()
-		if c.me.Condemned == "" && !needsSalvage(c.engine.Err()) {
-			c.host.DeleteKept()
-		}
-	}
 	if c.me.Condemned != "" {
 		err = c.folder.WriteIdentity(c.me) // damaged data need not close cleanly
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/wire"
-	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
 // rackOfThree founds a cluster on three nodes in one zone, and adds two in each of two others.
@@ -67,26 +66,4 @@ func TestAnEmptyNodeWaitsForItsJoinAddressesBeforeItFollowsAnOldCluster(t *testi
 	r.Run(10 * time.Second)
 	assert.NotEqual(t, r.nodes[3].View().ClusterID, first.View().ClusterID)
 	assert.Equal(t, first.View().ClusterID, second.View().ClusterID)
-}
-
-// The catalog's leader may be of a release that calls nobody. Here its calls are lost instead.
-func TestBeforeVersion3AnyMemberKeepsAWipedRackFromFounding(t *testing.T) {
-	r := rackOfThree(t, wire.Version2)
-	r.Run(time.Minute)
-	for _, member := range r.nodes[3:] {
-		if status, _ := member.Replica(uint32(r.base.Shards)); status.Leading {
-			for _, n := range r.nodes[:3] {
-				r.Net.Cut([]*world.Machine{member.Machine}, []*world.Machine{n.Machine})
-			}
-		}
-	}
-	for _, n := range r.nodes[:3] {
-		n.Start()
-	}
-	r.Run(10 * time.Second)
-	for _, n := range r.nodes[:3] {
-		if view := n.View(); view != nil {
-			require.Equal(t, r.nodes[3].View().ClusterID, view.ClusterID)
-		}
-	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/env"
-	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -283,8 +282,9 @@ func (s *seeker) enter(state *catalog.State, branchID uint64, founded bool) {
 	c, me := s.c, s.c.me
 	me.Joined, me.Former, me.Newcomer = true, 0, state.Version > 1 && !me.GatewayOnly
 	me.Remember(state)
+	me.Marked = max(me.Marked, c.oldestVersion())
 	if branchID != me.BranchID() {
-		me.Branch, me.Marked = &folder.Branch{ID: branchID}, max(me.Marked, wire.Version3)
+		me.Branch = &folder.Branch{ID: branchID}
 	}
 	s.saving = true
 	var err error
@@ -323,15 +323,10 @@ func (c *Cluster) callAbsent() {
 	}
 }
 
-// mustCall leaves the calls to the catalog's leader, which knows who is down. One of an earlier
-// release makes none, so until version 3 the others call whoever gets no heartbeats from them.
-// In a large cluster only the catalog's replicas do, or every node would be connected to every other.
+// mustCall leaves the calls to the catalog's leader, which knows who is down.
 func (c *Cluster) mustCall(id NodeID) bool {
-	if o := c.catalogLeadership(); o != nil {
-		return c.awake-o.since >= c.reportGap() && !o.isUp(id)
-	}
-	standsIn := c.version() < wire.Version3 && (len(c.state.Members) <= topology.SmallCluster || c.catalogReplica != nil)
-	return standsIn && !c.peers.Get(id).Watched
+	o := c.catalogLeadership()
+	return o != nil && c.awake-o.since >= c.reportGap() && !o.isUp(id)
 }
 
 // greet is a member's answer to a hello.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Only a local replica notices that its shard has lost its leader. For other shards a guess stays until a
@@ -68,8 +67,7 @@ func (c *Cluster) doubts(shard uint32) bool {
 	if c.outOfTouch() {
 		return c.mayAskLeaders()
 	}
-	// Before version 3, the catalog's leader may be of a release that does not tell.
-	return c.leaders.check.silent.Bit(int(shard)) == 1 || c.version() < wire.Version3 && c.mayAskLeaders()
+	return c.leaders.check.silent.Bit(int(shard)) == 1
 }
 
 // mayAskLeaders is false for the nodes that a large cluster spares a link to every leader.
@@ -87,7 +85,7 @@ func (c *Cluster) onLeaders(from NodeID, m *leaders) {
 // silentShards returns news.Silent.
 func (o *catalogLeadership) silentShards() []byte {
 	c := o.c
-	if c.awake >= o.nextSilent && c.supports() >= wire.Version3 {
+	if c.awake >= o.nextSilent {
 		var silent big.Int
 		for shard, group := range o.groups[:c.state.Shards] {
 			if o.isSilent(&group) {

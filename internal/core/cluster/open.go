@@ -109,6 +109,9 @@ func open(e env.Env, config Config, app App, f *folder.Folder, damage error) (*C
 		}
 		return nil, err
 	}
+	if err := c.markOldFolder(); err != nil {
+		return nil, errors.Join(err, c.host.Close(), c.engine.Close())
+	}
 	return c, nil
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Whoever restarts or replaces nodes one at a time waits for each to be ready, and then stops the next.
@@ -34,8 +33,6 @@ type readiness struct {
 	hasReplicas, sawWhole bool
 	// graceUntil is when the node stops being ready, unless every shard has a leader again.
 	graceUntil time.Duration
-	surveying  bool
-	nextSurvey time.Duration
 }
 
 // Unready says why the next node may not be stopped yet, or why this one cannot serve every shard.
@@ -74,7 +71,6 @@ func (c *Cluster) tickReadiness() {
 	}
 	r := &c.readiness
 	r.graceUntil = c.awake + electionGrace
-	c.surveyWholeness()
 	r.hasReplicas = r.hasReplicas || c.host.Unvouched() == 0 && len(c.host.Damaged()) == 0 && !c.isBehind() && !c.lacksReplica()
 }
 
@@ -105,22 +101,6 @@ func (c *Cluster) lacksReplica() bool {
 // isWholeSince reports whether every group's voters have said since then that they are sound.
 func (o *catalogLeadership) isWholeSince(since time.Duration) bool {
 	return isWhole(o.c.state, func(id NodeID) bool { return o.isUp(id) && o.members[id].heard >= since && o.members[id].sound })
-}
-
-// surveyWholeness has a newcomer find out for itself, since a catalog's leader of an earlier release does not tell it.
-func (c *Cluster) surveyWholeness() {
-	r := &c.readiness
-	if !c.isNewcomer() || c.version() >= wire.Version3 || c.outOfTouch() || r.surveying || c.awake < r.nextSurvey {
-		return
-	}
-	r.surveying = true
-	c.survey(func(conditions map[NodeID]*condition) {
-		r.surveying, r.nextSurvey = false, c.awake+c.reportGap()
-		r.sawWhole = r.sawWhole || isWhole(c.state, func(id NodeID) bool {
-			m := conditions[id]
-			return m != nil && m.Unvouched == 0 && m.Damaged == 0 && !m.Stuck
-		})
-	})
 }
 
 // isWhole reports whether the voters that every group's last move ended with are sound.

@@ -37,7 +37,7 @@ func TestServersThatAreReplacedAsSoonAsTheLastIsReadyLoseNothing(t *testing.T) {
 			return n
 		},
 	} {
-		for _, version := range []uint32{wire.Version2, wire.Version3} {
+		for _, version := range []uint32{wire.OldestVersion, wire.LatestVersion} {
 			t.Run(fmt.Sprint(name, ", version ", version), func(t *testing.T) {
 				r := found(t, 3, cluster.Config{Shards: shards, RebuildAfter: 5 * time.Second, Supports: version})
 				for shard := range uint32(shards) {
@@ -143,19 +143,4 @@ func checkReadinessAfter(t *testing.T, absence time.Duration) {
 	r.awaitReadiness(n)
 	own, _ := n.Replica(0)
 	assert.GreaterOrEqual(t, own.Commit, leader.Commit)
-}
-
-func TestReadinessFollowsTheLeadersWhileAnEarlierReleaseLeadsTheCatalog(t *testing.T) {
-	r := found(t, 9, cluster.Config{Shards: 2, Supports: wire.Version2})
-	gateway := r.add(func(c *cluster.Config) { c.GatewayOnly, c.Supports = true, wire.Version3 })
-	r.Run(5 * time.Second)
-	require.False(t, r.RunUntil(10*time.Second, func() bool { return !gateway.Ready() }))
-	for _, n := range r.running() {
-		if _, holds := n.Replica(0); holds {
-			n.PowerOff()
-		}
-	}
-	r.Run(10 * time.Second)
-	require.Error(t, gateway.Unready())
-	require.NoError(t, gateway.Unable())
 }

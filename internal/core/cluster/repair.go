@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/wal"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/durable"
 )
 
@@ -57,7 +56,6 @@ func (c *Cluster) openStore() (*store.Engine, error) {
 	f := c.folder
 	options := store.Options{
 		Dir: f.Path(folder.DataName, folder.StoreName), MemoryBytes: c.config.MemoryBytes, Cores: c.config.Cores, OpenTables: c.config.OpenTables, Log: c.log,
-		ShortensKeys: func() bool { return c.me.Marked >= wire.Version3 },
 	}
 	damaged, err := f.Exists(folder.DataName, folder.StoreName, folder.DamageName)
 	if damaged {

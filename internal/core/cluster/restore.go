@@ -72,7 +72,7 @@ func fill(f *folder.Folder, e *offline, seed Seed) error {
 	if err := f.MakeData(); err != nil {
 		return err
 	}
-	engine, err := store.Open(e, store.Options{Dir: f.Path(folder.DataName, folder.StoreName), MemoryBytes: restoreMemoryBytes, ShortensKeys: func() bool { return true }})
+	engine, err := store.Open(e, store.Options{Dir: f.Path(folder.DataName, folder.StoreName), MemoryBytes: restoreMemoryBytes})
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // promote gives a wanted learner its vote. Where that alone would leave the group an even number of voters,
@@ -14,7 +13,6 @@ import (
 func (r *replica) promote(node NodeID, status *consensus.Status, m *move) error {
 	c := r.c
 	switch {
-	case c.version() < wire.Version3:
 	case m.voters == 1 && len(m.want.Voters) >= 3:
 		for _, other := range status.Progress {
 			if other.Learner && other.CaughtUp && other.Node != node && slices.Contains(m.want.Voters, uint64(other.Node)) {

@@ -10,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
-	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // atEachStage runs a test for each step of a move, which advance takes it to. A step
@@ -132,24 +130,6 @@ func TestARestoreOutlivesAJoiningNodesFolderAtAnyStage(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A program of version 2 would take a joint change for a lone promotion.
-func TestNoMembershipIsJointBeforeClusterVersion3(t *testing.T) {
-	r := newRig(t, cluster.Config{Shards: 1})
-	r.add(nil)
-	r.add(nil)
-	old := r.add(func(c *cluster.Config) { c.Supports = wire.Version2 })
-	r.whole(5 * time.Second)
-	r.nodes[1].startEmpty(old)
-	var status consensus.Status
-	require.True(t, r.RunUntil(10*time.Second, func() bool {
-		status, _ = old.Replica(0)
-		successor, ok := status.On(r.nodes[1].Self())
-		return ok && !successor.Learner
-	}))
-	assert.False(t, status.Joint())
-	r.whole(5 * time.Second)
 }
 
 // A restore of five passes through three voters. The same machine fails twice there.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Indexes are local, so a replica that has just been copied has none, and lookups would wait for seconds
@@ -32,7 +31,7 @@ type courtship struct {
 func (r *replica) awaitsIndexes(successors []uint64) bool {
 	c, s := r.c, &r.courtship
 	inUse := c.engine.IndexesInUse(r.group)
-	if len(inUse) == 0 || c.version() < wire.Version2 {
+	if len(inUse) == 0 {
 		return false
 	}
 	if s.successors == nil || c.awake-s.askedAt > askMemory {

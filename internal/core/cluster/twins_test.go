@@ -58,9 +58,8 @@ func TestOldCopyOfAMovedFolderWaitsToBeVouchedFor(t *testing.T) {
 	}
 }
 
-// The old copy's catalog is of version 1, so it does not know that it must name its start.
 func TestCopyFromBeforeAnUpgradeWaitsToBeVouchedFor(t *testing.T) {
-	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version1})
+	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.OldestVersion})
 	old, witness, behind := r.nodes[0], r.nodes[1], r.nodes[2]
 	old.Kill()
 	r.base.Supports = wire.LatestVersion
@@ -71,7 +70,7 @@ func TestCopyFromBeforeAnUpgradeWaitsToBeVouchedFor(t *testing.T) {
 		n.config.Supports = wire.LatestVersion
 		n.Start()
 	}
-	r.within(10*time.Second, "the version is raised", func() bool { return behind.View().ClusterVersion >= wire.Version2 })
+	r.within(10*time.Second, "the version is raised", func() bool { return behind.View().ClusterVersion == wire.LatestVersion })
 	r.Run(time.Second)
 	behind.Kill()
 	r.Run(time.Second)

@@ -12,17 +12,16 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// The log has the peers' starts a moment before the catalog's copy has the version that brought them.
 func TestNodesThatLosePowerAsTheVersionRisesHearEachOtherAgain(t *testing.T) {
 	for delay := time.Duration(0); delay < 10*time.Millisecond; delay += time.Millisecond / 2 {
 		t.Run(delay.String(), func(t *testing.T) {
-			r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version1})
+			r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.OldestVersion})
 			r.count(0)
 			for _, n := range r.nodes {
 				n.PowerOff() // A node's first start is zero, which nobody records.
 				n.runProgram(wire.LatestVersion)
 			}
-			raised := func(n *testNode) bool { return n.View().ClusterVersion > wire.Version1 }
+			raised := func(n *testNode) bool { return n.View().ClusterVersion > wire.OldestVersion }
 			require.True(t, r.RunUntil(raiseTime, func() bool { return slices.ContainsFunc(r.nodes, raised) }))
 			lost := r.nodes[(slices.IndexFunc(r.nodes, raised)+1)%3] // a follower
 			r.Run(delay)

@@ -16,6 +16,9 @@ import (
 //
 // An older program can still be started on an old copy of a folder. It then hears nothing,
 // because messages between members start with the cluster version.
+//
+// No node that is heard follows less than wire.OldestVersion. So a folder of release 0.1 or 0.2 is marked
+// with that as it is opened, and its catalog is raised that far without waiting for any member.
 
 // supports is the highest cluster version that this node can follow.
 func (c *Cluster) supports() uint32 { return cmp.Or(c.config.Supports, wire.LatestVersion) }
@@ -23,9 +26,23 @@ func (c *Cluster) supports() uint32 { return cmp.Or(c.config.Supports, wire.Late
 // version is the cluster version, as far as this node knows.
 func (c *Cluster) version() uint32 {
 	if c.state == nil {
-		return wire.Version1
+		return c.oldestVersion()
 	}
-	return wire.OrVersion1(c.state.ClusterVersion)
+	return max(c.state.ClusterVersion, c.oldestVersion())
+}
+
+func (c *Cluster) oldestVersion() uint32 { return min(c.supports(), wire.OldestVersion) }
+
+// markOldFolder must succeed before the node logs anything that the folder's release would misread.
+func (c *Cluster) markOldFolder() error {
+	if !c.me.Joined || c.me.Marked >= c.oldestVersion() {
+		return nil
+	}
+	c.me.Marked = c.oldestVersion()
+	if err := c.folder.WriteIdentity(c.me); err != nil {
+		return fmt.Errorf("upgrading the data folder: %w", err)
+	}
+	return nil
 }
 
 // versionRefusal says why the sender of a hello is too old to join. It is empty if it is not.
@@ -52,6 +69,10 @@ func (s *seeker) foundingVersion() uint32 {
 // tickVersion takes the steps of a raise.
 func (o *catalogLeadership) tickVersion() {
 	c := o.c
+	if max(c.state.ClusterVersion, o.raising) < c.oldestVersion() {
+		o.raise(c.oldestVersion())
+		return
+	}
 	if max(c.version(), o.raising) >= c.supports() {
 		return
 	}
@@ -70,12 +91,13 @@ func (o *catalogLeadership) tickVersion() {
 	if marked <= max(c.version(), o.raising) || slices.ContainsFunc(o.queued, joins) || slices.ContainsFunc(o.proposed, joins) {
 		return
 	}
-	if !o.amendSettings() {
-		return
-	}
-	if queued := o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Raise, ClusterVersion: marked}}); queued {
-		o.raising = marked
-		c.log.Info("raising the cluster version", "version", marked)
+	o.raise(marked)
+}
+
+func (o *catalogLeadership) raise(version uint32) {
+	if o.amendSettings() && o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Raise, ClusterVersion: version}}) {
+		o.raising = version
+		o.c.log.Info("raising the cluster version", "version", version)
 	}
 }
 

@@ -257,20 +257,6 @@ func (h *Host) dropKept() {
 	})
 }
 
-// DeleteKept deletes the snapshots of a Host that has been closed, unless some replica is damaged and may depend on its own.
-func (h *Host) DeleteKept() {
-	if len(h.Damaged()) > 0 {
-		return
-	}
-	disk := h.env.Disk()
-	names, _ := disk.List(h.config.Dir) // Files that stay only take room.
-	for _, name := range names {
-		if _, isKept := keptGroup(name); isKept || name == keptDraftName {
-			_ = disk.Remove(disk.PathJoin(h.config.Dir, name))
-		}
-	}
-}
-
 // keptFor reports whether the kept snapshot would take a follower to where this log begins.
 func (r *replica) keptFor(f *follower) bool {
 	kept := r.host.kept.byGroup[r.group]

@@ -133,14 +133,3 @@ func TestAReplicaFromASnapshotKeepsOneForTheMemberThatLags(t *testing.T) {
 	w.until("the snapshot", 10*time.Second, added.keepsSnapshot)
 	require.False(t, w.nodes[0].keepsSnapshot(), "its log reaches back")
 }
-
-func TestKeptSnapshotsAreDeletedForAnOlderProgramUnlessARepairNeedsThem(t *testing.T) {
-	_, _, others := outrunTheLog(t)
-	others[1].restartWithoutStore()
-	for i, n := range others {
-		host := n.host
-		n.kill()
-		host.DeleteKept()
-		require.Equal(t, i == 1, n.keepsSnapshot())
-	}
-}

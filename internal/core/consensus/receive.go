@@ -139,13 +139,6 @@ func (r *replica) receiveRaft(from NodeID, m *message) {
 		r.host.stats.BadMessages++
 		return
 	}
-	if m.kind == pb.MsgHeartbeat && !m.flag {
-		r.unaidedTerm = m.term
-	}
-	if r.posesAsMissing(m) {
-		r.send(message{kind: msgMissing, to: m.from, term: m.term})
-		return
-	}
 	switch m.kind {
 	case pb.MsgApp:
 		r.noteGoal(m)

@@ -49,9 +49,6 @@ func (e *Engine) NoteRefusedRoom() {
 	b.layAt, e.room.free = max(b.layAt, e.ticks+upkeepTicks), 0
 }
 
-// DropBallast deletes the ballast of an engine that has been closed.
-func (e *Engine) DropBallast() { e.disk.removeBallast() }
-
 func (e *Engine) tendBallast() {
 	b, r := &e.ballast, e.room
 	if b.changing || r.reserve == 0 {

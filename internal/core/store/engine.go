@@ -22,19 +22,18 @@ type Options struct {
 	Cores func() int
 	// OpenTables, if it is set, bounds the tables that are kept open between reads.
 	OpenTables int
-	// ShortensKeys, which may be nil, reports that no release before 0.3 will open the store again; see long_keys.go.
-	ShortensKeys func() bool
-	Log          *slog.Logger
+	Log        *slog.Logger
 }
 
 // Engine holds all the shards of one node. Its methods are called on the loop.
 type Engine struct {
-	env        env.Env
-	disk       *disk
-	tuning     tuning
-	cores      func() int
-	shards     map[uint32]*Shard
-	mayShorten func() bool
+	env    env.Env
+	disk   *disk
+	tuning tuning
+	cores  func() int
+	shards map[uint32]*Shard
+	// keepsLongKeys lets a test write them as releases before 0.3 did; see long_keys.go.
+	keepsLongKeys bool
 
 	// view is the disk as of the last write that the loop has seen end, so what
 	// the loop reads never depends on the progress of work off it.
@@ -100,7 +99,7 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 		t.tableBytes = min(t.tableBytes, max(int(reserve/16), 1<<20))
 	}
 	return &Engine{
-		env: e, disk: d, tuning: t, cores: o.Cores, mayShorten: o.ShortensKeys, view: d.newView(),
+		env: e, disk: d, tuning: t, cores: o.Cores, view: d.newView(),
 		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, sweeps: sweeps{ranges: map[string]sweepRange{}},
 		purges:     purges{elsewhere: true},
 		fetches:    fetches{values: map[string][]byte{}},
@@ -215,8 +214,6 @@ func (e *Engine) Close() error {
 	e.closed = true
 	return e.disk.close()
 }
-
-func (e *Engine) shortensKeys() bool { return e.mayShorten != nil && e.mayShorten() }
 
 func (e *Engine) fail(err error) { e.disk.fail(err) }
 

@@ -15,8 +15,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-func (r *rig) shortenKeys() { r.engine.mayShorten = func() bool { return true } }
-
 func (r *rig) longestStoredKey() (longest int) {
 	require.NoError(r.tb, r.engine.view.scanStored(allKeys.Start, allKeys.End, func(key, _ []byte) bool {
 		longest = max(longest, len(key))
@@ -85,7 +83,6 @@ func TestLongKeysAreFoundAndKeepTheirOrder(t *testing.T) {
 func TestLongFirstFieldsStayOutOfPebblesKeys(t *testing.T) {
 	const fieldBytes, count = 50_000, 60
 	r := memoryRig(t, 64<<20)
-	r.shortenKeys()
 	tuples := map[BagKey][]byte{}
 	for _, n := range rand.New(rand.NewPCG(1, 1)).Perm(count) {
 		parts := []string{fmt.Sprintf("%03d", n), strings.Repeat("x", fieldBytes)}
@@ -98,7 +95,6 @@ func TestLongFirstFieldsStayOutOfPebblesKeys(t *testing.T) {
 	}
 	r.checkpoint()
 	r.reopen()
-	r.shortenKeys()
 	copied := r.copyTo(2)
 	require.Less(t, r.longestStoredKey(), 2*stemBytes)
 
@@ -118,12 +114,12 @@ func TestLongFirstFieldsStayOutOfPebblesKeys(t *testing.T) {
 
 func TestLongKeysAreStoredWholeWhileAnEarlierReleaseMayReturn(t *testing.T) {
 	r := memoryRig(t, 64<<20)
+	r.engine.keepsLongKeys = true
 	stored := encode(strings.Repeat("x", 4*stemBytes), 1)
 	r.shard.Append(keyOf(1, stored), 1, stored)
 	r.checkpoint()
 	require.Greater(t, r.longestStoredKey(), 4*stemBytes)
 	r.reopen()
-	r.shortenKeys()
 	require.EqualValues(t, 1, r.shard.Bag(keyOf(1, stored)).Live)
 }
 
@@ -132,7 +128,6 @@ func TestPointMutantsGetShortLabelsAndAreFoundInFewSeeks(t *testing.T) {
 	const count = 1000
 	random, gene := rand.New(rand.NewPCG(1, 1)), strings.Repeat("m", stemBytes+count)
 	r := memoryRig(t, 64<<20)
-	r.shortenKeys()
 	var keys []BagKey
 	for n := range count {
 		stored := encode(gene[:stemBytes+n]+string("az"[random.IntN(2)])+gene[stemBytes+n+1:], n)
@@ -143,7 +138,6 @@ func TestPointMutantsGetShortLabelsAndAreFoundInFewSeeks(t *testing.T) {
 		}
 	}
 	r.reopen()
-	r.shortenKeys()
 	copied := r.copyTo(2)
 	require.Less(t, r.longestStoredKey(), stemBytes+50)
 

@@ -27,8 +27,7 @@ type Exporter struct {
 	kinds  []kind // still to send
 	resume []byte // where to go on in kinds[0]; nil at its start
 	// splitting is the value that goes out in pieces, before anything else.
-	splitting  *splitValue
-	keepsWhole bool
+	splitting *splitValue
 }
 
 // Export starts a snapshot of the last checkpoint that has ended. The exporter
@@ -80,7 +79,7 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 			switch size := len(chunk) + len(key) + len(value) + framing; {
 			case !empty && size > min(maxBytes, MostChunkBytes):
 				x.resume = slices.Clone(key)
-			case size > MostChunkBytes && !x.keepsWhole:
+			case size > MostChunkBytes:
 				x.split(k, key, value)
 			default:
 				chunk, empty = appendPair(chunk, k, key, value), false
@@ -125,7 +124,7 @@ var errBadChunk = errors.New("store: a snapshot chunk is damaged or out of order
 
 // Import starts to receive a snapshot. Nothing changes before Install.
 func (e *Engine) Import(group uint32) (*Importer, error) {
-	return &Importer{home: e.newHome(group), tables: e.disk.newTables(&e.tuning), labels: labeller{shortens: e.shortensKeys()}, kind: kindShard}, e.Err()
+	return &Importer{home: e.newHome(group), tables: e.disk.newTables(&e.tuning), labels: labeller{shortens: !e.keepsLongKeys}, kind: kindShard}, e.Err()
 }
 
 // Write takes the exporter's next chunk. After an error, call Abort.

@@ -4,7 +4,7 @@ import "slices"
 
 // A record has no bound on its size, but the messages that carry chunks do. So a value that would
 // take its chunk past MostChunkBytes is sent in pieces, one to a chunk. All but the last have
-// kindPiece and no key. Releases before 0.3 refuse those, and could not receive such a value whole either.
+// kindPiece and no key.
 
 const (
 	// MostChunkBytes bounds every chunk of a snapshot.
@@ -19,9 +19,6 @@ type splitValue struct {
 	kind      kind
 	key, rest []byte
 }
-
-// KeepWhole has x make the chunks that releases before 0.3 made, which have no bound.
-func (x *Exporter) KeepWhole() { x.keepsWhole = true }
 
 // split has the value sent in pieces, and the scan go on behind it.
 func (x *Exporter) split(k kind, key, value []byte) {

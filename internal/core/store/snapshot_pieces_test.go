@@ -39,9 +39,4 @@ func TestRecordsOfAnySizeTravelInBoundedChunks(t *testing.T) {
 		got, _ := copied.Get(1, key)
 		require.True(t, bytes.Equal(value, got), "%q", key)
 	}
-
-	x, err = r.shard.Export()
-	require.NoError(t, err)
-	x.KeepWhole()
-	require.Greater(t, largestChunk(t, x), len(noise))
 }

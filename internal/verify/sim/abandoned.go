@@ -17,9 +17,6 @@ type abandoned struct {
 }
 
 func (s *simulation) startAbandoning() {
-	if s.supports != nil { // an undo needs the latest version
-		return
-	}
 	for range 1 + s.Rand.IntN(2) {
 		s.actor(s.newClient(), s.takeAndLeave)
 	}

@@ -105,7 +105,7 @@ func (s *simulation) somePattern(narrow bool) []byte {
 	}
 	if narrow && s.Chance(0.25) {
 		number = max(0, len(s.bag.items)+2-s.Rand.IntN(10))
-	} else if s.hasRanges() && s.Chance(0.4) {
+	} else if s.Chance(0.4) {
 		number = s.someRange(narrow)
 	}
 	return encode(kind, number, world.Pick(s.World, tuple.String, tuple.String, tuple.String, tuple.Any))
@@ -184,7 +184,7 @@ func (s *simulation) takeByName(t *world.Task, c *client, request wire.Request) 
 }
 
 func (s *simulation) read(t *world.Task, c *client) {
-	if s.hasRanges() && s.Chance(0.25) {
+	if s.Chance(0.25) {
 		s.top(t, c)
 		return
 	}

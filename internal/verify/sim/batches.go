@@ -49,9 +49,6 @@ func (s *simulation) settleInGroups(t *world.Task, c *client, held []heldJob, ne
 	}
 	before := s.known()
 	reply := c.insist(t, request)
-	if reply.Code == string(errcode.Version) && s.supports != nil {
-		return held
-	}
 	for i, job := range jobs {
 		code := reply.Code
 		if at := slices.IndexFunc(reply.Refusals, func(r wire.Refusal) bool { return int(r.Index) == i }); at >= 0 {

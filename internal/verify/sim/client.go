@@ -35,7 +35,7 @@ type client struct {
 	offlineUntil time.Duration
 	// only, if set, is the one node that it knows.
 	only *server
-	// cannotResend makes it like a library of release 0.2.
+	// cannotResend makes it a client that follows no resends.
 	cannotResend bool
 	// servesHTTP, with cannotResend, makes it like the session of a node's HTTP requests.
 	servesHTTP bool

@@ -11,9 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// hasRanges is false in a cluster that starts at version 1.
-func (s *simulation) hasRanges() bool { return s.supports == nil }
-
 // someRange returns a range around the newest items' numbers. Only a narrow one may have an upper bound.
 func (s *simulation) someRange(narrow bool) tuple.Range {
 	s.counts["ranges"]++

@@ -26,7 +26,7 @@ type schedules struct {
 var anyUrgent = encode("urgent", tuple.Int, tuple.Int, true)
 
 func (s *simulation) startSchedules(t *world.Task, c *client) {
-	s.schedules.used = s.supports == nil && s.Chance(0.5)
+	s.schedules.used = s.Chance(0.5)
 	if !s.schedules.used {
 		return
 	}

@@ -50,8 +50,6 @@ type simulation struct {
 	counts  map[string]int
 	// supports gives the cluster version of the program that a server runs next. Nil is the latest.
 	supports func(*server) uint32
-	// beganAtVersion1 is set if the first program supports only that version.
-	beganAtVersion1 bool
 	// removedIDs are servers' former selves that the operator removed. A backup may hold one.
 	removedIDs []string
 	// removedCopies are the members that copies became by starting afresh, and that the operator then removed.

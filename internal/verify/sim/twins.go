@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -25,11 +24,7 @@ func (s *simulation) moveAndComeBack(t *world.Task, v *server) {
 		return
 	}
 	v.outages++
-	if v.tellsCopiesApart() {
-		v.Kill()
-	} else {
-		v.PowerOff()
-	}
+	v.Kill()
 	twin := s.takeOver(t, v)
 	heal := s.Net.Isolate(behind...)
 	t.Sleep(time.Second, 2*time.Second)
@@ -44,10 +39,6 @@ func (s *simulation) moveAndComeBack(t *world.Task, v *server) {
 
 // runCopy lets a copy take over while v is silent, and then shows each to different peers.
 func (s *simulation) runCopy(t *world.Task, v *server) {
-	if !v.tellsCopiesApart() {
-		s.moveAndComeBack(t, v)
-		return
-	}
 	side, ok := s.beginTwins(v)
 	if !ok {
 		return
@@ -71,12 +62,6 @@ func (s *simulation) runCopy(t *world.Task, v *server) {
 	heal()
 	t.Sleep(0, 2*time.Second)
 	twin.end()
-}
-
-// tellsCopiesApart is false in a cluster that may have nodes of release 0.1, which remember no starts. There,
-// an original is safe only if it has lost its mirror.
-func (v *server) tellsCopiesApart() bool {
-	return v.node != nil && v.node.Cluster().View() != nil && v.node.Cluster().View().ClusterVersion >= wire.Version2
 }
 
 // beginTwins counts v's disk as lost, if the promises allow that now. It returns as many other

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -27,24 +26,9 @@ func TestACopiedFolderNeverCountsBesideItsOriginal(t *testing.T) {
 	}
 }
 
-func TestARebootedOriginalWaitsForWhatItsCopyDidInVersion1(t *testing.T) {
-	for seed := range *twinSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			report, err := strikeTwiceIn(func(*server) uint32 { return wire.Version1 }, seed, twinFaults[0])
-			require.NoError(t, err)
-			require.GreaterOrEqual(t, report.Counts["copies started"], 2)
-		})
-	}
-}
-
 // strikeTwice plays one fault alone, under load, and accounts for every tuple.
-func strikeTwice(seed uint64, fault mishap) (Report, error) { return strikeTwiceIn(nil, seed, fault) }
-
-// strikeTwiceIn is strikeTwice with programs that support the given versions.
-func strikeTwiceIn(supports func(*server) uint32, seed uint64, fault mishap) (Report, error) {
+func strikeTwice(seed uint64, fault mishap) (Report, error) {
 	return perform(seed, nil, func(s *simulation, task *world.Task) {
-		s.supports = supports
 		replicas := []int{3, 3, 3, 5}[seed%4]
 		s.shape = shape{nodes: replicas, replicas: replicas, shards: 4, logBytes: 64 << 10, rebuildAfter: time.Minute}
 		s.startServers()

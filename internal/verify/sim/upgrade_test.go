@@ -29,7 +29,7 @@ type upgrade struct {
 
 func newUpgrade(s *simulation, from uint32) *upgrade {
 	u := &upgrade{s: s, from: from, programs: map[*server]uint32{}}
-	s.supports, s.beganAtVersion1 = u.program, from == wire.Version1
+	s.supports = u.program
 	return u
 }
 
@@ -104,13 +104,12 @@ func (u *upgrade) await(t *world.Task) {
 }
 
 // The upgrade happens during the first round of faults of an ordinary run, with all its checks.
-// Even seeds start at version 1, and odd ones at version 2.
 func TestAnUpgradeUnderFaults(t *testing.T) {
 	for seed := range *upgrades {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			report, err := perform(seed, nil, func(s *simulation, task *world.Task) {
-				u := newUpgrade(s, wire.Version1+uint32(seed%2))
+				u := newUpgrade(s, wire.OldestVersion)
 				s.Spawn(u.watch)
 				s.Spawn(func(task *world.Task) {
 					for s.space == 0 || s.nemesis.active == 0 && !s.paused {
@@ -218,32 +217,6 @@ func TestALostSharedClaimCostsALossAndNoTry(t *testing.T) {
 		s.newClient().must(task, wire.Request{Op: wire.OpRd, Area: wire.Parked, Pattern: encode("job", tuple.Int)})
 		s.newClient().must(task, wire.Request{Op: wire.OpRequeue, Pattern: encode("job", tuple.Int)})
 		j.claim(shared, wire.Note{})
-	})
-	require.NoError(t, err)
-}
-
-func TestSharedClaimsBeginWithVersion2(t *testing.T) {
-	t.Parallel()
-	shared := wire.Lease{Shared: true}
-	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
-		u := newUpgrade(s, wire.Version1)
-		j := newJobTrial(s, task)
-		worker, claim := j.claim(shared, wire.Note{})
-		worker.must(task, wire.Request{Op: wire.OpRenew, Claim: claim, Alone: true})
-		worker.die()
-		worker, _ = j.claim(shared, wire.Note{Failures: 1})
-		worker.die()
-		task.Sleep(progressTime, progressTime)
-
-		u.finish()
-		early := s.newClient()
-		ping := wire.Request{Op: wire.OpCount, Pattern: encode("job", tuple.Int)}
-		told := task.Await(progressTime, func() bool { return early.must(task, ping).ClusterVersion == wire.LatestVersion })
-		s.require(told, "a connected client was not told of the raise", s.openCalls)
-		u.await(task)
-		worker, _ = j.claim(shared, wire.Note{Failures: 2})
-		worker.die()
-		j.claim(shared, wire.Note{Failures: 2, Losses: 1})
 	})
 	require.NoError(t, err)
 }

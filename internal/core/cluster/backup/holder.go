@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const chunkBytes = 1 << 20
@@ -116,9 +115,6 @@ func (s *Service) prepareCut(backup uint64, done func(error)) {
 func (s *Service) addPin(backup uint64, exporters map[uint32]*store.Exporter) {
 	p := &pin{backup: backup, shards: map[uint32]*pinnedShard{}, usedAt: s.node.Awake()}
 	for shard, exporter := range exporters {
-		if s.node.View().ClusterVersion < wire.Version3 {
-			exporter.KeepWhole() // An earlier release may have to restore it.
-		}
 		p.shards[shard] = &pinnedShard{exporter: exporter}
 	}
 	s.pins = append(s.pins, p)

@@ -134,7 +134,7 @@ func (s *Service) sendOrder(to consensus.NodeID, m Order) (via consensus.NodeID)
 // takeDetour chooses the node through which orders go to a holder from now on, or zero for none.
 func (s *Service) takeDetour(to consensus.NodeID) consensus.NodeID {
 	via := s.node.Neighbour()
-	if via == to || to == s.node.Self() || s.node.View().ClusterVersion < wire.Version3 {
+	if via == to || to == s.node.Self() {
 		via = 0
 	}
 	if s.detours == nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/core/wal"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A data folder may also hold its user's files, and a name does not show who made a file. So a
@@ -150,10 +149,4 @@ func HasJoined(disk vfs.FS, dir string) bool {
 	f := &Folder{FS: disk, Dir: dir}
 	me, err := f.ReadIdentity()
 	return me.Cluster != 0 || err != nil && f.HasData()
-}
-
-// OpensInFirstRelease reports whether dir holds a member that release 0.1 may still run.
-func OpensInFirstRelease(disk vfs.FS, dir string) bool {
-	me, err := (&Folder{FS: disk, Dir: dir}).ReadIdentity()
-	return err == nil && me.Joined && me.Marked < wire.Version2
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Starts tell one copied node from its original (stamp.go). But copies of all of a group's voters would
@@ -123,7 +122,7 @@ func (g *Gate) hasNoHistoryBeside(b *folder.Branch) bool {
 // follow restarts a node that has no history to lose in the witness's branch, with that one's catalog.
 func (g *Gate) follow(m *testimony) {
 	me := *g.me
-	me.Branch, me.Copy, me.Marked = m.Branch, nil, max(me.Marked, wire.Version3)
+	me.Branch, me.Copy = m.Branch, nil
 	state, err := catalog.Decode(m.State)
 	switch {
 	case err != nil || g.node.Saving():

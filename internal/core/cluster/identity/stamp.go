@@ -4,42 +4,31 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/env"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A copy of a data folder has the original's NodeID, so an envelope does not say which process
-// a message is from. From cluster version 2 on, a stamp goes before it, which names the sender's
+// a message is from. A stamp goes before it, which names the sender's
 // start (consensus/starts.go). A node hears only the latest start of each member. Every
 // message passes that one test, whether it is for Raft, the catalog or a link.
-
-// stamps reports whether all members understand stamps, and must therefore send them. A
-// node with an old copy of the catalog learns that from the first one that it gets.
-func (g *Gate) stamps() bool { return g.strangers.heardStamp || g.node.Version() >= wire.Version2 }
 
 // SendAt sends a sealed message to addr. It stamps it for the node to, which may be zero.
 func (g *Gate) SendAt(addr string, to NodeID, lane env.Lane, msg []byte) {
 	if g.settler != nil {
 		return
 	}
-	if !g.stamps() {
-		g.env.Send(addr, lane, msg[envelope.StampBytes:])
-		return
-	}
 	start, vouched := g.node.Host().Start()
-	envelope.Stamp{Vouched: vouched, From: start, To: g.node.Host().StartOf(to)}.Put(msg, max(g.node.Version(), wire.Version2))
+	envelope.Stamp{Vouched: vouched, From: start, To: g.node.Host().StartOf(to)}.Put(msg, g.node.Version())
 	g.env.Send(addr, lane, msg)
 }
 
 // admitStart notes a message from a node of this cluster, and reports whether to act on it.
 func (g *Gate) admitStart(addr string, e envelope.Header, s envelope.Stamp) bool {
-	// Starts come only with stamps, and the log may have kept one through a crash that cost the catalog its version.
 	latest := g.node.Host().StartOf(e.From)
-	g.strangers.heardStamp = g.strangers.heardStamp || s.Present || latest != 0
 	if own, _ := g.node.Host().Start(); e.To == g.me.ID && s.To > own {
 		g.node.Host().LearnStart(g.me.ID, s.To)
 		return false
 	}
-	if s.From < latest || g.stamps() && !s.Present {
+	if s.From < latest || !s.Present {
 		if e.Kind != envelope.Refused {
 			g.SendAt(addr, e.From, env.Fast, g.Seal(envelope.Refused, e.From, 0))
 		}

@@ -8,8 +8,6 @@ import (
 
 // strangers is what tells this cluster's nodes from others.
 type strangers struct {
-	// heardStamp is set once a member has sent a stamp.
-	heardStamp bool
 	// addr is a node that was ignored at heardAt.
 	addr    string
 	heardAt time.Duration

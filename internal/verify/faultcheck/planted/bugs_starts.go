@@ -11,11 +11,6 @@ var splitBrain = slices.Concat([]verdict.Promise{verdict.NoCrash}, lost, repeate
 
 var startBugs = []Bug{
 	{
-		Name:  "rebooted-original-trusted-in-version-1",
-		edits: olderDiskTrusted,
-		test:  goTest{simulation, "TestARebootedOriginalWaitsForWhatItsCopyDidInVersion1", " taken "},
-	},
-	{
 		Name:   "starts-not-remembered",
 		edits:  []edit{{"internal/core/consensus/starts.go", "h.recordStart(node, start, trusted)", ""}},
 		faults: "moved-folder", breaks: splitBrain,

@@ -16,9 +16,4 @@ var versionBugs = []Bug{
 		edits: []edit{{"internal/core/shard/leader/log.go", "l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command), c.Needs()))", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestVersionIsLoggedOnceAndAheadOfTheFirstCommandThatNeedsIt", "ahead of its version"},
 	},
-	{
-		Name:  "gateway-ignores-the-version",
-		edits: []edit{{"internal/core/shard/command/versions.go", "if version >= wire.Version2 {", "if version >= wire.Version1 {"}},
-		test:  goTest{"./internal/verify/sim", "TestSharedClaimsBeginWithVersion2", "the job's note should be"},
-	},
 }
