@@ -503,7 +503,8 @@ func TestAnOlderReleasesFolderThatNeedsOtherNodesMustKeepItsAddress(t *testing.T
 	}
 	require.ErrorIs(t, suspectAt("host0:8400"), folder.ErrInseparable)
 	require.NoError(t, suspectAt(n.config.Addr))
-	n.config.Supports = wire.LatestVersion
-	n.Start()
+	for _, n := range r.nodes {
+		n.runProgram(wire.LatestVersion)
+	}
 	r.whole(10 * time.Second)
 }

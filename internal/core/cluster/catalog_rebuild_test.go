@@ -151,15 +151,10 @@ func TestACatalogThatWasLostUnderVersion2IsRebuiltAfterAnUpgrade(t *testing.T) {
 	r := foundKeepers(t, cluster.Config{Supports: wire.Version2})
 	r.keepers[0].PowerOff()
 	r.keepers[1].PowerOff()
-	upgrade := func(n *testNode) {
-		r.restartAfter(func() { n.config.Supports = wire.Version3 }, n)
-		r.Run(time.Second)
+	for _, n := range r.running() {
+		n.runProgram(wire.LatestVersion)
 	}
-	for _, n := range r.others {
-		upgrade(n)
-	}
-	require.ErrorContains(t, r.admin(r.others[0], admin.RebuildCatalog, acceptLoss, nil), "upgrade it first")
-	upgrade(r.keepers[2])
+	r.Run(10 * time.Second)
 	require.NoError(t, r.admin(r.others[0], admin.RebuildCatalog, acceptLoss, nil))
 	r.requireOneCatalog()
 }

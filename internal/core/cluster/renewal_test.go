@@ -12,7 +12,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // takeBack leaves the catalog with one keeper that missed the lost time, and one whose disk is from before it.
@@ -130,18 +129,6 @@ func TestARenewalOutlivesARestartAtAnyMoment(t *testing.T) {
 	}
 }
 
-func TestALossUnderVersion2IsAcceptedOnceTheRunningNodesAreUpgraded(t *testing.T) {
-	r := foundKeepers(t, cluster.Config{Supports: wire.Version2})
-	old := r.takeBack(func() { r.createSpace(r.others[0], "heard") })
-	for _, n := range r.running() {
-		require.ErrorContains(t, r.admin(old, admin.VouchNode, acceptLoss, nil), "upgrade it first")
-		r.restartAfter(func() { n.config.Supports = wire.Version3 }, n)
-		r.Run(time.Second)
-	}
-	require.NoError(t, r.admin(old, admin.VouchNode, acceptLoss, nil))
-	r.requireOneCatalog("heard")
-}
-
 func TestEachAcceptedLossPassesTheTermsOfThoseBefore(t *testing.T) {
 	r := found(t, 3, cluster.Config{Shards: 1})
 	left, lost := r.nodes[:2], r.nodes[2]
@@ -187,26 +174,6 @@ func TestASoleFounderThatOnceStartedFromAnOlderDiskLeadsTheRebuiltCatalog(t *tes
 	r.Run(3 * time.Second)
 	require.NoError(t, r.admin(n, admin.RebuildCatalog, acceptLoss, nil))
 	require.NoError(t, r.admin(n, admin.CreateSpace, admin.Space{Name: "after"}, nil))
-}
-
-func TestAnAcceptedLossOfAShardRaisesTheClusterVersion(t *testing.T) {
-	r := foundKeepers(t, cluster.Config{Supports: wire.Version2})
-	var holders []*testNode
-	for _, n := range r.others {
-		if _, holds := n.Replica(0); holds {
-			holders = append(holders, n)
-		}
-	}
-	holders[0].PowerOff()
-	holders[1].PowerOff()
-	holders[1].Start()
-	for _, n := range r.running() {
-		r.restartAfter(func() { n.config.Supports = wire.Version3 }, n)
-		r.Run(time.Second)
-	}
-	require.EqualValues(t, wire.Version2, holders[1].View().ClusterVersion)
-	require.NoError(t, r.admin(holders[1], admin.VouchNode, acceptLoss, nil))
-	r.within(5*time.Second, "the version is raised", func() bool { return holders[1].View().ClusterVersion == wire.Version3 })
 }
 
 func TestTheLaterOfTwoRenewalsFromOneSnapshotPrevails(t *testing.T) {

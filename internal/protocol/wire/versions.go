@@ -1,6 +1,11 @@
 package wire
 
-import "github.com/shardline/shardline/internal/protocol/errcode"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
 
 // A cluster version says what all of a cluster's nodes can follow, and so what requests,
 // logs and data folders may hold. It only ever rises.
@@ -27,6 +32,22 @@ func OrVersion1(version uint32) uint32 { return max(version, Version1) }
 func (h *Hello) CheckRelease() error {
 	if h.Machine != "" && h.Process != 0 && !h.Resends && !h.Receipts {
 		return errcode.New(errcode.Version, "this cluster no longer serves the libraries and commands of release 0.2; upgrade them")
+	}
+	return nil
+}
+
+// CheckVersion refuses a request that has a range or a Set, or is an OpTop, unless the cluster's version has those.
+func (r *Request) CheckVersion(version uint32) error {
+	if version >= Version2 {
+		return nil
+	}
+	if slices.ContainsFunc(r.Updates, func(u Update) bool { return u.Kind == Set }) {
+		return errcode.New(errcode.Version, "a set needs cluster version %d, and the cluster has %d; upgrade every node", Version2, Version1)
+	}
+	inUpdate := func(u Update) bool { return tuple.HasRange(u.Pattern) }
+	if r.Op == OpTop || tuple.HasRange(r.Pattern) || slices.ContainsFunc(r.Updates, inUpdate) ||
+		slices.ContainsFunc(r.Reads, tuple.HasRange) || slices.ContainsFunc(r.After, tuple.HasRange) {
+		return errcode.New(errcode.Version, "ranges and top need cluster version %d, and the cluster has %d; upgrade every node", Version2, Version1)
 	}
 	return nil
 }
