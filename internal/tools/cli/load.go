@@ -49,6 +49,7 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	set.Bool("header", false, "the first row names the columns")
 	set.Bool("no-header", false, "the first row is data")
 	set.StringVar((*string)(&o.Notes), "notes", "", "skip or load the rows that look like notes, units or sums (default: ask)")
+	set.StringVar((*string)(&o.Partitions), "partitions", "", "load or skip the columns that folders named key=value hold (default: load them if they differ between the files)")
 	set.IntVar(&o.Skip, "skip", 0, "ignore this many lines at the top")
 	scheduled := addScheduleFlags(cmd, "rows")
 	abandon := set.Bool("abandon", false, "load nothing, and stop wait from waiting for interrupted loads of the name in --as")
@@ -64,6 +65,9 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 			return err
 		}
 		o.Schedule = schedule
+		if o.Partitions != "" && o.Partitions != loader.LoadPartitions && o.Partitions != loader.SkipPartitions {
+			return errors.New("--partitions takes load or skip")
+		}
 		if len(paths) == 0 && isTerminal(os.Stdin) {
 			return errors.New("name a file to load, or pipe one in")
 		} else if len(paths) == 0 {

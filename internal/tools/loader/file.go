@@ -18,9 +18,10 @@ import (
 
 // file is one of a load's files.
 type file struct {
-	path   string // as the user gave it
-	source *source
-	schema *tabular.Schema
+	path       string // as the user gave it
+	source     *source
+	partitions []tabular.Partition
+	schema     *tabular.Schema
 	// textDigest sums up the surveyed rows.
 	textDigest uint64
 	// growing is set if the file is being written, and unended if its last row lacks its end.
@@ -87,7 +88,7 @@ func (l *load) open(ctx context.Context, f *file, stage string) (*tabular.Table,
 func (l *load) tableOptions(f *file) tabular.Options {
 	o := l.Options.Options
 	named, _ := tabular.FormatOf(f.source.name)
-	o.Format, o.Growing = cmp.Or(o.Format, named), f.growing
+	o.Format, o.Growing, o.Partitions = cmp.Or(o.Format, named), f.growing, f.partitions
 	return o
 }
 
@@ -100,6 +101,9 @@ func (l *load) surveyRows(ctx context.Context, f *file, named func() error) erro
 		return err
 	}
 	defer closeInput()
+	if err := l.checkPartitions(table); err != nil {
+		return err
+	}
 	l.name = cmp.Or(l.name, table.First)
 	if len(l.name) > limits.NameBytes {
 		return fmt.Errorf("the first field is longer than the limit of %d bytes for a load", limits.NameBytes)

@@ -39,6 +39,8 @@ type Options struct {
 	Number bool
 	// Again loads a file in full even if it was loaded before.
 	Again bool
+	// Partitions is needed only if all the files are in the same folders named key=value.
+	Partitions Partitions
 	// Schedule is that of the new rows. Those of an interrupted load keep the one in its plan.
 	Schedule wire.Schedule
 	// Progress, if set, starts a stage of so many bytes (-1 if unknown). The bytes are
@@ -103,6 +105,7 @@ func newLoad(paths []string, o Options) (l *load, results []Result, release func
 		sources, results[i].Path = append(sources, s), path
 		l.files = append(l.files, &file{path: path, source: s, result: &results[i]})
 	}
+	l.findPartitions()
 	return l, results, release, nil
 }
 

@@ -238,7 +238,7 @@ func TestLoads(t *testing.T) {
 		"stopped": stoppedWhileChecking, "picked rows": pickedRows,
 		"types": typesExcuseOnlyThemselves, "respelled": respelledFileOfTheRelease, "redirected": redirectedFileThatIsBeingWritten,
 		"other reading": laterRowsChangeTheReading, "no rows": rerunWithoutRows, "late move": numbersFollowAMoveDuringTheLoad,
-		"renamed": renamedFileOfTheRelease,
+		"renamed": renamedFileOfTheRelease, "partitions": equalFilesOfTwoPartitions,
 	} {
 		t.Run(name, func(t *testing.T) { test(newLab(t, space)) })
 	}

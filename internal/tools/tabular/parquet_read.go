@@ -29,6 +29,9 @@ type parquetRows struct {
 	number  int
 	text    []byte
 	cells   []cell
+	// indexes are the columns that only the metadata of pandas holds. unnamedIndex is a stored column that is no part of the table.
+	indexes      []outsideColumn
+	unnamedIndex string
 }
 
 type parquetColumn struct {
@@ -57,6 +60,9 @@ func openParquet(r io.ReaderAt, size int64, wanted []string) (p *parquetRows, er
 	if err := checkPages(r, size, file); err != nil {
 		return nil, damaged(err)
 	}
+	if err := p.readPandasIndex(file, wanted); err != nil {
+		return nil, err
+	}
 	p.cells = make([]cell, len(p.header))
 	if p.total != 0 {
 		p.reader = parquet.MultiRowGroup(file.RowGroups()...).Rows()
@@ -82,11 +88,9 @@ func (p *parquetRows) pickColumns(file *parquet.File, wanted []string) error {
 	}
 	picked := make([]bool, len(columns))
 	for _, name := range wanted {
-		i, err := findColumn(name, p.header, len(columns))
-		if err != nil {
-			return err
+		if i, err := findColumn(name, p.header, len(columns)); err == nil { // the survey refuses a name that no outside column has either
+			picked[i] = true
 		}
-		picked[i] = true
 	}
 	disguised, err := disguisedColumns(file)
 	if err != nil {
@@ -110,9 +114,14 @@ func (p *parquetRows) pickColumns(file *parquet.File, wanted []string) error {
 	return nil
 }
 
-// kindOf returns the kind that the file declares for a wanted cell of its rows.
+// kindOf returns the kind that the file declares for a wanted cell of its rows, or Any for another.
 func (p *parquetRows) kindOf(cell int) tuple.Kind {
-	return p.columns[slices.IndexFunc(p.columns, func(c parquetColumn) bool { return c.cell == cell && c.kind != tuple.Any })].kind
+	for _, c := range p.columns {
+		if c.cell == cell && c.kind != tuple.Any {
+			return c.kind
+		}
+	}
+	return tuple.Any
 }
 
 func parquetKind(column *parquet.Column) tuple.Kind {

@@ -80,6 +80,7 @@ func (t *Table) openSMILES(s sample, lines *lines) (rowReader, error) {
 	if molecules*2 < len(rows) {
 		return nil, errors.New("most lines have no SMILES string; if this is a table, give --format csv")
 	}
+	t.width = r.width
 	return t.withoutNotes(r, sampleOf(&smilesRows{lines: s.lines(), header: r.header, width: r.width})), nil
 }
 

@@ -99,7 +99,7 @@ func (s *survey) add(row []cell, line int) error {
 	} else if s.label != string(first) {
 		s.label = ""
 	}
-	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return !c.quoted && len(c.text) > 0 })
+	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return !c.quoted && !c.outside && len(c.text) > 0 })
 	size := rowOverhead
 	for _, t := range s.tallies {
 		c := cellAt(row, t.index)
@@ -191,7 +191,7 @@ func (s *survey) settle(t *tally) (err error) {
 		return r.refused
 	}
 	t.Kind, t.blank = cmp.Or(r.kind, tuple.String), r.kind == tuple.Any
-	if p, ok := s.rows.(*parquetRows); ok { // whose nulls have a type
+	if p := s.parquet; p != nil { // whose nulls have a type
 		switch declared := p.kindOf(t.index); {
 		case declared == tuple.Bytes:
 			t.Kind, t.blank = declared, false

@@ -62,15 +62,18 @@ type Options struct {
 	Notes     NoteRows
 	Columns   []string     // names, or numbers from 1, of the columns to keep
 	Types     []tuple.Kind // of the kept columns; Any is inferred
+	// Partitions become columns after the file's own.
+	Partitions []Partition
 	// Growing says that the file is still being written, so that a last row without its end is not whole.
 	Growing bool
 }
 
 // cell is one value of a row. Its kind is Any unless the format fixes it.
 type cell struct {
-	text   []byte
-	kind   tuple.Kind
-	quoted bool
+	text    []byte
+	kind    tuple.Kind
+	quoted  bool
+	outside bool // it is not from the file's rows
 }
 
 // rowReader yields a file's rows, and then io.EOF. A row is valid until the next
@@ -84,8 +87,13 @@ type rowReader interface {
 // Table is an open file, positioned at its first row. It can be read once.
 type Table struct {
 	rows    rowReader
-	lines   *lines // nil for Parquet
+	lines   *lines       // nil for Parquet
+	parquet *parquetRows // nil for text
+	// width is how many columns the rows have, if the first may have fewer.
+	width   int
 	options Options
+	// Partitions are those of the options that were added as columns.
+	Partitions []Partition
 	// First is the first cell of the first row.
 	First   string
 	pending []cell
@@ -109,7 +117,8 @@ func Open(r Input, o Options) (t *Table, err error) {
 		var size int64
 		if size, err = io.Copy(io.Discard, raw); err == nil {
 			t.options.Format = Parquet
-			t.rows, err = openParquet(r, size, o.Columns)
+			t.parquet, err = openParquet(r, size, o.Columns)
+			t.rows = t.parquet
 		}
 	} else {
 		t.rows, err = t.openText(raw)
@@ -122,6 +131,8 @@ func Open(r Input, o Options) (t *Table, err error) {
 	}
 	if len(t.pending) > 0 {
 		t.First = string(t.pending[0].text)
+		t.addOutsideColumns()
+		t.leaveOutUnnamedIndex()
 	}
 	return t, nil
 }
@@ -157,7 +168,10 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 	case SMILES:
 		return t.openSMILES(sample, lines)
 	case SD:
-		return openSD(lines, o.Columns), nil
+		items := slices.DeleteFunc(slices.Clone(o.Columns), func(name string) bool {
+			return slices.ContainsFunc(o.Partitions, func(p Partition) bool { return strings.EqualFold(p.Key, name) })
+		})
+		return openSD(lines, items), nil
 	case Parquet:
 		return nil, errors.New("this is no Parquet file, since it does not start as one does")
 	default:

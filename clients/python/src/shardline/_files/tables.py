@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 Source = str | os.PathLike[str] | Iterable[Fields] | Iterable[Mapping[str, object]] | Any
 """A file's path, rows, or anything with Arrow's stream interface, such as a data frame."""
 
-_LAYOUT = ("format", "encoding", "delimiter", "decimal", "header", "notes", "skip")
+_LAYOUT = ("format", "encoding", "delimiter", "decimal", "header", "notes", "partitions", "skip")
 # The flags that the program's messages name, in the form of arguments.
 _ARGUMENTS = {
     **{name: f"{name}=" for name in (*_LAYOUT, "columns", "types", "names")},

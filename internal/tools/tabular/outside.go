@@ -1,0 +1,66 @@
+package tabular
+
+import "slices"
+
+// Partition is a column that a file's path holds, in a folder named key=value.
+type Partition struct{ Key, Value string }
+
+// outsideColumn is a column of a table that is stored outside its rows.
+type outsideColumn struct {
+	name string
+	// text gives the cell of a row, counted from 0. It is valid until the next call.
+	text func(row int64) []byte
+}
+
+// widenedRows adds outside columns after those that a table's first row has.
+type widenedRows struct {
+	rowReader
+	columns []outsideColumn
+	place   int
+	count   int64
+	cells   []cell
+}
+
+// addOutsideColumns widens a table that is at its first row. A column that the file has itself is not added again.
+func (t *Table) addOutsideColumns() {
+	var columns []outsideColumn
+	if t.parquet != nil {
+		columns = t.parquet.indexes
+	}
+	for _, p := range t.options.Partitions {
+		if value := []byte(p.Value); !containsFold(t.rows.names(), p.Key) {
+			columns = append(columns, outsideColumn{p.Key, func(int64) []byte { return value }})
+			t.Partitions = append(t.Partitions, p)
+		}
+	}
+	if len(columns) > 0 {
+		w := &widenedRows{rowReader: t.rows, columns: columns, place: max(len(t.pending), len(t.rows.names()), t.width)}
+		t.rows, t.pending = w, w.widen(t.pending)
+	}
+}
+
+func (w *widenedRows) names() []string {
+	names := slices.Clone(w.rowReader.names())
+	names = append(names, make([]string, max(0, w.place-len(names)))...)
+	for i, column := range w.columns {
+		names = slices.Insert(names, w.place+i, column.name)
+	}
+	return names
+}
+
+func (w *widenedRows) next() ([]cell, error) {
+	row, err := w.rowReader.next()
+	if err != nil {
+		return nil, err
+	}
+	return w.widen(row), nil
+}
+
+func (w *widenedRows) widen(row []cell) []cell {
+	w.cells = append(append(w.cells[:0], row...), make([]cell, max(0, w.place-len(row)))...)
+	for i, column := range w.columns {
+		w.cells = slices.Insert(w.cells, w.place+i, cell{text: column.text(w.count), outside: true})
+	}
+	w.count++
+	return w.cells
+}
