@@ -36,10 +36,12 @@ type Server struct {
 	// secret begins each key. Other users of the machine can reach the socket, but cannot read a program's environment.
 	secret string
 	await  func(context.Context, Question) error
+	// Close stops serving, which lets every caller go on.
+	Close func()
 }
 
-// Listen serves a gate until ctx ends. It answers a question once await has returned nil for it.
-func Listen(ctx context.Context, await func(context.Context, Question) error) (*Server, error) {
+// Listen serves a gate. It answers a question once await has returned nil for it.
+func Listen(await func(context.Context, Question) error) (*Server, error) {
 	// An abstract name needs no writable folder, and leaves nothing behind.
 	s := &Server{addr: "@shardline-gate-" + rand.Text(), secret: rand.Text() + "-", await: await}
 	if runtime.GOOS != "linux" {
@@ -49,7 +51,8 @@ func Listen(ctx context.Context, await func(context.Context, Question) error) (*
 	if err != nil {
 		return nil, fmt.Errorf("opening the socket at which programs wait for earlier results: %w", err)
 	}
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	ctx, cancel := context.WithCancel(context.Background())
+	s.Close = func() { cancel(); _ = listener.Close() }
 	go func() {
 		for {
 			if conn, err := listener.Accept(); err == nil {

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"errors"
 	"fmt"
 	"hash/maphash"
 
@@ -20,9 +19,6 @@ func hashJob(job []any) uint64 {
 
 // chargeInSlot is charge, except that a failure costs nothing if its slot seems to be at fault.
 func (l *loop) chargeInSlot(claim *claimed.Job, slot int, run jobRun, cause error) (health.Verdict, error) {
-	if _, tooSoon := errors.AsType[health.TooSoon](cause); tooSoon {
-		return health.Verdict{}, l.release(claim, cause)
-	}
 	verdict, doubted := l.slotHealth.Failed(slot, run.took, hashJob(claim.Tuple))
 	if !doubted {
 		return l.charge(claim, run, cause)

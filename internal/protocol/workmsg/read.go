@@ -126,7 +126,7 @@ func (r *Reader) Fill(from io.Reader) error {
 	}
 	r.buffer = slices.Grow(r.buffer, max(readBytes, len(r.buffer)))
 	n, err := from.Read(r.buffer[len(r.buffer):cap(r.buffer)])
-	if n <= 0 {
+	if n == 0 {
 		return err
 	}
 	r.buffer = r.buffer[:len(r.buffer)+n]

@@ -16,7 +16,7 @@ func runUnderInit(ctx context.Context) error {
 		return err
 	}
 	signals := make(chan os.Signal, 8)
-	for _, passedOn := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT} {
+	for _, passedOn := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1} {
 		if !signal.Ignored(passedOn) {
 			signal.Notify(signals, passedOn)
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
-	"github.com/shardline/shardline/internal/tools/worker"
+	"github.com/shardline/shardline/internal/tools/worker/results"
 )
 
 func TestNoSilentWrongAnswers(t *testing.T) {
@@ -40,11 +40,11 @@ func firstFloatWaitsForAnIntOnItsWay(s *shell, better shardline.Tuple, byHand bo
 	require.NoError(s, err)
 	defer client.Close()
 	client = client.Space(s.space)
-	rules, whole := worker.Rules{KeepMin: map[string]int{"best": 1}}, []shardline.Tuple{better}
+	rules, whole := results.Rules{KeepMin: map[string]int{"best": 1}}, []shardline.Tuple{better}
 	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`)
 	claim, err := client.Claim(s.Context(), shardline.Pattern{"job", 1, "a"}, shardline.WithLease(maxWait))
 	require.NoError(s, err)
-	done := worker.NewMerger(client, rules).Widen(s.Context(), whole)
+	done := results.NewMerger(client, rules).Widen(s.Context(), whole)
 
 	args := []string{"work", jobs, "--keep-min", "best:1", "--", s.script(`echo '("best", -7.5, 0.5)'`)}
 	if byHand {
@@ -69,13 +69,13 @@ func suspendedIntFailsNoFinish(s *shell) {
 	client, err := shardline.Connect(s.Context(), s.cluster.Addrs(), shardline.WithSpace(s.space))
 	require.NoError(s, err)
 	defer client.Close()
-	rules := worker.Rules{KeepMin: map[string]int{"best": 1}}
+	rules := results.Rules{KeepMin: map[string]int{"best": 1}}
 	s.ok("out", `("job", 1, "a")`, `("best", -9)`)
 	claim, err := client.ResumeClaim(s.claimID(jobs))
 	require.NoError(s, err)
-	defer worker.NewMerger(client, rules).Widen(s.Context(), []shardline.Tuple{{"best", int64(-3)}})()
+	defer results.NewMerger(client, rules).Widen(s.Context(), []shardline.Tuple{{"best", int64(-3)}})()
 
-	require.NoError(s, worker.NewMerger(client, rules).Finish(shortOfTime{s.Context()}, claim, []shardline.Tuple{{"best", -7.5}}))
+	require.NoError(s, results.NewMerger(client, rules).Finish(shortOfTime{s.Context()}, claim, []shardline.Tuple{{"best", -7.5}}))
 	require.Contains(s, s.ok("count", `(?string, ?string, false)`, "--json"), `"claimed":1`, "the finish outwaited the notice")
 	s.counts(jobs, 0, 0, 0)
 	s.prints(`("best", -9.0)`, "scan", `("best", ?)`)
@@ -105,7 +105,7 @@ func noticesNeedNoOtherShard(s *shell) {
 	}
 	for _, name := range strings.Fields("a b c d e f g h") {
 		sum, notices := shardline.Tuple{name, int64(1)}, 0
-		merger := worker.NewMerger(client, worker.Rules{Add: map[string]int{name: 1}})
+		merger := results.NewMerger(client, results.Rules{Add: map[string]int{name: 1}})
 		done := merger.Widen(s.Context(), []shardline.Tuple{sum})
 		for notice, err := range client.Held(s.Context(), shardline.Pattern{shardline.String, shardline.String, false}) {
 			require.NoError(s, err)
@@ -160,7 +160,7 @@ func lostNoticeIsNoTuple(s *shell) {
 	}))
 	require.NoError(s, err)
 	defer client.Close()
-	merger := worker.NewMerger(client.Space(s.space), worker.Rules{Add: map[string]int{"done": 1}})
+	merger := results.NewMerger(client.Space(s.space), results.Rules{Add: map[string]int{"done": 1}})
 	merger.Widen(s.Context(), []shardline.Tuple{{"done", int64(1)}})
 	die()
 	s.untilPrints(`"claimed":0`, "count", notices, "--json")

@@ -1,4 +1,5 @@
-// Package worker runs a program once for each job, as the handler of the Go library's loop.
+// Package worker is `shardline work`: the handlers by which the worker loop runs jobs in other processes.
+// program.go starts a program for each job, and persistent.go sends jobs to a child that stays.
 package worker
 
 import (
@@ -9,15 +10,20 @@ import (
 	"io"
 	"os/exec"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/client/health"
-	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/client/gate"
+	"github.com/shardline/shardline/internal/client/loop"
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/worker/process"
+	"github.com/shardline/shardline/internal/tools/worker/results"
 )
 
 const (
@@ -29,166 +35,149 @@ const (
 
 // Config says which jobs to claim and what to run.
 type Config struct {
-	// Space is the name of the client's space.
-	Space   string
-	Pattern shardline.Pattern
-	// Options are passed to [shardline.Client.Work].
-	Options []shardline.Option
-	// Slots is how many programs those options let run at once.
-	Slots int
-	// Command is the program and the arguments that come before the job's fields.
-	Command []string
-	Env     []string
-	// GuardCommand starts a process that calls [Guard] on its standard input.
+	// Loop lacks its functions, which Run provides.
+	Loop loop.Config
+	// Command is the program and its arguments. The job's fields follow them, unless it is Persistent.
+	Command    []string
+	Persistent bool
+	Env        []string
+	// GuardCommand starts a process that calls [process.RunGuard] on its standard input.
 	GuardCommand []string
-	Rules        Rules
-	// Results are the shapes that the program may print. With none, it may print any.
-	Results []*tuple.Pattern
-	// TimeLimit bounds one job. 0 is no limit.
-	TimeLimit time.Duration
-	// Log gets the programs' error output and a line for each job that did not finish.
-	Log io.Writer
-}
-
-// Totals count how a worker's claims ended.
-type Totals struct {
-	Finished int `json:"finished"`
-	Failed   int `json:"failed"`
-	Parked   int `json:"parked"` // of the failed
-	Released int `json:"released"`
-	Lost     int `json:"lost"`
+	Results      results.Spec
+	// Schedule is that of the results which have none of their own.
+	Schedule wire.Schedule
+	// TimeLimit bounds one job, and StartLimit the start of a persistent child. 0 is no limit.
+	TimeLimit, StartLimit time.Duration
+	// Log gets the programs' error output and a line for each job that did not finish, unless there is a Launcher.
+	Log      io.Writer
+	Launcher *Launcher
 }
 
 type worker struct {
 	Config
 	// path is where the program was found.
-	path    string
-	guard   *guard
-	merger  *Merger
-	shapes  shapes
-	columns columns
-	misread sync.Once
-	stops   stopWatch
-	// widened has what to call when a job's claim has ended. Equal jobs differ by their first field's address.
-	widened sync.Map
+	path   string
+	space  string
+	guard  *process.Guard
+	gate   *gate.Server
+	slots  []slot
+	merger *results.Merger
+	shapes results.ShapeWatch
+	// merging outlasts a stop by lastCallWait.
+	merging context.Context
+	// finishes has a *finish for each job whose end must be followed up. Equal jobs differ by their first field's address.
+	finishes sync.Map
 
 	mu     sync.Mutex
 	totals Totals
 }
 
+// slot is the worker's side of one of the loop's slots.
+type slot struct {
+	// inLoop is set before the slot's first process starts.
+	inLoop atomic.Pointer[loop.Slot]
+	// child is nil unless the slot has a persistent one.
+	child atomic.Pointer[child]
+	// idleChildren counts the children in a row that exited without taking a job.
+	idleChildren int
+}
+
 // Run works until ctx ends, when it stops its programs and hands their jobs back, or
 // until the loop ends by itself.
-func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error) {
-	path, err := exec.LookPath(c.Command[0])
-	if err != nil {
-		return Totals{}, err
+func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals, err error) {
+	connection, space := session.Of(client)
+	c.Env = append(slices.Clip(c.Env), client.ClusterEnv())
+	w := &worker{Config: c, space: space, slots: make([]slot, c.Loop.Slots), merger: results.NewMerger(client, c.Results.Rules)}
+	if w.path, err = exec.LookPath(c.Command[0]); err != nil {
+		return totals, err
 	}
-	guard, err := startGuard(c.GuardCommand)
-	if err != nil {
-		return Totals{}, err
+	if w.guard, err = process.StartGuard(c.GuardCommand); err != nil {
+		return totals, err
 	}
-	defer guard.stop()
-	w := &worker{Config: c, path: path, guard: guard, merger: NewMerger(client, c.Rules)}
-	defer w.stops.close()
-	ending, cancel := pace.Outlive(ctx, lastCallWait)
+	defer w.guard.Stop()
+	var cancel context.CancelFunc
+	w.merging, cancel = pace.Outlive(ctx, lastCallWait)
 	defer cancel()
-	handle := func(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
-		return w.handle(ctx, ending, job)
+	if w.gate, err = gate.Listen(w.awaitVisible); err != nil {
+		return totals, err
 	}
-	observer := shardline.WithObserver(func(report shardline.JobReport) {
-		w.record(report)
-		if report.Outcome != shardline.JobHeldUp {
-			w.endWidening(&report.Job[0])
-		}
-		if report.Outcome == shardline.JobFinished {
-			w.merger.Follow(ending)
-		}
-	})
-	err = client.Work(ctx, c.Pattern, handle, append(slices.Clip(c.Options), observer)...)
-	w.widened.Range(func(job, _ any) bool { w.endWidening(job); return true }) // those that an error left unreported
-	w.compareShapes(ending, client)
-	ownErr := cmp.Or(w.merger.Settle(ending), w.columns.failure())
-	if errors.Is(err, shardline.ErrParked) { // that must not hide an error of this worker
-		return w.totals, cmp.Or(ownErr, err)
+	defer w.gate.Close()
+
+	c.Loop.Prepare, c.Loop.Handle, c.Loop.Observe = w.prepare, w.runProgram, w.observe
+	if c.Persistent {
+		c.Loop.Handle = w.runInChild
 	}
-	return w.totals, cmp.Or(err, ownErr)
+	stopProgress := w.reportProgress(client)
+	// The loop has a space of its own, so that the merger's requests do not wait for its finishes.
+	err = loop.Run(ctx, loop.NewSpace(connection, space), c.Loop)
+	w.dismissChildren()
+	w.reportUnconfirmed()
+	stopProgress()
+	w.compareShapes(client)
+	mergeErr := w.merger.Settle(w.merging)
+	if errors.Is(err, loop.ErrLimit) || errors.Is(err, loop.ErrDrained) || errors.Is(err, shardline.ErrParked) {
+		return w.totals, cmp.Or(mergeErr, err)
+	}
+	return w.totals, cmp.Or(err, mergeErr)
+}
+
+func (w *worker) prepare(ctx context.Context, inLoop *loop.Slot) error {
+	s := &w.slots[inLoop.Index]
+	if s.inLoop.Store(inLoop); w.Persistent {
+		return w.provideChild(ctx, s)
+	}
+	return nil
+}
+
+// awaitVisible answers a program's question at the gate.
+func (w *worker) awaitVisible(ctx context.Context, q gate.Question) error {
+	if q.Slot >= len(w.slots) || cmp.Or(q.Space, w.space) != w.space {
+		return nil
+	}
+	s := &w.slots[q.Slot]
+	if c := s.child.Load(); c != nil {
+		c.awaitAnswersRead()
+	}
+	if inLoop := s.inLoop.Load(); inLoop != nil {
+		return inLoop.AwaitVisible(ctx, q.Patterns, q.Counting)
+	}
+	return nil
+}
+
+// command returns the program of a slot, which is stopped when ctx ends.
+func (w *worker) command(ctx context.Context, slot int, arguments []string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, w.path, slices.Concat(w.Command[1:], arguments)...)
+	cmd.Args[0] = w.Command[0]
+	cmd.Env = append(slices.Clip(w.Env), fmt.Sprint("SHARDLINE_SLOT=", slot), w.gate.Env(slot))
+	return cmd
+}
+
+// start runs a command, which is the only one to write to output from then on.
+func (w *worker) start(cmd *exec.Cmd, output *process.ErrorOutput) (*process.Session, error) {
+	defer output.Pipe.Close()
+	started, err := w.guard.Start(cmd)
+	if errors.Is(err, syscall.ENOEXEC) {
+		err = fmt.Errorf("%w; a script starts with a line such as #!/bin/sh", err)
+	}
+	return started, err
 }
 
 // compareShapes logs the results of other workers that have another shape. It is only a hint, so it keeps its own errors.
-func (w *worker) compareShapes(ctx context.Context, client *shardline.Client) {
-	if len(w.shapes.first) == 0 {
+func (w *worker) compareShapes(client *shardline.Client) {
+	if w.shapes.IsEmpty() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, hintWait)
+	ctx, cancel := context.WithTimeout(w.merging, hintWait)
 	defer cancel()
 	spaces, _ := client.Spaces(ctx)
-	own := slices.IndexFunc(spaces, func(space shardline.SpaceInfo) bool { return space.Name == w.Space })
+	own := slices.IndexFunc(spaces, func(space shardline.SpaceInfo) bool { return space.Name == w.space })
 	if own < 0 {
 		return
 	}
 	bags, _ := client.Bags(ctx)
-	for _, warning := range w.shapes.compare(bags, spaces[own].ID, tuple.MustParsePattern(encode(w.Pattern))) {
+	for _, warning := range w.shapes.Compare(bags, spaces[own].ID, tuple.MustParsePattern(encode(w.Loop.Pattern))) {
 		_, _ = fmt.Fprintln(w.Log, "shardline:", warning)
 	}
-}
-
-// handle runs the program until working ends, and turns its output into effects.
-func (w *worker) handle(working, ending context.Context, job shardline.Tuple) (shardline.Effects, error) {
-	results, err := w.run(working, job)
-	if misread := w.columns.failure(); misread != nil {
-		w.misread.Do(func() { w.logf(job, "%v", misread) })
-	}
-	if err != nil {
-		return shardline.Effects{}, err
-	}
-	if len(w.Results) == 0 {
-		for _, warning := range w.shapes.note(results) {
-			w.logf(job, "%s", warning)
-		}
-	}
-	w.widened.Store(&job[0], w.merger.Widen(ending, results))
-	return w.Rules.Effects(results), nil
-}
-
-func (w *worker) endWidening(job any) {
-	if done, ok := w.widened.LoadAndDelete(job); ok {
-		done.(func())()
-	}
-}
-
-// record counts and logs what became of a job.
-func (w *worker) record(r shardline.JobReport) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	// The lines after the first are the program's error output, which the log has had.
-	cause, _, _ := strings.Cut(fmt.Sprint(r.Err), "\n")
-	switch r.Outcome {
-	case shardline.JobFinished:
-		w.totals.Finished++
-	case shardline.JobFailed:
-		w.totals.Failed++
-		w.logf(r.Job, "try %d failed: %s", r.Failures+1, cause)
-	case shardline.JobParked:
-		w.totals.Failed++
-		w.totals.Parked++
-		w.logf(r.Job, "try %d failed, and the job is parked: %s", r.Failures+1, cause)
-	case shardline.JobReleased:
-		w.totals.Released++
-		if _, tooSoon := errors.AsType[health.TooSoon](r.Err); tooSoon {
-			w.logf(r.Job, "handed back without counting a try, since the next job may settle this: %s", cause)
-		} else if r.Err != nil {
-			w.logf(r.Job, "handed back without counting a try, since the fault may be this worker's: %s", cause)
-		}
-	case shardline.JobLost:
-		w.totals.Lost++
-		w.logf(r.Job, "its lease ran out or it was taken back, so it was given to another worker")
-	case shardline.JobHeldUp:
-		w.logf(r.Job, "waiting to write its results: %s", cause)
-	}
-}
-
-func (w *worker) logf(job shardline.Tuple, format string, args ...any) {
-	_, _ = fmt.Fprintf(w.Log, "shardline: %.200s: %s\n", notation.Text(encode(job)), fmt.Sprintf(format, args...))
 }
 
 // encode encodes a tuple that came from a cluster or a parser, and so is valid.
@@ -196,10 +185,3 @@ func encode(values []any) []byte {
 	encoded, _ := tuple.Append(nil, values...)
 	return encoded
 }
-
-func decode(encoded []byte) shardline.Tuple {
-	values, _, _ := tuple.Decode(encoded) // the caller has checked it
-	return values
-}
-
-func fieldsOf(t shardline.Tuple) []tuple.Field { return tuple.Fields(encode(t), nil) }

@@ -1,4 +1,4 @@
-package worker
+package process
 
 import (
 	"syscall"
@@ -24,6 +24,3 @@ func processIDs() (pids []int) {
 	}
 	return pids
 }
-
-// launcherPath is empty here, since a process cannot give its child to its parent.
-func launcherPath() string { return "" }

@@ -1,4 +1,4 @@
-package worker
+package results
 
 import (
 	"encoding/json"
@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -31,14 +30,11 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 				notation.Text(encode([]any{"result", first, second, 1})),
 				string(asJSON),
 			} {
-				w, output := &worker{}, []byte(line+"\n"+line+"\r\n")
-				results, err := w.readOutput(fieldsOf(job), output)
-				// These are also the lines of a script whose score is 17 or is missing, so they wait for any other job.
-				if isDoubtful := func(text string) bool { return text == "17" || text == "" }; strings.HasPrefix(line, "result\t") && (isDoubtful(first) || isDoubtful(second)) {
-					require.ErrorAs(t, err, new(health.TooSoon), "%q", line)
-					_, err = w.readOutput(fieldsOf(shardline.Tuple{"job", "CCO", "ethanol"}), []byte("result\tCCO\tethanol\t1\n"))
-					require.NoError(t, err)
-					results, err = w.readOutput(fieldsOf(job), output)
+				output := []byte(line + "\n" + line + "\r\n")
+				results, err := Spec{}.Read(fieldsOf(job), output)
+				// These are also the lines of a script whose value is 17, true or missing.
+				if isDoubtful := func(text string) bool { return text == "17" || text == "true" || text == "" }; strings.HasPrefix(line, "result\t") && (isDoubtful(first) || isDoubtful(second)) {
+					results, err = advisedBy(t, err).Read(fieldsOf(job), output)
 				}
 				require.NoError(t, err, "%q", line)
 				want := shardline.Tuple{"result", first, second, int64(1)}
@@ -49,10 +45,11 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 }
 
 func TestARulesFieldIsANumberEvenIfTheJobHasItAsText(t *testing.T) {
-	w := &worker{Config: Config{Rules: Rules{KeepMax: map[string]int{"best": 1}}}}
-	_, err := w.readOutput(fieldsOf(shardline.Tuple{"job", "urea"}), []byte("best\t7\turea\n"))
-	require.NoError(t, err)
-	results, err := w.readOutput(fieldsOf(shardline.Tuple{"job", "12"}), []byte("best\t12\t12\n"))
+	job, output := fieldsOf(shardline.Tuple{"job", "12"}), []byte("best\t12\t12\n")
+	spec := Spec{Rules: Rules{KeepMax: map[string]int{"best": 1}}}
+	_, err := spec.Read(job, output)
+	spec.Shapes = advisedBy(t, err).Shapes
+	results, err := spec.Read(job, output)
 	require.NoError(t, err)
 	require.Equal(t, []shardline.Tuple{{"best", int64(12), "12"}}, results)
 }
@@ -80,13 +77,13 @@ func TestReadOutput(t *testing.T) {
 		{output: "result\t3\t-7,5", results: scores, cause: "does not match"},
 		{output: `("other", 3, 1.5)`, results: scores, cause: "does not match"},
 	} {
-		config := Config{Rules: Rules{KeepMin: map[string]int{"best": 1}}}
+		spec := Spec{Rules: Rules{KeepMin: map[string]int{"best": 1}}}
 		if test.results != "" {
 			encoded, err := notation.ParsePattern(nil, []byte(test.results))
 			require.NoError(t, err)
-			config.Results = append(config.Results, tuple.MustParsePattern(encoded))
+			spec.Shapes = append(spec.Shapes, tuple.MustParsePattern(encoded))
 		}
-		results, err := (&worker{Config: config}).readOutput(job, []byte(test.output))
+		results, err := spec.Read(job, []byte(test.output))
 		if test.cause != "" {
 			require.ErrorContains(t, err, test.cause, test.output)
 			continue

@@ -1,4 +1,4 @@
-package worker
+package results
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Rules turn some of a job's result tuples into updates. Each maps a first field to
@@ -58,16 +59,48 @@ func (r Rules) Effects(results []shardline.Tuple) (effects shardline.Effects) {
 
 // update keeps one best tuple for each signature, and one sum for each value of the other fields.
 func (r Rules) update(result shardline.Tuple, field int) shardline.Update {
-	switch name := result.Text(0); {
-	case r.KeepMax[name] > 0:
+	switch r.kind(result) {
+	case wire.KeepMax:
 		return shardline.KeepMax(bagOf(result), field, result).OrCreate(result)
-	case r.KeepMin[name] > 0:
+	case wire.KeepMin:
 		return shardline.KeepMin(bagOf(result), field, result).OrCreate(result)
 	}
-	kind := fieldsOf(result)[field].Kind
-	zero, pattern := slices.Clone(result), shardline.Pattern(slices.Clone(result))
-	zero[field], pattern[field] = (&tuple.Field{Kind: kind}).Value(), kind
+	pattern, zero := sumOf(result, field)
 	return shardline.Add(pattern, field, result[field]).OrCreate(zero)
+}
+
+// EncodedUpdate returns the update that [Rules.Effects] would make of a result, or false if it has no rule.
+func (r Rules) EncodedUpdate(result shardline.Tuple) (wire.Update, bool) {
+	field := r.field(result)
+	if field == 0 {
+		return wire.Update{}, false
+	}
+	kind, pattern, operand, initial := r.kind(result), bagOf(result), result, result
+	if kind == wire.Add {
+		pattern, initial = sumOf(result, field)
+		operand = result[field : field+1]
+	}
+	return wire.Update{Kind: kind, Pattern: encode(pattern), Field: uint32(field), Operand: encode(operand), Initial: encode(initial)}, true
+}
+
+// kind returns the kind of a result's rule.
+func (r Rules) kind(result shardline.Tuple) wire.UpdateKind {
+	switch name := result.Text(0); {
+	case r.KeepMax[name] > 0:
+		return wire.KeepMax
+	case r.KeepMin[name] > 0:
+		return wire.KeepMin
+	default:
+		return wire.Add
+	}
+}
+
+// sumOf returns the pattern of the sum that a result's field is added to, and the tuple from which that sum starts.
+func sumOf(result shardline.Tuple, field int) (pattern shardline.Pattern, zero shardline.Tuple) {
+	kind := fieldsOf(result)[field].Kind
+	zero, pattern = slices.Clone(result), shardline.Pattern(slices.Clone(result))
+	zero[field], pattern[field] = (&tuple.Field{Kind: kind}).Value(), kind
+	return pattern, zero
 }
 
 // bagOf returns the pattern of all the tuples with t's signature.

@@ -1,4 +1,4 @@
-package worker
+package process
 
 import (
 	"os"
@@ -30,13 +30,4 @@ func processIDs() (pids []int) {
 		}
 	}
 	return pids
-}
-
-// launcherPath names this very executable, even once an upgrade has replaced its file. It is empty without /proc.
-func launcherPath() string {
-	const self = "/proc/self/exe"
-	if _, err := os.Lstat(self); err != nil {
-		return ""
-	}
-	return self
 }

@@ -1,15 +1,16 @@
-package worker
+package results
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"strconv"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // molecule is a job with what its script finds.
@@ -56,39 +57,50 @@ var scripts = map[string]func(m molecule) []shardline.Tuple{
 	},
 }
 
-// In each campaign, every note is blank, one score is missing, and one is spelled like its molecule's name.
-func TestEachJobGetsWhatItsScriptMeantOrFailsForAMissingScore(t *testing.T) {
-	for title, script := range scripts {
-		for seed := range uint64(200) {
-			random := rand.New(rand.NewPCG(seed, 0))
-			var queue []molecule
-			for i, name := range []string{"5", "6", "12", "130", "2244", "4E46", "1a", "urea"} {
-				queue = append(queue, molecule{id: int64(500 + i), name: name, score: -1 - random.Int64N(9)})
-			}
-			alike := &queue[random.IntN(4)]
-			alike.score, _ = strconv.ParseInt(alike.name, 10, 64)
-			queue[random.IntN(len(queue))].score = missing{}
-			random.Shuffle(len(queue), func(i, j int) { queue[i], queue[j] = queue[j], queue[i] })
+var adviceFlag = regexp.MustCompile(`--results '(.*?)'`)
 
-			w, jobs := &worker{}, len(queue)
-			for turn := 0; turn < len(queue); turn++ {
-				m, output := queue[turn], ""
-				meant := script(m)
-				for _, line := range meant {
-					output += strings.ReplaceAll(strings.TrimSuffix(fmt.Sprintln(line...), "\n"), " ", "\t") + "\n"
-				}
-				results, err := w.readOutput(fieldsOf(shardline.Tuple{"job", m.id, m.name, m.note}), []byte(output))
-				switch {
-				case err == nil:
-					require.Equal(t, meant, results, "%s, seed %d", title, seed)
-				case turn < jobs:
-					queue = append(queue, m)
-				default:
-					require.Equal(t, missing{}, m.score, "%s, seed %d: %v", title, seed, err)
-					require.ErrorContains(t, err, "--results")
+// advisedBy returns what a user declares by pasting an error's flags.
+func advisedBy(t *testing.T, refusal error) (spec Spec) {
+	t.Helper()
+	require.ErrorContains(t, refusal, "--results '")
+	for _, flag := range adviceFlag.FindAllStringSubmatch(refusal.Error(), -1) {
+		encoded, err := notation.ParsePattern(nil, []byte(flag[1]))
+		require.NoError(t, err)
+		spec.Shapes = append(spec.Shapes, tuple.MustParsePattern(encoded))
+	}
+	return spec
+}
+
+// hasTwoReadings reports whether a result has a value that another script would print alike, and mean otherwise.
+func (m molecule) hasTwoReadings(result shardline.Tuple) bool {
+	for _, value := range result {
+		if text := fmt.Sprint(value); text == "" || text == m.name && m.name != "1a" && m.name != "urea" {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAJobIsRefusedOnlyIfACellHasTwoReadings(t *testing.T) {
+	for title, script := range scripts {
+		for _, name := range []string{"6", "130", "2244", "4E46", "1a", "urea"} {
+			for _, note := range []string{"", "hit"} {
+				for _, score := range []any{int64(-7), int64(6), int64(2244), missing{}} {
+					m, output, isInDoubt := molecule{500, name, note, score}, "", false
+					meant := script(m)
+					for _, line := range meant {
+						output += strings.ReplaceAll(fmt.Sprintln(line...), " ", "\t")
+						isInDoubt = isInDoubt || m.hasTwoReadings(line)
+					}
+					results, err := Spec{}.Read(fieldsOf(shardline.Tuple{"job", m.id, m.name, m.note}), []byte(output))
+					if isInDoubt {
+						require.ErrorContains(t, err, "--results", "%s: %q", title, output)
+					} else {
+						require.NoError(t, err, "%s: %q", title, output)
+						require.Equal(t, meant, results, title)
+					}
 				}
 			}
-			require.NoError(t, w.columns.failure(), "%s, seed %d", title, seed)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package worker
+package results
 
 import (
 	"bytes"
@@ -79,6 +79,12 @@ func (r *outputReader) isCut(text string, cut cutField) bool {
 		return true
 	}
 	return isLong && !strings.Contains(after, cut.lost) && (wordOrNumber.MatchString(after) || r.isJobField(after))
+}
+
+// startsALine reports whether the output has a tab-separated line with this name.
+func (r *outputReader) startsALine(name []byte) bool {
+	start := slices.Concat([]byte("\n"), name, []byte("\t"))
+	return bytes.HasPrefix(r.output, start[1:]) || bytes.Contains(r.output, start)
 }
 
 func (r *outputReader) isJobField(text string) bool {

@@ -1,4 +1,4 @@
-package worker
+package results
 
 import (
 	"bytes"
@@ -8,47 +8,18 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // outputReader reads the results that a program printed for one job.
 type outputReader struct {
-	rules   Rules
-	results []*tuple.Pattern
-	plain   []echo
-	quoted  map[byte][]echo
-	cuts    []cutField
-	output  []byte
-}
-
-// jobFacts describe a job without the tuples that it reads.
-type jobFacts struct {
-	encoded []byte
-	fields  int
-	// printable counts the fields after the first that fit between two tabs, as the text of an SD record does not.
-	printable int
-	// hash is never 0.
-	hash uint64
-}
-
-func factsOf(job []tuple.Field) jobFacts {
-	encoded := tuple.AppendFields(nil, job)
-	printable := 0
-	for i, field := range job {
-		if i > 0 && fitsACell(field) {
-			printable++
-		}
-	}
-	return jobFacts{encoded, len(job), printable, xxhash.Sum64(encoded) | 1}
-}
-
-func fitsACell(field tuple.Field) bool {
-	return field.Kind != tuple.String || !bytes.ContainsAny(field.Data, "\t\n")
+	Spec
+	plain  []echo
+	quoted map[byte][]echo
+	cuts   []cutField
+	output []byte
 }
 
 // outputLine is a tuple, or cells with tabs between them.
@@ -59,37 +30,34 @@ type outputLine struct {
 	err    error
 }
 
-// readOutput returns one result for each line that is not blank. The program got the fields of job, and then those of reads.
-func (w *worker) readOutput(job []tuple.Field, output []byte, reads ...tuple.Field) (results []shardline.Tuple, err error) {
-	fields := slices.Concat(job, reads)
-	r := outputReader{rules: w.Rules, results: w.Results, plain: plainEchoes(fields), cuts: cutFields(fields), output: output}
+func (l *outputLine) hasTwoReadings() bool {
+	_, has := errors.AsType[twoReadings](l.err)
+	return has
+}
+
+// Read returns one result for each line that is not blank. The program got the fields of job, which include those of its reads.
+func (s Spec) Read(job []tuple.Field, output []byte) (results []shardline.Tuple, err error) {
+	r := outputReader{Spec: s, plain: plainEchoes(job), cuts: cutFields(job), output: output}
 	if err := r.checkEnd(); err != nil {
 		return nil, err
 	}
 	r.quoted = map[byte][]echo{'"': quotedEchoes(r.plain, '"', output), '\'': quotedEchoes(r.plain, '\'', output)}
-	lines, tabbed := r.cutLines()
-	stored := w.columns.settle(tabbed, factsOf(job))
+	lines := r.readLines()
 	for _, line := range lines {
-		if line.cells != nil {
-			line.result, line.err = r.readCells(line.cells)
-		}
-		if line.err == nil {
-			line.err = cmp.Or(r.checkNotCut(line.result), r.rules.CheckResult(line.result))
-		}
-		if line.err != nil {
+		switch {
+		case line.hasTwoReadings():
+			return nil, fmt.Errorf("line %d of its output: %w %s", line.number, line.err, r.adviseShapes(lines))
+		case line.err != nil:
 			return nil, fmt.Errorf("line %d of its output: %w", line.number, line.err)
 		}
 		results = append(results, line.result)
 	}
-	if len(w.Results) == 0 {
-		stored()
-	}
 	return results, nil
 }
 
-// cutLines returns the output's lines up to the first broken tuple, and the cells of those with tabs.
-func (r *outputReader) cutLines() (lines []outputLine, tabbed [][]cell) {
-	for output, next := r.output, (outputLine{}); len(output) > 0 && next.err == nil; {
+// readLines returns the output's lines up to the first that has no reading at all.
+func (r *outputReader) readLines() (lines []outputLine) {
+	for output, next := r.output, (outputLine{}); len(output) > 0 && (next.err == nil || next.hasTwoReadings()); {
 		next = outputLine{number: next.number + 1}
 		line, rest, _ := bytes.Cut(output, []byte("\n"))
 		line = bytes.TrimSpace(line)
@@ -101,13 +69,14 @@ func (r *outputReader) cutLines() (lines []outputLine, tabbed [][]cell) {
 			next.result, output, next.err = r.readTuple(output)
 		default:
 			next.cells, output = r.cutCells(output)
-			if len(next.cells) <= limits.Fields { // a wider line is refused anyway
-				tabbed = append(tabbed, next.cells)
-			}
+			next.result, next.err = r.readCells(next.cells)
+		}
+		if next.err == nil {
+			next.err = cmp.Or(r.checkNotCut(next.result), r.Rules.CheckResult(next.result))
 		}
 		lines = append(lines, next)
 	}
-	return lines, tabbed
+	return lines
 }
 
 // readTuple reads the tuple on output's first line.
@@ -155,14 +124,14 @@ func doubtCommas(bare []byte) error {
 }
 
 // accept fits a result to the expected shapes. A result that they do not cover is refused if there is any doubt about it.
-func (r *outputReader) accept(result shardline.Tuple, doubt error) (shardline.Tuple, error) {
+func (s Spec) accept(result shardline.Tuple, doubt error) (shardline.Tuple, error) {
 	covered := false
-	for _, pattern := range r.results {
+	for _, pattern := range s.Shapes {
 		if pattern.Matches(encode(result)) {
 			return result, nil
 		}
 	}
-	for _, pattern := range r.results {
+	for _, pattern := range s.Shapes {
 		widened := slices.Clone(result)
 		for i, field := range pattern.Fields {
 			if field.Kind == tuple.Float {
@@ -175,7 +144,7 @@ func (r *outputReader) accept(result shardline.Tuple, doubt error) (shardline.Tu
 		covered = covered || pattern.Fields[0].Accepts(&fieldsOf(result)[0])
 	}
 	// A rule names its own tuples, so they need no pattern.
-	if covered || len(r.results) > 0 && r.rules.field(result) == 0 {
+	if covered || len(s.Shapes) > 0 && s.Rules.field(result) == 0 {
 		return nil, fmt.Errorf("%.200s does not match --results", notation.Text(encode(result)))
 	}
 	return result, doubt

@@ -1,4 +1,4 @@
-package worker
+package results
 
 import (
 	"fmt"
@@ -24,16 +24,16 @@ func shapeOf(fields []tuple.Field) string {
 	return string(tuple.AppendSignature(nil, fields))
 }
 
-// shapes notices results of one name that come in several shapes, since a pattern for one
+// ShapeWatch notices results of one name that come in several shapes, since a pattern for one
 // shape misses the others. A program may mean that, so they are still written.
-type shapes struct {
+type ShapeWatch struct {
 	mu    sync.Mutex
 	seen  map[string]bool
 	first map[string]string // the text of each name's first result
 }
 
-// note returns a warning for each result that gives its name another shape.
-func (s *shapes) note(results []shardline.Tuple) (warnings []string) {
+// Note returns a warning for each result that gives its name another shape.
+func (s *ShapeWatch) Note(results []shardline.Tuple) (warnings []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.seen == nil {
@@ -57,9 +57,12 @@ func (s *shapes) note(results []shardline.Tuple) (warnings []string) {
 	return warnings
 }
 
-// compare returns a warning for each bag in which other workers have put results of a name
+// IsEmpty reports whether no result has been noted. Like Compare, it must not run beside Note.
+func (s *ShapeWatch) IsEmpty() bool { return len(s.first) == 0 }
+
+// Compare returns a warning for each bag in which other workers have put results of a name
 // that this one wrote, in a shape that it did not.
-func (s *shapes) compare(bags shardline.Bags, space uint64, jobs *tuple.Pattern) (warnings []string) {
+func (s *ShapeWatch) Compare(bags shardline.Bags, space uint64, jobs *tuple.Pattern) (warnings []string) {
 	for _, bag := range bags.Bags {
 		fields := tuple.Fields(bag.Pattern, nil)
 		first, wrote := s.first[string(fields[0].Data)]

@@ -1,4 +1,4 @@
-package worker
+package process
 
 import (
 	"crypto/rand"
@@ -35,7 +35,7 @@ func TestTheGuardStopsOnlyProgramsThatTheWorkerWasStarting(t *testing.T) {
 			for _, leader := range c.news {
 				fmt.Fprintln(&news, leader, label)
 			}
-			Guard(strings.NewReader(news.String()))
+			RunGuard(strings.NewReader(news.String()))
 
 			require.NoError(t, program.Process.Signal(syscall.SIGTERM))
 			require.Error(t, program.Wait())

@@ -1,4 +1,4 @@
-package worker
+package results
 
 import (
 	"bytes"
@@ -24,29 +24,26 @@ type cell struct {
 
 func (c *cell) isBlank() bool { return len(bytes.TrimSpace(c.text)) == 0 }
 
-// isOwnWord reports whether the cell is text of the program's own.
-func (c *cell) isOwnWord() bool {
-	return len(c.echoes) == 0 && c.field.Kind == tuple.String && !c.isBlank()
-}
-
-// hasTwoReadings reports whether the cell is spelled like one of the job's strings, and is blank or reads as another type too.
-func (c *cell) hasTwoReadings() bool {
-	return len(c.stringSources()) > 0 && (c.isBlank() || guessField(c.text).Kind != tuple.String)
+// doubtEcho sets the doubt of a cell that is spelled like one of the job's strings, and is blank or reads as another type too.
+// Between tabs, 6 may be the job's name "6" or a score, and nothing may be the job's blank note or a score that is missing.
+func (c *cell) doubtEcho(index int) {
+	at := slices.IndexFunc(c.echoes, func(e echo) bool { return e.field.Kind == tuple.String })
+	if at < 0 {
+		return
+	}
+	source := c.echoes[at].position
+	if c.isBlank() {
+		c.doubt = twoReadings(fmt.Sprintf("field %d is empty, which may be a missing value or the job's blank field %d; if it is the job's field, give", index, source))
+	} else if other := guessField(c.text).Kind; other != tuple.String {
+		c.hasTwoTypes = true
+		c.doubt = twoReadings(fmt.Sprintf("field %d, %.40s, may be the job's string in field %d or a value of type %s; say which with ?string or ?%[4]s, as in",
+			index, c.text, source, other))
+	}
 }
 
 // repeatsValue reports whether the cell is spelled like a field of the job other than its name.
 func (c *cell) repeatsValue() bool {
 	return slices.ContainsFunc(c.echoes, func(e echo) bool { return e.position > 0 })
-}
-
-// stringSources returns the positions of the job's strings that are spelled like the cell.
-func (c *cell) stringSources() (positions []int) {
-	for _, e := range c.echoes {
-		if e.field.Kind == tuple.String {
-			positions = append(positions, e.position)
-		}
-	}
-	return positions
 }
 
 // echoedCell returns the echoes that fill the cell at the start of text. They all have the same text.
@@ -89,8 +86,11 @@ func (r *outputReader) cutCells(output []byte) (cells []cell, rest []byte) {
 		output = output[min(1, len(output)):]
 	}
 	// A rule's field is a number, even if a string of the job has the same digits.
-	if i := r.rules.field(shardline.Tuple{string(cells[0].text)}); i > 0 && i < len(cells) {
+	if i := r.Rules.field(shardline.Tuple{string(cells[0].text)}); i > 0 && i < len(cells) {
 		cells[i].field, cells[i].echoes = guessField(cells[i].text), nil
+	}
+	for i := range cells {
+		cells[i].doubtEcho(i)
 	}
 	return cells, output
 }
@@ -106,11 +106,11 @@ func guessField(text []byte) tuple.Field {
 	return tuple.Field{Kind: tuple.String, Data: text}
 }
 
-// readCells reads a tab-separated line whose cells have been settled.
+// readCells reads a tab-separated line.
 func (r *outputReader) readCells(cells []cell) (shardline.Tuple, error) {
 	name := string(cells[0].text)
 	var readings []reading
-	for _, pattern := range r.results {
+	for _, pattern := range r.Shapes {
 		if whole, ok := fitCells(nil, cells, pattern); ok {
 			readings = append(readings, whole)
 		}
@@ -121,8 +121,8 @@ func (r *outputReader) readCells(cells []cell) (shardline.Tuple, error) {
 		case !ok:
 		case !r.isNamedByFlag(name):
 			readings = append(readings, nameless)
-		case cells[0].repeatsValue() && !r.startsALine(pattern.Fields[0].Data):
-			return nil, fmt.Errorf("%.40q may be the line's name, or the job's field in %.200s; print each result with its name", name, nameless)
+		case cells[0].repeatsValue():
+			return nil, fmt.Errorf("%.40q may be the line's name, or the job's field in %.200s; print the line as a tuple", name, nameless)
 		}
 	}
 	if len(readings) > 0 {
@@ -133,15 +133,9 @@ func (r *outputReader) readCells(cells []cell) (shardline.Tuple, error) {
 
 // isNamedByFlag reports whether a rule or a pattern has this name.
 func (r *outputReader) isNamedByFlag(name string) bool {
-	return r.rules.field(shardline.Tuple{name}) > 0 || slices.ContainsFunc(r.results, func(p *tuple.Pattern) bool {
+	return r.Rules.field(shardline.Tuple{name}) > 0 || slices.ContainsFunc(r.Shapes, func(p *tuple.Pattern) bool {
 		return !p.Fields[0].Wild && p.Fields[0].Accepts(&tuple.Field{Kind: tuple.String, Data: []byte(name)})
 	})
-}
-
-// startsALine reports whether the output has a tab-separated line with this name.
-func (r *outputReader) startsALine(name []byte) bool {
-	start := slices.Concat([]byte("\n"), name, []byte("\t"))
-	return bytes.HasPrefix(r.output, start[1:]) || bytes.Contains(r.output, start)
 }
 
 // readUntyped reads a line that fits no pattern as it stands.
@@ -154,7 +148,8 @@ func (r *outputReader) readUntyped(cells []cell) (shardline.Tuple, error) {
 	var doubt error
 	for i, c := range cells {
 		fields = append(fields, c.field)
-		if c.doubt != nil && (i > 0 || !c.hasTwoTypes) { // a name is a string
+		// A name is a string. A slip comes before a cell with two readings, whose remedy would let it through.
+		if c.doubt != nil && (i > 0 || !c.hasTwoTypes) && (doubt == nil || len(c.echoes) == 0) {
 			doubt = c.doubt
 		}
 	}
@@ -199,6 +194,7 @@ func fitCells(name []tuple.Field, cells []cell, pattern *tuple.Pattern) (r readi
 			field, err = notation.ParsePlain(bytes.TrimSpace(c.text), kind)
 		case c.hasTwoTypes:
 			r.doubt = c.doubt
+			r.distance++ // a pattern that gives the type is closer
 		}
 		switch {
 		case err != nil:

@@ -1,0 +1,257 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const childResults = `("result", ?int)`
+
+// dialects are the ways in which a child may speak the protocol.
+var dialects = []string{"json", "msgpack", "json-queue", "msgpack-queue"}
+
+// child is a shell whose workers run the test's child in one dialect.
+type child struct {
+	*shell
+	dialect string
+}
+
+func (c child) arguments(start string, flags ...string) []string {
+	program, err := os.Executable()
+	require.NoError(c, err)
+	return slices.Concat([]string{"work", jobs, "--persistent", "--signal-grace", "50ms"}, flags, []string{"--", program, childArgument, c.dialect, start})
+}
+
+func (c child) work(flags ...string) *process { return c.start(c.arguments("", flags...)...) }
+
+// add writes a job for each deed, numbered from 0.
+func (s *shell) add(deeds ...string) {
+	var lines strings.Builder
+	for id, deed := range deeds {
+		fmt.Fprintf(&lines, "(\"job\", %d, %q)\n", id, deed)
+	}
+	s.start("out", "-").feed(lines.String()).exits(0)
+}
+
+func (s *shell) has(name string) bool {
+	_, err := os.Stat(filepath.Join(s.dir, name))
+	return err == nil
+}
+
+func (s *shell) awaitFile(name string) { s.until(func() bool { return s.has(name) }) }
+
+// isUntouched requires that this many jobs are waiting, and that none has cost a try or left a result.
+func (s *shell) isUntouched(waiting int) {
+	s.Helper()
+	s.counts(jobs, waiting, 0, 0)
+	s.counts(childResults, 0, 0, 0)
+	for range waiting {
+		require.Contains(s, s.ok("claim", jobs, "--json"), `"failures":0`)
+	}
+}
+
+// amid puts a deed among enough quick jobs for it to be queued.
+func amid(deed string) []string {
+	return slices.Concat(slices.Repeat([]string{"ok"}, 1000), []string{deed}, slices.Repeat([]string{"ok"}, 2000))
+}
+
+func runInEachDialect(t *testing.T, tests map[string]func(child)) {
+	all := map[string]func(*shell){}
+	for name, test := range tests {
+		for _, dialect := range dialects {
+			all[name+"/"+dialect] = func(s *shell) { test(child{s, dialect}) }
+		}
+	}
+	runAll(t, all)
+}
+
+func TestPersistentChildren(t *testing.T) {
+	runInEachDialect(t, map[string]func(child){
+		"done":    finishesAll("ok"),
+		"retry":   finishesAll("retry", "--tries", "2"),
+		"release": finishesAll("release"),
+		"last":    finishesAll("last"),
+		"hold":    finishesAll("hold"),
+
+		"fail":                  failsOnlyItsJob("fail", `bad ring\s+on host .*\s+in line 7`),
+		"exit":                  failsOnlyItsJob("exit", `(?s)exited with code 0.*last words`),
+		"crash":                 failsOnlyItsJob("crash", "killed by SIGKILL"),
+		"crash beside a helper": failsOnlyItsJob("crash beside a helper", "exited with code 9"),
+		"half an answer":        failsOnlyItsJob("half an answer", "exited with code 0"),
+		"hang up":               failsOnlyItsJob("hang up", "killed by SIGTERM"),
+		"wildcard":              failsOnlyItsJob("wildcard", "its results were refused"),
+		"priority 10":           failsOnlyItsJob("priority 10", "a priority is from 0 to 9"),
+		"bad update":            failsOnlyItsJob("bad update", "its results were refused: updates"),
+		"large tuple":           failsOnlyItsJob("large tuple", "its results were refused"),
+		"large message":         failsOnlyItsJob("large message", "larger than the limit"),
+
+		"abort":             endsTheWorker("", "abort", 2, "no licence"),
+		"noise":             endsTheWorker("", "noise", 2, "docking"),
+		"wrong job":         endsTheWorker("", "wrong job", 2, "answered job 2 when job 1 was next"),
+		"misspelt key":      endsTheWorker("", "misspelt key", 2, `unknown key "out"`),
+		"wrong type":        endsTheWorker("", "wrong type", 2, `"finish" is no type of answer`),
+		"needless skip":     endsTheWorker("", "skip", 2, "has no start_by_ms"),
+		"abort at start":    endsTheWorker("abort", "ok", 2, "no licence"),
+		"another version":   endsTheWorker("newer", "ok", 2, "ready has version 2"),
+		"no ready":          endsTheWorker("not ready", "ok", 2, "and not ready"),
+		"exit at start":     endsTheWorker("exit", "ok", 4, "exited with code 3 before it said that it was ready\nno model"),
+		"hang at start":     endsTheWorker("hang", "ok", 4, "has not said in 100ms", "--start-limit", "100ms"),
+		"never takes a job": endsTheWorker("deaf", "ok", 4, "without taking a job, 3 times in a row"),
+
+		"reads and schedules": readsAndSchedules, "flags for results": flagsForResults, "large job": largeJob,
+		"leaves between jobs": leavesBetweenJobs, "lingers": lingers, "time limit": childsTimeLimit, "limit": limitOfJobs,
+		"stop": stopsChild, "killed worker": killedWorkerLeavesNoChild, "drain": drains, "held endings": heldEndingsGoBack,
+		"slow job": slowJobKeepsNoOthers, "own calls": childSeesEarlierResults,
+	})
+}
+
+// finishesAll expects every job to count once, at no cost of a try unless the flags allow one.
+func finishesAll(deed string, flags ...string) func(child) {
+	return func(c child) {
+		c.add(amid(deed)...)
+		c.work(append([]string{"--until-done", "-j", "2", "--tries", "1", "--ahead"}, flags...)...).exits(0)
+		c.sameLines(numbered("(\"result\", %d)\n", 0, 3001), c.ok("scan", childResults))
+		c.prints(`("count", 3001)`, "scan", `("count", ?int)`)
+	}
+}
+
+func failsOnlyItsJob(deed, cause string) func(child) {
+	return func(c child) {
+		c.add(amid(deed)...)
+		c.work("--until-done", "--allow-parked", "--tries", "1", "--ahead").exits(0)
+		c.counts(jobs, 0, 0, 1)
+		require.Regexp(c, cause, c.ok("parked", "list", `("job", 1000, ?string)`))
+		c.sameLines(numbered("(\"result\", %d)\n", 0, 1000)+numbered("(\"result\", %d)\n", 1001, 3001), c.ok("scan", childResults))
+		c.prints(`("count", 3000)`, "scan", `("count", ?int)`)
+	}
+}
+
+func endsTheWorker(start, deed string, code int, cause string, flags ...string) func(child) {
+	return func(c child) {
+		c.add(deed)
+		worker := c.start(c.arguments(start, flags...)...)
+		worker.exits(code)
+		require.Contains(c, worker.stderr.String(), cause)
+		c.isUntouched(1)
+	}
+}
+
+func readsAndSchedules(c child) {
+	c.ok("out", `("param", 0, 9007199254740993)`, `("param", 1, 2.0)`, `("param", 2, 0x00)`, `("job", 2, "schedules")`, `("next", 0)`)
+	c.ok("out", `("job", 0, "reads")`, `("job", 1, "reads")`, "--priority", "3")
+	c.work("--until-done", "--read", `["param", {"field":1}, {"any":"any"}]`).exits(0)
+	c.sameLines(`("seen", 9007199254740993, 3)`+"\n"+`("seen", 2.0, 3)`, c.ok("scan", `("seen", ?, ?)`))
+	c.prints(`("next", 1)`, "inp", `("next", ?int)`)
+	require.JSONEq(c, `{"waiting":2,"claimed":1,"parked":0,"delayed":1}`, c.ok("count", `("next", ?int)`, "--json"))
+}
+
+func flagsForResults(c child) {
+	c.add("best", "best", "schedules")
+	c.work("--until-done", "--allow-parked", "--tries", "1", "--keep-max", "best:1", "--results", `("result", ?float)`, "--priority", "4").exits(0)
+	c.prints(`("best", 1)`, "scan", `("best", ?)`)
+	c.prints(`("count", 2)`, "scan", `("count", ?int)`)
+	require.Contains(c, c.ok("claim", `("result", 1.0)`, "--json"), `"priority":4`)
+	require.Contains(c, c.ok("parked", "list", jobs), "does not match --results")
+}
+
+func largeJob(c child) {
+	c.add(slices.Concat(amid(strings.Repeat("C", 1_000_000)), amid(strings.Repeat("N", 1_000_000)))...)
+	require.Contains(c, c.work("--until-done").exits(0), "6002 jobs finished, 0 failed")
+}
+
+func leavesBetweenJobs(c child) {
+	c.add("leave", "leave", "leave", "leave", "leave")
+	require.Contains(c, c.work("--until-done", "--ahead=0").exits(0), "5 jobs finished, 0 failed (0 parked), 0 handed back")
+}
+
+func lingers(c child) {
+	c.add("ok")
+	require.Contains(c, c.ok(c.arguments("linger", "--until-done")...), "1 job finished")
+}
+
+func (c child) addStubborn() (watcher *process) {
+	watcher = c.watchStubborn()
+	c.ok("in", jobs)
+	c.add("stubborn")
+	return watcher
+}
+
+func childsTimeLimit(c child) {
+	watcher := c.addStubborn()
+	c.work("--until-done", "--allow-parked", "--tries", "1", "--time-limit", "2s").exits(0)
+	require.Contains(c, c.ok("parked", "list", jobs), "time limit of 2s")
+	watcher.exits(0)
+}
+
+func stopsChild(c child) {
+	watcher, worker := c.addStubborn(), c.work("--lease", "1h")
+	c.awaitFile("started")
+	require.Contains(c, worker.signal(syscall.SIGTERM).exits(0), "1 handed back")
+	watcher.exits(0)
+	c.isUntouched(1)
+}
+
+func killedWorkerLeavesNoChild(c child) {
+	watcher, worker := c.addStubborn(), c.work()
+	c.awaitFile("started")
+	worker.kill()
+	watcher.exits(0)
+}
+
+func limitOfJobs(c child) {
+	c.add("ok", "fail", "ok")
+	require.Contains(c, c.work("--limit", "2", "--tries", "1").exits(0), "1 job finished, 1 failed")
+	c.add(amid("ok")...)
+	require.Contains(c, c.work("--limit", "100", "-j", "3").exits(0), "100 jobs finished, 0 failed (0 parked), 0 handed back")
+	require.Contains(c, c.work("--limit", "1", "-j", "3", "--ahead=0").exits(0), "1 job finished, 0 failed (0 parked), 0 handed back")
+	c.counts(childResults, 102, 0, 0)
+	require.Contains(c, c.ok("count", jobs, "--json"), `"claimed":0`)
+}
+
+// drains has one job running and one waiting for its read. The second's return shows that the worker has had the signal.
+func drains(c child) {
+	c.add("wait", "ok")
+	c.ok("out", `("param", 0)`)
+	worker := c.work("-j", "2", "--read", `("param", @1)`)
+	c.awaitFile("waiting")
+	c.untilPrints(`"claimed":2`, "count", jobs, "--json")
+	worker.signal(syscall.SIGUSR1)
+	c.untilPrints(`"waiting":1`, "count", jobs, "--json")
+	c.write("go", "")
+	require.Contains(c, worker.exits(0), "1 job finished")
+	c.counts(jobs, 1, 0, 0)
+}
+
+func heldEndingsGoBack(c child) {
+	c.add("hold", "hold and fail", "hold", "wait")
+	worker := c.work("--signal-grace", "1h")
+	c.awaitFile("waiting")
+	require.Contains(c, worker.signal(syscall.SIGTERM).exits(0), "4 handed back")
+	c.isUntouched(4)
+}
+
+func slowJobKeepsNoOthers(c child) {
+	c.add(amid("wait")...)
+	worker := c.work("--until-done")
+	c.awaitFile("waiting")
+	c.untilPrints(`"claimed":1,`, "count", jobs, "--json")
+	c.write("go", "")
+	require.Contains(c, worker.exits(0), "3001 jobs finished, 0 failed (0 parked), 0 handed back")
+	c.prints(`("count", 3001)`, "scan", `("count", ?int)`)
+	if !strings.HasSuffix(c.dialect, "queue") {
+		require.False(c, c.has("queued"))
+	}
+}
+
+func childSeesEarlierResults(c child) {
+	c.add(slices.Concat(amid("look"), []string{"look and hold", "look and hold"}, amid("look"))...)
+	c.work("--until-done", "--signal-grace", "500ms").exits(0)
+	c.prints(strings.TrimSpace(strings.Repeat("(\"missed\", 0)\n", 4)), "scan", `("missed", ?int)`)
+}

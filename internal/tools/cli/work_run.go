@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/loop"
+	"github.com/shardline/shardline/internal/tools/worker"
+	"github.com/shardline/shardline/internal/tools/worker/process"
+)
+
+const guardCommandName = "work-guard"
+
+func newGuardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: guardCommandName, Short: "Stop what a worker's programs leave behind", Hidden: true,
+		Run: func(cmd *cobra.Command, _ []string) { process.RunGuard(cmd.InOrStdin()) },
+	}
+}
+
+// untilDrain returns a context that SIGUSR1 ends. Further ones do nothing.
+func untilDrain() (context.Context, context.CancelFunc) {
+	ctx, drain := context.WithCancel(context.Background())
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	go func() { <-signals; drain() }()
+	return ctx, drain
+}
+
+// untilHangUp covers a closed terminal, whose signal would not reach the programs' process groups.
+func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	if signal.Ignored(syscall.SIGHUP) { // under nohup
+		return context.WithCancel(ctx)
+	}
+	return context.WithCancel(cancelOnSignal(ctx, syscall.SIGHUP))
+}
+
+func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config) error {
+	draining, drain := untilDrain()
+	defer drain()
+	pattern := c.Loop.Stages[len(c.Loop.Stages)-1]
+	stopExplaining := flags.explainLater(cmd, pattern)
+	return flags.withClient(cmd, untilHangUp, func(ctx context.Context, client *shardline.Client) error {
+		c.Loop.Drain = draining.Done()
+		totals, err := worker.Run(ctx, client, c)
+		stopExplaining()
+		switch {
+		case errors.Is(err, shardline.ErrNoJobs):
+			flags.explain(cmd, pattern, true)
+			return exitError{exitNoMatch, err}
+		case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, shardline.ErrJobsLeft):
+			err = exitError{exitFailed, err}
+		case errors.Is(err, loop.ErrDrained) && c.Loop.UntilDone:
+			err = exitError{exitNoAnswer, errors.New("stopped before the campaign was done")}
+		case errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit):
+			err = nil
+		case err == nil && ctx.Err() == nil:
+			_, _ = countParked(ctx, cmd, client, pattern) // the totals below have this worker's share
+		}
+		return reportWork(cmd, flags, totals, withParkedExit(err))
+	})
+}
+
+func reportWork(cmd *cobra.Command, flags *clientFlags, totals worker.Totals, err error) error {
+	if err != nil && totals == (worker.Totals{}) {
+		return err
+	}
+	printErr := flags.report(cmd, totals, "%s finished, %d failed (%d parked), %d handed back, %d lost to other workers",
+		plural(totals.Finished, "job"), totals.Failed, totals.Parked, totals.Released, totals.Lost)
+	_, hasCode := errors.AsType[exitError](err)
+	if err = errors.Join(err, printErr); !hasCode && totals.Finished+totals.Failed+totals.Lost > 0 {
+		return afterChange(err)
+	}
+	return err
+}
+
+// runLaunchedWorker tells a launcher how the worker has ended, and so returns an error only if it cannot.
+func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, descriptor int) (err error) {
+	if c.Launcher, err = worker.NewLauncher(descriptor); err != nil {
+		return err
+	}
+	draining, drain := untilDrain()
+	defer drain()
+	c.Loop.Drain = draining.Done()
+	ctx, cancel := untilHangUp(cmd.Context())
+	defer cancel()
+	var totals worker.Totals
+	var client *shardline.Client
+	if ctx, err = c.Launcher.Start(ctx, drain); err == nil {
+		client, err = flags.connectThroughOutage(ctx, draining)
+	}
+	if err == nil {
+		totals, err = worker.Run(ctx, client, c)
+		_ = client.Close() // each call has reported its own outcome
+	}
+	c.Launcher.End(ctx, totals, err)
+	return nil
+}
+
+// connectThroughOutage is for addresses that are known to be right, since a launcher has used them.
+func (f clientFlags) connectThroughOutage(ctx, draining context.Context) (*shardline.Client, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(draining, cancel)()
+	f.timeout = 0
+	for {
+		client, err := f.connect(ctx)
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return nil, loop.ErrDrained
+		case !errors.Is(err, shardline.ErrUnavailable):
+			return client, err
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/protocol/workmsg"
+	"github.com/shardline/shardline/internal/tools/worker/process"
+)
+
+// The ways in which a wait for a child's message ends without one.
+var (
+	errLate = errors.New("the child has not answered in time")
+	errGone = errors.New("the child has exited, or closed its socket")
+	// errUnread is errGone for a child that has left some of its input unread.
+	errUnread = fmt.Errorf("%w, without reading its input", errGone)
+)
+
+// child is a persistent program and its socket. Only its slot uses it, except for awaitAnswersRead.
+//
+// The slot reads the socket itself, which saves a hand-off for each job. Whatever else the slot must
+// notice meanwhile changes its own state first, and then wakes the slot by the socket's deadline.
+type child struct {
+	socket *os.File
+	// atOnce is the socket's descriptor, for calls that must not wait.
+	atOnce descriptor
+	reader workmsg.Reader
+	writer workmsg.Writer
+	// writing is closed once the socket has taken all that was sent. It is nil if that happened at once.
+	writing chan struct{}
+	// wasRefused is set if the socket was closed before the last jobs were sent.
+	wasRefused bool
+	output     *process.ErrorOutput
+	terminate  context.CancelFunc
+	// exited is closed once the process has ended, and state says how. gone follows once all that it started has too.
+	exited, gone chan struct{}
+	state        *os.ProcessState
+
+	// mayQueue is the child's word that it follows start_by_ms, and isLeaving that it takes no more jobs.
+	mayQueue, isLeaving bool
+	// sent and answered are the numbers of the last such jobs. queued counts those that the loop has yet to call the handler for.
+	sent, answered, queued int64
+	// lastUnqueued is the number of the last job that was sent without a time to start by.
+	lastUnqueued int64
+	// startBy is when the last queued job expires.
+	startBy time.Time
+
+	mu sync.Mutex
+	// isAhead is set while the child may run a job before the slot has taken in its last answer. The listeners wait for that.
+	isAhead   bool
+	listeners []chan struct{}
+}
+
+type descriptor int
+
+func (d descriptor) Read(b []byte) (int, error) {
+	n, err := syscall.Read(int(d), b)
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return max(n, 0), err
+}
+
+// socketPair returns the worker's end, which does not block, and the child's.
+func socketPair() (own descriptor, other *os.File, err error) {
+	syscall.ForkLock.RLock() // no other child may inherit them
+	defer syscall.ForkLock.RUnlock()
+	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return 0, nil, os.NewSyscallError("socketpair", err)
+	}
+	syscall.CloseOnExec(pair[0])
+	syscall.CloseOnExec(pair[1])
+	_ = syscall.SetNonblock(pair[0], true) // it fails only for a descriptor that is not open
+	return descriptor(pair[0]), os.NewFile(uintptr(pair[1]), "worker"), nil
+}
+
+func (w *worker) startChild(slot int) (*child, error) {
+	own, other, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer other.Close()
+	life, terminate := context.WithCancel(context.Background())
+	c := &child{socket: os.NewFile(uintptr(own), "child"), atOnce: own, terminate: terminate, exited: make(chan struct{}), gone: make(chan struct{})}
+	cmd, log := w.command(life, slot, nil), w.Log
+	if w.Launcher != nil {
+		log = io.Discard
+	}
+	var started *process.Session
+	if c.output, err = process.NewErrorOutput(log); err == nil {
+		cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = c.output.Pipe, c.output.Pipe, []*os.File{other}
+		if w.Launcher != nil {
+			cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, append([]*os.File{other, c.output.Pipe}, w.Launcher.files...)
+		}
+		started, err = w.start(cmd, c.output)
+	}
+	if err != nil {
+		terminate()
+		_ = c.socket.Close()
+		return nil, err
+	}
+	go func() {
+		_ = cmd.Wait() // its state says it all
+		c.state = cmd.ProcessState
+		close(c.exited)
+		c.wake()
+		started.End(life.Err() != nil || !c.state.Success())
+		close(c.gone)
+	}()
+	return c, nil
+}
+
+func (c *child) wake() { _ = c.socket.SetReadDeadline(time.Unix(0, 1)) } // it may have been closed
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// takesJobs reports whether the child is still there for another job.
+func (c *child) takesJobs() bool { return !c.isLeaving && !isClosed(c.exited) }
+
+// isWriting reports whether the socket has yet to take some of what was sent.
+func (c *child) isWriting() bool { return c.writing != nil && !isClosed(c.writing) }
+
+// addJob adds a job to what flush will send. StartBy is zero for a job that waits behind no other.
+func (c *child) addJob(job *claimed.Job, startBy time.Time) {
+	c.sent++
+	m := c.writer.Begin("job").Int("n", c.sent).Tuple("tuple", job.Tuple).Tuples("reads", job.Reads).
+		Int("failures", int64(job.Failures)).Int("priority", int64(job.Priority))
+	if startBy.IsZero() {
+		c.lastUnqueued = c.sent
+	} else {
+		m.Int("start_by_ms", startBy.UnixMilli())
+	}
+	m.End()
+}
+
+// flush never waits, since the child may read no more until its own answers have been read, or at all.
+func (c *child) flush() {
+	unsent := c.writer.Bytes
+	if len(unsent) == 0 {
+		return
+	}
+	if !c.isWriting() {
+		n, err := syscall.Write(int(c.atOnce), unsent)
+		c.writing, c.wasRefused = nil, errors.Is(err, syscall.EPIPE)
+		if unsent = unsent[max(n, 0):]; len(unsent) == 0 || c.wasRefused {
+			c.writer.Bytes = c.writer.Bytes[:0]
+			return
+		}
+	}
+	earlier, written := c.writing, make(chan struct{})
+	c.writer.Bytes, c.writing = nil, written
+	go func() {
+		defer close(written)
+		if earlier != nil {
+			<-earlier
+		}
+		_, _ = c.socket.Write(unsent) // receive notices a child that is gone
+	}()
+}
+
+// receive returns the child's next message, which is valid until the next call. A zero deadline is none. Whatever the
+// child has written by then comes before errLate, errGone or the cause of ctx's end. Any other error is a breach of the protocol.
+func (c *child) receive(ctx context.Context, deadline time.Time) (*workmsg.Message, error) {
+	if m, err := c.reader.Next(); m != nil || err != nil {
+		return m, err
+	}
+	defer context.AfterFunc(ctx, c.wake)()
+	for {
+		if err := c.fill(ctx, deadline); err != nil {
+			return nil, err
+		}
+		if m, err := c.reader.Next(); m != nil || err != nil {
+			return m, err
+		}
+	}
+}
+
+// fill waits until there may be more to read.
+func (c *child) fill(ctx context.Context, deadline time.Time) (ending error) {
+	_ = c.socket.SetReadDeadline(deadline) // the socket is open
+	switch {
+	case ctx.Err() != nil:
+		ending = context.Cause(ctx)
+	case isClosed(c.exited): // its own programs may keep the socket open
+		ending = errGone
+	case !deadline.IsZero() && !time.Now().Before(deadline):
+		ending = errLate
+	}
+	c.mu.Lock()
+	listeners := len(c.listeners)
+	c.mu.Unlock()
+	from := io.Reader(c.socket)
+	if ending != nil || listeners > 0 {
+		from = c.atOnce
+	}
+	switch err := c.reader.Fill(from); {
+	case err == nil || errors.Is(err, os.ErrDeadlineExceeded):
+		return nil
+	case errors.Is(err, syscall.EAGAIN):
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.tellListeners(listeners)
+		return ending
+	case errors.Is(err, syscall.ECONNRESET):
+		return errUnread
+	default:
+		return errGone
+	}
+}
+
+// awaitAnswersRead waits until the loop knows of every job that the child has answered so far.
+func (c *child) awaitAnswersRead() {
+	c.mu.Lock()
+	if !c.isAhead {
+		c.mu.Unlock()
+		return
+	}
+	read := make(chan struct{})
+	c.listeners = append(c.listeners, read)
+	c.mu.Unlock()
+	c.wake()
+	<-read
+}
+
+func (c *child) setQueued(jobs int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.queued, c.isAhead = jobs, jobs > 0; !c.isAhead {
+		c.tellListeners(len(c.listeners))
+	}
+}
+
+// tellListeners lets the first of them go on. The caller has the lock.
+func (c *child) tellListeners(count int) {
+	for _, read := range c.listeners[:count] {
+		close(read)
+	}
+	c.listeners = c.listeners[count:]
+}
+
+// dismiss ends the child's input, and stops it if it has not exited after this long. It returns once the child is gone.
+func (c *child) dismiss(patience time.Duration) {
+	c.setQueued(0)
+	if patience > 0 {
+		_ = syscall.Shutdown(int(c.atOnce), syscall.SHUT_WR) // it may have exited
+	}
+	defer time.AfterFunc(patience, c.terminate).Stop()
+	<-c.gone
+	c.terminate()
+	_ = c.socket.Close()
+}

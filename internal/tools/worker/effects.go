@@ -1,0 +1,170 @@
+package worker
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/protocol/workmsg"
+	"github.com/shardline/shardline/internal/server/httpapi"
+)
+
+// finish is what a job has made, as [loop.Results].
+type finish struct {
+	job     *claimed.Job
+	effects claimed.Effects
+	// err is why the effects cannot be stored.
+	err error
+	// endWidening must be called once the job's claim has ended.
+	endWidening func()
+}
+
+func (f *finish) Encoded() (claimed.Effects, error) {
+	if count := len(f.effects.Updates); count > limits.Updates {
+		return f.effects, errcode.New(errcode.TooLarge, "%d updates are more than the limit of %d", count, limits.Updates)
+	}
+	return f.effects, f.err
+}
+
+func (f *finish) Release() {}
+
+// finishOf applies the rules to a job's results. Schedules has one for each result, or is nil.
+func (w *worker) finishOf(job *claimed.Job, made []shardline.Tuple, schedules []wire.Schedule) *finish {
+	f := &finish{job: job, endWidening: w.merger.Widen(w.merging, made)}
+	w.finishes.Store(&job.Tuple[0], f)
+	var inForce wire.Schedule
+	for i, result := range made {
+		if update, hasRule := w.Results.Rules.EncodedUpdate(result); hasRule {
+			f.effects.Updates = append(f.effects.Updates, update)
+			continue
+		}
+		schedule := w.Schedule
+		if schedules != nil {
+			schedule = cmp.Or(schedules[i], schedule)
+		}
+		if schedule != inForce {
+			f.effects.Tuples, inForce = wire.Append(f.effects.Tuples, &schedule), schedule
+		}
+		f.effects.Tuples = append(f.effects.Tuples, encode(result)...)
+	}
+	return f
+}
+
+// finishOfAnswer reads a child's done.
+func (w *worker) finishOfAnswer(job *claimed.Job, m *workmsg.Message) *finish {
+	outs, outsErr := readOuts(m)
+	updates, updatesErr := readUpdates(m)
+	var made []shardline.Tuple
+	var schedules []wire.Schedule
+	isPlain := w.Results.IsEmpty() && w.Schedule == wire.Schedule{}
+	err := cmp.Or(outsErr, updatesErr, checkOuts(outs, func(encoded []byte, schedule wire.Schedule) error {
+		if isPlain {
+			return nil
+		}
+		values, _, _ := tuple.Decode(encoded) // it has been checked
+		result, err := w.Results.Fit(values)
+		made, schedules = append(made, result), append(schedules, schedule)
+		return err
+	}))
+	if err == nil && !isPlain {
+		f := w.finishOf(job, made, schedules)
+		f.effects.Updates = append(f.effects.Updates, updates...)
+		return f
+	}
+	f := &finish{job: job, effects: claimed.Effects{Tuples: outs, Updates: updates}, endWidening: func() {}}
+	if err != nil {
+		f.effects, f.err = claimed.Effects{}, errcode.New(cmp.Or(errcode.Code(shardline.ErrorCode(err)), errcode.Invalid), "%v", err)
+	}
+	if w.Launcher != nil && w.Launcher.wantsFinishes {
+		f.effects.Tuples = append([]byte(nil), f.effects.Tuples...) // the child's next message takes their place
+		w.finishes.Store(&job.Tuple[0], f)
+	}
+	return f
+}
+
+// readOuts returns the batch of a done, unchecked.
+func readOuts(m *workmsg.Message) (batch []byte, err error) {
+	switch {
+	case m.Outs == nil:
+	case m.IsJSON:
+		err = workmsg.EachItem(m.Outs, true, func(item []byte) (err error) {
+			batch, err = appendJSONOut(batch, item)
+			return err
+		})
+	default:
+		batch, _, err = msgp.ReadBytesZC(m.Outs)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("outs: %w", err)
+	}
+	return batch, nil
+}
+
+func appendJSONOut(batch, item []byte) ([]byte, error) {
+	if item[0] != '{' {
+		return notation.ParseJSONTuple(batch, item)
+	}
+	var schedule struct {
+		Priority    uint8  `json:"priority"`
+		DelayMillis uint64 `json:"delay_ms"`
+	}
+	err := json.Unmarshal(item, &schedule, json.RejectUnknownMembers(true))
+	return wire.Append(batch, new(wire.Schedule(schedule))), err
+}
+
+// checkOuts checks each tuple of a batch, and then passes it to also.
+func checkOuts(batch []byte, also func(encoded []byte, schedule wire.Schedule) error) (err error) {
+	var schedule wire.Schedule
+	var scratch [8]tuple.Field
+	for n := 0; len(batch) > 0 && err == nil; {
+		if wire.StartsWithSchedule(batch) {
+			schedule, batch, err = wire.CutSchedule(batch)
+			continue
+		}
+		fields, rest, err := tuple.ReadInput(batch, scratch[:])
+		if err = cmp.Or(err, tuple.CheckValues(fields)); err == nil {
+			err = also(batch, schedule)
+		}
+		if err != nil {
+			return fmt.Errorf("tuple %d: %w", n, err)
+		}
+		batch, n = rest, n+1
+	}
+	return err
+}
+
+// readUpdates returns the updates of a done, whose parts are well formed. The cluster checks the rest.
+func readUpdates(m *workmsg.Message) (updates []wire.Update, err error) {
+	err = workmsg.EachItem(m.Updates, m.IsJSON, func(item []byte) (err error) {
+		var u wire.Update
+		if m.IsJSON {
+			u, err = httpapi.ParseUpdate(item)
+		} else {
+			_, err = u.UnmarshalMsg(item)
+		}
+		parts := [][]byte{u.Pattern, u.Operand, u.Initial}
+		if len(u.Initial) == 0 {
+			u.Initial, parts = nil, parts[:2]
+		}
+		for _, part := range parts {
+			if err == nil {
+				_, err = tuple.ParsePattern(part)
+			}
+		}
+		updates = append(updates, u)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("updates: %w", err)
+	}
+	return updates, nil
+}

@@ -1,0 +1,212 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/loop"
+	"github.com/shardline/shardline/internal/protocol/workmsg"
+	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/worker/process"
+)
+
+// This file is the worker's side of docs/persistent.md.
+
+// mostIdleChildren is how many children in a row may exit without taking a job.
+const mostIdleChildren = 3
+
+// abort is a child's word that no job can succeed.
+type abort struct{ message, code string }
+
+func (a abort) Error() string { return cmp.Or(a.message, "a child has aborted the worker") }
+
+// provideChild gives a slot a child that is ready for a job.
+func (w *worker) provideChild(ctx context.Context, s *slot) error {
+	if c := s.child.Load(); c != nil {
+		if c.takesJobs() {
+			return nil
+		}
+		s.dismissChild(process.KillGrace)
+		if s.idleChildren++; c.answered > 0 {
+			s.idleChildren = 0
+		} else if s.idleChildren == mostIdleChildren {
+			return c.brokenStart(fmt.Sprintf("%s without taking a job, %d times in a row", describeExit(c.state), mostIdleChildren))
+		}
+	}
+	c, err := w.startChild(s.inLoop.Load().Index)
+	if err != nil {
+		return err
+	}
+	s.child.Store(c)
+	m, err := c.receive(ctx, deadlineAfter(w.StartLimit))
+	switch {
+	case err == nil && m.Type == "ready":
+		c.writer.IsJSON, c.mayQueue = m.IsJSON, m.Queue
+		return nil
+	case err == nil && m.Type == "abort":
+		return abort{m.Error, m.Code}
+	case errors.Is(err, errGone):
+		s.dismissChild(process.KillGrace)
+		pace.Sleep(ctx, w.Loop.SignalGrace) // the worker's own signal may be on its way
+		return c.brokenStart(describeExit(c.state) + " before it said that it was ready")
+	case err == nil:
+		err = fmt.Errorf("its first message has the type %.40q, and not ready", m.Type)
+	}
+	if s.dismissChild(0); errors.Is(err, errLate) {
+		return c.brokenStart(fmt.Sprintf("has not said in %v that it is ready", w.StartLimit))
+	}
+	return breach(err)
+}
+
+func deadlineAfter(limit time.Duration) (deadline time.Time) {
+	if limit > 0 {
+		deadline = time.Now().Add(limit)
+	}
+	return deadline
+}
+
+func (c *child) brokenStart(what string) error {
+	return fmt.Errorf("%w: %w", loop.ErrWorkerBroken, &jobFailure{errors.New("a child " + what), c.output.Tail()})
+}
+
+func breach(err error) error {
+	return fmt.Errorf("a child does not follow the protocol of --persistent: %w", err)
+}
+
+func (s *slot) dismissChild(patience time.Duration) {
+	if c := s.child.Swap(nil); c != nil {
+		c.dismiss(patience)
+	}
+}
+
+func (w *worker) dismissChildren() {
+	var leaving sync.WaitGroup
+	for i := range w.slots {
+		leaving.Go(func() { w.slots[i].dismissChild(process.KillGrace) })
+	}
+	leaving.Wait()
+}
+
+// runInChild is the handler of a persistent worker.
+func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) {
+	job, index := loop.JobOf(ctx)
+	s := &w.slots[index]
+	c := s.child.Load()
+	if c.queued == 0 && (!c.takesJobs() || ctx.Err() != nil) {
+		return nil, loop.ErrNotStarted
+	}
+	n := s.send(c, job)
+	m, err := w.awaitAnswer(ctx, s, n)
+	if err != nil {
+		return nil, s.endWithoutAnswer(ctx, n, err)
+	}
+	if m.Hold {
+		s.inLoop.Load().Defer()
+	}
+	switch m.Type {
+	case "done":
+		return w.finishOfAnswer(job, m), nil
+	case "fail":
+		return nil, errors.New(cmp.Or(m.Error, "its child gave no reason"))
+	case "release":
+		return nil, loop.Excuse(errors.New(cmp.Or(m.Error, "its child gave no reason")))
+	default:
+		return nil, loop.ErrNotStarted
+	}
+}
+
+// send gives the child a job, unless that was queued, and queues further ones. It returns the job's number.
+func (s *slot) send(c *child, job *claimed.Job) (n int64) {
+	if n = c.sent - c.queued + 1; c.queued == 0 {
+		c.addJob(job, time.Time{})
+	}
+	if c.mayQueue && c.takesJobs() && !c.isWriting() {
+		for i, next := range s.inLoop.Load().Queue() {
+			if i == 0 {
+				c.startBy = time.Now().Add(loop.QueueWait)
+			}
+			c.addJob(next, c.startBy.Add(-time.Millisecond)) // the child's clock may round down
+		}
+	}
+	c.setQueued(c.sent - n)
+	c.flush()
+	return n
+}
+
+// unqueue hands back the jobs behind the running one.
+func (s *slot) unqueue() {
+	s.inLoop.Load().Unqueue()
+	s.child.Load().setQueued(0)
+}
+
+// awaitAnswer returns the done, fail, release or skip of job n.
+func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Message, error) {
+	c, limit := s.child.Load(), deadlineAfter(w.TimeLimit)
+	for {
+		deadline, queueExpiresFirst := limit, c.queued > 0 && (limit.IsZero() || c.startBy.Before(limit))
+		if queueExpiresFirst {
+			deadline = c.startBy
+		}
+		m, err := c.receive(ctx, deadline)
+		switch {
+		case errors.Is(err, errLate) && queueExpiresFirst:
+			s.unqueue()
+			continue
+		case errors.Is(err, errLate):
+			return nil, timeLimit(w.TimeLimit)
+		case err != nil:
+			return nil, err
+		case m.Type == "abort":
+			return nil, abort{m.Error, m.Code}
+		case m.Type != "done" && m.Type != "fail" && m.Type != "release" && m.Type != "skip":
+			return nil, fmt.Errorf("%.40q is no type of answer; use done, fail, release, skip or abort", m.Type)
+		case m.N != c.answered+1:
+			return nil, fmt.Errorf("it answered job %d when job %d was next; give each answer its job's n", m.N, c.answered+1)
+		case m.Type == "skip" && m.N == c.lastUnqueued:
+			return nil, fmt.Errorf("it skipped job %d, which has no start_by_ms", m.N)
+		}
+		if c.answered, c.isLeaving = m.N, m.Last; m.Last {
+			s.unqueue()
+		}
+		// An earlier answer is for a job that has been handed back.
+		if m.N == n {
+			return m, nil
+		} else if m.Last {
+			return nil, loop.ErrNotStarted
+		}
+	}
+}
+
+// endWithoutAnswer deals with a child that has not answered job n because of cause, and returns the handler's error.
+func (s *slot) endWithoutAnswer(ctx context.Context, n int64, cause error) error {
+	c := s.child.Load()
+	s.unqueue()
+	c.isLeaving = true
+	_, aborted := errors.AsType[abort](cause)
+	_, timedOut := errors.AsType[timeLimit](cause)
+	switch isGone := errors.Is(cause, errGone); {
+	case aborted:
+		return loop.Abort(cause)
+	// A job too large for the socket may have killed the child while it was being read.
+	case errors.Is(cause, loop.ErrNotStarted), isGone && c.lastUnqueued == n && (c.wasRefused || errors.Is(cause, errUnread) && c.sent == n && c.writing == nil):
+		return loop.ErrNotStarted
+	case ctx.Err() != nil:
+		s.dismissChild(0)
+		return context.Cause(ctx)
+	case isGone:
+		s.dismissChild(process.KillGrace)
+		s.inLoop.Load().Defer()
+		return &jobFailure{errors.New("the job's process " + describeExit(c.state)), c.output.Tail()}
+	case timedOut || cause == workmsg.ErrTooLarge: //nolint:errorlint // errors.Is would match any error of that code
+		s.dismissChild(0)
+		return &jobFailure{cause, c.output.Tail()}
+	default:
+		s.dismissChild(0)
+		return loop.Abort(breach(cause))
+	}
+}

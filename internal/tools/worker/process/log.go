@@ -1,0 +1,61 @@
+package process
+
+import (
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// drainWait is how long the last error output may take to arrive while a daemon keeps the pipe open.
+const drainWait = 250 * time.Millisecond
+
+// ErrorOutput passes a program's error output on and keeps its end. It has its own pipe,
+// because exec would wait for every process that inherits one, such as a daemon.
+type ErrorOutput struct {
+	// Pipe is the end for the program. The caller closes it once it has tried to start that.
+	Pipe   *os.File
+	log    io.Writer
+	closed chan struct{}
+
+	mu   sync.Mutex
+	text []byte
+}
+
+// NewErrorOutput returns an error output that is passed on to log.
+func NewErrorOutput(log io.Writer) (*ErrorOutput, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	o := &ErrorOutput{Pipe: writer, log: log, closed: make(chan struct{})}
+	go func() {
+		defer close(o.closed)
+		defer reader.Close()
+		_, _ = io.Copy(o, reader) // error output is only for people to read
+	}()
+	return o, nil
+}
+
+func (o *ErrorOutput) Write(b []byte) (int, error) {
+	o.mu.Lock()
+	o.text = append(o.text, b...)
+	o.text = slices.Delete(o.text, 0, max(0, len(o.text)-limits.ErrorBytes))
+	o.mu.Unlock()
+	_, _ = o.log.Write(b) // a full log must not fail the job
+	return len(b), nil
+}
+
+// Tail returns the end of the output of a program that has exited.
+func (o *ErrorOutput) Tail() []byte {
+	select {
+	case <-o.closed:
+	case <-time.After(drainWait):
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Clone(o.text)
+}
