@@ -27,7 +27,8 @@ type campaign struct {
 	stopFeeding func() int
 }
 
-func startCampaign(t *testing.T, addrs []string, sources map[string]string) *campaign {
+// startCampaign numbers its jobs from first. Those before have been written already.
+func startCampaign(t *testing.T, addrs []string, first int, sources map[string]string) *campaign {
 	c := &campaign{t: t, client: connect(t, addrs), addrs: addrs}
 	python := os.Getenv("SHARDLINE_PYTHON")
 	if python == "" {
@@ -40,7 +41,7 @@ func startCampaign(t *testing.T, addrs []string, sources map[string]string) *cam
 		}
 	}
 	feeding, stop := context.WithCancel(t.Context())
-	var jobs int
+	jobs := first
 	fed := make(chan error, 1)
 	go func() { fed <- c.feed(feeding, &jobs) }()
 	c.stopFeeding = func() int {
@@ -51,13 +52,14 @@ func startCampaign(t *testing.T, addrs []string, sources map[string]string) *cam
 	return c
 }
 
-func (c *campaign) startWorker(name, source string, command ...string) {
+func (c *campaign) startWorker(name, source string, command ...string) *exec.Cmd {
 	worker := exec.CommandContext(c.t.Context(), command[0], append(command[1:], name)...)
 	worker.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(c.addrs, ","), "PYTHONPATH="+filepath.Join(source, "clients/python/src"))
 	worker.Stderr = c.t.Output()
 	require.NoError(c.t, worker.Start())
 	c.t.Cleanup(func() { _ = worker.Wait() }) // the test's end kills it
 	c.workers = append(c.workers, name)
+	return worker
 }
 
 // feed tops the bag up until feeding ends. It never gives up a write, so jobs is exact.

@@ -18,7 +18,11 @@ type release struct {
 	version      uint32
 }
 
-var releases = []release{{"0.1", "b6b8831", wire.Version1}, {"0.2", "b09b0e1", wire.Version2}}
+var (
+	// oldReleases are upgraded with all nodes stopped, and lastRelease one node at a time.
+	oldReleases = []release{{"0.1", "b6b8831", wire.Version1}, {"0.2", "b09b0e1", wire.Version2}}
+	lastRelease = release{"0.3", "05dc9b3", wire.Version3}
+)
 
 const checkout = "../../.."
 

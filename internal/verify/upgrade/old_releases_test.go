@@ -1,0 +1,82 @@
+package upgrade
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
+)
+
+// The old nodes are killed in the middle of a campaign, so their logs differ and have undelivered results.
+func TestAnOldReleaseIsUpgradedWithAllNodesStopped(t *testing.T) {
+	for _, from := range oldReleases {
+		t.Run(from.name, func(t *testing.T) { upgradeStopped(t, from) })
+	}
+}
+
+func upgradeStopped(t *testing.T, from release) {
+	const jobs = 5000
+	source := from.source(t)
+	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
+	oldWorker := build(t, source, absolute(t, "testdata/worker.go"))
+	f := startFleet(t, released)
+	out := []string{"out"}
+	for job := range jobs {
+		out = append(out, fmt.Sprintf(`("job", %d)`, job))
+	}
+	output, err := f.run(released, out...)
+	require.NoError(t, err, output)
+
+	require.ErrorContains(t, f.replace(0, present), "stop every node")
+	f.install(released)
+	require.NoError(t, f.Restart(t.Context(), 0), "the refusal has left the folder to its release")
+
+	worker := (&campaign{t: t, addrs: f.Addrs()}).startWorker("old", source, oldWorker)
+	require.Eventually(t, func() bool {
+		output, _ := f.run(released, "count", `("result", ?int, ?string)`) // A failure shows no results.
+		results, _ := strconv.Atoi(strings.TrimSpace(output))
+		return results >= 100
+	}, maxWait, poll)
+	for node := range f.Addrs() {
+		require.NoError(t, f.Signal(node, syscall.SIGKILL))
+	}
+	require.NoError(t, worker.Process.Kill())
+	for node := range f.Addrs() {
+		<-f.Exited(node)
+	}
+
+	f.install(present)
+	require.NoError(t, f.Restart(t.Context(), 0))
+	require.NoError(t, f.Restart(t.Context(), 1))
+	c := startCampaign(t, f.Addrs()[:2], jobs, map[string]string{"present": absolute(t, checkout)})
+	c.awaitProgress("while the third node is down")
+
+	f.install(released)
+	require.NoError(t, f.Restart(t.Context(), 2))
+	require.Eventually(t, func() bool { return strings.Contains(f.logOf(2), "stop every node") }, maxWait, poll, "a forgotten node is told what to do")
+	require.NoError(t, f.replace(2, present))
+	f.awaitLatestVersion(present)
+	c.finish()
+	if from.version == wire.Version2 {
+		f.requireRefusal("release 0.2; upgrade them", released, "count", `("job", ?int)`)
+	}
+}
+
+func (f *fleet) awaitLatestVersion(program string) {
+	require.Eventually(f.t, func() bool {
+		status, _ := f.run(program, "status") // A failure shows no version.
+		return strings.Contains(status, fmt.Sprintf("The cluster version is %d.", wire.LatestVersion))
+	}, maxWait, poll)
+}
+
+func (f *fleet) logOf(node int) string {
+	text, _ := os.ReadFile(f.LogPath(node)) // The caller asks again.
+	return string(text)
+}
