@@ -4,12 +4,13 @@ package workmsg
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -36,7 +37,7 @@ type Message struct {
 	Error, Code, Key, Space                         string
 	Files                                           []int
 	// These are nil if they are absent, and are valid only until the reader is next used.
-	Outs, Updates, Patterns json.RawMessage
+	Outs, Updates, Patterns jsontext.Value
 
 	// unknown is a key that is none of these.
 	unknown string
@@ -197,14 +198,19 @@ func (r *Reader) cutMessagePack(unread []byte) ([]byte, error) {
 	return unread[:len(unread)-len(rest)], nil
 }
 
+// unmarshal refuses a repeated key. It lets text that is not UTF-8 pass, since that is the fault of one job and not of its child.
+func unmarshal(text []byte, into any) error {
+	return json.Unmarshal(text, into, jsontext.AllowInvalidUTF8(true))
+}
+
 func (m *Message) decodeJSON(line []byte) error {
-	var values map[string]json.RawMessage
-	if err := json.Unmarshal(line, &values); err != nil {
+	var values map[string]jsontext.Value
+	if err := unmarshal(line, &values); err != nil {
 		return fmt.Errorf("the line %.60q is no JSON object: %w", line, err)
 	}
 	for key, value := range values {
 		if field := m.field([]byte(key)); field != nil && string(value) != "null" {
-			if err := json.Unmarshal(value, field); err != nil {
+			if err := unmarshal(value, field); err != nil {
 				return fmt.Errorf("the key %q: %w", key, err)
 			}
 		}
@@ -215,13 +221,21 @@ func (m *Message) decodeJSON(line []byte) error {
 // decodeMessagePack takes a map that is known to be whole.
 func (m *Message) decodeMessagePack(encoded []byte) error {
 	keys, rest, _ := msgp.ReadMapHeaderBytes(encoded)
+	seen := make([]any, 0, 8)
 	for range keys {
 		key, value, err := msgp.ReadMapKeyZC(rest)
 		if err != nil {
 			return fmt.Errorf("a message's key: %w", err)
 		}
 		rest, _ = msgp.Skip(value)
-		if field := m.field(key); !msgp.IsNil(value) {
+		field := m.field(key)
+		if field == nil {
+			continue
+		}
+		if slices.Contains(seen, field) {
+			return fmt.Errorf("a message has the duplicate key %q", key)
+		}
+		if seen = append(seen, field); !msgp.IsNil(value) {
 			if err := decodeValue(value[:len(value)-len(rest)], field); err != nil {
 				return fmt.Errorf("the key %q: %w", key, err)
 			}
@@ -238,7 +252,7 @@ func decodeValue(value []byte, field any) (err error) {
 		*field, _, err = msgp.ReadInt64Bytes(value)
 	case *bool:
 		*field, _, err = msgp.ReadBoolBytes(value)
-	case *json.RawMessage:
+	case *jsontext.Value:
 		*field = value
 	case *[]int:
 		err = EachItem(value, false, func(item []byte) error {
@@ -252,11 +266,11 @@ func decodeValue(value []byte, field any) (err error) {
 
 // EachItem visits the items of one of a message's arrays, which may be absent.
 func EachItem(array []byte, isJSON bool, visit func(item []byte) error) (err error) {
-	var items []json.RawMessage
+	var items []jsontext.Value
 	switch {
 	case array == nil:
 	case isJSON:
-		if json.Unmarshal(array, &items) != nil {
+		if unmarshal(array, &items) != nil {
 			return fmt.Errorf("expected an array, not %.40s", array)
 		}
 	default:

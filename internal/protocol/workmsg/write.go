@@ -1,6 +1,7 @@
 package workmsg
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -32,8 +33,16 @@ func (w *Writer) Begin(kind string) *Writer {
 	return w.Text("type", kind)
 }
 
+// lineBreaks may stand in a JSON string as they are, but the line readers of some languages split at them.
+var lineBreaks = []rune{'\u0085', '\u2028', '\u2029'}
+
 // End closes the message, and returns all that has been written.
 func (w *Writer) End() []byte {
+	for _, r := range lineBreaks {
+		if open := w.Bytes[w.header:]; w.IsJSON && bytes.ContainsRune(open, r) {
+			w.Bytes = append(w.Bytes[:w.header], bytes.ReplaceAll(open, []byte(string(r)), fmt.Appendf(nil, `\u%04x`, r))...)
+		}
+	}
 	w.punctuate("}\n")
 	return w.Bytes
 }
