@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -113,7 +114,10 @@ func runChild(dialect, start string) {
 			continue
 		}
 		answer := runChildsJob(p, job)
-		if p.send(answer); answer["last"] == true {
+		if answer != nil {
+			p.send(answer)
+		}
+		if answer["last"] == true {
 			return
 		}
 	}
@@ -123,6 +127,7 @@ func runChild(dialect, start string) {
 	}
 }
 
+// runChildsJob returns a job's answer, or nil if it has written that itself.
 func runChildsJob(p *peer, job message) message {
 	fields := job["tuple"].([]any)
 	id, deed := whole(fields[1]), fields[2].(string)
@@ -197,6 +202,14 @@ func runChildsJob(p *peer, job message) message {
 		answer["outs"] = []any{message{"priority": 10}, result}
 	case "bad update":
 		answer["updates"] = []any{message{"field": 1}}
+	case "large results":
+		for n := range 4 {
+			answer["outs"] = append(answer["outs"].([]any), []any{"pose", n, strings.Repeat("é\n", 300_000)})
+		}
+	case "not UTF-8":
+		answer["outs"] = []any{[]any{"result", "caf?"}}
+		_, _ = p.Write(bytes.Replace(p.encode(answer), []byte("caf?"), []byte("caf\xe9"), 1))
+		return nil
 	case "large tuple":
 		answer["outs"] = []any{[]any{"result", strings.Repeat("C", 2<<20)}}
 	case "large message":

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/tools/localcluster"
 )
 
 func TestAProgramKeepsToItsWorkersCluster(t *testing.T) {
@@ -18,6 +20,25 @@ shardline rd --space default --addr "$2" '("param", ?string)' > named`)
 	s.ok("work", `("job", ?int)`, "--until-done", "--", program, ours, theirs)
 	require.Equal(t, `("param", "ours")`+"\n", s.read("mixed"))
 	require.Equal(t, `("param", "theirs")`+"\n", s.read("named"))
+}
+
+func TestAProgramFindsItsWorkersCredentialsFromAnyFolder(t *testing.T) {
+	t.Parallel()
+	s := &shell{T: t, cluster: &localcluster.Cluster{}, dir: t.TempDir(), space: "default"}
+	const credentials = "--credentials=creds/worker.json"
+	s.ok("credentials", "create", "creds", "--addr", "127.0.0.1:1")
+	addr := s.dev("--data", "data", "--nodes", "1", "--shards", "1")
+	s.ok("out", `("param", 1)`, addr, credentials)
+	program := s.script(`cd / && shardline rd '("param", ?int)' >&2`)
+	for _, start := range []string{
+		"shardline work " + credentials,
+		"SHARDLINE_CREDENTIALS=creds/worker.json shardline work",
+		"mkdir creds/inner && ln -s creds/inner link && shardline work --credentials link/../worker.json",
+	} {
+		s.ok("out", `("job", 1)`, addr, credentials)
+		work := s.command("sh", "-c", start+` '("job", ?int)' --until-done --tries 1 --signal-grace 0 "$0" -- "$1"`, addr, program)
+		require.Contains(t, work.start().exits(0), "1 job finished")
+	}
 }
 
 func TestAProgramInheritsItsWorkersDescriptors(t *testing.T) {

@@ -29,7 +29,7 @@ func TestNoSilentWrongAnswers(t *testing.T) {
 		"first float in another field": func(s *shell) {
 			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", -11.0, int64(0)}, false)
 		},
-		"two readings": twoReadingsCostNoTry, "overflow": sumOverflows, "lost notice": lostNoticeIsNoTuple,
+		"two readings": twoReadingsNeedAFlag, "overflow": sumOverflows, "lost notice": lostNoticeIsNoTuple,
 		"notices' shard": noticesNeedNoOtherShard, "repeated finish": repeatedFinishGetsItsAnswer,
 		"suspended int": suspendedIntFailsNoFinish,
 	})
@@ -134,17 +134,18 @@ func repeatedFinishGetsItsAnswer(s *shell) {
 	require.Contains(s, other.stderr.String(), "other arguments")
 }
 
-func twoReadingsCostNoTry(s *shell) {
+func twoReadingsNeedAFlag(s *shell) {
+	// The first two jobs have no score, and print what a script does that echoes their blank field.
 	s.ok("out", `("job", 1, "")`, `("job", 2, "")`, `("job", 3, "")`)
-	s.ok("work", jobs, "--until-done", "--tries", "1", "--", s.script(`printf 'noted\t%s\t-7.5\t%s\n' "$2" "$3"`))
-	s.counts(`("noted", ?int, -7.5, "")`, 3, 0, 0)
+	s.start("work", jobs, "--until-done", "--tries", "1", "--",
+		s.script(`[ $2 = 3 ] && score=-7.5; printf 'scored\t%s\t%s\t0.5\n' "$2" "$score"`)).exits(5)
+	s.prints(`("scored", 3, -7.5, 0.5)`, "scan", `("scored", ?, ?, ?)`)
 
-	// The first two jobs have no score, which the third shows.
-	s.ok("out", `("job", 1, "")`, `("job", 2, "")`, `("job", 3, "")`)
-	misled := s.start("work", jobs, "--until-done", "--tries", "1", "--",
-		s.script(`[ $2 = 3 ] && score=-7.5; printf 'scored\t%s\t%s\t0.5\n' "$2" "$score"`))
-	misled.exits(4)
-	require.Contains(s, misled.stderr.String(), `from ("job", 2, "") on`)
+	const shape = `("scored", ?int, ?string, ?float)`
+	require.Contains(s, s.ok("parked", "list", jobs), "--results '"+shape+"'")
+	s.ok("parked", "requeue", jobs)
+	s.ok("work", jobs, "--until-done", "--tries", "1", "--results", shape, "--", s.script(`printf 'scored\t%s\t%s\t0.5\n' "$2" "$3"`))
+	s.counts(`("scored", ?int, "", 0.5)`, 2, 0, 0)
 }
 
 func lostNoticeIsNoTuple(s *shell) {

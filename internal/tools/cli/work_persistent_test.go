@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -89,6 +90,7 @@ func TestPersistentChildren(t *testing.T) {
 		"wildcard":              failsOnlyItsJob("wildcard", "its results were refused"),
 		"priority 10":           failsOnlyItsJob("priority 10", "a priority is from 0 to 9"),
 		"bad update":            failsOnlyItsJob("bad update", "its results were refused: updates"),
+		"not UTF-8":             failsOnlyItsJob("not UTF-8", "its results were refused.*UTF-8"),
 		"large tuple":           failsOnlyItsJob("large tuple", "its results were refused"),
 		"large message":         failsOnlyItsJob("large message", "larger than the limit"),
 
@@ -105,7 +107,7 @@ func TestPersistentChildren(t *testing.T) {
 		"hang at start":     endsTheWorker("hang", "ok", 4, "has not said in 100ms", "--start-limit", "100ms"),
 		"never takes a job": endsTheWorker("deaf", "ok", 4, "without taking a job, 3 times in a row"),
 
-		"reads and schedules": readsAndSchedules, "flags for results": flagsForResults, "large job": largeJob,
+		"reads and schedules": readsAndSchedules, "flags for results": flagsForResults, "large job": largeJob, "large results": largeResults,
 		"leaves between jobs": leavesBetweenJobs, "lingers": lingers, "time limit": childsTimeLimit, "limit": limitOfJobs,
 		"stop": stopsChild, "killed worker": killedWorkerLeavesNoChild, "drain": drains, "held endings": heldEndingsGoBack,
 		"slow job": slowJobKeepsNoOthers, "own calls": childSeesEarlierResults,
@@ -164,6 +166,13 @@ func flagsForResults(c child) {
 func largeJob(c child) {
 	c.add(slices.Concat(amid(strings.Repeat("C", 1_000_000)), amid(strings.Repeat("N", 1_000_000)))...)
 	require.Contains(c, c.work("--until-done").exits(0), "6002 jobs finished, 0 failed")
+}
+
+func largeResults(c child) {
+	c.add("ok", "large results", "ok")
+	require.Contains(c, c.work("--until-done").exits(0), "3 jobs finished, 0 failed")
+	want := numbered(`("pose", %d, "`+strings.Repeat(`é\n`, 300_000)+"\")\n", 0, 4)
+	require.True(c, want == c.ok("scan", `("pose", ?int, ?string)`)+"\n", "the poses have changed") //nolint:testifylint // too large to print
 }
 
 func leavesBetweenJobs(c child) {
@@ -254,4 +263,27 @@ func childSeesEarlierResults(c child) {
 	c.add(slices.Concat(amid("look"), []string{"look and hold", "look and hold"}, amid("look"))...)
 	c.work("--until-done", "--signal-grace", "500ms").exits(0)
 	c.prints(strings.TrimSpace(strings.Repeat("(\"missed\", 0)\n", 4)), "scan", `("missed", ?int)`)
+}
+
+func TestPersistentCampaignSurvivesTheLossOfANodeAndWorkers(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, startCluster(t))
+	stored := func() int { count, _ := strconv.Atoi(s.ok("count", childResults)); return count }
+	work := func(dialect string) *process {
+		return child{s, dialect}.work("-j", "3", "--lease", "1s", "--until-done", "--signal-grace", "500ms")
+	}
+	// The job that waits keeps the campaign from ending before the faults.
+	deeds := append(slices.Repeat([]string{"hold", "ok"}, 15_000), "wait")
+	s.add(deeds...)
+	killed, stopped, survivor := work("json-queue"), work("msgpack-queue"), work("json")
+	s.until(func() bool { return stored() >= 1000 })
+	s.cluster.Kill(s.busiestNode())
+	killed.kill()
+	stopped.signal(syscall.SIGTERM)
+	s.write("go", "")
+	survivor.exits(0)
+	_ = stopped.Wait() // its code depends on whether it had finished a job
+	require.Equal(t, len(deeds), stored())
+	s.prints(fmt.Sprintf(`("count", %d)`, len(deeds)), "scan", `("count", ?int)`)
+	s.sameLines(numbered("(\"result\", %d)\n", 0, len(deeds)), s.ok("scan", childResults))
 }

@@ -12,6 +12,7 @@ func TestWorkResults(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"ints and floats in any order": numbersInAnyOrder, "ints and floats at once": numbersAtOnce, "finish": numbersInFinish,
 		"other shapes": otherShapes, "echo": echoedSMILES, "daemon": daemonHoldsErrorOutput, "broken machine": brokenMachine,
+		"Latin-1 in a tuple": latin1ParksOnlyItsJob(`("result", %s, "%s")\n`), "Latin-1 between tabs": latin1ParksOnlyItsJob(`result\t%s\t%s\n`),
 	})
 }
 
@@ -94,6 +95,17 @@ func echoedSMILES(s *shell) {
 	s.ok("out", `("job", 1, "C/C=C\\n1cccc1")`, `("job", 2, "C/C=C\\C")`)
 	s.ok("work", jobs, "--until-done", "--", s.script(`echo "(\"result\", $2, \"$3\")"`))
 	s.sameLines(`("result", 1, "C/C=C\\n1cccc1")`+"\n"+`("result", 2, "C/C=C\\C")`, s.ok("scan", `("result", ?int, ?string)`))
+}
+
+func latin1ParksOnlyItsJob(line string) func(*shell) {
+	return func(s *shell) {
+		s.start("load", "--as", "job").feed(rows(0, 20)).exits(0)
+		program := s.script(`name=cafe; [ $2 = 3 ] && name=$(printf 'caf\351'); printf '` + line + `' $2 $name`)
+		s.start("work", jobs, "--until-done", "--", program).exits(5)
+		s.counts(`("result", ?int, "cafe")`, 19, 0, 0)
+		s.counts(jobs, 0, 0, 1)
+		require.Contains(s, s.ok("parked", "list", `("job", 3, ?string)`), "UTF-8")
+	}
 }
 
 func daemonHoldsErrorOutput(s *shell) {
