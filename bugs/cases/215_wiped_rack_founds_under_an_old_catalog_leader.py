@@ -12,7 +12,7 @@ import time
 from harness.cluster import BIN, INT, Cluster, verdict
 from harness.release import released_program
 
-first = BIN if os.environ.get("CONTROL") else released_program()
+first = BIN if os.environ.get("CONTROL") else released_program("0.3")
 with Cluster(
     "--zone", "rack1", "--rebuild-after", "3s", shards=8, bins=dict.fromkeys(range(6), first)
 ) as c:

@@ -20,7 +20,7 @@ with Cluster(nodes=1, shards=1, bins={0: earlier}) as c:
     c.bins = {}
     c.start(0)
     assert c.ready()
-    while "The cluster version is 3." not in c.cli("status").stdout:
+    while "The cluster version is 4." not in c.cli("status").stdout:
         time.sleep(0.2)
     late = c.cli(*WORK)
     verdict(not late.returncode, f"the late worker exited with {late.returncode}: {late.stderr!r}")

@@ -1,18 +1,18 @@
-"""The program of release 0.2, from git's history."""
+"""The programs of earlier releases, from git's history."""
 
 import functools
 import os
 import subprocess
 import tempfile
 
-COMMIT = "b09b0e1"
+COMMITS = {"0.2": "b09b0e1", "0.3": "05dc9b3"}
 
 
 @functools.cache
-def released_program():
+def released_program(release="0.2"):
     source = tempfile.mkdtemp(dir=os.environ.get("CASE_DIR"))
-    archive = subprocess.run(["git", "archive", COMMIT], stdout=subprocess.PIPE, check=True)
-    subprocess.run(["tar", "-x", "-C", source], input=archive.stdout, check=True)
+    archive = subprocess.check_output(["git", "archive", COMMITS[release]])
+    subprocess.run(["tar", "-x", "-C", source], input=archive, check=True)
     build = ["go", "build", "-trimpath", "-pgo=off", "-buildvcs=false", "./cmd/shardline"]
     subprocess.run(build, cwd=source, check=True)
     return f"{source}/shardline"
