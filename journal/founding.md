@@ -1,6 +1,6 @@
 # Founding beside a cluster of 0.2
 
-Bug 215 is open. Empty nodes, one with `--found`, start at the addresses of members whose replicas a cluster of 0.2 has rebuilt elsewhere. They found a second cluster.
+This is [bug 215](bugs/215-founding-beside-02.md). Empty nodes, one with `--found`, start at the addresses of members whose replicas a cluster of 0.2 has rebuilt elsewhere. They found a second cluster.
 
 No program on those nodes can prevent that while `--found` keeps its meaning, so there is no compatible fix. Their folders are empty, their flags name only each other, and no member of 0.2 sends anything to a node that holds nothing and has long been down.
 So all that they can read or receive is exactly what they did on the day of the first founding, when they had to found.

@@ -1,6 +1,6 @@
 # 215. A reinstalled rack founds a second cluster beside one of 0.2
 
-Empty nodes, one with `--found`, start at the addresses of members whose replicas a cluster of 0.2 has rebuilt elsewhere. No fix is possible while `--found` keeps its meaning.
+Empty nodes, one with `--found`, start at the addresses of members whose replicas a cluster of 0.2 has rebuilt elsewhere. No fix was possible while `--found` kept its meaning and the two releases could run together.
 
 ## Why
 
@@ -19,4 +19,8 @@ A fix needs some input that differs between the two days. These were left. They 
 | The other nodes in a client's list of addresses | Only the client has the list. It would have to reach all of them before its first request, so one dead node would delay every command, and a list of the first rack alone shows nothing. |
 | Searching the network for members | A node would call hosts that nobody named, and still miss other subnets. |
 
-One upgraded member closes the gap, since it calls the absent ones. The upgrade's instructions say to drop `--found` from a reinstalled node.
+## How it ended
+
+One member of 0.3 closes the gap, since it calls the absent ones. Release 0.4 [no longer runs beside 0.2](../old-releases.md), so every cluster that it can join has such members.
+The case passes with 0.3 as the old release: one cluster, and none of 30 probes misses the tuple. `cluster.TestAWipedRackRejoinsAndFoundsNoSecondCluster` keeps that.
+Empty nodes that are started with `--found` beside a running cluster of 0.2, against the upgrade's instructions, still cannot know of it.
