@@ -91,3 +91,52 @@ func TestNothingMovesUnlessOneNodeIsToBlame(t *testing.T) {
 		})
 	}
 }
+
+func (r *rig) sickNodes() (sick []int) {
+	for i, n := range r.nodes {
+		if n.Peers().Sickness() != "" {
+			sick = append(sick, i)
+		}
+	}
+	return sick
+}
+
+func TestANodeWithASmallConstantDelayLeadsNothingWithinASecond(t *testing.T) {
+	r := busyCluster(t, 3)
+	slow := r.leader(0)
+	r.delay(slow, 10*time.Millisecond)
+	r.work(800 * time.Millisecond)
+	require.Contains(t, slow.Peers().Sickness(), "its network")
+	require.Zero(t, slow.Stats().Leaders)
+}
+
+func TestASteadyDistanceIsNoSickness(t *testing.T) {
+	r := busyCluster(t, 3)
+	r.delay(r.nodes[2], 60*time.Millisecond)
+	for _, n := range r.nodes {
+		n.Kill()
+		n.Start()
+	}
+	r.work(10 * time.Second)
+	require.Empty(t, r.sickNodes())
+
+	r.delay(r.nodes[2], 100*time.Millisecond)
+	r.work(2 * time.Second)
+	require.Equal(t, []int{2}, r.sickNodes())
+}
+
+func TestSlownessThatFollowsTheWorkMovesItOnlyOnce(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 1})
+	r.work(15 * time.Second)
+	var everSick []int
+	for range 100 {
+		n := r.leader(0)
+		if n != nil {
+			n.Life().Post(func() { n.counters[0].group.Propose([]byte{1}) })
+			r.After(110*time.Millisecond, n.Life().Freeze())
+		}
+		r.Run(111 * time.Millisecond)
+		everSick = append(everSick, r.sickNodes()...)
+	}
+	require.Len(t, slices.Compact(everSick), 1)
+}

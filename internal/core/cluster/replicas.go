@@ -266,7 +266,7 @@ func (c *Cluster) resign() (done bool) {
 	}
 	if !c.replicas.resigning {
 		c.replicas.resigning, c.copy.urgent = true, true
-		c.peers.BeatAt(0)
+		c.peers.BeatSoon()
 	}
 	done = true
 	for i, r := range slices.Clone(c.replicas.led) {

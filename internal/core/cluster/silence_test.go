@@ -1,17 +1,44 @@
 package cluster_test
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
 // hiccup is too short for missed heartbeats, and longer than a silence that calm round trips explain.
 const hiccup = 280 * time.Millisecond
+
+// wires is a transport on which bytes keep arriving, whatever the loops do.
+type wires struct {
+	liveness.OnlyMessages
+	silence time.Duration
+	isBusy  bool
+	doubted []string
+}
+
+func (w *wires) Silence(string) time.Duration { return w.silence }
+func (w *wires) IsBusy(string) bool           { return w.isBusy }
+func (w *wires) Doubt(addr string)            { w.doubted = append(w.doubted, addr) }
+
+func (r *rig) setTransport(t liveness.Transport) {
+	for _, n := range r.nodes {
+		n.Peers().SetTransport(t)
+	}
+}
+
+func (r *rig) ledByAnother(lost *testNode) func() bool {
+	return func() bool {
+		return slices.ContainsFunc(r.nodes, func(n *testNode) bool { return n != lost && n.counters[0].leading })
+	}
+}
 
 func (r *rig) elections() (won uint64) {
 	for _, n := range r.running() {
@@ -41,14 +68,7 @@ func TestABusyClusterReplacesASilentLeaderWithinAThirdOfASecond(t *testing.T) {
 			for range 3 {
 				lost := r.leader(0)
 				undo := harm(r, lost)
-				took := r.within(time.Second/3, "another node leads", func() bool {
-					for _, n := range r.nodes {
-						if n != lost && n.counters[0].leading {
-							return true
-						}
-					}
-					return false
-				})
+				took := r.within(time.Second/3, "another node leads", r.ledByAnother(lost))
 				t.Log("replaced after", took)
 				r.work(3 * time.Second)
 				undo()
@@ -68,7 +88,7 @@ func TestAHiccupCausesNoElectionWhereOneIsToBeExpected(t *testing.T) {
 		},
 		"pulses still arrive": func(r *rig) {
 			for _, n := range r.nodes {
-				n.Peers().SetWireSilence(func(string) time.Duration { return 40 * time.Millisecond })
+				n.Peers().SetTransport(&wires{silence: 40 * time.Millisecond})
 			}
 		},
 		"an earlier one was a false alarm": func(r *rig) {
@@ -90,7 +110,7 @@ func TestAClusterThatBecomesOverloadedHoldsNoElection(t *testing.T) {
 	r := busyCluster(t, 3)
 	before := r.elections()
 	for _, n := range r.nodes {
-		n.Peers().SetWireSilence(func(string) time.Duration { return 0 })
+		n.Peers().SetTransport(&wires{})
 	}
 	// Each step holds up the heartbeats' round trips by longer than a calm cluster would wait.
 	for _, latency := range []time.Duration{100, 350, 700} {
@@ -98,4 +118,67 @@ func TestAClusterThatBecomesOverloadedHoldsNoElection(t *testing.T) {
 		r.work(5 * time.Second)
 	}
 	require.Equal(t, before, r.elections())
+}
+
+func TestALeaderThatSaysThatItIsBusyOutlastsItsLongTurns(t *testing.T) {
+	r := busyCluster(t, 3)
+	r.setTransport(&wires{isBusy: true})
+	before, busy := r.unplannedElections(), r.leader(0)
+	for range 10 {
+		r.After(1500*time.Millisecond, busy.Life().Freeze())
+		r.Run(1600 * time.Millisecond)
+	}
+	r.work(time.Second)
+	require.Equal(t, before, r.unplannedElections())
+}
+
+func TestBeingBusyHidesNoFault(t *testing.T) {
+	freeze := func(_ *rig, n *testNode) { n.Life().Freeze() }
+	for name, c := range map[string]struct {
+		silence, within time.Duration
+		harm            func(*rig, *testNode)
+	}{
+		"frozen":       {math.MaxInt64, time.Second / 3, freeze},
+		"a stuck loop": {0, 2700 * time.Millisecond, freeze},
+		"deaf": {0, 700 * time.Millisecond, func(r *rig, n *testNode) {
+			n.Peers().SetTransport(&wires{silence: math.MaxInt64, isBusy: true})
+			r.Net.Cut(r.Machines, []*world.Machine{n.Machine})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := busyCluster(t, 3)
+			r.setTransport(&wires{silence: c.silence, isBusy: true})
+			lost := r.leader(0)
+			c.harm(r, lost)
+			r.within(c.within, "the others find it down, and one of them leads", func() bool {
+				return r.ledByAnother(lost)() && !slices.ContainsFunc(r.nodes, func(n *testNode) bool { return n != lost && n.Stats().PeersDown == 0 })
+			})
+		})
+	}
+}
+
+func TestALinkIsDoubtedOnlyWhileItsMemberDoesNotAnswer(t *testing.T) {
+	r := busyCluster(t, 3)
+	transport := &wires{}
+	r.nodes[0].Peers().SetTransport(transport)
+	r.work(5 * time.Second)
+	require.Empty(t, transport.doubted)
+	r.Net.Cut([]*world.Machine{r.nodes[0].Machine}, []*world.Machine{r.nodes[1].Machine})
+	r.work(3 * time.Second)
+	require.Equal(t, []string{addr(1)}, slices.Compact(transport.doubted))
+}
+
+func (r *rig) unplannedElections() (won uint64) {
+	for _, n := range r.running() {
+		won += n.Stats().Consensus.UnplannedElections
+	}
+	return won
+}
+
+func TestAGroupsFirstElectionIsPlanned(t *testing.T) {
+	r := busyCluster(t, 3)
+	require.Zero(t, r.unplannedElections())
+	r.leader(0).Life().Freeze()
+	r.Run(time.Second)
+	require.NotZero(t, r.unplannedElections())
 }

@@ -103,7 +103,7 @@ func (r *replica) roleChanged() {
 	}
 	switch {
 	case r.role == raft.StateLeader:
-		if r.leadership == nil && !r.election.invited {
+		if r.leadership == nil && !r.election.invited && r.hadLeader() {
 			r.host.stats.UnplannedElections++
 		}
 		r.election = election{}
@@ -118,6 +118,11 @@ func (r *replica) roleChanged() {
 		r.backOff(voteTicks)
 	}
 	r.keepTicking()
+}
+
+// hadLeader reports whether the log shows a leader of an earlier term.
+func (r *replica) hadLeader() bool {
+	return r.log.lastIndex() > firstIndex && r.log.term(firstIndex+1) != r.state.Term
 }
 
 func (r *replica) tickElection() bool {

@@ -5,7 +5,7 @@
 // come frames: a length, four bytes big-endian, and a message. The length goodbye
 // ends an idle connection. The listener sends back one byte within receiptDelay of
 // any input, so that the dialler can tell a quiet connection from a dead one. It also
-// sends such bytes while its loop is behind (pulse.go).
+// sends bytes of another value while its loop is behind (pulse.go).
 package peer
 
 import (
@@ -32,10 +32,16 @@ const (
 	receiptDelay  = 400 * time.Millisecond
 )
 
+// The bytes that a listener sends. Releases before 0.4 send only the first, and read any as that.
+const (
+	receiptByte = iota
+	pulseByte
+)
+
 // greeting is JSON, so that every version can read every other's.
 type greeting struct {
 	Version int `json:"version"`
-	// Addr is the dialler's advertised address.
+	// Addr is the sender's advertised address. Listeners before release 0.4 leave it out.
 	Addr string   `json:"addr,omitempty"`
 	Lane env.Lane `json:"lane,omitempty"`
 	// To is the address that was dialled.

@@ -2,18 +2,36 @@ package peer
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/server/socket"
 )
 
-// pulseGap is how late a tick may be before the first pulse, and the time between pulses.
-const pulseGap = 2 * env.TickInterval
+const (
+	// pulseGap is how late a tick may be before the first pulse. It is also the time between pulses,
+	// unless there are so many connections that each would get less than pulseGapPerConn of it.
+	pulseGap, pulseGapPerConn = 2 * env.TickInterval, 2 * time.Millisecond
+	// busyMemory is how long after its last pulse a loop may still be working off what piled up.
+	busyMemory = time.Second
+)
 
-// pulse sends receipts unasked while the loop is behind. Peers can then tell a long turn, which
+// recency says whether something has happened within busyMemory. Any goroutine may use it.
+type recency struct{ at atomic.Pointer[time.Time] }
+
+func (r *recency) mark() { r.at.Store(new(time.Now())) }
+
+func (r *recency) isRecent() bool {
+	at := r.at.Load()
+	return at != nil && time.Since(*at) < busyMemory
+}
+
+// pulse sends bytes unasked while the loop is behind. Peers can then tell a long turn, which
 // is worth waiting for, from a node that is frozen or cut off.
 type pulse struct {
+	sent recency
+
 	mu    sync.Mutex
 	timer *time.Timer
 	// conns are the incoming connections of the Fast lane. It is nil once the Mesh is closed.
@@ -44,14 +62,14 @@ func (p *pulse) add(conn *socket.Conn) (remove func()) {
 func (p *pulse) send() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// A node with that many peers is in a cluster that goes by heartbeats alone.
-	if p.conns == nil || len(p.conns) > promptLinks {
+	if p.conns == nil {
 		return
 	}
+	p.sent.mark()
 	for conn := range p.conns {
-		sendReceipt(conn)
+		sendByte(conn, pulseByte)
 	}
-	p.timer.Reset(pulseGap)
+	p.timer.Reset(max(pulseGap, pulseGapPerConn*time.Duration(len(p.conns))))
 }
 
 func (p *pulse) stop() {
@@ -63,6 +81,13 @@ func (p *pulse) stop() {
 
 // ExpectTick says when the loop will next tick. If it does not call again by then, pulses begin.
 func (m *Mesh) ExpectTick(within time.Duration) { m.pulse.timer.Reset(within + pulseGap) }
+
+// IsBusy reports whether this node or the one at addr has lately sent pulses. It is false unless each has a connection to the other.
+func (m *Mesh) IsBusy(addr string) bool {
+	fast := route{addr, env.Fast}
+	out := m.links[fast]
+	return out != nil && out.conn != nil && len(m.inbound[fast]) > 0 && (out.pulsed.isRecent() || m.pulse.sent.isRecent())
+}
 
 // Silence is how long nothing has come from addr on the Fast lane, in either direction's connection.
 // It is zero where that is not known.

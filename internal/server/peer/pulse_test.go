@@ -27,3 +27,14 @@ func TestALoopThatMissesItsTickKeepsSendingPulses(t *testing.T) {
 	_, err = io.ReadFull(conn, make([]byte, 4))
 	require.NoError(t, err)
 }
+
+func TestALinkIsBusyAtBothEndsWhileOneLoopIsBehind(t *testing.T) {
+	behind, other := newListeningNode(t), newListeningNode(t)
+	behind.sendAndAwait(other, env.Fast, []byte("there"))
+	other.sendAndAwait(behind, env.Fast, []byte("back"))
+	behind.runUntil(func() bool { return len(behind.inbound) == 1 })
+	require.False(t, other.IsBusy(behind.addr) || behind.IsBusy(other.addr))
+
+	behind.ExpectTick(env.TickInterval)
+	other.runUntil(func() bool { return other.IsBusy(behind.addr) && behind.IsBusy(other.addr) })
+}

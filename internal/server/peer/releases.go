@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/dial"
 )
 
 // UpgradeAdvice says how to get from release 0.1 or 0.2 to this one.
@@ -31,7 +32,7 @@ func (m *Mesh) refuseOldRelease(addr string) string {
 func RunsEarlierRelease(ctx context.Context, config Config, addr string) bool {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTime)
 	defer cancel()
-	raw, err := (&net.Dialer{}).DialContext(ctx, "tcp", addr)
+	raw, err := new(dial.Dialer).Dial(ctx, new(net.Dialer).DialContext, addr)
 	if err != nil {
 		return false
 	}

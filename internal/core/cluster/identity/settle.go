@@ -376,5 +376,5 @@ func (g *Gate) findPeers(s *settler) {
 			p.Addr = other.addr
 		}
 	}
-	g.peers.BeatAt(g.node.Awake())
+	g.peers.BeatSoon()
 }

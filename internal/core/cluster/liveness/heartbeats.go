@@ -143,10 +143,10 @@ func (ps *Peers) Tick() {
 	if ps.stale {
 		ps.Rewatch()
 	}
-	gap := ps.heartbeatGap()
-	beat := ps.node.Awake() >= ps.nextHeartbeat || ps.nextHeartbeat-ps.node.Awake() > gap
+	now, gap := ps.env.Now(), ps.heartbeatGap()
+	beat := now >= ps.nextHeartbeat || ps.nextHeartbeat-now > gap
 	if beat {
-		ps.nextHeartbeat = max(min(ps.nextHeartbeat, ps.node.Awake())+gap, ps.node.Awake()+gap/2)
+		ps.nextHeartbeat = max(min(ps.nextHeartbeat, now)+gap, now+gap/2)
 	}
 	for _, p := range ps.watched {
 		p.slowest = max(p.slowest, gap, p.gap)
@@ -175,6 +175,7 @@ func (ps *Peers) OnHeartbeat(from NodeID, m *Heartbeat) {
 	p := ps.byID[from]
 	newBoot := m.Boot != p.boot
 	p.serial, p.gap, p.Resigning = m.Serial, time.Duration(m.Millis)*time.Millisecond, m.Resigning
+	p.missesUs = m.Urgent
 	if p.DiskFull != m.DiskFull {
 		p.DiskFull = m.DiskFull
 		ps.countFullDisks()

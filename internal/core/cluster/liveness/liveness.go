@@ -4,6 +4,7 @@ package liveness
 
 import (
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,26 @@ type Node interface {
 	Disconnected(id NodeID)
 }
 
+// Transport is what lies beneath the loop. It sees a peer's bytes before the loop sees its messages.
+type Transport interface {
+	// Silence is the time for which no byte has come from addr, or zero if that is not known.
+	Silence(addr string) time.Duration
+	// IsBusy reports whether the loop at either end of the link to addr has lately been behind with its work.
+	IsBusy(addr string) bool
+	// Segments counts the packets of the current connection to addr.
+	Segments(addr string) (sent, lost uint32)
+	// Doubt says that the member at addr does not answer, so the link may lead somewhere else.
+	Doubt(addr string)
+}
+
+// OnlyMessages is a Transport that knows nothing beyond the messages that it has delivered.
+type OnlyMessages struct{}
+
+func (OnlyMessages) Silence(string) time.Duration        { return math.MaxInt64 }
+func (OnlyMessages) IsBusy(string) bool                  { return false }
+func (OnlyMessages) Segments(string) (sent, lost uint32) { return 0, 0 }
+func (OnlyMessages) Doubt(string)                        {}
+
 // Peers is what this node knows of the others' whereabouts and health.
 //
 // A peer is up while heartbeats make the round trip: each one echoes the serial of
@@ -46,18 +67,20 @@ type Node interface {
 // works one way is down at both ends, and messages that were already on their way
 // when a connection closed do not bring a dead node back.
 type Peers struct {
-	env  env.Env
-	node Node
-	log  *slog.Logger
+	env       env.Env
+	node      Node
+	transport Transport
+	log       *slog.Logger
 	// state and view are nil until the node has joined.
 	state *catalog.State
 	view  *topology.View
 
 	byID map[NodeID]*Peer
 	// watched share a group with this node, and exchange heartbeats with it.
-	watched       []*Peer
-	stale         bool // watched may be out of date
-	serial        uint64
+	watched []*Peer
+	stale   bool // watched may be out of date
+	serial  uint64
+	// nextHeartbeat is on the Env's clock. Little of a long turn counts as awake, but peers wait for all of it.
 	nextHeartbeat time.Duration
 	// full counts the watched peers whose disks are nearly full.
 	full int
@@ -91,11 +114,14 @@ type Peer struct {
 
 	boot         uint64
 	serial, echo uint64
+	// missesUs is set while its heartbeats say that it finds this node down.
+	missesUs bool
 	// gap is its interval. slowest is the longest of either side since the last echo.
 	echoed, gap, slowest time.Duration
 	// outOfRoomUntil is when its last notice that it is in the last bytes of its disk lapses.
 	outOfRoomUntil time.Duration
 	health         peerHealth
+	distance       distance
 	// silentFrom is when it was last heard, while it is down for its silence but has not yet missed its heartbeats.
 	// outageAt is when it was last seen to have missed them, on the Env's clock.
 	silentFrom, outageAt time.Duration
@@ -103,8 +129,11 @@ type Peer struct {
 
 // New returns a table without peers.
 func New(e env.Env, node Node, log *slog.Logger) *Peers {
-	return &Peers{env: e, node: node, log: log, byID: map[NodeID]*Peer{}, serial: e.Random() >> 2}
+	return &Peers{env: e, node: node, transport: OnlyMessages{}, log: log, byID: map[NodeID]*Peer{}, serial: e.Random() >> 2}
 }
+
+// SetTransport replaces OnlyMessages.
+func (ps *Peers) SetTransport(t Transport) { ps.transport = t }
 
 // Find returns nil if nothing is known of a node.
 func (ps *Peers) Find(id NodeID) *Peer { return ps.byID[id] }
@@ -125,5 +154,5 @@ func (ps *Peers) CountDown() (count int) {
 // PartnersChanged has the next Tick look again at which nodes share a group with this one.
 func (ps *Peers) PartnersChanged() { ps.stale = true }
 
-// BeatAt brings the next heartbeats forward.
-func (ps *Peers) BeatAt(awake time.Duration) { ps.nextHeartbeat = awake }
+// BeatSoon has the next Tick send heartbeats.
+func (ps *Peers) BeatSoon() { ps.nextHeartbeat = ps.env.Now() }

@@ -29,6 +29,8 @@ type Timing struct {
 	Lossy bool
 	// Verdict is set while the sender finds the receiver slow.
 	Verdict *Slowness
+	// Delay is set while every round trip to the receiver is longer than it used to be. Releases before 0.4 ignore it.
+	Delay *Slowness `msg:",omitempty"`
 }
 
 // Slowness compares the round trips to one node with those to others, in nanoseconds.

@@ -163,34 +163,65 @@ func (z Slowness) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Timing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "SentAt"
-	o = append(o, 0x85, 0xa6, 0x53, 0x65, 0x6e, 0x74, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.SentAt)
-	// string "Echo"
-	o = append(o, 0xa4, 0x45, 0x63, 0x68, 0x6f)
-	o = msgp.AppendBool(o, z.Echo)
-	// string "Copy"
-	o = append(o, 0xa4, 0x43, 0x6f, 0x70, 0x79)
-	o = msgp.AppendBool(o, z.Copy)
-	// string "Lossy"
-	o = append(o, 0xa5, 0x4c, 0x6f, 0x73, 0x73, 0x79)
-	o = msgp.AppendBool(o, z.Lossy)
-	// string "Verdict"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
-	if z.Verdict == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// map header, size 3
-		// string "RoundTrip"
-		o = append(o, 0x83, 0xa9, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70)
-		o = msgp.AppendInt64(o, z.Verdict.RoundTrip)
-		// string "Usual"
-		o = append(o, 0xa5, 0x55, 0x73, 0x75, 0x61, 0x6c)
-		o = msgp.AppendInt64(o, z.Verdict.Usual)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Delay == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "SentAt"
+		o = append(o, 0xa6, 0x53, 0x65, 0x6e, 0x74, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.SentAt)
+		// string "Echo"
+		o = append(o, 0xa4, 0x45, 0x63, 0x68, 0x6f)
+		o = msgp.AppendBool(o, z.Echo)
+		// string "Copy"
+		o = append(o, 0xa4, 0x43, 0x6f, 0x70, 0x79)
+		o = msgp.AppendBool(o, z.Copy)
 		// string "Lossy"
 		o = append(o, 0xa5, 0x4c, 0x6f, 0x73, 0x73, 0x79)
-		o = msgp.AppendBool(o, z.Verdict.Lossy)
+		o = msgp.AppendBool(o, z.Lossy)
+		// string "Verdict"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
+		if z.Verdict == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			// map header, size 3
+			// string "RoundTrip"
+			o = append(o, 0x83, 0xa9, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70)
+			o = msgp.AppendInt64(o, z.Verdict.RoundTrip)
+			// string "Usual"
+			o = append(o, 0xa5, 0x55, 0x73, 0x75, 0x61, 0x6c)
+			o = msgp.AppendInt64(o, z.Verdict.Usual)
+			// string "Lossy"
+			o = append(o, 0xa5, 0x4c, 0x6f, 0x73, 0x73, 0x79)
+			o = msgp.AppendBool(o, z.Verdict.Lossy)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Delay"
+			o = append(o, 0xa5, 0x44, 0x65, 0x6c, 0x61, 0x79)
+			if z.Delay == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "RoundTrip"
+				o = append(o, 0x83, 0xa9, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70)
+				o = msgp.AppendInt64(o, z.Delay.RoundTrip)
+				// string "Usual"
+				o = append(o, 0xa5, 0x55, 0x73, 0x75, 0x61, 0x6c)
+				o = msgp.AppendInt64(o, z.Delay.Usual)
+				// string "Lossy"
+				o = append(o, 0xa5, 0x4c, 0x6f, 0x73, 0x73, 0x79)
+				o = msgp.AppendBool(o, z.Delay.Lossy)
+			}
+		}
 	}
 	return
 }
@@ -289,6 +320,58 @@ func (z *Timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Delay":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Delay = nil
+			} else {
+				if z.Delay == nil {
+					z.Delay = new(Slowness)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delay")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Delay")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "RoundTrip":
+						z.Delay.RoundTrip, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Delay", "RoundTrip")
+							return
+						}
+					case "Usual":
+						z.Delay.Usual, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Delay", "Usual")
+							return
+						}
+					case "Lossy":
+						z.Delay.Lossy, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Delay", "Lossy")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Delay")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -305,6 +388,12 @@ func (z *Timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Timing) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Int64Size + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.BoolSize + 8
 	if z.Verdict == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 10 + msgp.Int64Size + 6 + msgp.Int64Size + 6 + msgp.BoolSize
+	}
+	s += 6
+	if z.Delay == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 10 + msgp.Int64Size + 6 + msgp.Int64Size + 6 + msgp.BoolSize

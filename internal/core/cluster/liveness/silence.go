@@ -8,10 +8,11 @@ import (
 	"github.com/shardline/shardline/internal/core/topology"
 )
 
-// Missed heartbeats find every kind of fault, but must allow for the longest turn of a loop. A peer that is frozen
-// or cut off can be found sooner, because nothing at all comes from it, while one that is only behind still sends
-// pulses (server/peer/pulse.go). How long a sound peer may send nothing follows from the round trips: where
-// processors or links are crowded, they are slow now and then, and only missed heartbeats count.
+// Missed heartbeats find every kind of fault, but a loop that is only behind with its work misses them too. What
+// arrives beneath the loop tells the two apart. Nothing at all comes from a peer that is frozen or cut off, so it can
+// be found before it has missed its heartbeats. One that is behind says so with pulses (server/peer/pulse.go), and
+// stays up for as long as its loop still comes round. How long a sound peer may send nothing follows from the
+// round trips: where processors or links are crowded, they are slow now and then, and only missed heartbeats count.
 
 const (
 	// A peer is down after silentGaps heartbeats of complete silence, and silentTrips times the peak round trip.
@@ -22,22 +23,15 @@ const (
 	settlingTime = time.Second
 	// After a peer came back before it would have missed its heartbeats, only those count for falseAlarmMemory.
 	falseAlarmMemory = 10 * time.Minute
-	// longestReprieve bounds the extra time that an overloaded cluster gives a late heartbeat.
+	// longestReprieve is how overdue a busy peer's heartbeat may be. After that its loop counts as stuck.
 	longestReprieve = 2 * time.Second
 )
 
 // silenceWatch is what the round trips to all peers say about how long one may be silent.
 type silenceWatch struct {
-	wireSilence func(addr string) time.Duration
 	// peak is the slowest round trip, faded until timedAt.
 	peak, timedAt, timedSince time.Duration
 	distrustedUntil           time.Duration
-}
-
-// SetWireSilence gives the time for which no byte has come from a peer, whether or not the loop has seen it.
-// Without it, whole messages count.
-func (ps *Peers) SetWireSilence(silence func(addr string) time.Duration) {
-	ps.silence.wireSilence = silence
 }
 
 // noteTrip takes the round trip of a probe that left at sentAt. Those that waited out an outage say nothing of sound peers.
@@ -68,17 +62,19 @@ func (ps *Peers) hasFallenSilent(p *Peer) bool {
 }
 
 func (ps *Peers) isSilentFor(p *Peer, d time.Duration) bool {
-	wireSilence := ps.silence.wireSilence
-	return ps.node.Awake()-p.Heard > d && (wireSilence == nil || wireSilence(p.Addr) > d)
+	return ps.node.Awake()-p.Heard > d && ps.transport.Silence(p.Addr) > d
 }
 
-// hasMissedHeartbeats gives a peer that still sends something more time if the round trips to all others are
-// slow too. The whole cluster is then overloaded, and an election would only add to that.
+// hasMissedHeartbeats gives a peer that still sends something more time if either loop is behind, or if the round
+// trips to all others are slow too. An election would only add to the load.
 func (ps *Peers) hasMissedHeartbeats(p *Peer) bool {
 	limit := missedHeartbeats * p.slowest
 	overdue := ps.node.Awake() - max(p.echoed, p.silentFrom) - limit
 	if overdue <= 0 || p.Down || ps.isSilentFor(p, limit) {
 		return overdue > 0
+	}
+	if !p.missesUs && ps.transport.IsBusy(p.Addr) {
+		return overdue > longestReprieve
 	}
 	var usual []time.Duration
 	for _, other := range ps.watched {
@@ -109,6 +105,9 @@ func (ps *Peers) checkPeer(p *Peer) {
 	}
 	if !p.Down {
 		ps.setDown(p, true)
+	}
+	if ps.node.Awake()-p.echoed > missedHeartbeats*p.slowest+longestReprieve {
+		ps.transport.Doubt(p.Addr)
 	}
 }
 
