@@ -70,3 +70,14 @@ func TestMetricsNameOnlyTheSpacesOfTheirToken(t *testing.T) {
 	require.Contains(t, served, `space="ours"} 1`)
 	require.NotContains(t, served, "theirs")
 }
+
+func TestAGroupsFirstElectionIsNotUnplanned(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1)
+	f.roundTrip(f.connect())
+	require.Zero(t, f.forcedElections())
+	f.Kill(0)
+	require.NoError(t, f.Restart(f.ctx, 0))
+	f.roundTrip(f.connect())
+	require.NotZero(t, f.forcedElections())
+}

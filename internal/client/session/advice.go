@@ -49,9 +49,7 @@ func (s *Session) moveTo(addr string, conn *connection, hello wire.Hello) {
 
 // wouldServe greets the node at addr on a connection of its own, and hangs up.
 func (s *Session) wouldServe(addr string, hello wire.Hello, wait time.Duration) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), wait)
-	defer cancel()
-	trial, welcome, err := s.open(ctx, addr, &hello)
+	trial, welcome, err := s.open(context.Background(), addr, &hello, wait)
 	if err != nil {
 		return false
 	}

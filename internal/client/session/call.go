@@ -31,8 +31,6 @@ type call struct {
 	sentOn *connection
 	// orphan is set when nobody waits for the reply.
 	orphan bool
-	// putsBack is set on an out that stands in for an undo.
-	putsBack bool
 	// delivers is set on a call of Take, and undelivered once that has won tuples which it may have to undo.
 	delivers, undelivered bool
 	// haulSpace is set from the answer to a large take until the slot's next request. It is that take's space.
@@ -171,21 +169,13 @@ func checkSize(r *wire.Request) error {
 	return wire.CheckFrameSize(len(wire.Append(nil, r)) + laterBytes)
 }
 
-// mostSlots is how many slots the cluster allows.
-func (s *Session) mostSlots() int {
-	if s.version < wire.Version3 {
-		return limits.Slots
-	}
-	return limits.Slots + limits.SpareSlots
-}
-
 // admit keeps the spare slots for the requests that would wake blocked ones, or end their claims.
 func (s *Session) admit(request *wire.Request) error {
 	if s.err != nil {
 		return s.err
 	}
 	if inUse := len(s.slots) - len(s.free); inUse >= limits.Slots {
-		limit := s.mostSlots()
+		limit := limits.Slots + limits.SpareSlots
 		if mayBlock(request) {
 			limit = limits.Slots
 		}
@@ -225,7 +215,7 @@ func (s *Session) startIn(c *call, request *wire.Request, orphan bool) *call {
 	c.seq++
 	c.request = *request
 	c.request.Slot, c.request.Seq = c.slot, c.seq
-	c.busy, c.sent, c.orphan, c.putsBack, c.cause = true, false, orphan, false, nil
+	c.busy, c.sent, c.orphan, c.cause = true, false, orphan, nil
 	c.delivers, c.undelivered, c.haulSpace = false, false, 0
 	s.outstanding++
 	s.send(c)
@@ -293,8 +283,8 @@ func (s *Session) giveUp(c *call, cause error) {
 	}
 	op := c.request.Op
 	switch {
-	case !c.sent && (c.orphan || c.putsBack):
-		return // an undo, which must still go out
+	case !c.sent && c.orphan:
+		return // a release, which must still go out
 	case !c.sent:
 		s.end(c, notConnected(cause, s.unreachable))
 		return
@@ -343,7 +333,7 @@ func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
 	}
 	s.mu.Lock()
 	defer s.unlockAndFlushLater()
-	if c.busy && s.canUndo(c) {
+	if c.busy && c.canUndo() {
 		s.abandonTake(c, cause)
 	}
 	if !c.busy {

@@ -157,53 +157,6 @@ func TestReadTimesOutAtOnce(t *testing.T) {
 	})
 }
 
-func TestUnknownTakeKeepsItsSlotAndPutsItsTupleBack(t *testing.T) {
-	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
-		request := take
-		request.Pattern = []byte("reused")
-		cancel, done := giveUp(t, s, n, request)
-		err := (<-done).err
-		requireCode(t, errcode.OutcomeUnknown, err)
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		clear(request.Pattern)
-
-		other := begin(t.Context(), s, out)
-		sent := n.expect(wire.OpOut)
-		require.NotEqual(t, cancel.Slot, sent.Slot)
-		n.reply(sent, wire.Reply{})
-		require.NoError(t, (<-other).err)
-
-		n.crash()
-		n = <-all.accepted
-		require.Equal(t, cancel, n.expect(wire.OpIn))
-		closed := make(chan error)
-		go func() { closed <- s.Close() }()
-		synctest.Wait()
-		n.reply(cancel, won)
-		back := n.expect(wire.OpOut)
-		require.Equal(t, won.Tuples, back.Tuples)
-		require.Equal(t, take.Space, back.Space)
-		n.reply(back, wire.Reply{})
-		require.NoError(t, <-closed)
-	})
-}
-
-func TestATupleIsPutBackOnceTheDiskHasRoom(t *testing.T) {
-	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
-		cancel, done := giveUp(t, s, n, take)
-		requireCode(t, errcode.OutcomeUnknown, (<-done).err)
-		n.reply(cancel, won)
-		refused := n.expect(wire.OpOut)
-		n.reply(refused, wire.Reply{Code: string(errcode.DiskFull)})
-
-		again := n.expect(wire.OpOut)
-		require.Equal(t, won.Tuples, again.Tuples)
-		require.Greater(t, again.Seq, refused.Seq, "the shard remembers its refusal")
-		n.reply(again, wire.Reply{})
-		require.NoError(t, s.Close())
-	})
-}
-
 func TestADiscardedTupleIsNotPutBackAsAWaitingOne(t *testing.T) {
 	for _, area := range []wire.Area{wire.Delayed, wire.Parked} {
 		script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
@@ -299,12 +252,12 @@ func TestLimitsAreRefusedBeforeSending(t *testing.T) {
 			begin(context.Background(), s, wire.Request{Op: wire.OpRd})
 		}
 		synctest.Wait()
-		requireCode(t, errcode.Overloaded, (<-begin(t.Context(), s, out)).err)
+		requireCode(t, errcode.Overloaded, (<-begin(t.Context(), s, take)).err)
 	})
 }
 
 func TestBlockedCallsLeaveSlotsForOthers(t *testing.T) {
-	scriptInVersion3(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		for range limits.Slots {
 			begin(context.Background(), s, wire.Request{Op: wire.OpRd})
 		}
@@ -334,8 +287,8 @@ func TestBlockedCallsLeaveSlotsForOthers(t *testing.T) {
 
 func TestRequireAsksWhetherTheVersionHasRisen(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
-		requireCode(t, errcode.Version, s.Require(t.Context(), wire.Version2))
-		n.reply(&wire.Request{}, wire.Reply{ClusterVersion: wire.Version2})
-		require.NoError(t, s.Require(t.Context(), wire.Version2))
+		requireCode(t, errcode.Version, s.Require(t.Context(), wire.Version4))
+		n.reply(&wire.Request{}, wire.Reply{ClusterVersion: wire.Version4})
+		require.NoError(t, s.Require(t.Context(), wire.Version4))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -118,7 +119,7 @@ func (s *Session) releaseLater(space uint64, claim wire.ClaimID) {
 
 // startReleases gives the free slots to the releases that wait.
 func (s *Session) startReleases() {
-	for len(s.unreleased) > 0 && !s.isShutDown && (len(s.free) > 0 || len(s.slots) < s.mostSlots()) {
+	for len(s.unreleased) > 0 && !s.isShutDown && (len(s.free) > 0 || len(s.slots) < limits.Slots+limits.SpareSlots) {
 		next := s.unreleased[0]
 		s.unreleased = s.unreleased[1:]
 		s.start(&wire.Request{Op: wire.OpRelease, Space: next.space, Claim: &next.claim}, true)

@@ -1,31 +1,21 @@
 package session
 
 import (
-	"bufio"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/connfile"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
-	"github.com/shardline/shardline/internal/sys/sockowner"
-	"github.com/shardline/shardline/internal/sys/tcpio"
 )
 
 const (
-	minBackoff = 50 * time.Millisecond
-	maxBackoff = 2 * time.Second
-	// A node gets minHandshake to answer, doubling with each one that fails to.
+	// A node gets minHandshake to answer, and two to three times as long after each one that fails to.
 	minHandshake = 500 * time.Millisecond
 	maxHandshake = 16 * time.Second
 	// learnedAddrs bounds the addresses kept beside the given ones.
@@ -71,7 +61,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				refusals++
 				tokenRefused = tokenRefused || errors.Is(err, &errcode.Error{Code: errcode.Unauthorized}) && !errors.Is(err, errUntrusted)
 			case errors.Is(err, context.DeadlineExceeded):
-				handshake = min(2*handshake, maxHandshake)
+				handshake = min(2*handshake+rand.N(handshake), maxHandshake)
 			}
 			if last == nil || ctx.Err() == nil {
 				last = err
@@ -124,9 +114,7 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 		hello.Machine = machineName()
 	}
 
-	attempt, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	conn, welcome, err := s.open(attempt, addr, &hello)
+	conn, welcome, err := s.open(ctx, addr, &hello, timeout)
 
 	s.mu.Lock()
 	defer s.unlockAndFlushLater()
@@ -146,97 +134,6 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 		return nil, s.unreachable
 	}
 	return conn, nil
-}
-
-// hello is a greeting that commits the node to nothing.
-func (s *Session) hello() wire.Hello {
-	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id}
-	if s.bound {
-		hello.ClusterVersion = s.version
-	}
-	if !s.config.InProcess { // such a session serves other hosts' requests, and keeps them in the node's memory
-		hello.Host, hello.Process, hello.Resends, hello.Receipts = machineName(), uint32(os.Getpid()), true, true
-	}
-	if s.config.TLS != nil || s.config.InProcess {
-		hello.Token = s.config.Token
-	}
-	return hello
-}
-
-// open dials addr and exchanges greetings. A refusal comes with its Welcome.
-func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*connection, *wire.Welcome, error) {
-	dial := s.config.Dial
-	if dial == nil {
-		dial = s.dialTCP
-	}
-	began := now()
-	raw, err := dial(ctx, addr)
-	if err != nil {
-		return nil, nil, err
-	}
-	raw = tcpio.Wrap(raw)
-	conn := &connection{addr: addr, raw: raw, socket: raw}
-	conn.reader = bufio.NewReaderSize(conn, readBufferBytes)
-	if config := s.config.TLS; config != nil {
-		if config.ServerName == "" {
-			config = config.Clone()
-			config.ServerName, _, _ = net.SplitHostPort(addr)
-		}
-		conn.socket = tls.Client(raw, config)
-	}
-	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	welcome, err := conn.greet(hello)
-	if !keep() {
-		err = fmt.Errorf("no greeting: %w", ctx.Err())
-	}
-	if err != nil {
-		_ = raw.Close()
-		return nil, welcome, err
-	}
-	conn.roundTrip = now() - began
-	return conn, welcome, nil
-}
-
-// dialTCP refuses another user's program, unless a certificate is going to show whether it is a node.
-func (s *Session) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1} // the watchdog does that job
-	conn, err := dialer.DialContext(ctx, "tcp", addr)
-	if err != nil || s.config.TLS != nil || s.config.trustsLocalUsers {
-		return conn, err
-	}
-	if err = sockowner.RequireOwnListener(conn); err == nil {
-		return conn, nil
-	}
-	_ = conn.Close()
-	if errors.Is(err, sockowner.ErrOtherUser) {
-		return nil, errcode.New(errcode.Forbidden, "%v; use another port for a cluster of your own, a connection file for a shared one, or %s=1", err, trustVariable)
-	}
-	return nil, err
-}
-
-func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {
-	if _, err := c.socket.Write(wire.AppendFrame([]byte(wire.ClientPreamble), hello)); err != nil {
-		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
-			advice := errUntrusted
-			if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
-				advice = errExpired
-			}
-			return nil, fmt.Errorf("%w; %w", errcode.New(errcode.Unauthorized, "%v", err), advice)
-		}
-		return nil, err
-	}
-	var welcome wire.Welcome
-	body, err := wire.ReadFrame(c.reader, limits.FrameBytes)
-	if err == nil {
-		err = wire.Decode(body, &welcome)
-	}
-	switch {
-	case err != nil:
-		return nil, errcode.New(errcode.Unavailable, "no Shardline greeting (a node with TLS needs a connection file): %v", err)
-	case welcome.Code != "":
-		return &welcome, &errcode.Error{Code: errcode.Code(welcome.Code), Message: welcome.Message}
-	}
-	return &welcome, nil
 }
 
 // adopt makes conn the session's connection, or follows its redirect.
@@ -296,8 +193,3 @@ func (s *Session) prefer(addrs []string) {
 	s.learn(addrs)
 	s.addrs = slices.Concat(addrs, slices.DeleteFunc(s.addrs, func(a string) bool { return slices.Contains(addrs, a) }))
 }
-
-func nextBackoff(pause time.Duration) time.Duration { return min(max(2*pause, minBackoff), maxBackoff) }
-
-// jitter returns between half of pause and all of it.
-func jitter(pause time.Duration) time.Duration { return pause/2 + rand.N(pause/2+1) }

@@ -125,7 +125,9 @@ func TestMoveWithNowhereToGoStays(t *testing.T) {
 func TestLearnedAddresses(t *testing.T) {
 	for _, fixed := range []bool{false, true} {
 		inBubble(t, func(t *testing.T, all *nodes) {
-			all.answer(func(string) *wire.Welcome { return &wire.Welcome{Cluster: testCluster, Addrs: []string{"b:1"}} })
+			all.answer(func(string) *wire.Welcome {
+				return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster, Addrs: []string{"b:1"}}
+			})
 			s, err := Dial(t.Context(), Config{Addrs: []string{"a:1"}, Dial: all.dial, FixedAddrs: fixed})
 			require.NoError(t, err)
 			(<-all.accepted).crash()
@@ -145,7 +147,7 @@ func TestRedirectIsFollowedIfItCanBe(t *testing.T) {
 				if addr != "a:1" && !test.gatewaysUp {
 					return nil
 				}
-				return &wire.Welcome{Cluster: testCluster, Addrs: []string{"g1:1", "g2:1"}, Redirect: addr == "a:1"}
+				return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster, Addrs: []string{"g1:1", "g2:1"}, Redirect: addr == "a:1"}
 			})
 			s, err := Dial(t.Context(), Config{Addrs: []string{"a:1"}, Dial: all.dial, FixedAddrs: test.fixed})
 			require.NoError(t, err, name)
@@ -161,7 +163,7 @@ func TestAFullNodeNamesOthers(t *testing.T) {
 			if addr == "a:1" {
 				return &wire.Welcome{Code: string(errcode.Overloaded), Cluster: testCluster, Addrs: []string{"b:1"}}
 			}
-			return &wire.Welcome{Cluster: testCluster}
+			return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster}
 		})
 		s, err := Dial(t.Context(), Config{Addrs: []string{"a:1"}, Dial: all.dial})
 		require.NoError(t, err)
@@ -187,7 +189,9 @@ func TestNeverMovesToAnotherCluster(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
 		done := begin(t.Context(), s, out)
 		n.expect(wire.OpOut)
-		all.answer(func(string) *wire.Welcome { return &wire.Welcome{Cluster: testCluster + 1} })
+		all.answer(func(string) *wire.Welcome {
+			return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster + 1}
+		})
 		n.crash()
 		requireCode(t, errcode.OutcomeUnknown, (<-done).err)
 		require.ErrorContains(t, (<-begin(t.Context(), s, out)).err, "belongs to cluster 8")
@@ -217,7 +221,7 @@ func TestFollowsAConnectionFileToNewAddresses(t *testing.T) {
 	require.NoError(t, err)
 	script(t, config, func(t *testing.T, all *nodes, _ *Session, n *node) {
 		all.answer(func(addr string) *wire.Welcome {
-			return map[string]*wire.Welcome{"new:1": {Cluster: testCluster}}[addr]
+			return map[string]*wire.Welcome{"new:1": {ClusterVersion: wire.Version3, Cluster: testCluster}}[addr]
 		})
 		n.crash()
 		synctest.Wait()
@@ -331,4 +335,58 @@ func TestResolveOrder(t *testing.T) {
 
 	_, err := Config{}.Resolve(path + ".absent")
 	requireCode(t, errcode.Invalid, err)
+}
+
+func TestAClusterBelowVersion3IsRefused(t *testing.T) {
+	inBubble(t, func(t *testing.T, all *nodes) {
+		config := Config{Addrs: twoNodes.Addrs, Dial: all.dial}
+		all.answer(func(string) *wire.Welcome { return &wire.Welcome{Cluster: testCluster, ClusterVersion: wire.Version2} })
+		_, err := Dial(t.Context(), config)
+		requireCode(t, errcode.Version, err)
+		require.ErrorContains(t, err, "upgrade the cluster")
+
+		all.answer(func(string) *wire.Welcome {
+			return &wire.Welcome{Cluster: testCluster, ClusterVersion: wire.Version2, Shards: 1}
+		})
+		_, err = Dial(t.Context(), config)
+		requireCode(t, errcode.Unavailable, err)
+		require.ErrorContains(t, err, "remove those that are gone")
+
+		config.Operator = true
+		s, err := Dial(t.Context(), config)
+		require.NoError(t, err)
+		require.NoError(t, s.Close())
+	})
+}
+
+func TestPromptReconnectionsHaveABudget(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, _ *Session, n *node) {
+		pauseAfter := func(lasted time.Duration) time.Duration {
+			time.Sleep(lasted)
+			lost := time.Now()
+			n.crash()
+			n = <-all.accepted
+			return time.Since(lost)
+		}
+		const brief = maxBackoff + time.Millisecond
+		for range promptReconnects {
+			require.Zero(t, pauseAfter(brief))
+		}
+		require.NotZero(t, pauseAfter(brief))
+		require.Zero(t, pauseAfter(promptReconnectEvery))
+	})
+}
+
+func TestAClientThatIsHeldBackStaysForAsLongAsItHearsSo(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		n.change(func() { n.frozen = true })
+		begin(t.Context(), s, out)
+		n.expect(wire.OpOut)
+		for range 100 {
+			n.reply(&wire.Request{}, wire.Reply{Receipt: true})
+			time.Sleep(1500 * time.Millisecond)
+		}
+		require.Equal(t, 1, all.dialCount())
+		(<-all.accepted).expect(wire.OpOut)
+	})
 }

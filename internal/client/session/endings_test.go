@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-const manyClaims = limits.Slots + 1000
+const manyClaims = limits.Slots + limits.SpareSlots + 1000
 
 func holdManyClaims(t *testing.T, s *Session, n *node) (claims []wire.ClaimID) {
 	for secret := range uint64(manyClaims) {
@@ -22,6 +22,9 @@ func holdManyClaims(t *testing.T, s *Session, n *node) (claims []wire.ClaimID) {
 	done := begin(t.Context(), s, claim)
 	n.reply(n.expect(wire.OpClaim), wire.Reply{Claims: claims})
 	require.NoError(t, (<-done).err)
+	for synctest.Wait(); len(n.requests) > 0; {
+		require.True(t, n.expect(wire.OpPing).Check)
+	}
 	return claims
 }
 
@@ -77,48 +80,44 @@ func TestARefusedResendMayHaveRunBefore(t *testing.T) {
 	}
 }
 
-func TestANamedTakeThatWasResentTimesOutOnlyWhereEveryCopyEnds(t *testing.T) {
-	for version, code := range map[uint32]errcode.Code{wire.Version2: errcode.OutcomeUnknown, wire.Version3: errcode.Timeout} {
-		script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
-			take, timedOut := wire.Request{Op: wire.OpIn, Name: "a"}, wire.Reply{Code: string(errcode.Timeout), ClusterVersion: version}
-			done := begin(t.Context(), s, take)
-			n.reply(n.expect(wire.OpIn), timedOut)
-			requireCode(t, errcode.Timeout, (<-done).err)
+func TestANamedTakeThatWasResentTimesOut(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		take, timedOut := wire.Request{Op: wire.OpIn, Name: "a"}, wire.Reply{Code: string(errcode.Timeout)}
+		done := begin(t.Context(), s, take)
+		n.reply(n.expect(wire.OpIn), timedOut)
+		requireCode(t, errcode.Timeout, (<-done).err)
 
-			done = begin(t.Context(), s, take)
-			require.True(t, n.expect(wire.OpIn).Fresh)
-			n.crash()
-			n = <-all.accepted
-			resent := n.expect(wire.OpIn)
-			require.False(t, resent.Fresh)
-			n.reply(resent, timedOut)
-			requireCode(t, code, (<-done).err)
-		})
-	}
+		done = begin(t.Context(), s, take)
+		require.True(t, n.expect(wire.OpIn).Fresh)
+		n.crash()
+		n = <-all.accepted
+		resent := n.expect(wire.OpIn)
+		require.False(t, resent.Fresh)
+		n.reply(resent, timedOut)
+		requireCode(t, errcode.Timeout, (<-done).err)
+	})
 }
 
-func TestANamedTakeThatWasResentIsRefusedOnlyWhereEveryCopyEnds(t *testing.T) {
+func TestANamedTakeThatWasResentIsRefused(t *testing.T) {
 	for _, refusal := range []errcode.Code{errcode.DiskFull, errcode.Overloaded} {
-		for version, code := range map[uint32]errcode.Code{wire.Version2: errcode.OutcomeUnknown, wire.Version3: refusal} {
-			script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
-				take, refused := wire.Request{Op: wire.OpIn, Name: "a"}, wire.Reply{Code: string(refusal), Message: "no room", ClusterVersion: version}
-				done := begin(t.Context(), s, take)
-				n.reply(n.expect(wire.OpIn), refused)
-				requireCode(t, refusal, (<-done).err)
+		script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+			take, refused := wire.Request{Op: wire.OpIn, Name: "a"}, wire.Reply{Code: string(refusal), Message: "no room"}
+			done := begin(t.Context(), s, take)
+			n.reply(n.expect(wire.OpIn), refused)
+			requireCode(t, refusal, (<-done).err)
 
-				done = begin(t.Context(), s, take)
-				n.expect(wire.OpIn)
-				unnamed := begin(t.Context(), s, wire.Request{Op: wire.OpClaim})
-				n.expect(wire.OpClaim)
-				n.crash()
-				n = <-all.accepted
-				n.reply(n.expect(wire.OpIn), refused)
-				n.reply(n.expect(wire.OpClaim), refused)
-				err := (<-done).err
-				requireCode(t, code, err)
-				require.ErrorContains(t, err, "no room")
-				requireCode(t, refusal, (<-unnamed).err)
-			})
-		}
+			done = begin(t.Context(), s, take)
+			n.expect(wire.OpIn)
+			unnamed := begin(t.Context(), s, wire.Request{Op: wire.OpClaim})
+			n.expect(wire.OpClaim)
+			n.crash()
+			n = <-all.accepted
+			n.reply(n.expect(wire.OpIn), refused)
+			n.reply(n.expect(wire.OpClaim), refused)
+			err := (<-done).err
+			requireCode(t, refusal, err)
+			require.ErrorContains(t, err, "no room")
+			requireCode(t, refusal, (<-unnamed).err)
+		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -15,9 +14,6 @@ import (
 const (
 	// listSlot marks those pings, and listsAtOnce keeps other requests from waiting long behind them.
 	listSlot, listsAtOnce = 2, 16
-	listAgainAfter        = 500 * time.Millisecond
-	// mostInOldHello fills a frame, at 13 bytes each. Below cluster version 3 a node may know no other list.
-	mostInOldHello = limits.FrameBytes / 14
 )
 
 // claimLists is one connection's pings with claims. A node answers them in order.
@@ -30,12 +26,8 @@ type claimLists struct {
 
 // splitClaims returns the claims for a Hello, and the rest.
 func (s *Session) splitClaims() (first, rest []wire.ClaimID) {
-	most := wire.ListedClaims
-	if s.version < wire.Version3 {
-		most = mostInOldHello
-	}
 	all := slices.Collect(maps.Keys(s.claims))
-	most = min(most, len(all))
+	most := min(wire.ListedClaims, len(all))
 	return all[:most], all[most:]
 }
 
@@ -60,7 +52,7 @@ func (s *Session) hearOfList(reply *wire.Reply) {
 	l.unanswered = l.unanswered[1:]
 	if reply.Code != "" {
 		l.unsent = append(l.unsent, list)
-		time.AfterFunc(listAgainAfter, func() {
+		time.AfterFunc(jitter(retryPause), func() {
 			s.mu.Lock()
 			defer s.unlockAndFlushLater()
 			conn.sendLists()
@@ -78,7 +70,7 @@ func (s *Session) hearOfList(reply *wire.Reply) {
 func (s *Session) checkClaimsIfDue() {
 	l := &s.conn.lists
 	l.fewest = min(l.fewest, len(s.claims))
-	if len(s.claims) > 2*l.fewest+wire.ListedClaims && len(l.unsent)+len(l.unanswered) == 0 && s.version >= wire.Version3 {
+	if len(s.claims) > 2*l.fewest+wire.ListedClaims && len(l.unsent)+len(l.unanswered) == 0 {
 		l.fewest = len(s.claims)
 		s.listClaims(slices.Collect(maps.Keys(s.claims)), true)
 	}

@@ -16,7 +16,7 @@ const movedAtOnce = 16384
 func (s *Session) Move(ctx context.Context, request wire.Request, afterBatch func()) (moved int, err error) {
 	request.Op, request.Max = wire.OpMove, movedAtOnce
 	request.StopAtLoads = mayMoveNumbered(&request)
-	for err = s.Require(ctx, wire.Version2); err == nil; {
+	for err == nil {
 		var reply wire.Reply
 		if reply, err = s.Call(ctx, new(request)); reply.FromLoad {
 			request.StopAtLoads, err = false, s.bringNumbers(ctx, &request)

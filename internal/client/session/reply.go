@@ -2,7 +2,6 @@ package session
 
 import (
 	"bytes"
-	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -13,9 +12,6 @@ import (
 
 // replyBytes bounds a reply. Notes and a large cluster's status can outgrow a request.
 const replyBytes = 16 * limits.FrameBytes
-
-// putBackPause is the time between tries to put tuples back while there is no room for that.
-const putBackPause = 500 * time.Millisecond
 
 // readReplies serves conn until it fails.
 func (s *Session) readReplies(conn *connection) error {
@@ -45,6 +41,7 @@ func (s *Session) readReplies(conn *connection) error {
 }
 
 func (s *Session) receive(reply *wire.Reply) {
+	s.conn.isHeld = reply.Receipt
 	if reply.Receipt {
 		s.slack.renew(now())
 		return
@@ -116,13 +113,10 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	}
 	detached := request.Lease != nil && request.Lease.Detached
 	switch {
-	case c.putsBack && code == errcode.DiskFull:
-		s.sendAnew(c)
-		return
 	case request.Op == wire.OpUndo:
 		s.concludeUndo(c, reply)
 		return
-	case code == errcode.OutcomeUnknown && s.canUndo(c):
+	case code == errcode.OutcomeUnknown && c.canUndo():
 		s.abandonTake(c, reply.Err())
 		return
 	case c.orphan:
@@ -138,24 +132,15 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	}
 	c.reply = *reply
 	switch {
-	case leavesNameOpen(code) && c.sentOn != s.conn && s.version < wire.Version3 && isNamedTake(request):
-		s.end(c, outcomeUnknown(cmp.Or(c.cause, reply.Err()))) // Such a cluster does not end the copy at the earlier node.
 	case code == errcode.Timeout && c.cause != nil:
 		s.end(c, TimedOut(c.cause))
 	case code == errcode.NoSpace && c.sentOn != s.conn && request.Op.OutlastsItsSpace():
 		s.end(c, wire.ErrDroppedMeanwhile)
 	case c.sentOn != s.conn && saysNothingOfEarlierCopy(request, code):
 		s.end(c, outcomeUnknown(reply.Err()))
-	case code == errcode.Invalid: // which is all that a node of release 0.1 can say of a range
-		s.end(c, cmp.Or(request.CheckVersion(s.version), reply.Err()))
 	default:
 		s.end(c, reply.Err())
 	}
-}
-
-// leavesNameOpen reports whether a named request can still run after a reply with this code.
-func leavesNameOpen(code errcode.Code) bool {
-	return code == errcode.Timeout || code == errcode.DiskFull || code == errcode.Overloaded
 }
 
 // saysNothingOfEarlierCopy reports whether a node refuses a change with this code before it looks for a copy that has already run.
@@ -172,7 +157,7 @@ func (s *Session) handBack(c *call, reply *wire.Reply, detached bool) {
 	request := c.request
 	s.outstanding++ // so that Close does not see an idle session between the two steps
 	if len(reply.Tuples) > 0 && returnsTuples(&request) {
-		s.putBack(c, reply, 0)
+		s.startUndo(c, 0)
 	}
 	s.end(c, nil)
 	s.outstanding--
@@ -187,20 +172,6 @@ func (s *Session) handBack(c *call, reply *wire.Reply, detached bool) {
 		s.holdForRetry(request.Space, reply.Claims)
 	}
 	s.signalIfSettled()
-}
-
-// sendAnew repeats a refused call as a new request, after a pause.
-func (s *Session) sendAnew(c *call) {
-	c.seq++
-	seq := c.seq
-	c.request.Seq, c.sent = seq, false
-	time.AfterFunc(putBackPause, func() {
-		s.mu.Lock()
-		if c.busy && c.seq == seq && !c.sent {
-			s.send(c)
-		}
-		s.unlockAndFlushLater()
-	})
 }
 
 // hint is the latest Reply.Hint, good for one take. The node judges a claim's hint, so

@@ -12,6 +12,7 @@ package session
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/dial"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
@@ -40,7 +42,8 @@ type Session struct {
 	config Config
 	id     uint64
 	// stop ends reconnection.
-	stop context.CancelFunc
+	stop   context.CancelFunc
+	dialer dial.Dialer
 
 	mu      sync.Mutex
 	conn    *connection // nil while reconnecting
@@ -92,6 +95,10 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 			return nil, errcode.New(errcode.Invalid, "%v; an address is host:port", err)
 		}
 	}
+	if config.TLS != nil && config.TLS.ClientSessionCache == nil {
+		config.TLS = config.TLS.Clone()
+		config.TLS.ClientSessionCache = tls.NewLRUClientSessionCache(1) // Any node resumes another's handshake.
+	}
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails
 	s := &Session{
@@ -125,15 +132,10 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 
 // run reads replies and replaces failed connections for the session's whole life.
 func (s *Session) run(life context.Context, conn *connection) {
-	for pause := time.Duration(0); ; {
+	for budget := newReconnectBudget(); ; {
 		opened := now()
 		s.drop(conn, s.readReplies(conn))
-		// Reconnect at once, unless connections keep failing as soon as they are made.
-		if now()-opened > maxBackoff {
-			pause = 0
-		}
-		pace.Sleep(life, jitter(pause))
-		pause = nextBackoff(pause)
+		pace.Sleep(life, budget.pauseAfter(now()-opened))
 		var err error
 		if conn, err = s.connect(life); err != nil {
 			_ = s.shutDown(err) // each caller has been told

@@ -3,13 +3,11 @@ package session
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/undoid"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -17,8 +15,6 @@ import (
 // An unnamed take keeps its slot, and so its shard's record of the tuples, until its caller has them.
 // If the caller will not get them, the slot's next request is an OpUndo, which stores them again from that
 // record. Until the undo is answered, every error about the take has an ID that stands for the undo.
-//
-// A cluster before version 3 has no OpUndo. There, tuples that have arrived are written back with an out.
 
 // UndoPending is the error of a take that may have removed tuples which nobody has. Its code is OutcomeUnknown.
 type UndoPending struct {
@@ -39,9 +35,7 @@ func returnsTuples(r *wire.Request) bool {
 	return (r.Op == wire.OpIn || r.Op == wire.OpInp) && r.Name == "" && r.Area == wire.Waiting && !r.Discard
 }
 
-func (s *Session) canUndo(c *call) bool {
-	return s.version >= wire.Version3 && c.sent && returnsTuples(&c.request)
-}
+func (c *call) canUndo() bool { return c.sent && returnsTuples(&c.request) }
 
 // undoOf returns the request that undoes a take, but for its first `kept` tuples.
 func undoOf(take *wire.Request, kept int) *wire.Request {
@@ -52,11 +46,10 @@ func undoOf(take *wire.Request, kept int) *wire.Request {
 }
 
 // startUndo gives a take's slot to the request that undoes it, which no caller waits for yet.
-func (s *Session) startUndo(take *call, request *wire.Request) *call {
-	undo := &call{slot: take.slot, seq: take.seq + 1, request: *request, done: make(chan struct{}, 1), busy: true, orphan: true}
+func (s *Session) startUndo(take *call, kept int) *call {
+	// It counts as sent, so that it keeps its take's stamp.
+	undo := &call{slot: take.slot, seq: take.seq + 1, request: *undoOf(&take.request, kept), done: make(chan struct{}, 1), busy: true, sent: true, orphan: true}
 	undo.request.Slot, undo.request.Seq = undo.slot, undo.seq
-	undo.putsBack = request.Op == wire.OpOut
-	undo.sent = !undo.putsBack // so that an OpUndo keeps its take's stamp
 	s.slots[undo.slot] = undo
 	s.outstanding++
 	s.send(undo)
@@ -69,7 +62,7 @@ func (s *Session) undoPending(undo *wire.Request, cause error) error {
 
 // abandonTake ends an undecided take for its caller, and undoes it.
 func (s *Session) abandonTake(take *call, cause error) {
-	undo := s.startUndo(take, undoOf(&take.request, 0))
+	undo := s.startUndo(take, 0)
 	s.end(take, s.undoPending(&undo.request, cause))
 }
 
@@ -136,7 +129,7 @@ func (d *Delivery) Undo(ctx context.Context, kept int) error {
 		return nil
 	}
 	s.mu.Lock()
-	undo := s.putBack(d.take, &d.Reply, kept)
+	undo := s.startUndo(d.take, kept)
 	undo.orphan = false
 	if s.isShutDown {
 		s.end(undo, s.undecided(undo, s.err))
@@ -159,22 +152,7 @@ func (d *Delivery) Undo(ctx context.Context, kept int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.recycle(undo)
-	if errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) { // from an out
-		return nil
-	}
 	return err
-}
-
-// putBack starts the call that returns the tuples of a take's reply, but for the first `kept`.
-func (s *Session) putBack(take *call, reply *wire.Reply, kept int) *call {
-	if s.canUndo(take) {
-		return s.startUndo(take, undoOf(&take.request, kept))
-	}
-	taken := *reply
-	for range kept {
-		_, taken.Tuples = tuple.Cut(taken.Tuples)
-	}
-	return s.startUndo(take, &wire.Request{Op: wire.OpOut, Space: take.request.Space, Tuples: taken.WriteBack()})
 }
 
 // concludeUndo applies an undo's final reply.
@@ -183,7 +161,7 @@ func (s *Session) concludeUndo(undo *call, reply *wire.Reply) {
 	case "", errcode.NoSpace:
 		s.end(undo, nil)
 	case errcode.Overloaded:
-		time.AfterFunc(putBackPause, func() {
+		time.AfterFunc(jitter(retryPause), func() {
 			s.mu.Lock()
 			defer s.unlockAndFlushLater()
 			if undo.busy && undo.request.Op == wire.OpUndo {
@@ -210,7 +188,7 @@ func (s *Session) undecided(c *call, cause error) error {
 // abandonTakes undoes every undecided take, and reports whether there was one.
 func (s *Session) abandonTakes() (some bool) {
 	for _, c := range s.slots {
-		if c.busy && s.canUndo(c) {
+		if c.busy && c.canUndo() {
 			s.abandonTake(c, s.err)
 			some = true
 		}
@@ -231,7 +209,7 @@ func (s *Session) undoUndecidedTakes() bool {
 
 // acknowledgeHauls tells the cluster, for a session that is closing, that its last large takes will not be undone.
 func (s *Session) acknowledgeHauls() {
-	if s.conn == nil || s.version < wire.Version3 {
+	if s.conn == nil {
 		return
 	}
 	s.free = slices.DeleteFunc(s.free, func(c *call) bool {

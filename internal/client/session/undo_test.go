@@ -4,25 +4,14 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/undoid"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
-
-// scriptInVersion3 is script on a cluster that can undo takes.
-func scriptInVersion3(t *testing.T, test func(t *testing.T, all *nodes, s *Session, n *node)) {
-	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
-		n.reply(&wire.Request{}, wire.Reply{ClusterVersion: wire.Version3})
-		synctest.Wait()
-		test(t, all, s, n)
-	})
-}
 
 func (n *node) expectUndoOf(take *wire.Request, kept uint32) *wire.Request {
 	n.t.Helper()
@@ -54,7 +43,7 @@ func deliver(t *testing.T, s *Session, n *node, reply wire.Reply) (*Delivery, *w
 }
 
 func TestAnUnknownTakeIsUndoneAndItsLateResultIgnored(t *testing.T) {
-	scriptInVersion3(t, func(t *testing.T, all *nodes, s *Session, n *node) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
 		request := take
 		request.Attempt = &wire.Attempt{Number: 2, Shard: 3}
 		cancel, done := giveUp(t, s, n, request)
@@ -79,7 +68,7 @@ func TestAnUnknownTakeIsUndoneAndItsLateResultIgnored(t *testing.T) {
 }
 
 func TestACloseUndoesItsUndecidedTakesAndNamesThem(t *testing.T) {
-	scriptInVersion3(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		done := begin(t.Context(), s, take)
 		sent := n.expect(wire.OpIn)
 		err := s.Close()
@@ -91,7 +80,7 @@ func TestACloseUndoesItsUndecidedTakesAndNamesThem(t *testing.T) {
 }
 
 func TestADeliveryKeepsItsSlotUntilItIsUndone(t *testing.T) {
-	scriptInVersion3(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		d, sent := deliver(t, s, n, wire.Reply{Tuples: []byte("prizes"), Count: 3})
 		other, next := deliver(t, s, n, won)
 		require.NotEqual(t, sent.Slot, next.Slot)
@@ -109,37 +98,19 @@ func TestADeliveryKeepsItsSlotUntilItIsUndone(t *testing.T) {
 	})
 }
 
-func TestADeliveryIsWrittenBackBeforeVersion3(t *testing.T) {
+func TestADiscardingTakeIsNeverPutBack(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
-		first, _ := tuple.Append(nil, 1)
-		both, _ := tuple.Append(first, 2)
-		d, _ := deliver(t, s, n, wire.Reply{Tuples: both, Count: 2})
-		undone := make(chan error)
-		go func() { undone <- d.Undo(t.Context(), 1) }()
-		back := n.expect(wire.OpOut)
-		require.Equal(t, both[len(first):], back.Tuples)
-		n.reply(back, wire.Reply{})
-		require.NoError(t, <-undone)
+		discard := take
+		discard.Discard = true
+		cancel, done := giveUp(t, s, n, discard)
+		requireCode(t, errcode.OutcomeUnknown, (<-done).err)
+		n.reply(cancel, won)
+		n.expectNothing()
 	})
 }
 
-func TestADiscardingTakeIsNeverPutBack(t *testing.T) {
-	for _, run := range []func(*testing.T, func(*testing.T, *nodes, *Session, *node)){
-		scriptInVersion3, func(t *testing.T, test func(*testing.T, *nodes, *Session, *node)) { script(t, twoNodes, test) },
-	} {
-		run(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
-			discard := take
-			discard.Discard = true
-			cancel, done := giveUp(t, s, n, discard)
-			requireCode(t, errcode.OutcomeUnknown, (<-done).err)
-			n.reply(cancel, won)
-			n.expectNothing()
-		})
-	}
-}
-
 func TestATakeThatItsNodeCallsUnknownIsUndone(t *testing.T) {
-	scriptInVersion3(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		done := begin(t.Context(), s, take)
 		sent := n.expect(wire.OpIn)
 		n.reply(sent, wire.Reply{Code: string(errcode.OutcomeUnknown)})
@@ -148,7 +119,7 @@ func TestATakeThatItsNodeCallsUnknownIsUndone(t *testing.T) {
 }
 
 func TestACloseAcknowledgesALargeTake(t *testing.T) {
-	scriptInVersion3(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		d, sent := deliver(t, s, n, wire.Reply{Tuples: make([]byte, wire.LargeHaulBytes), Count: 1})
 		d.Keep()
 		closed := make(chan error)

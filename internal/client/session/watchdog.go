@@ -22,6 +22,8 @@ const (
 	idlePingEvery = 30 * time.Second
 	// pongWait is how long a pinged node may stay silent, before slack.
 	pongWait = 400 * time.Millisecond
+	// heldWait is added while the node's last word was a receipt. It has said that it is behind, so its next may be late.
+	heldWait = time.Second
 	// slowLinkPerByte allows for requests that are queued ahead of the ping: 4 MB/s.
 	slowLinkPerByte = 250 * time.Nanosecond
 	// lastChance is the least that the reader gets to collect a pong that has arrived.
@@ -62,6 +64,8 @@ type watchdog struct {
 	roundTrip time.Duration
 	// answeredAt is heardAt as of the last whole frame other than a receipt.
 	answeredAt time.Duration
+	// isHeld is set if the last frame was a receipt.
+	isHeld bool
 }
 
 func (w *watchdog) isDistant() bool { return w.roundTrip > pingAfter }
@@ -119,6 +123,9 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
 	if conn.isDistant() {
 		deadline += 2 * conn.roundTrip
+	}
+	if conn.isHeld {
+		deadline += heldWait
 	}
 	if s.idle() && len(s.claims) == 0 {
 		deadline += maxSlack // nothing is at stake

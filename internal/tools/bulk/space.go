@@ -59,7 +59,7 @@ func (s Space) Scan(ctx context.Context, area wire.Area, pattern []byte) iter.Se
 // RemoveAll takes and discards matches until there is none, and counts them. With the waiting ones go the
 // delayed ones, and those go first, so that none escapes by falling due.
 func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (removed uint64, err error) {
-	if area == wire.Waiting && s.Session.ClusterVersion() >= wire.Version2 {
+	if area == wire.Waiting {
 		if removed, err = s.RemoveAll(ctx, wire.Delayed, pattern); err != nil {
 			return removed, err
 		}

@@ -16,11 +16,19 @@ import (
 	"github.com/shardline/shardline/internal/tools/bulk"
 )
 
+func logToStderr(message string) { fmt.Fprintln(os.Stderr, "shardline:", message) }
+
+// connecting is waiting, but always sets a deadline. Without one, the library would give up after a few seconds.
+func (f *clientFlags) connecting(ctx context.Context) (context.Context, context.CancelFunc) {
+	const century = 100 * 365 * 24 * time.Hour
+	return context.WithTimeout(ctx, cmp.Or(f.timeout, century))
+}
+
 // connect uses the client flags. The caller closes the client.
 func (f *clientFlags) connect(ctx context.Context) (*shardline.Client, error) {
-	ctx, cancel := f.waiting(ctx)
+	ctx, cancel := f.connecting(ctx)
 	defer cancel()
-	return shardline.Connect(ctx, f.addrs, shardline.WithLog(func(message string) { fmt.Fprintln(os.Stderr, "shardline:", message) }),
+	return shardline.Connect(ctx, f.addrs, shardline.WithLog(logToStderr),
 		shardline.WithSpace(cmp.Or(f.space, admin.DefaultSpace)), shardline.WithToken(f.token), shardline.WithCredentials(f.credentials))
 }
 
@@ -31,7 +39,7 @@ type deadline func(context.Context) (context.Context, context.CancelFunc)
 func (f *clientFlags) withClient(cmd *cobra.Command, limit deadline, do func(context.Context, *shardline.Client) error) error {
 	ctx, cancel := limit(cmd.Context())
 	defer cancel()
-	client, err := f.connect(cmd.Context())
+	client, err := f.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -46,18 +54,13 @@ type caller func(context.Context, wire.Request) (wire.Reply, error)
 func (f *clientFlags) withCaller(cmd *cobra.Command, limit deadline, do func(context.Context, caller) error) error {
 	ctx, cancel := limit(cmd.Context())
 	defer cancel()
-	return f.withSession(cmd, func(_ context.Context, space bulk.Space) error {
+	return f.withSessionBy(ctx, cmd, func(_ context.Context, space bulk.Space) error {
 		id, err := space.Session.SpaceID(ctx, cmp.Or(f.space, admin.DefaultSpace))
 		if err != nil {
 			return err
 		}
 		return do(ctx, func(ctx context.Context, request wire.Request) (wire.Reply, error) {
 			request.Space = id
-			if wire.StartsWithSchedule(request.Tuples) {
-				if err := space.Session.Require(ctx, wire.Version2); err != nil {
-					return wire.Reply{}, err
-				}
-			}
 			return space.Session.Call(ctx, &request)
 		})
 	})
@@ -68,7 +71,13 @@ const defaultMaxWait = 2 * time.Minute
 
 // withSpace connects for a command that moves batches. There, --timeout bounds each request.
 func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
-	return f.withSession(cmd, func(ctx context.Context, space bulk.Space) (err error) {
+	connectBy, cancel := context.WithTimeout(cmd.Context(), cmp.Or(f.timeout, defaultMaxWait))
+	defer cancel()
+	return f.withSpaceBy(connectBy, cmd, do)
+}
+
+func (f *clientFlags) withSpaceBy(connectBy context.Context, cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
+	return f.withSessionBy(connectBy, cmd, func(ctx context.Context, space bulk.Space) (err error) {
 		looking, cancel := f.bounded(ctx)
 		defer cancel()
 		if space.ID, err = space.Session.SpaceID(looking, cmp.Or(f.space, admin.DefaultSpace)); err != nil {
@@ -78,9 +87,14 @@ func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bul
 	})
 }
 
-// withSession is withSpace with no space looked up.
+// withSession connects within the usual limit, and looks up no space.
 func (f *clientFlags) withSession(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
 	return f.withConfig(cmd, session.Config{Addrs: f.addrs}, do)
+}
+
+// withSessionBy is withSession for a command whose limit is the end of ctx.
+func (f *clientFlags) withSessionBy(ctx context.Context, cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
+	return f.dial(ctx, cmd, session.Config{Addrs: f.addrs}, do)
 }
 
 // withOperator is withSession for the commands that also work while the cluster is being restored.
@@ -89,12 +103,19 @@ func (f *clientFlags) withOperator(cmd *cobra.Command, do func(context.Context, 
 }
 
 func (f *clientFlags) withConfig(cmd *cobra.Command, config session.Config, do func(context.Context, bulk.Space) error) error {
-	config.Token = f.token
+	ctx, cancel := f.bounded(cmd.Context())
+	defer cancel()
+	return f.dial(ctx, cmd, config, do)
+}
+
+// dial connects before ctx ends, and runs do for as long as that takes.
+func (f *clientFlags) dial(ctx context.Context, cmd *cobra.Command, config session.Config, do func(context.Context, bulk.Space) error) error {
+	config.Token, config.Log = f.token, logToStderr
 	config, err := config.Resolve(f.credentials)
 	if err != nil {
 		return err
 	}
-	dialing, cancel := f.waiting(cmd.Context())
+	dialing, cancel := f.connecting(ctx)
 	defer cancel()
 	space := bulk.Space{MaxWait: cmp.Or(f.timeout, defaultMaxWait)}
 	if space.Session, err = session.Dial(dialing, config); err != nil {

@@ -20,7 +20,9 @@ const explainAfter = 5 * time.Second
 // load, and tuples of other types. For a worker that has ended, tuples of other names count
 // too. It is only a hint, so it keeps its own errors.
 func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern, ended bool) {
-	_ = f.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
+	connectBy, cancel := context.WithTimeout(cmd.Context(), explainAfter)
+	defer cancel()
+	_ = f.withSpaceBy(connectBy, cmd, func(ctx context.Context, space bulk.Space) error {
 		ctx, cancel := context.WithTimeout(ctx, bagsWait)
 		defer cancel()
 		pending, _ := loader.ListPending(ctx, space)

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"os"
 	"os/signal"
@@ -43,16 +42,11 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 		cmd.SetContext(holdEndingSignals(cmd.Context()))
 		ctx, cancel := flags.deadlineOf(op)(cmd.Context())
 		defer cancel()
-		return flags.withSession(cmd, func(_ context.Context, space bulk.Space) (err error) {
+		return flags.withSessionBy(ctx, cmd, func(_ context.Context, space bulk.Space) (err error) {
 			t := &take{cmd: cmd, flags: flags, session: space.Session}
 			t.request = wire.Request{Op: op, Pattern: pattern.Encoded, Max: uint32(min(*most, limits.BatchTuples)), Name: *id}
 			if t.request.Space, err = t.session.SpaceID(ctx, cmp.Or(flags.space, admin.DefaultSpace)); err != nil {
 				return err
-			}
-			// Before version 3, only a name lets a take that is cut off be asked for its tuple later. An
-			// open one gets none by default, because it would then also depend on the name's shard.
-			if _, directed := pattern.Signature(); directed && *id == "" && t.session.ClusterVersion() < wire.Version3 {
-				t.request.Name, t.hasOwnName = "take-"+rand.Text(), true
 			}
 			return t.run(ctx)
 		})

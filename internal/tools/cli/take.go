@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,8 +22,6 @@ type take struct {
 	flags   *clientFlags
 	session *session.Session
 	request wire.Request
-	// hasOwnName is set if the request's name is not the user's.
-	hasOwnName bool
 }
 
 func (t *take) run(ctx context.Context) error {
@@ -44,9 +41,6 @@ func (t *take) run(ctx context.Context) error {
 	defer cancel()
 	if err != nil {
 		return t.putBackUnwritten(ctx, taken, out, err)
-	}
-	if t.hasOwnName && len(taken.Tuples) > acknowledgedBytes {
-		t.acknowledge(ctx)
 	}
 	return nil
 }
@@ -71,7 +65,7 @@ func (t *take) putBackUnwritten(ctx context.Context, taken *session.Delivery, ou
 		cause = fmt.Errorf("%w; this tuple was written only in part: %s", cause, t.flags.appendTuple(nil, rest))
 		_, rest = tuple.Cut(rest)
 	}
-	err := t.putBack(ctx, taken, kept, rest)
+	err := putBack(ctx, taken, kept)
 	_, isPending := errors.AsType[*session.UndoPending](err)
 	switch {
 	case err == nil && kept == 0:
@@ -89,29 +83,11 @@ func (t *take) putBackUnwritten(ctx context.Context, taken *session.Delivery, ou
 
 var errNamedTake = errors.New("a take with an --id keeps its tuples for its repeat")
 
-func (t *take) putBack(ctx context.Context, taken *session.Delivery, kept int, rest []byte) error {
-	switch {
-	case taken.CanUndo():
-		return taken.Undo(ctx, kept)
-	case t.hasOwnName:
-		unwritten := wire.Reply{Tuples: rest, Priority: taken.Priority}
-		_, err := t.session.Call(ctx, &wire.Request{Op: wire.OpOut, Space: t.request.Space, Tuples: unwritten.WriteBack()})
-		return err
-	default:
+func putBack(ctx context.Context, taken *session.Delivery, kept int) error {
+	if !taken.CanUndo() {
 		return errNamedTake
 	}
-}
-
-// acknowledgedBytes is about the size of the record that an acknowledged take leaves. Smaller tuples may as well stay.
-const acknowledgedBytes = 64
-
-// acknowledge frees the cluster's copy of tuples that have been printed. If it fails, that costs only disk.
-func (t *take) acknowledge(ctx context.Context) {
-	const maxWait = time.Second
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
-	defer cancel()
-	t.request.Op = wire.OpAcknowledge
-	_, _ = t.session.Call(ctx, &t.request)
+	return taken.Undo(ctx, kept)
 }
 
 // lineCounter counts the whole lines that a writer has accepted.

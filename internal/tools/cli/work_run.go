@@ -46,25 +46,30 @@ func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config) error {
 	defer drain()
 	pattern := c.Loop.Stages[len(c.Loop.Stages)-1]
 	stopExplaining := flags.explainLater(cmd, pattern)
-	return flags.withClient(cmd, untilHangUp, func(ctx context.Context, client *shardline.Client) error {
-		c.Loop.Drain = draining.Done()
-		totals, err := worker.Run(ctx, client, c)
-		stopExplaining()
-		switch {
-		case errors.Is(err, shardline.ErrNoJobs):
-			flags.explain(cmd, pattern, true)
-			return exitError{exitNoMatch, err}
-		case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, shardline.ErrJobsLeft):
-			err = exitError{exitFailed, err}
-		case errors.Is(err, loop.ErrDrained) && c.Loop.UntilDone:
-			err = exitError{exitNoAnswer, errors.New("stopped before the campaign was done")}
-		case errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit):
-			err = nil
-		case err == nil && ctx.Err() == nil:
-			_, _ = countParked(ctx, cmd, client, pattern) // the totals below have this worker's share
-		}
-		return reportWork(cmd, flags, totals, withParkedExit(err))
-	})
+	ctx, cancel := untilHangUp(cmd.Context())
+	defer cancel()
+	c.Loop.Drain = draining.Done()
+	var totals worker.Totals
+	client, err := flags.connectUnlessDrained(ctx, draining)
+	if err == nil {
+		defer func() { _ = client.Close() }() // each call has reported its own outcome
+		totals, err = worker.Run(ctx, client, c)
+	}
+	stopExplaining()
+	switch {
+	case errors.Is(err, shardline.ErrNoJobs):
+		flags.explain(cmd, pattern, true)
+		return exitError{exitNoMatch, err}
+	case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, shardline.ErrJobsLeft):
+		err = exitError{exitFailed, err}
+	case errors.Is(err, loop.ErrDrained) && c.Loop.UntilDone:
+		err = exitError{exitNoAnswer, errors.New("stopped before the campaign was done")}
+	case errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit):
+		err = nil
+	case err == nil && ctx.Err() == nil:
+		_, _ = countParked(ctx, cmd, client, pattern) // the totals below have this worker's share
+	}
+	return reportWork(cmd, flags, totals, withParkedExit(err))
 }
 
 func reportWork(cmd *cobra.Command, flags *clientFlags, totals worker.Totals, err error) error {
@@ -93,7 +98,9 @@ func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, 
 	var totals worker.Totals
 	var client *shardline.Client
 	if ctx, err = c.Launcher.Start(ctx, drain); err == nil {
-		client, err = flags.connectThroughOutage(ctx, draining)
+		patient := *flags
+		patient.timeout = 0 // The addresses are right, since the launcher has used them.
+		client, err = patient.connectUnlessDrained(ctx, draining)
 	}
 	if err == nil {
 		totals, err = worker.Run(ctx, client, c)
@@ -103,19 +110,14 @@ func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, 
 	return nil
 }
 
-// connectThroughOutage is for addresses that are known to be right, since a launcher has used them.
-func (f clientFlags) connectThroughOutage(ctx, draining context.Context) (*shardline.Client, error) {
+// connectUnlessDrained is connect for a worker, which may be told to stop while it waits out an outage.
+func (f *clientFlags) connectUnlessDrained(ctx, draining context.Context) (*shardline.Client, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(draining, cancel)()
-	f.timeout = 0
-	for {
-		client, err := f.connect(ctx)
-		switch {
-		case err != nil && ctx.Err() != nil:
-			return nil, loop.ErrDrained
-		case !errors.Is(err, shardline.ErrUnavailable):
-			return client, err
-		}
+	client, err := f.connect(ctx)
+	if err != nil && ctx.Err() != nil {
+		return nil, loop.ErrDrained
 	}
+	return client, err
 }

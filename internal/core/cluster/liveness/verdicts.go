@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Each node times round trips to its peers, and tells a peer if those to it have grown several times as much as those
@@ -47,7 +46,7 @@ func (ps *Peers) SlowPeers() (count int) {
 
 // timePeers is called with each heartbeat. An idle node has nobody to hold up, and times nothing.
 func (ps *Peers) timePeers() {
-	if ps.node.Quiet() || ps.state.ClusterVersion < wire.Version2 || len(ps.watched) < 2 {
+	if ps.node.Quiet() || len(ps.watched) < 2 {
 		return
 	}
 	h, now := &ps.health, ps.env.Now()

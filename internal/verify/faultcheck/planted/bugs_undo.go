@@ -10,7 +10,7 @@ var inAbandonedTakes = goTest{"./internal/verify/sim", "TestSimulation", "an aba
 var undoBugs = []Bug{
 	{
 		Name:   "library-forgets-an-undecided-take",
-		edits:  []edit{{"internal/client/session/undo.go", "undoOf(&take.request, 0))", "undoOf(&take.request, 1))"}},
+		edits:  []edit{{"internal/client/session/undo.go", "s.startUndo(take, 0)", "s.startUndo(take, 1)"}},
 		faults: "delay", flags: abandonsOnly, breaks: []verdict.Promise{verdict.Durable, verdict.Live},
 	},
 	{

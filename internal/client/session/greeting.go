@@ -1,0 +1,149 @@
+package session
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/sockowner"
+	"github.com/shardline/shardline/internal/sys/tcpio"
+)
+
+// welcomeWait is the further time that a node gets once its TLS handshake has shown that it is alive.
+const welcomeWait = 2 * time.Second
+
+// hello is a greeting that commits the node to nothing.
+func (s *Session) hello() wire.Hello {
+	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id}
+	if s.bound {
+		hello.ClusterVersion = s.version
+	}
+	if !s.config.InProcess { // such a session serves other hosts' requests, and keeps them in the node's memory
+		hello.Host, hello.Process, hello.Resends, hello.Receipts = machineName(), uint32(os.Getpid()), true, true
+	}
+	if s.config.TLS != nil || s.config.InProcess {
+		hello.Token = s.config.Token
+	}
+	return hello
+}
+
+// open dials addr and exchanges greetings, if the node answers within wait. A refusal comes with its Welcome.
+func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait time.Duration) (*connection, *wire.Welcome, error) {
+	attempt, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	dial := s.config.Dial
+	if dial == nil {
+		dial = s.dialTCP
+	}
+	began := now()
+	raw, err := dial(attempt, addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	raw = tcpio.Wrap(raw)
+	conn := &connection{addr: addr, raw: raw, socket: raw}
+	conn.reader = bufio.NewReaderSize(conn, readBufferBytes)
+	if s.config.TLS != nil {
+		if conn.socket, err = secure(attempt, raw, addr, s.config.TLS); err != nil {
+			_ = raw.Close()
+			return nil, nil, err
+		}
+		attempt, cancel = context.WithTimeout(ctx, max(wait, welcomeWait))
+		defer cancel()
+	}
+	keep := context.AfterFunc(attempt, func() { _ = raw.Close() })
+	welcome, err := conn.greet(hello)
+	if !keep() {
+		err = fmt.Errorf("no greeting: %w", attempt.Err())
+	} else if err == nil {
+		err = s.checkVersion(welcome)
+	}
+	if err != nil {
+		_ = raw.Close()
+		return nil, welcome, err
+	}
+	conn.roundTrip = now() - began
+	return conn, welcome, nil
+}
+
+// dialTCP refuses another user's program, unless a certificate is going to show whether it is a node.
+func (s *Session) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1} // the watchdog does that job
+	conn, err := s.dialer.Dial(ctx, dialer.DialContext, addr)
+	if err != nil || s.config.TLS != nil || s.config.trustsLocalUsers {
+		return conn, err
+	}
+	if err = sockowner.RequireOwnListener(conn); err == nil {
+		return conn, nil
+	}
+	_ = conn.Close()
+	if errors.Is(err, sockowner.ErrOtherUser) {
+		return nil, errcode.New(errcode.Forbidden, "%v; use another port for a cluster of your own, a connection file for a shared one, or %s=1", err, trustVariable)
+	}
+	return nil, err
+}
+
+func secure(ctx context.Context, raw net.Conn, addr string, config *tls.Config) (net.Conn, error) {
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	conn := tls.Client(raw, config)
+	err := conn.HandshakeContext(ctx)
+	if err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("no greeting: %w", ctx.Err())
+	}
+	return conn, explainBadCertificate(err)
+}
+
+func explainBadCertificate(err error) error {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		advice := errUntrusted
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+			advice = errExpired
+		}
+		return fmt.Errorf("%w; %w", errcode.New(errcode.Unauthorized, "%v", err), advice)
+	}
+	return err
+}
+
+func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {
+	if _, err := c.socket.Write(wire.AppendFrame([]byte(wire.ClientPreamble), hello)); err != nil {
+		return nil, explainBadCertificate(err) // Config.Dial may bring its own TLS.
+	}
+	var welcome wire.Welcome
+	body, err := wire.ReadFrame(c.reader, limits.FrameBytes)
+	if err == nil {
+		err = wire.Decode(body, &welcome)
+	}
+	switch {
+	case err != nil:
+		return nil, errcode.New(errcode.Unavailable, "no Shardline greeting (a node with TLS needs a connection file): %v", err)
+	case welcome.Code != "":
+		return &welcome, &errcode.Error{Code: errcode.Code(welcome.Code), Message: welcome.Message}
+	}
+	return &welcome, nil
+}
+
+// checkVersion refuses a cluster that cannot undo a take. An operator may still use one whose nodes are
+// recent, since it may be waiting for the removal of a member.
+func (s *Session) checkVersion(welcome *wire.Welcome) error {
+	switch {
+	case welcome.ClusterVersion >= wire.Version3:
+	case welcome.Shards == 0:
+		return errcode.New(errcode.Version, "this node runs release 0.1 or 0.2; upgrade the cluster, or use that release's library and commands")
+	case !s.config.Operator:
+		return errcode.New(errcode.Unavailable, "the cluster is still at version %d; start all its nodes with the new program, or remove those that are gone",
+			wire.OrVersion1(welcome.ClusterVersion))
+	}
+	return nil
+}
