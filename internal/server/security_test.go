@@ -97,7 +97,7 @@ func TestAWorkerCannotActAsAPeer(t *testing.T) {
 	noCertificate := f.tls.Clone()
 	noCertificate.NextProtos = []string{auth.PeerProtocol}
 
-	require.Equal(t, `{"version":1,"supports":4}`, answer(peerOf(f.folder)))
+	require.Equal(t, `{"version":1,"addr":"`+f.Addrs()[0]+`","supports":4}`, answer(peerOf(f.folder)))
 	require.Contains(t, answer(nil), "needs TLS")
 	require.Contains(t, answer(f.tls), "a node's certificate")
 	require.Equal(t, "hung up", answer(noCertificate))
@@ -207,4 +207,23 @@ func TestCertificatesRenewWithoutClosingAnything(t *testing.T) {
 	require.NoError(t, os.WriteFile(f.folder.Path(auth.NodeFile), []byte("half a file"), 0o600))
 	f.eventually(func() bool { return strings.Contains(f.log(0), "keeping the old credentials") })
 	f.roundTrip(f.connect())
+}
+
+func TestAHandshakeIsResumedAtAnyNodeButProvesNoToken(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 3)
+	config := f.tls.Clone()
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	greet := func(node int, token string) (code string, didResume bool) {
+		c := f.dial(node, config).greet(hello(token, 1))
+		return c.welcome.Code, c.Conn.(*tls.Conn).ConnectionState().DidResume
+	}
+	for node := range 3 {
+		code, didResume := greet(node, f.token)
+		require.Empty(t, code)
+		require.Equal(t, node > 0, didResume)
+	}
+	code, didResume := greet(0, "")
+	require.True(t, didResume)
+	require.EqualValues(t, errcode.Unauthorized, code)
 }

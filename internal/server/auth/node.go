@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -79,5 +81,18 @@ func LoadNode(path string) (*Node, error) {
 	n.ForPeers.ClientAuth, n.ForPeers.ClientCAs = tls.RequireAndVerifyClientCert, roots
 	n.ToPeers = n.ForPeers.Clone()
 	n.ToPeers.RootCAs, n.ToPeers.ServerName = roots, connfile.ServerName
-	return n, nil
+	return n, resumeClients(n.ForClients, file.Key)
+}
+
+// resumeClients lets a client resume its handshake at any node with the same certificate, so a renewal ends all tickets.
+// A ticket stands only for the check of the certificate. Each connection still agrees on new keys, and shows its token.
+func resumeClients(config *tls.Config, nodeKey string) error {
+	const size = 32
+	key, err := hkdf.Key(sha256.New, []byte(nodeKey), config.Certificates[0].Leaf.Raw, "shardline session tickets", size)
+	if err != nil {
+		return err
+	}
+	config.SessionTicketsDisabled = false
+	config.SetSessionTicketKeys([][size]byte{[size]byte(key)})
+	return nil
 }

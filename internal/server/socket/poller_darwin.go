@@ -42,3 +42,6 @@ const CanPoll = false
 
 // Sleep pauses between Polls.
 func Sleep(d time.Duration) { time.Sleep(d) }
+
+// NoteUnread does nothing, since every connection has a reader of its own.
+func (p *Poller) NoteUnread() {}

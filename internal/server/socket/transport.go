@@ -42,6 +42,7 @@ type transport struct {
 	budget      *Budget // nil while writes block
 
 	closed       atomic.Bool
+	isPaused     atomic.Bool
 	backlogBytes atomic.Int64
 	awaitsReader atomic.Bool // see Conn.AwaitReader
 
@@ -276,6 +277,7 @@ func (t *transport) addPauses(n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.pauses += n
+	t.isPaused.Store(t.pauses > 0)
 	t.resumed.Broadcast()
 	if t.polled != nil && !t.closed.Load() {
 		t.polled.watch(t.pauses == 0)

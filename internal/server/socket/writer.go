@@ -212,6 +212,10 @@ func (w *Writer) flush(b *batch) {
 
 func (w *Writer) write(c *Conn) {
 	const keptPieces = 64
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.writes.Add(1)
+	c.isUnanswered.Store(false)
 	for rest := c.pieces; len(rest) > 0; {
 		var data []byte
 		data, rest = w.join(rest)

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/server/socket"
+)
+
+// A client leaves a node that has been silent for about 0.6 s, and sends all its requests again to the next. If the
+// node was only holding it back, that adds to the overload. So a client that has been left waiting gets receipts.
+// They come from outside the loop, however long its turns are, and end when it is stuck.
+
+const (
+	reassureSweep = 100 * time.Millisecond
+	// A client gets a receipt at the waitingSweeps'th sweep in a row that finds it waiting.
+	waitingSweeps = 3
+)
+
+var receiptFrame = wire.AppendFrame(nil, &wire.Reply{Receipt: true})
+
+// reassurer sends those receipts. Any goroutine may use it.
+type reassurer struct {
+	isStuck func() bool
+	pollers []*socket.Poller
+
+	mu      sync.Mutex
+	waiters []waiter
+}
+
+type waiter struct {
+	conn   *socket.Conn
+	writes uint32
+	sweeps int32
+}
+
+// add watches a connection until it closes.
+func (r *reassurer) add(conn *socket.Conn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.waiters = append(r.waiters, waiter{conn: conn}); len(r.waiters) == 1 {
+		time.AfterFunc(reassureSweep, r.sweep)
+	}
+}
+
+func (r *reassurer) sweep() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool { return w.conn.IsClosed() })
+	if len(r.waiters) > 0 {
+		time.AfterFunc(reassureSweep, r.sweep)
+	}
+	r.checkAll()
+}
+
+func (r *reassurer) checkAll() {
+	if r.isStuck() {
+		return
+	}
+	for _, p := range r.pollers {
+		p.NoteUnread()
+	}
+	for i := range r.waiters {
+		r.waiters[i].check()
+	}
+}
+
+func (w *waiter) check() {
+	if writes := w.conn.Writes(); writes != w.writes {
+		w.writes, w.sweeps = writes, 0
+	} else if w.sweeps > 0 || w.conn.IsUnanswered() {
+		w.sweeps++
+	}
+	if w.sweeps == waitingSweeps {
+		w.sweeps = 0
+		w.conn.Interject(receiptFrame)
+	}
+}
