@@ -1,5 +1,8 @@
 # A worker's exit code: what counts as evidence
 
+Release 0.4 deleted the verdict that this entry describes, and took the option "fail whenever a job is parked" below, with a flag to allow such jobs. Rejecting that option had been the wrong guess:
+the verdict [was wrong both ways](bugs/293-last-jobs.md), and took about 400 lines. The marks and the rules for a failure's cost remain, since they save tries.
+
 The verdict at a campaign's end had been patched three times: an allowance of 7 jobs (bug 30), counts in parked jobs' errors (244), and counts to subtract from those (245).
 Counts are tied to no job, so they outlived their batch (281, 286), died with their worker (294), and were too small to add up (292, 293).
 
@@ -73,7 +76,7 @@ These are the wrong verdicts in 40 campaigns, before and after. A broken campaig
 | 128 × 1, 400 | 21, 8 | 6, 3 | 3, 2 | 0, 5 | 0, 0 |
 | 128 × 1, 1,300 | 24, 4 | 8, 4 | 12, 12 | 0, 3 | 1, 1 |
 
-The last two columns are the price, and [it cannot be avoided](open/293-last-jobs.md). With 1% of the jobs bad, no campaign of the ten shapes that were tried had a false error.
+The last two columns are the price, and [it cannot be avoided](bugs/293-last-jobs.md). With 1% of the jobs bad, no campaign of the ten shapes that were tried had a false error.
 
 | Also tried | Why not |
 |---|---|

@@ -6,6 +6,7 @@ import shardline
 from shardline._jobs.results import Results
 from shardline._transport import wire
 from shardline._transport.call import Call, ignore
+from support import for_each
 
 
 def test_a_wait_over_the_frame_limit_is_refused(space):
@@ -31,3 +32,18 @@ def test_updates_count_towards_the_size_of_a_finish():
     with pytest.raises(shardline.TooLarge):
         results.out("result", bytes(400_000))
     results.out("result", 1)
+
+
+def test_a_job_whose_finish_is_too_large_is_parked_and_its_loop_goes_on(space):
+    space.out_many(("job", i) for i in range(5))
+    with pytest.raises(shardline.Parked):
+        for_each(space, write_models_for_job_0, tries=2, keep_going=True)
+    assert [job.tuple for job in space.parked("job", int)] == [("job", 0)]
+    assert space.count("result", int).waiting == 4
+
+
+def write_models_for_job_0(job):
+    with job:
+        for part in range(0 if job.tuple[1] else 8):
+            job.update(shardline.set(("model", part, bytes), ("model", part, bytes(400_000))))
+        job.out("result", job.tuple[1])

@@ -1,13 +1,16 @@
 package cli_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestWait(t *testing.T) {
-	runAll(t, map[string]func(*shell){"parked jobs": parkedJobsFail, "misspelt": misspeltWait, "early": waitBeforeFirstJob, "part": waitForAPart})
+	runAll(t, map[string]func(*shell){
+		"parked jobs": parkedJobsFail, "allowed": badLastJobsAreAllowed, "misspelt": misspeltWait, "early": waitBeforeFirstJob, "part": waitForAPart,
+	})
 }
 
 // finishAndWait runs a campaign of one job, and checks that nothing holds up its wait.
@@ -28,6 +31,27 @@ func parkedJobsFail(s *shell) {
 	s.prints(`{"parked":7}`, "wait", pattern, "--allow-parked", "--json")
 	s.finishAndWait(`("later", 1)`)
 	s.fails(5, `7 of ("job", ?int)`, "wait", `("later", ?int)`, "--after", pattern)
+}
+
+// One worker holds 16 jobs, of which every other is bad, until a second has failed its last three in a row.
+func badLastJobsAreAllowed(s *shell) {
+	const pattern = `("job", ?int)`
+	s.start("out", "-").feed(numbered(`("job", %d)`+"\n", 0, 22)).exits(0)
+	program := s.script(`if [ $2 -ge 16 ]; then [ $2 -lt 19 ]; else until [ -e go ]; do sleep 0.1; done; exit $((1 - $2 % 2)); fi`)
+	work := func(slots string) *process {
+		return s.start("work", pattern, "--until-done", "--allow-parked", "--tries", "1", "--jobs", slots, "--", program)
+	}
+	awaitCount := func(want string) {
+		s.until(func() bool { return strings.Contains(s.ok("count", pattern, "--json"), want) })
+	}
+	busy := work("16")
+	awaitCount(`"claimed":16`)
+	unlucky := work("1")
+	awaitCount(`"parked":3`)
+	s.write("go", "")
+	busy.exits(0)
+	unlucky.exits(0)
+	s.counts(pattern, 0, 0, 11)
 }
 
 // Each of these waits half a minute for a first job.

@@ -1,6 +1,12 @@
 # 293 and 392. Bad last jobs and a late fault look the same
 
-A worker observes the jobs that it gets, when each run starts and ends, how it ends, and the cluster's counts.
+- **How it showed.** A worker whose licence expired parked its last seven jobs and exited with 0 (293). A healthy worker whose last three jobs were bad exited with 4 (392).
+- **Cause.** A verdict at the campaign's end guessed between two cases that cannot be told apart, as the proof below shows.
+- **Fix.** The verdict is gone, and the exit code states a fact. Any parked job gives 5, `ErrParked` or `Parked`, unless the user allows parked jobs.
+- **Tests.** `cli.TestWait`, `test.TestEveryWorkerOfAFleetReportsTheLastJobsThatAreParked`, and Python's `test_campaign_ends.py`.
+- **Cost.** Every program that expects some bad jobs must add `--allow-parked` or its like.
+
+The rest of this file has the guesses that came before, and why none could work. A worker observes the jobs that it gets, when each run starts and ends, how it ends, and the cluster's counts.
 
 ## Proof
 
@@ -21,7 +27,7 @@ The proof does not cover all that is open:
 
 Only a run that is known to be good could tell true twins apart. Repeating a finished job would double its program's own writes with no crash. A job that is saved for the end may be bad itself, and makes every campaign one job longer.
 
-## The answer that was chosen
+## The answer of release 0.3
 
 Neither answer loses a job: in both, F is parked with its errors, the worker says how many jobs are parked, and `parked requeue` brings them back. So the rule goes by which twin is the likelier. It errs towards success,
 since every library has bad molecules, and few faults begin in a campaign's last round. [verdicts.md](../verdicts.md) has the rules that were tried, and how often each was wrong.
