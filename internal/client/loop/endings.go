@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -32,14 +33,19 @@ func (l *loop) finish(claim *claimed.Job, effects claimed.Effects, claimNext boo
 		if errcode.Is(err, errcode.OutcomeUnknown) {
 			unknown = err
 		}
-		if !l.passing(err) || l.working.Err() != nil {
+		// A stopped loop still waits out an overload, which is brief.
+		patience := l.working
+		if errcode.Is(err, errcode.Overloaded) {
+			patience = l.ending
+		}
+		if !l.passing(err) || patience.Err() != nil {
 			return l.receive(next, sentAt), afterEarlierTry(err, unknown)
 		}
 		if heldUp := err; tries == 0 {
 			// The observer's own calls may wait for this very finish.
 			l.background.Go(func() { l.report(claim, JobHeldUp, heldUp) })
 		}
-		pace.Sleep(l.working, retryPause)
+		pace.Sleep(patience, retryPause)
 	}
 }
 
@@ -88,13 +94,25 @@ func (l *loop) giveUp(claim *claimed.Job, cause error) error {
 	// A live connection would hold the job forever. If a finish did take effect, this is refused.
 	releaseErr := l.insistOnRelease(claim)
 	l.letGo(claim, releaseErr)
-	if releaseErr == nil {
+	switch {
+	case releaseErr == nil:
 		l.report(claim, JobReleased, nil)
+	case !claimIsGone(releaseErr):
+		return cmp.Or(l.ifLasting(cause), releaseErr)
+	case errcode.Is(cause, errcode.OutcomeUnknown): // the job may be finished
+		return cause
+	default:
+		l.report(claim, JobLost, releaseErr)
 	}
-	if errors.Is(cause, errNoTurn) || releaseErr == nil && l.passing(cause) || releaseErr == nil && l.working.Err() != nil {
+	return l.ifLasting(cause)
+}
+
+// ifLasting returns the error of a request, unless it will pass or only says that the loop has stopped waiting.
+func (l *loop) ifLasting(err error) error {
+	if errors.Is(err, errNoTurn) || l.passing(err) {
 		return nil
 	}
-	return cause
+	return err
 }
 
 func (l *loop) release(claim *claimed.Job, cause error) error {
@@ -110,7 +128,11 @@ func (l *loop) insistOnRelease(claim *claimed.Job) error {
 
 // interrupt releases a job that met the loop's deadline. It may do so every time, so its shard counts how often.
 func (l *loop) interrupt(claim *claimed.Job, cause error) error {
-	reply, err := claim.Call(l.ending, &wire.Request{Op: wire.OpRelease, Interrupted: true, Error: claimed.FitError(describeFailure(cause))})
+	var reply wire.Reply
+	err := l.insist(l.ending, func() (err error) {
+		reply, err = claim.Call(l.ending, &wire.Request{Op: wire.OpRelease, Interrupted: true, Error: claimed.FitError(describeFailure(cause))})
+		return err
+	})
 	if reply.Changed {
 		return l.ended(claim, JobParked, cause, err)
 	}
@@ -155,6 +177,8 @@ func (l *loop) letGo(claim *claimed.Job, callErr error) {
 
 func (l *loop) report(claim *claimed.Job, outcome Outcome, cause error) {
 	if l.Observe != nil {
+		l.enterCallback()
+		defer l.leaveCallback()
 		l.Observe(Report{claim.Tuple, claim.Failures, outcome, cause})
 	}
 }

@@ -31,8 +31,6 @@ import (
 )
 
 const (
-	// lastCallWait is how long a loop that was told to stop tries to end its claims.
-	lastCallWait = 12 * time.Second
 	// retryPause follows a refusal that will pass.
 	retryPause = time.Second
 	// emptiedPause follows the news that the space was emptied.
@@ -82,6 +80,7 @@ type loop struct {
 	blocked     atomic.Int64 // the slots that wait for a claim
 	running     atomic.Int64 // the slots that are in the handler
 	heldUp      atomic.Int64 // those of them with a call that waits for the pipeline
+	callbacks   callbacks
 	lastFailure atomic.Pointer[error]
 	// resultsRefused is set from a finish that was refused until one that is not.
 	resultsRefused atomic.Bool
@@ -128,8 +127,12 @@ func (l *loop) run(ctx context.Context) error {
 	l.starting, l.stopStarting = context.WithCancel(l.working)
 	l.unstopped = ctx
 	l.unclaimed, l.noteClaim = context.WithCancel(l.claiming)
-	l.ending, stopEnding = pace.Outlive(l.working, lastCallWait)
+	l.ending, stopEnding = context.WithCancel(context.WithoutCancel(ctx))
 	defer stopEnding()
+	context.AfterFunc(l.working, func() {
+		l.awaitLastCall()
+		stopEnding()
+	})
 	atOnce := l.Slots
 	if l.ahead != nil || l.defersInBackground() {
 		atOnce++
@@ -163,6 +166,7 @@ func (l *loop) run(ctx context.Context) error {
 	}
 	l.serve(0) // here, so that a lone handler's panic reaches the caller
 	windDown()
+	l.stopOn(l.awaitStrayClaims())
 
 	switch cause := context.Cause(l.claiming); {
 	case l.err != nil:
@@ -220,17 +224,6 @@ func (l *loop) prepare(slot *Slot) bool {
 		l.stopOn(err)
 	}
 	return err == nil
-}
-
-// stopOn stops every slot if there is an error. Work returns the first.
-func (l *loop) stopOn(err error) {
-	if err == nil {
-		return
-	}
-	l.mu.Lock()
-	l.err = cmp.Or(l.err, err)
-	l.mu.Unlock()
-	l.stopWorking()
 }
 
 // spaceWasEmptied reports whether err only says that the loop's space has a new ID.
@@ -418,12 +411,16 @@ func (l *loop) finishInSlot(slot *Slot, claim *claimed.Job, effects claimed.Effe
 
 func (l *loop) callHandler(claim *claimed.Job, slot *Slot) (Results, error) {
 	l.running.Add(1)
+	l.enterCallback()
 	defer func() {
 		l.running.Add(-1)
+		l.leaveCallback()
 		if panicked := recover(); panicked != nil {
 			_ = l.fail(claim, fmt.Errorf("panic: %v\n%.*s", panicked, stackBytes, debug.Stack()), 0) // the lease covers a failure here
 			l.stopWorking()
-			l.drain(l.ending) // the panic may end the process
+			ctx, cancel := context.WithTimeout(l.ending, lastCallWait)
+			defer cancel()
+			l.drain(ctx) // the panic may end the process
 			panic(panicked)
 		}
 	}()

@@ -27,7 +27,7 @@ func (p *pipeline) watchAsk(now time.Duration) time.Duration {
 	p.asking, p.asked, s.asked, s.isOverdue = nil, 0, 0, true
 	p.overdue++
 	p.isAstray = true
-	if len(s.endings) == 0 { // not even the loop's end need wait for it
+	if len(s.endings) == 0 { // only the loop's end waits for it, and not for long
 		p.forget(s)
 		p.loop.background.Done()
 	}
@@ -70,4 +70,10 @@ func (p *pipeline) resumeIfAstray(claim *claimed.Job) {
 	if isAstray && claim.Losses < suspectLosses {
 		p.resume(claim)
 	}
+}
+
+func (p *pipeline) hasOverdue() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.overdue > 0
 }

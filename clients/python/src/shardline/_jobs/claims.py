@@ -40,7 +40,7 @@ from .health import Verdict
 from .process_jobs import neighbours
 from .reads import Answer, Reads
 from .results import Results
-from .retry import DROPS_JOB, LONGEST_PAUSE, Doubt, insist, insist_on
+from .retry import DROPS_JOB, LONGEST_PAUSE, WAITS, Doubt, insist, insist_on
 
 if TYPE_CHECKING:
     from .loop import JobLoop
@@ -457,8 +457,12 @@ class BaseJob(Results):
         if cause is not None and blame.is_cancellation(cause):
             call.request |= {"interrupted": True, "error": blame.describe(cause)}
         call.timeout, call.must_be_sent = _HAND_BACK_SECONDS, True
-        with suppress(ShardlineError):
+        try:
             yield call
+        except WAITS as error:
+            warn(f"job {self.tuple!r:.200} stays claimed until it can be handed back: {error}")
+        except ShardlineError:
+            pass
         self._leave_loop()
 
     def _releasing_on_error(self, steps: Steps[T]) -> Steps[T]:

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from .._jobs.blame import with_host
+from .._jobs.retry import WAITS
 from .._log import warn
 from . import wire
 from .call import Call, ignore
@@ -16,6 +18,7 @@ SPARE_SECONDS = 0.1
 # How long a named claim that no caller has got is held for its retry.
 RETRY_SECONDS = 60.0
 _LOOK_FOR_CALLERS_EVERY = 1.0
+_RELEASE_AGAIN_AFTER = 1.0
 
 Then = Callable[[Call[None]], object]
 # How to end a dropped job's claim: by FAIL, by RELEASE, or not at all.
@@ -41,6 +44,8 @@ class Holdings:
             code = reply.get("code")
             if code in ("claim_lost", "no_space") or (not code and request["op"] != wire.RENEW):
                 self.forget(request["claim"])
+            elif call.must_be_sent and call.timeout is not None:  # its caller is on the way out
+                self._release_later(request["claim"], request["space"])
         elif "groups" in request:
             self._note_settled(request, reply)
         if "claims" in reply:
@@ -104,8 +109,18 @@ class Holdings:
             self.handed_on.add(claim)
 
     def release(self, claim: ClaimID, space: int, then: Then = ignore) -> None:
+        """Repeat a refused release, since a node holds a claim while the connection lasts."""
+
+        def answered(call: Call[None]) -> None:
+            if isinstance(call.error, WAITS):
+                self._release_later(claim, space)
+            then(call)
+
         self.forget(claim)
-        self._start({"op": wire.RELEASE, "space": space, "claim": claim}, then)
+        self._start({"op": wire.RELEASE, "space": space, "claim": claim}, answered)
+
+    def _release_later(self, claim: ClaimID, space: int) -> None:
+        self._clock.after(_RELEASE_AGAIN_AFTER, partial(self.release, claim, space))
 
     def note_dropped(self, claim: ClaimID, lease: float, job: str, fate: Fate) -> None:
         """Nothing may be left to end this claim, so its fate is asked one lease later."""
