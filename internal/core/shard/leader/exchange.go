@@ -13,35 +13,55 @@ import (
 // nobody. A take is therefore never given a match that is behind an offered one. It gets the offered one,
 // and the offer gets its next free match, which is usually the take's, so its taker is not starved.
 // A firm offer is exempt: it has a taker, and that taker came first.
+//
+// So an offer stands for one match, and not for its tuple. Which one its taker gets is settled at the commit,
+// among all that are free or offered then.
+
+// mayBeBehindFreeMatch reports whether a match that goes before an offer's may have come, or come free, since the offer was made.
+func (l *leader) mayBeBehindFreeMatch(offered *reservation) bool {
+	free, bag := &offered.group.free, offered.bag
+	if free.mayOutrank(&offered.group.query, bag.Priority()) {
+		return true
+	}
+	from, ok := free.resumesAt(bag)
+	if !ok || l.store.Bag(bag).Live <= uint64(offered.count) {
+		return false
+	}
+	_, hasReturned := l.machine.NextReturned(bag, from)
+	return hasReturned || from < offered.last().seq
+}
 
 // exchangeWithOffers gives held, a take's reservation, the offered matches that should be taken before
 // its own. It keeps to the size of a batch.
 func (l *leader) exchangeWithOffers(held *reservation) {
-	ahead := l.offersAhead(held)
-	if len(ahead) == 0 {
-		return
-	}
-	most := held.count
-	if foremost := ahead[0]; foremost.bag != held.bag {
-		l.giveUp(held, 0, held.count)
-		held.bag, held.tail, held.fallback = foremost.bag, foremost.tail, foremost.fallback
-	}
-	for _, offered := range ahead {
-		held.spans, held.count, held.fallback = append(held.spans, offered.spans[0]), held.count+1, min(held.fallback, offered.fallback)
-		offered.spans, offered.count = nil, 0
-	}
-	slices.SortFunc(held.spans, func(a, b command.Span) int { return l.order(place{held.bag, a.First}, place{held.bag, b.First}) })
-	l.shorten(held, most)
 	budget := searchBudget
-	for _, offered := range ahead {
-		l.refill(offered, &budget)
+	for ahead := l.offersAhead(held); len(ahead) > 0; ahead = l.offersAhead(held) {
+		most := max(held.count, 1)
+		if foremost := ahead[0]; foremost.bag != held.bag || held.count == 0 {
+			l.giveUp(held, 0, held.count)
+			held.bag, held.tail, held.fallback = foremost.bag, foremost.tail, foremost.fallback
+		}
+		for _, offered := range ahead {
+			held.spans, held.count, held.fallback = append(held.spans, offered.spans[0]), held.count+1, min(held.fallback, offered.fallback)
+			offered.spans, offered.count = nil, 0
+		}
+		slices.SortFunc(held.spans, func(a, b command.Span) int { return l.order(place{held.bag, a.First}, place{held.bag, b.First}) })
+		l.shorten(held, most)
+		for _, offered := range ahead {
+			l.refill(offered, &budget)
+		}
+		// The take gets back what no offer could use, which may be behind further offers.
+		exchanged := held.count
+		if l.reserve(held.group, held, held.want, &budget); held.count == exchanged {
+			return
+		}
 	}
-	l.reserve(held.group, held, held.want, &budget) // what no offer could use
 }
 
 // shorten keeps as many of a reservation's first tuples as a batch of `most` may have.
 func (l *leader) shorten(held *reservation, most int) {
-	var kept, count, bytes, n int
+	var kept, count, n int
+	bytes := held.bytesBefore
 	var tuples []byte
 	for ; kept < len(held.spans) && count < most && bytes < limits.BatchBytes; kept++ {
 		span := held.spans[kept]
@@ -98,21 +118,30 @@ func (l *leader) order(a, b place) int {
 	return cmp.Or(rank(a)-rank(b), cmp.Compare(a.seq, b.seq))
 }
 
-func (r *reservation) last() place { return place{r.bag, r.spans[len(r.spans)-1].End - 1} }
+// last is the place of the reservation's last tuple, or of the one that it has been promised.
+func (r *reservation) last() place {
+	if r.count == 0 {
+		return place{r.bag, r.tail}
+	}
+	return place{r.bag, r.spans[len(r.spans)-1].End - 1}
+}
 
 // offersAhead returns the offers whose matches held should have, the foremost first. All are of one bag, as a batch is.
 func (l *leader) offersAhead(held *reservation) []*reservation {
-	if held.count == 0 || len(l.reservations.offers) == 0 {
+	if len(l.reservations.offers) == 0 {
 		return nil
 	}
-	ahead := l.offersBefore(held.group, held.last(), held.count == 1)
+	ahead := l.offersBefore(held.group, held.last(), held.count <= 1 && held.bytesBefore == 0)
+	if held.bytesBefore > 0 { // a further part of a batch cannot change its priority
+		ahead = slices.DeleteFunc(ahead, func(offered *reservation) bool { return offered.bag != held.bag })
+	}
 	if len(ahead) == 0 {
 		return nil
 	}
 	slices.SortFunc(ahead, l.compareOffers)
 	bag := ahead[0].bag
 	ahead = slices.DeleteFunc(ahead, func(offered *reservation) bool { return offered.bag != bag })
-	return ahead[:min(len(ahead), held.count)]
+	return ahead[:min(len(ahead), max(held.count, 1))]
 }
 
 func (l *leader) compareOffers(a, b *reservation) int {

@@ -24,10 +24,11 @@ func (l *leader) gather(c *call) (count, bytes int) {
 			break
 		}
 		// It starts with the bytes so far, so that the whole batch keeps to the limit.
-		part := &reservation{group: g, bag: at.bag, bytes: bytes}
+		part := &reservation{group: g, bag: at.bag, bytes: bytes, bytesBefore: bytes}
 		l.reserve(g, part, c.want-count, &budget)
 		if part.count > 0 {
 			g.users++
+			l.exchangeWithOffers(part)
 			count, bytes, first.more = count+part.count, part.bytes, append(first.more, part)
 			c.Pick.More = append(c.Pick.More, command.BagSpans{Signature: part.bag.Signature(), Spans: part.spans})
 		}

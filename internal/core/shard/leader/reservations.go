@@ -36,7 +36,8 @@ type reservation struct {
 	lone  [1]command.Span
 	pick  command.Pick
 	count int
-	bytes int
+	// bytes includes bytesBefore, which are those of the same batch in earlier bags.
+	bytes, bytesBefore int
 	// want is how many tuples its taker asked for.
 	want int
 	// tail is the bag's end when the tuples were found.

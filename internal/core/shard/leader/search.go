@@ -114,6 +114,16 @@ func (s *search) add(bag store.BagKey, from uint64) {
 	}
 }
 
+// resumesAt returns the number from which the search has yet to look through a bag, if it has.
+func (s *search) resumesAt(bag store.BagKey) (from uint64, ok bool) {
+	for _, known := range s.leads {
+		if known.bag == bag {
+			return known.from, true
+		}
+	}
+	return 0, s.walking && walksLater(bag, s.walked)
+}
+
 // mayOutrank reports whether the search may still find a match of a higher priority than this one.
 func (s *search) mayOutrank(q *query, priority uint8) bool {
 	if len(s.leads) > 0 && s.leads[0].bag.Priority() > priority {
