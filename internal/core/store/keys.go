@@ -182,3 +182,9 @@ func flagNumber(set bool) uint64 {
 	}
 	return 0
 }
+
+// WalksAfter reports whether a search reaches k after another bag, which may be empty. A search goes
+// from the highest priority to the lowest, and through each in the order of the keys.
+func (k BagKey) WalksAfter(other BagKey) bool {
+	return other == "" || k.Priority() < other.Priority() || k.Priority() == other.Priority() && k > other
+}

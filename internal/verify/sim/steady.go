@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -50,6 +51,7 @@ func (s *simulation) readSteady(t *world.Task, c *client) {
 	case wire.OpScan:
 		request.Max, request.Split = 2, s.Chance(0.5)
 		if seen, reply = c.scanPages(t, request); reply.Code == string(errcode.ScanLost) {
+			s.require(s.mayLoseViews(), "a scan has lost its place with no cause", func() string { return reply.Message })
 			return
 		}
 	case wire.OpTop:
@@ -73,4 +75,9 @@ func (s *simulation) readSteady(t *world.Task, c *client) {
 	})
 	s.counts[opNames[request.Op]+"s beside steering"]++
 	t.Sleep(0, 100*time.Millisecond)
+}
+
+// mayLoseViews reports whether the run has had an earlier release or a full disk, or keeps only a few views.
+func (s *simulation) mayLoseViews() bool {
+	return s.supports != nil || s.counts["fault: nearly full disk"]+s.counts["fault: full disk"] > 0 || threshold.Small
 }

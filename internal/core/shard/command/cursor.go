@@ -16,7 +16,7 @@ type Cursor struct {
 	Signature tuple.Signature
 	// Until, unless it is zero, confines a Scan to this bag's tuples in [From, Until).
 	From, Until uint64
-	// View names the scan's view at its leader, from cluster version 3 on. Replacements is the shard's count of those when it was opened.
+	// View names the scan's view of the shard. Replacements is the shard's count of those when it was opened.
 	View, Replacements uint64
 }
 
@@ -25,7 +25,7 @@ var ErrCursor = errcode.New(errcode.Invalid, "the cursor does not come from a sc
 
 // ErrScanLost refuses a page that could miss or repeat tuples.
 var ErrScanLost = errcode.New(errcode.ScanLost,
-	"tuples were moved or updated during the scan, and it has lost its place through an election, a long pause or a lack of memory; start it again")
+	"tuples were moved or updated during the scan, and it has lost its place through a long pause or a lack of memory or disk; start it again")
 
 // viewMark starts a cursor that has a view. It is no Area.
 const viewMark = 0xff

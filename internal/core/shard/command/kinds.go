@@ -31,6 +31,8 @@ const (
 	KindSpill       Kind = 31
 	KindPromote     Kind = 32
 	KindUndo        Kind = 33
+	KindOpenView    Kind = 34
+	KindDropView    Kind = 35
 	KindAbandon     Kind = 40
 	KindRenumber    Kind = 50
 
@@ -87,6 +89,8 @@ var kinds = [Kinds]struct {
 	KindSpill:       {empty[Spill], wire.Version2},
 	KindPromote:     {empty[Promote], wire.Version2},
 	KindUndo:        {empty[Undo], wire.Version3},
+	KindOpenView:    {empty[OpenView], wire.Version4},
+	KindDropView:    {empty[DropView], wire.Version4},
 	KindAbandon:     {empty[Abandon], wire.Version3},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 

@@ -1,8 +1,10 @@
 package command
 
+import "github.com/shardline/shardline/internal/protocol/wire"
+
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Count Scan Readers
+//msgp:tuple Count Scan Readers ViewName OpenView DropView
 
 // Count counts one page of matches, from Cursor.
 type Count struct {
@@ -21,8 +23,23 @@ type Scan struct {
 // Readers names, in order, the views of scans whose client is still connected. The answer's Claims are those that have no page left to serve.
 type Readers struct{ Views []uint64 }
 
+// ViewName names a scan's view of a shard. ID is a Cursor's View, and Pattern is encoded.
+type ViewName struct {
+	ID, Space uint64
+	Area      wire.Area
+	Pattern   string
+}
+
+// OpenView is logged by a leader, so that every replica keeps a scan's view from here on.
+type OpenView struct{ Name ViewName }
+
+// DropView is logged by a leader, and ends a view.
+type DropView struct{ Name ViewName }
+
 //revive:disable:exported
 
-func (*Count) Kind() Kind   { return KindCount }
-func (*Scan) Kind() Kind    { return KindScan }
-func (*Readers) Kind() Kind { return KindReaders }
+func (*Count) Kind() Kind    { return KindCount }
+func (*Scan) Kind() Kind     { return KindScan }
+func (*Readers) Kind() Kind  { return KindReaders }
+func (*OpenView) Kind() Kind { return KindOpenView }
+func (*DropView) Kind() Kind { return KindDropView }

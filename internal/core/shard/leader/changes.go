@@ -9,7 +9,7 @@ import (
 
 // A read that takes several steps walks bags that change meanwhile, and a tuple may cross from the part that it
 // has passed to the part that it has not, or back. So it is told of each change, and makes up for it: see
-// count.go, top.go and views.go.
+// count.go and top.go, and for scans, package scanview.
 
 // observer is a read that is under way.
 type observer interface {
@@ -150,32 +150,5 @@ func (p *pager) eachMatchIn(bag store.BagKey, span command.Span, visit func(seq 
 
 // hasLeft reports whether the pager is through with a bag of its area.
 func (p *pager) hasLeft(bag store.BagKey) bool {
-	return p.ended || p.at.bag != "" && (walksLater(p.at.bag, bag) || p.passed && bag == p.at.bag)
-}
-
-// tails tell the tuples that a shard had at one instant from those that came later.
-type tails struct {
-	// horizon is the store's at that instant. byBag has the tail of each bag that has gone on below it since.
-	horizon uint64
-	byBag   map[store.BagKey]uint64
-}
-
-// of returns the number from which a bag's tuples are later ones.
-func (t *tails) of(bag store.BagKey) uint64 {
-	if tail, ok := t.byBag[bag]; ok {
-		return tail
-	}
-	return t.horizon
-}
-
-// note takes in an insert, and reports whether that cost memory.
-func (t *tails) note(bag store.BagKey, first uint64) bool {
-	if first >= t.of(bag) {
-		return false
-	}
-	if t.byBag == nil {
-		t.byBag = map[store.BagKey]uint64{}
-	}
-	t.byBag[bag] = first
-	return true
+	return p.ended || p.at.bag != "" && (p.at.bag.WalksAfter(bag) || p.passed && bag == p.at.bag)
 }

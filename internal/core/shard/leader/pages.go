@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/scanview"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -19,8 +20,8 @@ type pager struct {
 	// asked is the query's pattern as it came, since a top narrows that.
 	asked *tuple.Pattern
 	shard *store.Shard
-	// view is nil except in a scan.
-	view *view
+	// view is nil except in a scan that has one.
+	view *scanview.View
 	at   lead
 	// until is command.Cursor.Until.
 	until uint64
@@ -54,7 +55,7 @@ func (p *pager) more() bool {
 	}
 	if p.passed && !p.ended && !p.reader.Waiting() {
 		bag, ok := p.nextBag(&p.reader, p.shard, p.at.bag)
-		if kept := p.view.keptBagAfter(p.at.bag); kept != "" && (!ok || walksLater(bag, kept)) {
+		if kept := p.view.KeptBagAfter(p.at.bag); kept != "" && (!ok || bag.WalksAfter(kept)) {
 			p.at, p.passed = lead{bag: kept}, false
 		} else {
 			p.at, p.passed, p.ended = lead{bag: bag}, p.reader.Waiting(), !ok
@@ -116,7 +117,7 @@ func (p *pager) cursor() []byte {
 func (p *pager) cursorOf(from, until uint64) []byte {
 	cursor := command.Cursor{Area: p.area.At(p.at.bag.Priority()), Signature: p.at.bag.Signature(), From: from, Until: until}
 	if p.view != nil {
-		cursor.View, cursor.Replacements = p.view.name.id, p.view.replacements
+		cursor.View, cursor.Replacements = p.view.Name.ID, p.view.Replacements
 	}
 	return cursor.Encode()
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -116,6 +117,14 @@ func (r *rig) open() {
 		r.replica.Apply(0, entry)
 	}
 	r.replica.Lead(1)
+}
+
+// reach brings the log to a cluster version.
+func (r *rig) reach(version uint32) {
+	r.settle()
+	raise := &command.Logged{Command: &command.Version{Number: version}}
+	r.log, r.applied = append(r.log, command.AppendLogged(machine.BeginEntry(nil, 0), raise, nil, version)), r.applied+1
+	r.restart()
 }
 
 func (r *rig) close() {

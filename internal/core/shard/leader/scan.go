@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A split scan is given at most mostParts cursors at a time, of partsBytes together.
@@ -24,39 +23,85 @@ type scanPage struct {
 }
 
 func (l *leader) scan(c *call, scan *command.Scan) {
-	// Gateways of earlier releases pass a client's cursor on without a full check.
+	if len(scan.Cursor) == 0 {
+		l.readPage(c, scan, nil)
+		return
+	}
 	at, ok := command.ReadCursor(scan.Cursor)
-	if !ok && len(scan.Cursor) > 0 {
+	if !ok {
 		c.answer(command.Refuse(command.ErrCursor))
 		return
 	}
-	p := &scanPage{pager: l.newPager(c, scan.Cursor), page: command.Outcome{Status: command.Done}, most: uint64(scan.Max)}
-	if l.logVersion() >= wire.Version3 { // earlier gateways would refuse a view's cursor
-		if p.view = l.viewAt(c, at); p.view == nil {
+	goOn := func(v *view) {
+		if v.Replacements == at.Replacements {
+			l.readPage(c, scan, v)
+		} else {
 			c.answer(command.Refuse(command.ErrScanLost))
-			return
 		}
-		p.view.noteUnserved(scan.Cursor, true)
+	}
+	switch name := c.viewName(at.View); {
+	case l.views.byName[name] != nil:
+		goOn(l.useView(name))
+	case at.Replacements != 0 && at.Replacements == l.machine.Replacements(c.Space, c.Area, tuple.MustParsePattern(c.Pattern)):
+		l.openView(name, goOn)
+	default:
+		c.answer(command.Refuse(command.ErrScanLost))
+	}
+}
+
+func (c *call) viewName(id uint64) command.ViewName {
+	return command.ViewName{ID: id, Space: c.Space, Area: c.Area, Pattern: string(c.Pattern)}
+}
+
+// readPage answers with a page of a view. Most scans have one page, so the first is tried with none, and v is then nil.
+// A page stands if its view has lasted, or if no match has been replaced.
+func (l *leader) readPage(c *call, scan *command.Scan, v *view) {
+	p := &scanPage{pager: l.newPager(c, scan.Cursor), page: command.Outcome{Status: command.Done}, most: uint64(scan.Max)}
+	replacements := func() uint64 { return l.machine.Replacements(c.Space, c.Area, p.asked) }
+	var before uint64
+	if v != nil {
+		p.view, before = v.View, v.Replacements
+		v.noteUnserved(scan.Cursor, true)
 	}
 	queue := l.queueSearch
 	if int(scan.Max) >= command.LargeBatch {
 		queue = l.queueCopy
 	}
-	l.fillPage(c, p.pager, queue, p.fill, func() {
-		if p.view != nil && !p.view.isValid() {
+	fill := func() {
+		if before == 0 {
+			before = replacements()
+		}
+		p.fill()
+	}
+	l.fillPage(c, p.pager, queue, fill, func() {
+		switch {
+		case v != nil && v.place == nil && before != replacements():
 			c.answer(command.Refuse(command.ErrScanLost))
-			return
+		case v != nil || p.ended && before == replacements():
+			l.answerScan(c, scan, p, v)
+		default:
+			l.openView(c.viewName(l.host.env.Random()|1), func(v *view) {
+				if p.view = v.View; v.Replacements == before {
+					l.answerScan(c, scan, p, v)
+				} else {
+					l.readPage(c, scan, v)
+				}
+			})
 		}
-		answer := command.Answer{Outcome: p.page, Cursor: p.cursor()}
-		if scan.Split && !p.ended && p.first.bag == p.at.bag {
-			parts := p.split(p.at.from-p.first.from, min(mostParts, partsBytes/len(answer.Cursor)))
-			answer.Cursor, answer.Later = parts[0], parts[1:]
-		}
-		if p.view != nil {
-			l.noteServed(p.view, scan.Cursor, &answer)
-		}
-		l.answerPage(c, &answer)
 	})
+}
+
+// answerScan gives out a page that has been filled. v is nil if that is the scan's only one.
+func (l *leader) answerScan(c *call, scan *command.Scan, p *scanPage, v *view) {
+	answer := command.Answer{Outcome: p.page, Cursor: p.cursor()}
+	if scan.Split && !p.ended && p.first.bag == p.at.bag {
+		parts := p.split(p.at.from-p.first.from, min(mostParts, partsBytes/len(answer.Cursor)))
+		answer.Cursor, answer.Later = parts[0], parts[1:]
+	}
+	if v != nil {
+		l.noteServed(v, scan.Cursor, &answer)
+	}
+	l.answerPage(c, &answer)
 }
 
 func (l *leader) noteServed(v *view, cursor []byte, answer *command.Answer) {
@@ -108,7 +153,7 @@ func (p *scanPage) end() uint64 {
 	if p.view == nil {
 		return until
 	}
-	return min(until, p.view.tails.of(p.at.bag))
+	return min(until, p.view.Tails.Of(p.at.bag))
 }
 
 // advance moves past the numbers from first to end, whose matches have been added to the page.
@@ -140,9 +185,9 @@ func (p *scanPage) copyMatches() {
 // copySpan is copyMatches for a pattern that matches the whole bag.
 func (p *scanPage) copySpan() {
 	bag, end := p.at.bag, p.end()
-	run, until := p.view.keptFrom(bag, p.at.from), end
+	run, until := p.view.KeptFrom(bag, p.at.from), end
 	if run != nil {
-		until = min(end, run.first)
+		until = min(end, run.First)
 	}
 	if p.at.from < until {
 		first, past, count, _ := p.reader.Span(p.shard, bag, p.at.from, int(min(p.most-p.page.Count, until-p.at.from)), limits.BatchBytes-len(p.page.Tuples))
@@ -156,22 +201,22 @@ func (p *scanPage) copySpan() {
 		}
 	}
 	if p.passed = until == end || p.at.from >= end; !p.passed {
-		p.copyKept(min(end, run.end()))
+		p.copyKept(min(end, run.End()))
 	}
 }
 
 // copyKept adds the view's copies from the current place up to a number, while the page has room.
 func (p *scanPage) copyKept(end uint64) {
 	for p.at.from < end && p.hasRoom() {
-		run := p.view.keptFrom(p.at.bag, p.at.from)
-		if run == nil || run.first >= end {
+		run := p.view.KeptFrom(p.at.bag, p.at.from)
+		if run == nil || run.First >= end {
 			return
 		}
 		tuples, notes := run.Tuples, run.Notes
-		for seq := run.first; seq < min(run.end(), end) && p.hasRoom(); seq++ {
+		for seq := run.First; seq < min(run.End(), end) && p.hasRoom(); seq++ {
 			var kept []byte
 			kept, tuples = tuple.Cut(tuples)
-			if len(notes) > 0 && uint64(notes[0].Index) == seq-run.first {
+			if len(notes) > 0 && uint64(notes[0].Index) == seq-run.First {
 				if note := notes[0]; seq >= p.at.from {
 					note.Index = uint32(p.page.Count)
 					p.page.Notes = append(p.page.Notes, note)

@@ -35,7 +35,7 @@ func (l *leader) newQuery(space uint64, area wire.Area, pattern []byte) query {
 // priorities are those that a match may have.
 func (q *query) priorities() machine.Priorities { return q.machine.Priorities(q.space, q.bag) }
 
-// nextBag returns the first bag after `after` that can hold a match, in the order of walksLater.
+// nextBag returns the first bag after `after` that can hold a match, in the order of BagKey.WalksAfter.
 // If r has to wait, it returns instead what to give as `after` next time.
 func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (store.BagKey, bool) {
 	for priority := range q.priorities().Descending {
@@ -43,7 +43,7 @@ func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (st
 			continue
 		}
 		if q.bag != "" {
-			if bag := q.bag.At(priority); walksLater(bag, after) {
+			if bag := q.bag.At(priority); bag.WalksAfter(after) {
 				return bag, true
 			}
 			continue
@@ -57,12 +57,6 @@ func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (st
 		}
 	}
 	return "", false
-}
-
-// walksLater reports whether a walk reaches a bag after `than`, which may be empty. A walk goes
-// from the highest priority to the lowest, and through each in the order of the keys.
-func walksLater(bag, than store.BagKey) bool {
-	return than == "" || bag.Priority() < than.Priority() || bag.Priority() == than.Priority() && bag > than
 }
 
 func (l *leader) shareIndex(bag store.BagKey, fields uint64) {
@@ -102,7 +96,7 @@ func (s *search) add(bag store.BagKey, from uint64) {
 		}
 	}
 	switch {
-	case s.walking && walksLater(bag, s.walked):
+	case s.walking && bag.WalksAfter(s.walked):
 	case len(s.leads) == maxLeads:
 		s.restart()
 	default:
@@ -121,7 +115,7 @@ func (s *search) resumesAt(bag store.BagKey) (from uint64, ok bool) {
 			return known.from, true
 		}
 	}
-	return 0, s.walking && walksLater(bag, s.walked)
+	return 0, s.walking && bag.WalksAfter(s.walked)
 }
 
 // mayOutrank reports whether the search may still find a match of a higher priority than this one.

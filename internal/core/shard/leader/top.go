@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/scanview"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -25,7 +26,7 @@ type topSearch struct {
 	*pager
 	leader *leader
 	best   *tuple.Best
-	tails  tails
+	tails  scanview.Tails
 
 	// In bag, band is being searched and rest is still to be. blocks is what the next band should touch.
 	bag        store.BagKey
@@ -40,7 +41,7 @@ func (l *leader) top(c *call, asked *command.Top) {
 	l.runWalk(c, l.queueSearch, func() (walk, *pager) {
 		p, ranking := l.newPager(c, nil), asked.Ranking()
 		p.stepBudget = stepBudget
-		return &topSearch{pager: p, leader: l, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind), tails: tails{horizon: l.store.Horizon()}}, p
+		return &topSearch{pager: p, leader: l, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind), tails: scanview.Tails{Horizon: l.store.Horizon()}}, p
 	})
 }
 
@@ -59,7 +60,7 @@ func (t *topSearch) stop() {}
 
 func (t *topSearch) inserted(bag store.BagKey, first uint64, _ int) {
 	if bag.Area() == t.area && !t.hasLeft(bag) {
-		t.tails.note(bag, first)
+		t.tails.Note(bag, first)
 	}
 }
 
@@ -68,7 +69,7 @@ func (t *topSearch) removing(bag store.BagKey, span command.Span, areReplaced bo
 	if !areReplaced || bag.Area() != t.area || t.hasLeft(bag) {
 		return
 	}
-	span.End = min(span.End, t.tails.of(bag))
+	span.End = min(span.End, t.tails.Of(bag))
 	t.eachMatchIn(bag, span, func(seq uint64, match []byte) {
 		if value := tuple.OrdinalAt(match, t.best.Field); bag != t.bag || t.rest.Has(value) || t.band.Has(value) && seq >= t.at.from {
 			t.best.Offer(match)
@@ -87,7 +88,7 @@ func (t *topSearch) search() {
 		}
 		t.narrow()
 		t.at.from, t.passed = t.reader.Find(t.shard, t.bag, t.inBand, t.at.from, &t.budget, t.offer)
-		t.passed = t.passed || t.at.from >= t.tails.of(t.bag)
+		t.passed = t.passed || t.at.from >= t.tails.Of(t.bag)
 		if t.passed && !t.rest.Intersect(t.best.Wanted()).IsEmpty() {
 			t.nextBand()
 		}
@@ -95,7 +96,7 @@ func (t *topSearch) search() {
 }
 
 func (t *topSearch) offer(seq uint64, match []byte) bool {
-	if seq >= t.tails.of(t.bag) {
+	if seq >= t.tails.Of(t.bag) {
 		return false
 	}
 	if t.best.Offer(match) {

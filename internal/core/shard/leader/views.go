@@ -1,28 +1,19 @@
 package leader
 
 import (
-	"cmp"
 	"container/list"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/google/btree"
-
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/machine"
-	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/shard/scanview"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A scan's cursor names a view, which shows the shard as it was at the scan's first page, less what has been taken
-// since. It hides later tuples, and keeps each replaced match under its old bag and number. So a tuple that stays
-// has just one place in the scan, however its pages are split or repeated.
-//
-// A view is only in its leader's memory. Without it a scan goes on if no match can have been replaced since it
-// began, and is refused otherwise.
+// A scan's cursor names a view, which package scanview keeps. The leader decides when views are opened and
+// dropped. Without its view a scan goes on if no match can have been replaced since it began, and is refused otherwise.
 
 const (
 	// A view lasts for viewIdle after its latest page. Once all its pages are served, viewLinger is for a lost reply's retry.
@@ -32,42 +23,35 @@ const (
 	viewsShare, moveHold = 8, 20 * time.Second
 	// No move waits for a view that has been neither read nor named by its reader's gateway for viewAbandoned.
 	viewAbandoned = 3 * time.Second
-	// viewEntryBytes is about what a run, a tail or a cursor takes beyond its own bytes.
-	viewEntryBytes = 256
 )
 
-// mostViews bounds one leader's views, and keptRunTuples the tuples of a keptRun.
-var mostViews, keptRunTuples = threshold.Of(4096, 8), threshold.Of[uint64](1024, 3)
+// mostViews bounds one shard's views.
+var mostViews = threshold.Of(4096, 8)
 
 type views struct {
-	byName map[viewName]*view
+	byName map[command.ViewName]*view
 	// byUse has the view that was read longest ago first.
 	byUse list.List
+	// opening has what follows each OpenView that is in the log, in order.
+	opening []func(*view)
+	// dropping has the size of each view whose DropView is in the log, in order. The node counts that memory as free.
+	dropping []int
 	// heldMoves wait for memory. Their wait until heldSince has been added to the views' held.
 	heldMoves []*call
 	heldSince time.Duration
 	sweepAt   time.Duration
 }
 
-type viewName struct {
-	id, space uint64
-	area      wire.Area
-	pattern   string
-}
-
+// view is what a leader knows of a view's use.
 type view struct {
-	// pager serves only to match tuples.
-	pager *pager
-	host  *Host
-	name  viewName
-	// replacements is the machine's count at the scan's first page.
-	replacements uint64
-	tails        tails
-	kept         *btree.BTreeG[*keptRun]
+	*scanview.View
+	host *Host
 	// unserved are the cursors that have been given out and have not come back. A page that is being filled has one too.
-	unserved map[string]bool
-	bytes    int
-	readAt   time.Duration
+	unserved    map[string]bool
+	cursorBytes int
+	// isInherited is set if an earlier leader may have given out further cursors.
+	isInherited bool
+	readAt      time.Duration
 	// namedAt is when a gateway last said that its reader is connected.
 	namedAt time.Duration
 	// held is how long moves have waited for memory since the view was opened.
@@ -76,69 +60,76 @@ type view struct {
 	place *list.Element
 }
 
-// keptRun is replaced tuples that had consecutive numbers in a bag.
-type keptRun struct {
-	bag   store.BagKey
-	first uint64
-	command.Outcome
+func (v *view) size() int { return v.Bytes() + v.cursorBytes }
+
+// inheritViews is for the start of a term.
+func (l *leader) inheritViews() {
+	l.views.byName = map[command.ViewName]*view{}
+	for _, found := range l.machine.Views.All() {
+		l.useView(found.Name).isInherited = true
+	}
 }
 
-func (r *keptRun) end() uint64 { return r.first + r.Count }
-
-func (r *keptRun) isBefore(other *keptRun) bool {
-	return r.bag == other.bag && r.first < other.first || walksLater(other.bag, r.bag)
+// leaveViews is for the end of a term.
+func (l *leader) leaveViews() {
+	for _, v := range l.views.byName {
+		if v.charge(-v.cursorBytes); !v.IsLogged {
+			l.machine.Views.Drop(v.Name)
+		}
+	}
+	for _, bytes := range l.views.dropping {
+		l.host.viewBytes += bytes
+	}
 }
 
-// viewAt returns the view of a scan that has reached a cursor, which may be the zero one. It is nil if the scan cannot go on.
-func (l *leader) viewAt(c *call, at command.Cursor) *view {
-	s, name := &l.views, viewName{cmp.Or(at.View, l.host.env.Random()|1), c.Space, c.Area, string(c.Pattern)}
+// useView notes that a view of the machine is being read.
+func (l *leader) useView(name command.ViewName) *view {
+	s := &l.views
 	v := s.byName[name]
 	if v == nil {
-		v = &view{pager: l.newPager(&call{Query: command.Query{Space: c.Space, Area: c.Area, Pattern: []byte(name.pattern)}}, nil), host: l.host, name: name}
-		v.replacements, v.tails.horizon = l.machine.Replacements(c.Space, c.Area, v.pager.asked), l.store.Horizon()
-		if at.View != 0 && (at.Replacements == 0 || at.Replacements != v.replacements) {
-			return nil
-		}
-		// A cursor without a view is from before version 3, so every replacement that has been counted is later.
-		if at.View == 0 && len(at.Signature) > 0 && v.replacements > machine.NoReplacements {
-			return nil
-		}
-		l.openView(v)
+		v = &view{View: l.machine.Views.Get(name), host: l.host, unserved: map[string]bool{}}
+		s.byName[v.Name], v.place = v, s.byUse.PushBack(v)
 	}
 	v.readAt = l.now()
 	s.byUse.MoveToBack(v.place)
 	return v
 }
 
-func (l *leader) openView(v *view) {
+// openView goes on with a view that this leader has not had. It is logged if it could gain copies, and the disks have room for those.
+func (l *leader) openView(name command.ViewName, next func(*view)) {
+	opening := &command.OpenView{Name: name}
+	if name.Area == wire.Waiting && l.logVersion() >= command.Needs(opening) && !l.host.diskFull(l.shard) {
+		l.views.opening = append(l.views.opening, next)
+		l.proposeOwn(opening)
+		return
+	}
+	l.machine.OpenView(name, false)
+	next(l.admitView(name))
+}
+
+func (l *leader) viewOpened(c *call, _ result) {
+	next := l.views.opening[0]
+	l.views.opening = dropFirst(l.views.opening)
+	next(l.admitView(c.Command.(*command.OpenView).Name))
+}
+
+// admitView is useView for a view that may be one too many.
+func (l *leader) admitView(name command.ViewName) *view {
 	s := &l.views
-	if s.byName == nil {
-		s.byName = map[viewName]*view{}
+	if s.byName[name] == nil && len(s.byName) >= mostViews {
+		if l.dropViews((*view).isServed); len(s.byName) >= mostViews {
+			l.dropView(s.byUse.Front().Value.(*view))
+		}
 	}
-	if len(s.byName) >= mostViews {
-		l.dropViews((*view).isServed)
-	}
-	if len(s.byName) >= mostViews {
-		l.dropView(s.byUse.Front().Value.(*view))
-	}
-	v.unserved = map[string]bool{}
-	s.byName[v.name], v.place = v, s.byUse.PushBack(v)
-	v.charge(viewEntryBytes + 2*len(v.name.pattern))
-	l.observers.add(v, v.pager.query)
+	return l.useView(name)
 }
 
 func (v *view) charge(bytes int) {
-	v.bytes += bytes
+	v.cursorBytes += bytes
 	v.host.viewBytes += bytes
 }
 
-func (v *view) isServed() bool { return len(v.unserved) == 0 }
-
-// isValid reports whether the pages that have been read from v are right.
-func (v *view) isValid() bool {
-	p := v.pager
-	return v.place != nil || v.replacements != 0 && v.replacements == p.machine.Replacements(p.space, p.area, p.asked)
-}
+func (v *view) isServed() bool { return len(v.unserved) == 0 && !v.isInherited }
 
 // noteUnserved records whether a cursor's page is still to come.
 func (v *view) noteUnserved(cursor []byte, isUnserved bool) {
@@ -146,10 +137,10 @@ func (v *view) noteUnserved(cursor []byte, isUnserved bool) {
 	case v.place == nil || v.unserved[key] == isUnserved:
 	case isUnserved:
 		v.unserved[key] = true
-		v.charge(viewEntryBytes + len(key))
+		v.charge(scanview.EntryBytes + len(key))
 	default:
 		delete(v.unserved, key)
-		v.charge(-viewEntryBytes - len(key))
+		v.charge(-scanview.EntryBytes - len(key))
 	}
 }
 
@@ -157,11 +148,29 @@ func (l *leader) dropView(v *view) {
 	if v.place == nil {
 		return
 	}
-	delete(l.views.byName, v.name)
+	l.forgetView(v)
+	if !v.IsLogged {
+		l.machine.Views.Drop(v.Name)
+		return
+	}
+	l.host.viewBytes -= v.Bytes()
+	l.views.dropping = append(l.views.dropping, v.Bytes())
+	l.proposeOwn(&command.DropView{Name: v.Name})
+}
+
+func (l *leader) forgetView(v *view) {
+	delete(l.views.byName, v.Name)
 	l.views.byUse.Remove(v.place)
-	l.observers.remove(v, v.pager.query)
-	v.charge(-v.bytes)
-	v.place, v.kept = nil, nil
+	v.charge(-v.cursorBytes)
+	v.place = nil
+}
+
+func (l *leader) viewDropped(c *call, _ result) {
+	l.host.viewBytes += l.views.dropping[0]
+	l.views.dropping = dropFirst(l.views.dropping)
+	if v := l.views.byName[c.Command.(*command.DropView).Name]; v != nil { // A page has used it again, without an entry.
+		l.forgetView(v)
+	}
 }
 
 func (l *leader) dropViews(isDue func(*view) bool) {
@@ -173,67 +182,6 @@ func (l *leader) dropViews(isDue func(*view) bool) {
 	}
 }
 
-func (v *view) inserted(bag store.BagKey, first uint64, _ int) {
-	if bag.Area() == v.name.area && v.tails.note(bag, first) {
-		v.charge(viewEntryBytes + len(bag))
-	}
-}
-
-func (v *view) removing(bag store.BagKey, span command.Span, areReplaced bool) {
-	if !areReplaced || bag.Area() != v.name.area {
-		return
-	}
-	var run *keptRun
-	span.End = min(span.End, v.tails.of(bag))
-	v.pager.eachMatchIn(bag, span, func(seq uint64, match []byte) {
-		if run == nil || run.end() != seq || run.Count == keptRunTuples {
-			run = &keptRun{bag: bag, first: seq}
-			if v.kept == nil {
-				v.kept = btree.NewG(16, (*keptRun).isBefore)
-			}
-			v.kept.ReplaceOrInsert(run)
-			v.charge(viewEntryBytes + len(bag))
-		}
-		before := cap(run.Tuples)
-		v.pager.machine.CopyMatch(bag, seq, match, &run.Outcome)
-		v.charge(cap(run.Tuples) - before)
-	})
-}
-
-// keptFrom returns the first run of a bag that ends after a number, or nil. v may be nil.
-func (v *view) keptFrom(bag store.BagKey, from uint64) (run *keptRun) {
-	if v == nil || v.kept == nil {
-		return nil
-	}
-	accept := func(r *keptRun) bool {
-		if r.bag == bag && r.end() > from {
-			run = r
-		}
-		return false
-	}
-	place := &keptRun{bag: bag, first: from}
-	if v.kept.DescendLessOrEqual(place, accept); run == nil {
-		v.kept.AscendGreaterOrEqual(place, accept)
-	}
-	return run
-}
-
-// keptBagAfter returns the next bag of a walk that has a kept run, or "". v may be nil.
-func (v *view) keptBagAfter(after store.BagKey) (bag store.BagKey) {
-	accept := func(r *keptRun) bool {
-		bag = r.bag
-		return false
-	}
-	switch {
-	case v == nil || v.kept == nil:
-	case after == "":
-		v.kept.Ascend(accept)
-	default:
-		v.kept.AscendGreaterOrEqual(&keptRun{bag: after, first: math.MaxUint64}, accept)
-	}
-	return bag
-}
-
 func (h *Host) viewRoom() int { return h.memoryBytes() / viewsShare }
 
 // largestView returns the view that has most to give up, or nil if this leader's views hold little of the node's share.
@@ -241,11 +189,11 @@ func (l *leader) largestView() (largest *view) {
 	total := 0
 	for place := l.views.byUse.Front(); place != nil; place = place.Next() {
 		v := place.Value.(*view)
-		if total += v.bytes; largest == nil || v.bytes > largest.bytes {
+		if total += v.size(); largest == nil || v.size() > largest.size() {
 			largest = v
 		}
 	}
-	if total*len(l.host.leaders) < l.host.viewRoom() {
+	if total*len(l.host.memory.replicas) < l.host.viewRoom() {
 		return nil
 	}
 	return largest
@@ -257,8 +205,8 @@ func (l *leader) isAbandoned(v *view) bool { return l.now()-max(v.readAt, v.name
 func (l *leader) serveReaders(c *call, report *command.Readers) {
 	isOpen := map[uint64]bool{}
 	for name, v := range l.views.byName {
-		if _, isNamed := slices.BinarySearch(report.Views, name.id); isNamed && !v.isServed() {
-			v.namedAt, isOpen[name.id] = l.now(), true
+		if _, isNamed := slices.BinarySearch(report.Views, name.ID); isNamed && !v.isServed() {
+			v.namedAt, isOpen[name.ID] = l.now(), true
 		}
 	}
 	ended := slices.DeleteFunc(slices.Clone(report.Views), func(id uint64) bool { return isOpen[id] })
@@ -269,7 +217,7 @@ func (l *leader) serveReaders(c *call, report *command.Readers) {
 func (l *leader) viewToDrop() *view {
 	largest := l.largestView()
 	for place := l.views.byUse.Front(); largest != nil && place != nil; place = place.Next() {
-		if v := place.Value.(*view); l.isAbandoned(v) && 4*v.bytes >= largest.bytes {
+		if v := place.Value.(*view); l.isAbandoned(v) && 4*v.size() >= largest.size() {
 			return v
 		}
 	}
@@ -311,7 +259,7 @@ func (l *leader) makesRoomForCopies(move *call) bool {
 		case l.isAbandoned(v) || v.held > moveHold:
 			l.dropView(v)
 		default:
-			return v.name.space != move.Space
+			return v.Name.Space != move.Space
 		}
 	}
 	return true
@@ -320,7 +268,7 @@ func (l *leader) makesRoomForCopies(move *call) bool {
 func (l *leader) isCopiedByAView(move *call) bool {
 	pattern := tuple.MustParsePattern(move.Pattern)
 	for place := l.views.byUse.Front(); place != nil; place = place.Next() {
-		if v := place.Value.(*view); v.name.space == move.Space && v.pager.asked.MayOverlap(pattern) {
+		if v := place.Value.(*view); v.Name.Space == move.Space && v.Pattern.MayOverlap(pattern) {
 			return true
 		}
 	}
@@ -335,7 +283,8 @@ func (l *leader) tickViews() {
 	s.sweepAt = l.now() + viewSweepEvery
 	l.dropViews(func(v *view) bool {
 		idle := l.now() - v.readAt
-		return idle > viewIdle || idle > viewLinger && v.isServed() || l.machine.Dropped(v.name.space)
+		return idle > viewIdle || idle > viewLinger && v.isServed() || l.machine.Dropped(v.Name.Space) ||
+			v.IsLogged && v.HasCopies() && l.host.outOfRoom(l.shard)
 	})
 	l.limitViews()
 	if len(s.heldMoves) > 0 {

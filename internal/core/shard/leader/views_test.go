@@ -83,8 +83,41 @@ var steeredPatterns = [][]byte{
 }
 
 func TestAScanBesideSteeringSeesEachTupleOnce(t *testing.T) {
+	scanBesideSteering(t, wire.Version3, func(*steered) {})
+}
+
+func TestAScanBesideSteeringOutlivesRestarts(t *testing.T) {
+	scanBesideSteering(t, wire.Version4, func(s *steered) {
+		if s.random.IntN(4) == 0 {
+			s.restart()
+		}
+	})
+}
+
+func TestAScanLeavesNothingInTheStore(t *testing.T) {
+	s := newSteered(t, 1, 30)
+	s.reach(wire.Version4)
+	entries := len(s.log)
+	require.Len(t, s.allItems(), 90)
+	require.Len(t, s.log, entries, "a scan of one page needs no entry")
+
+	s.do(&command.Scan{Query: queryOf(anyItem), Max: 1})
+	for range 3 {
+		s.steer()
+		s.settle()
+		s.checkpoint()
+	}
+	s.restart()
+	require.True(t, s.shard.HasRecord(0, "v", "w"))
+	s.pass(11*time.Minute, time.Minute)
+	s.checkpoint()
+	require.False(t, s.shard.HasRecord(0, "v", "w"))
+}
+
+func scanBesideSteering(t *testing.T, version uint32, betweenPages func(*steered)) {
 	for seed := range uint64(24) {
 		s, pattern := newSteered(t, seed, 60), steeredPatterns[seed%4]
+		s.reach(version)
 		scan := command.Scan{Query: queryOf(pattern), Max: 9, Split: seed%8 < 4}
 		var seen []item
 		for rest := [][]byte{nil}; len(rest) > 0; {
@@ -104,6 +137,7 @@ func TestAScanBesideSteeringSeesEachTupleOnce(t *testing.T) {
 			if s.random.IntN(8) == 0 {
 				s.checkpoint()
 			}
+			betweenPages(s)
 		}
 		require.ElementsMatch(t, s.matches(pattern), identities(seen), "seed %d", seed)
 	}

@@ -39,6 +39,8 @@ func init() {
 		command.KindElapse:    plain(m.elapse),
 		command.KindPromote:   plain(m.promote),
 		command.KindMark:      plain(m.addMark),
+		command.KindOpenView:  plain(func(m m, c *command.OpenView) { m.OpenView(c.Name, true) }),
+		command.KindDropView:  plain(func(m m, c *command.DropView) { m.Views.Drop(c.Name) }),
 		command.KindSpill:     plain(m.spill),
 		command.KindForget:    plain(func(m m, c *command.Forget) { m.forget(c.Before) }),
 		command.KindDrop:      plain(func(m m, c *command.Drop) { m.drop(c.Space) }),

@@ -10,6 +10,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/scanview"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -36,6 +37,8 @@ type Machine struct {
 	OnTimedEnd func(secret uint64)
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
 	Opener *command.Opener
+	// Views are those of the scans that are under way.
+	Views *scanview.Set
 
 	ledger    ledger
 	slots     table[slotID, slotRecord]
@@ -84,6 +87,7 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		lengths:  map[store.BagKey]*jobLengths{},
 		targets:  map[string]*target{},
 	}
+	m.Views = scanview.Load(s, m.CopyMatch)
 	m.load()
 	return m
 }
@@ -234,6 +238,7 @@ func (m *Machine) inserted(bag store.BagKey, first uint64, count int, batch []by
 	if len(m.marks) > 0 {
 		m.eraseMarks(bag, batch)
 	}
+	m.Views.Inserted(bag, first)
 	if m.OnInsert != nil {
 		m.OnInsert(bag, first, count, batch)
 	}

@@ -67,6 +67,7 @@ type ledger struct {
 // which the checkpoint sorts and encodes off the loop.
 func (m *Machine) Save() {
 	m.saveChanges()
+	m.Views.Save()
 	record := ledgerRecord{
 		Version:  m.ledger.version,
 		Floor:    m.ledger.floor,

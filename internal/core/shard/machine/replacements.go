@@ -10,8 +10,8 @@ import (
 )
 
 // An update, and a move within a space, replace tuples: to their users these stay, but they get another place
-// in the order of a scan. A leader hides that from its scans. The ledger counts replacements from version 3 on,
-// so that a later leader can tell whether a scan may go on without that help.
+// in the order of a scan. A view hides that from its scan. The ledger counts replacements from version 3 on,
+// so that a leader can tell whether a scan may go on without a view.
 
 // shapeBucket is for the patterns that several signatures can match. shape is an arity, and then the types, or at most the first if a pattern leaves some open.
 func shapeBucket(space uint64, shape []byte) bagBucket {
@@ -45,6 +45,9 @@ func (m *Machine) removeReplaced(bag store.BagKey, seq uint64, pattern, scratch 
 func (m *Machine) removing(bag store.BagKey, span command.Span) {
 	if m.replacedBy != nil && m.Version() >= wire.Version3 {
 		m.noteReplacement(bag, m.replacedBy)
+	}
+	if m.replacedBy != nil {
+		m.Views.Replacing(bag, span)
 	}
 	if m.OnRemove != nil {
 		m.OnRemove(bag, span, m.replacedBy != nil)
@@ -83,6 +86,11 @@ func (m *Machine) Replacements(space uint64, area wire.Area, pattern *tuple.Patt
 		unlisted = min(unlisted, buckets.get(signatureBucket(bag)))
 	}
 	return NoReplacements + m.ledger.replacers.overlapping(space, pattern) + unlisted
+}
+
+// OpenView begins a view at this instant, unless it is open.
+func (m *Machine) OpenView(name command.ViewName, isLogged bool) {
+	m.Views.Open(name, m.Replacements(name.Space, name.Area, tuple.MustParsePattern([]byte(name.Pattern))), isLogged)
 }
 
 func (m *Machine) dropReplacements(space uint64) {

@@ -13,7 +13,7 @@ var steadyOnly = []string{"--workloads=steady", "--ops=8000", "--shards=16", "--
 var steadyAtLength = slices.Concat(steadyOnly, []string{"--ops=80000", "--duration=10m"})
 
 var (
-	scanMissesReplaced = []edit{{"internal/core/shard/leader/views.go", "if !areReplaced ||", "if true ||"}}
+	scanMissesReplaced = []edit{{"internal/core/shard/machine/replacements.go", "m.Views.Replacing(bag, span)", ""}}
 	countKeepsWhatLeft = []edit{{"internal/core/shard/leader/count.go", "if passed := n.passedIn(bag, span); passed > 0 {", "if passed := n.passedIn(bag, span); false {"}}
 	topMissesReplaced  = []edit{{"internal/core/shard/leader/top.go", "if !areReplaced ||", "if true ||"}}
 	wrongAnswer        = []verdict.Promise{verdict.Linearizable}
@@ -33,13 +33,18 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "scan-shows-later-tuples",
-		edits: []edit{{"internal/core/shard/leader/scan.go", "return min(until, p.view.tails.of(p.at.bag))", "return until"}},
+		edits: []edit{{"internal/core/shard/leader/scan.go", "return min(until, p.view.Tails.Of(p.at.bag))", "return until"}},
 		test:  besideSteering,
 	},
 	{
 		Name:  "scan-goes-on-without-its-view",
-		edits: []edit{{"internal/core/shard/leader/views.go", "if at.View != 0 && (", "if false && ("}},
-		test:  besideSteering,
+		edits: []edit{{leaderDir + "scan.go", "v.Replacements == at.Replacements", "true"}, {leaderDir + "scan.go", "case at.Replacements != 0 &&", "case true ||"}},
+		test:  goTest{leaderTests, "TestAMoveWaitsWhileAScansCopiesFillTheirMemory", "Not equal"},
+	},
+	{
+		Name:  "checkpoint-forgets-views",
+		edits: []edit{{"internal/core/shard/machine/persist.go", "m.Views.Save()", ""}},
+		test:  goTest{leaderTests, "TestAScanBesideSteeringOutlivesRestarts", "has lost its place"},
 	},
 	{
 		Name:  "count-keeps-what-has-left",
