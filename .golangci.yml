@@ -78,5 +78,8 @@ linters:
             - {pkg: github.com/shardline/shardline/internal/core/cluster, desc: use topology instead}
   exclusions:
     presets: [std-error-handling]
+    rules:
+      # The checker is an independent opinion, so its conditions are not reworded for style.
+      - {path: internal/verify/checker/, linters: [staticcheck], text: "QF100[13]"}
 formatters:
   enable: [gofmt]
