@@ -313,6 +313,21 @@ def test_an_out_that_was_sent_twice_may_have_run_in_a_dropped_space(script):
     assert isinstance(call.error, shardline.OutcomeUnknown)
 
 
+@pytest.mark.parametrize("has_run", [True, False])
+def test_an_out_that_was_sent_twice_asks_whether_it_ran_in_a_dropped_space(script, has_run):
+    call = script.submit(operations.out("default", ("job", 1), None, 0, 0))
+    script.reconnect()
+    script.reply(script.sent_one(), code="no_space", cluster_version=4)
+    inquiry = script.sent_one()
+    assert inquiry["check"]
+    if has_run:
+        script.reply(inquiry, code="outcome_unknown")
+        assert isinstance(call.error, shardline.OutcomeUnknown)
+    else:
+        script.reply(inquiry)
+        assert script.sent_one()["op"] == wire.SPACE
+
+
 def test_an_out_that_was_sent_twice_may_have_run_before_a_revocation(script):
     call = script.submit(operations.out("default", ("job", 1), None, 0, 0))
     script.reconnect()

@@ -100,6 +100,9 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	if code == errcode.NoSpace {
 		s.forgetSpaceID(request.Space)
 	}
+	if s.inquires(c, reply) {
+		return
+	}
 	if request.Claim != nil && (code == errcode.ClaimLost || code == errcode.NoSpace || code == "" && request.Op != wire.OpRenew) {
 		delete(s.claims, *request.Claim)
 	}

@@ -51,6 +51,22 @@ func TestANamedClaimThatNobodyRetriesIsLeftToRunOut(t *testing.T) {
 	})
 }
 
+func TestAnOutThatWasSentTwiceAsksWhetherItRanInADroppedSpace(t *testing.T) {
+	for answer, want := range map[errcode.Code]errcode.Code{"": errcode.NoSpace, errcode.Timeout: errcode.OutcomeUnknown, errcode.NoSpace: errcode.OutcomeUnknown} {
+		script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+			done := begin(t.Context(), s, out)
+			n.expect(wire.OpOut)
+			n.crash()
+			n = <-all.accepted
+			n.reply(n.expect(wire.OpOut), wire.Reply{Code: string(errcode.NoSpace), ClusterVersion: wire.Version4})
+			inquiry := n.expect(wire.OpOut)
+			require.True(t, inquiry.IsInquiry())
+			n.reply(inquiry, wire.Reply{Code: string(answer)})
+			requireCode(t, want, (<-done).err)
+		})
+	}
+}
+
 func TestAnOutThatWasSentTwiceMayHaveRunInADroppedSpace(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
 		done := begin(t.Context(), s, out)

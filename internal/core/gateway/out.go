@@ -3,7 +3,6 @@ package gateway
 import (
 	"slices"
 
-	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -61,21 +60,4 @@ func (o *out) answered(a *command.Answer) {
 	default:
 		o.conclude(0, o.refusal)
 	}
-}
-
-// callWrite is call for a request's own command. A shard that has dropped the space cannot tell whether an earlier
-// copy ran. So "no_space", after which callers repeat a write in the new space, is kept for one that surely did not.
-func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handler) {
-	if !r.Op.OutlastsItsSpace() {
-		r.call(shard, c, handler)
-		return
-	}
-	var call *link.Call
-	r.call(shard, c, func(a *command.Answer) {
-		if a.Outcome.Code == string(errcode.NoSpace) && (call.Repeated() || r.Cancel) {
-			a.Outcome = command.Refuse(wire.ErrDroppedMeanwhile)
-		}
-		handler(a)
-	})
-	call = r.calls[len(r.calls)-1]
 }

@@ -38,3 +38,31 @@ func TestAnOutIsToldOfNoSpaceOnlyIfNoneOfItHasRun(t *testing.T) {
 		})
 	}
 }
+
+func TestShardsAreAskedWhetherAnEarlierCopyRanInADroppedSpace(t *testing.T) {
+	missed, ran := status(command.None), command.Answer{Outcome: command.Refuse(wire.ErrDroppedMeanwhile)}
+	for want, answer := range map[errcode.Code]command.Answer{errcode.NoSpace: missed, errcode.OutcomeUnknown: ran} {
+		r := newRig(t, wire.Version4)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpOut, Tuples: encode("a")})
+		_, call := expectCall[*command.Out](r)
+		r.replaceLeader(call.shard)
+		_, call = expectCall[*command.Out](r)
+		call.answer(command.Answer{Outcome: command.SpaceDropped()})
+		_, call = expectCall[*command.Inquire](r)
+		call.answer(answer)
+		require.EqualValues(t, want, w.expectReply().Code)
+	}
+	for want, last := range map[errcode.Code]command.Answer{"": missed, errcode.OutcomeUnknown: ran} {
+		r := newRig(t, wire.Version4)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpOut, Tuples: encode("a"), Check: true})
+		for range r.View().Shards - 1 {
+			_, call := expectCall[*command.Inquire](r)
+			call.answer(missed)
+		}
+		_, call := expectCall[*command.Inquire](r)
+		call.answer(last)
+		require.EqualValues(t, want, w.expectReply().Code)
+	}
+}

@@ -26,6 +26,8 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 		return bind(new(spaceLookup), r)
 	case r.Op == wire.OpAdmin:
 		return bind(newAdminOperation(r.Name), r)
+	case r.IsInquiry():
+		return bind(new(inquiry), r)
 	case view == nil:
 		return bind(new(unknownSpace), r)
 	}

@@ -6,5 +6,8 @@ import "github.com/shardline/shardline/internal/protocol/errcode"
 // may have taken what it stored, or that may be in another space.
 func (op Op) OutlastsItsSpace() bool { return op == OpOut || op == OpUpdate || op == OpMove }
 
-// ErrDroppedMeanwhile takes the place of "no_space" for such a request that has been sent more than once.
+// ErrDroppedMeanwhile takes the place of "no_space" for such a request of which an earlier copy may have run.
 var ErrDroppedMeanwhile = errcode.New(errcode.OutcomeUnknown, "the space was dropped or emptied, and the request may have taken effect before that")
+
+// IsInquiry reports whether r only asks if its earlier copies ran before their space was dropped.
+func (r *Request) IsInquiry() bool { return r.Check && r.Op.OutlastsItsSpace() }

@@ -194,7 +194,7 @@ type Request struct {
 	// Kept is how many of the take's first tuples an OpUndo leaves with its caller.
 	Kept uint32 `msg:"kept,omitempty"`
 	// Claims, in an OpPing, are held like those of a Hello. With Check they are only looked up, and
-	// the reply's Claims are some that have ended. Nodes before release 0.3 ignore both.
+	// the reply's Claims are some that have ended. For Check in a write, see IsInquiry.
 	Claims []ClaimID `msg:"claims,omitempty,limit=4096"`
 	Check  bool      `msg:"check,omitempty"`
 	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. It is not sent.

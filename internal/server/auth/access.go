@@ -44,6 +44,8 @@ func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 		return g.checkAdmin(r, catalog)
 	case r.Op.Writes() && !g.mayWrite():
 		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
+	case r.IsInquiry(): // It concerns only the client's own request.
+		return nil
 	case r.ToSpace != 0:
 		return cmp.Or(g.checkID(r.Space, catalog), g.checkID(r.ToSpace, catalog))
 	default:

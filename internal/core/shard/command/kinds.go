@@ -49,6 +49,7 @@ const (
 	KindBagVersions Kind = 74
 	KindTop         Kind = 75
 	KindHeld        Kind = 76
+	KindInquire     Kind = 77
 	KindUrgency     Kind = 80
 	KindShip        Kind = 90
 	KindArrivals    Kind = 91
@@ -107,6 +108,7 @@ var kinds = [Kinds]struct {
 	KindBagVersions: {empty[BagVersions], wire.Version2},
 	KindTop:         {empty[Top], wire.Version2},
 	KindHeld:        {empty[Held], wire.Version2},
+	KindInquire:     {empty[Inquire], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindShip:        {empty[Ship], wire.Version3},
 	KindArrivals:    {empty[Arrivals], wire.Version3},

@@ -4,7 +4,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Out Update
+//msgp:tuple Out Update Inquire
 
 // Out stores tuples.
 type Out struct {
@@ -19,7 +19,11 @@ type Update struct {
 	Update wire.Update
 }
 
+// Inquire asks whether an unnamed request ran before its space was dropped. The answer is None if it did not.
+type Inquire struct{ Request }
+
 //revive:disable:exported
 
-func (*Out) Kind() Kind    { return KindOut }
-func (*Update) Kind() Kind { return KindUpdate }
+func (*Out) Kind() Kind     { return KindOut }
+func (*Update) Kind() Kind  { return KindUpdate }
+func (*Inquire) Kind() Kind { return KindInquire }

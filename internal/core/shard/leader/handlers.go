@@ -31,8 +31,9 @@ func init() {
 	type l = *leader
 	handlers = [command.Kinds]handler{
 		// Writes
-		command.KindOut:    {serve: typed(l.serveOut), diskFull: l.refuseForRoom, applied: l.outApplied},
-		command.KindUpdate: {describe: typed(l.describeUpdate), serve: typed(l.serveUpdate), diskFull: typed(l.withholdUpdate)},
+		command.KindOut:     {serve: typed(l.serveOut), diskFull: l.refuseForRoom, applied: l.outApplied},
+		command.KindUpdate:  {describe: typed(l.describeUpdate), serve: typed(l.serveUpdate), diskFull: typed(l.withholdUpdate)},
+		command.KindInquire: {serve: l.confirm, confirmed: typed(l.answerInquiry)},
 
 		// Takes
 		command.KindTake:        {describe: typed(l.describeTake), serve: l.serveTake, diskFull: typed(l.withholdMove), applied: l.takeApplied},

@@ -65,6 +65,18 @@ func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 	return record.Outcome, record
 }
 
+// MissedItsSpace reports whether an unnamed request has not run here, and never will, because its space is gone.
+// A slot's record outlives its space.
+func (m *Machine) MissedItsSpace(c *command.Request) bool {
+	if !m.Dropped(c.Space) || c.Name != "" {
+		return false
+	}
+	if record := m.slotRecordOf(c); record != nil {
+		return record.Seq < c.Seq
+	}
+	return c.Stamp > m.ledger.floor && !m.Failed()
+}
+
 // slotRecordOf returns the latest record of c's slot that bears on c, or nil.
 func (m *Machine) slotRecordOf(c *command.Request) *slotRecord {
 	if record := m.slots.get(slotOf(c)); record != nil {

@@ -96,3 +96,22 @@ func TestASpaceCanClaimOnAShardThatAnotherHasFilled(t *testing.T) {
 	require.True(t, r.hasMostClaims(1))
 	require.False(t, r.hasMostClaims(2))
 }
+
+func TestOnlyARequestWithoutARecordHasMissedItsSpace(t *testing.T) {
+	r := newSavingRig(t, wire.Version4)
+	r.stamp = 1000
+	ran := command.Request{Space: 1, Client: 3, Seq: 1, Stamp: r.stamp}
+	next, named := ran, ran
+	next.Seq, next.Stamp, named.Seq, named.Name = 2, r.stamp+1, 2, "name"
+	r.Execute(&command.Logged{Command: &command.Out{Request: ran}})
+	require.False(t, r.MissedItsSpace(&next), "a copy may still run")
+
+	r.drop(1)
+	r.Execute(&command.Logged{Command: &command.Out{Request: next}})
+	for _, age := range []func(){func() {}, func() { r.spill(&command.Spill{Before: 2000, Parts: 1}) }, func() { r.forget(2000) }} {
+		age()
+		require.True(t, r.MissedItsSpace(&next))
+		require.False(t, r.MissedItsSpace(&ran))
+		require.False(t, r.MissedItsSpace(&named))
+	}
+}

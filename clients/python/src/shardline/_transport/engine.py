@@ -386,6 +386,9 @@ class Engine:
         if request["op"] == wire.UNDO and code == "overloaded":
             self.clock.after(_UNDO_AGAIN_AFTER, partial(self._send_again, call))
             return
+        if "check" in request and request["op"] in _OUTLASTING_THEIR_SPACE:
+            self._end_inquiry(call, may_have_run=code is not None)
+            return
         if code == "timeout" and call.yields_slot and not call.given_up:
             self._queue.make_way(call)
             return
@@ -417,7 +420,7 @@ class Engine:
         if code == "outcome_unknown" and self._can_undo(call):
             self._undo_undecided(call, reply.get("message", ""))
         elif code == "no_space" and call.resent and request["op"] in _OUTLASTING_THEIR_SPACE:
-            self._end(call, errors.OutcomeUnknown(_DROPPED_MEANWHILE))
+            self._inquire(call)
         elif code == "unauthorized" and call.resent and request["op"] in _RUN_TO_THE_END:
             message = "the token was revoked, and the request may have taken effect before that"
             self._end(call, errors.OutcomeUnknown(message))
@@ -431,6 +434,22 @@ class Engine:
             self._end(call, call.if_cancelled)
         else:
             self._end(call, errors.from_code(code, reply.get("message", "")))
+
+    def _inquire(self, call: Call[Any]) -> None:
+        """Asks whether a copy on an earlier connection ran before its space was dropped."""
+        if self.cluster_version >= wire.INQUIRY_CLUSTER_VERSION:
+            call.request["check"] = True
+            self._send(call)
+        else:
+            self._end(call, errors.OutcomeUnknown(_DROPPED_MEANWHILE))
+
+    def _end_inquiry(self, call: Call[Any], *, may_have_run: bool) -> None:
+        if may_have_run:
+            self._end(call, errors.OutcomeUnknown(_DROPPED_MEANWHILE))
+        else:
+            del call.request["check"]
+            call.resent = False
+            self._answered(call, {"code": "no_space", "message": "the space was dropped"})
 
     def _end(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
         call.ended = True

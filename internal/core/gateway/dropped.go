@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A shard that has dropped a space refuses a write whether or not an earlier copy ran. But after "no_space", callers
+// repeat the write in the new space. So if there may have been such a copy, the shards are asked for its record.
+
+// callWrite is call for a request's own command. It passes "no_space" on only if no copy from this node has run.
+func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handler) {
+	if !r.Op.OutlastsItsSpace() {
+		r.call(shard, c, handler)
+		return
+	}
+	var call *link.Call
+	r.call(shard, c, func(a *command.Answer) {
+		switch {
+		case a.Outcome.Code != string(errcode.NoSpace) || !call.Repeated() && !r.Cancel:
+			handler(a)
+		case r.canInquire():
+			r.call(shard, &command.Inquire{Request: r.identity()}, func(a *command.Answer) {
+				if a.Outcome.Status == command.None {
+					a.Outcome = command.SpaceDropped()
+				}
+				handler(a)
+			})
+		default:
+			a.Outcome = command.Refuse(wire.ErrDroppedMeanwhile)
+			handler(a)
+		}
+	})
+	call = r.calls[len(r.calls)-1]
+}
+
+// canInquire is false for a named request, whose record goes with its space.
+func (r *Request) canInquire() bool {
+	return r.Name == "" && r.gateway.clusterVersion() >= wire.Version4
+}
+
+// inquiry is a client's question about a write that it has sent on several connections. It succeeds if no copy has run.
+// The space's keys are gone, so every shard is asked.
+type inquiry struct{ readOnly }
+
+func (o *inquiry) start() {
+	if o.Cancel || !o.canInquire() {
+		o.fail(wire.ErrDroppedMeanwhile)
+		return
+	}
+	unanswered := o.gateway.cluster.View().Shards
+	for shard := range unanswered {
+		o.call(shard, &command.Inquire{Request: o.identity()}, func(a *command.Answer) {
+			if unanswered--; a.Outcome.Status != command.None {
+				o.fail(wire.ErrDroppedMeanwhile)
+			} else if unanswered == 0 {
+				o.reply(&wire.Reply{})
+			}
+		})
+	}
+}

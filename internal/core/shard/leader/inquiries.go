@@ -1,0 +1,14 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func (l *leader) answerInquiry(c *call, asked *command.Inquire) {
+	if l.machine.MissedItsSpace(&asked.Request) {
+		c.answer(command.Outcome{Status: command.None})
+	} else {
+		c.answer(command.Refuse(wire.ErrDroppedMeanwhile))
+	}
+}
