@@ -57,6 +57,7 @@ func stoppedCampaign(s *shell) {
 	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`)
 	worker := s.start("work", jobs, "--until-done", "--", s.script(`[ $2 = 1 ] || { echo > started; sleep 600; }`))
 	s.until(func() bool { return s.size("started") > 0 })
+	s.untilPrints(`"claimed":1,`, "count", jobs, "--json")
 	require.Contains(s, worker.signal(syscall.SIGTERM).exits(3), "1 job finished")
 	require.NotContains(s, worker.stderr.String(), "nothing changed")
 }
