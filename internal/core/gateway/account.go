@@ -12,7 +12,7 @@ import (
 // have much outstanding. What a connection may always have is covered by the limit of connections.
 //
 // A take or an update may be the retry of one that has won. So a directed one is refused by its shard's
-// log, and an open one only where a cancel would end it too.
+// log unless it is a first copy, and an open one only where a cancel would end it too.
 
 const (
 	// requestBytes is about what a waiting request holds, apart from copies of its pattern and of its other bytes.
@@ -61,7 +61,7 @@ func (c *Client) admit(r *Request) {
 	switch {
 	case r.unwelcome == nil:
 		r.operation.start()
-	case !r.Op.Writes():
+	case !r.Op.Writes(), r.isFirstCopy && r.isClosable():
 		r.fail(r.unwelcome)
 	case r.Op == wire.OpUpdate && r.client.resends && r.gateway.links.IsStuck(r.span.Home()):
 		r.standBy(r.span.Home(), &command.Standby{})
@@ -93,7 +93,9 @@ func (r *Request) lackOfRoom() error {
 	case r.client.charged <= limits.ClientMemoryBytes:
 		return nil
 	case g.requests.used-r.charge >= g.requests.limit:
-		if isBrief := r.span.IsDirected() && r.probes() && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
+		// In an overload the share is full of new takes, which must not cost the jobs that have begun their reads.
+		isLikelyBrief := r.probes() || r.Op == wire.OpRd && g.links.Holdup().Total() > 0
+		if isBrief := r.span.IsDirected() && isLikelyBrief && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
 			return errCrowded
 		}
 	case g.places.isQueueFull() && !r.span.IsDirected() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.isAwaited(r.queryKey()):
@@ -133,14 +135,12 @@ func (r *Request) refuseByLog() {
 	r.client.run(bind(o, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: r.Name, Lease: r.Lease}))
 }
 
-func (o *loggedRefusal) start() { o.inTurn(cancellation, o.close) }
-
-func (o *loggedRefusal) close() {
+func (o *loggedRefusal) start() {
 	o.digest, o.digests = o.digests[0], o.digests[1:]
 	o.callWrite(o.shard, &command.Close{Request: o.identity(), Ending: command.Refused}, func(a *command.Answer) {
 		switch code := errcode.Code(a.Outcome.Code); {
 		case code == errcode.IDMismatch && len(o.digests) > 0:
-			o.close()
+			o.start()
 		case code == errcode.Overloaded, a.Outcome.Status == command.Cancelled && !o.Cancel:
 			o.fail(errCrowded)
 		default:

@@ -125,14 +125,17 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	return g
 }
 
+// call makes a call for the gateway itself, not for one request.
 func (g *Gateway) call(shard uint32, c command.Command, handler link.Handler) *link.Call {
 	return g.links.Call(shard, c, handler)
 }
 
 func (g *Gateway) clusterVersion() uint32 { return g.cluster.View().ClusterVersion }
 
-// Backlog is the bytes of tuples sent to shards and not yet stored. It is safe from
-// any goroutine.
+// Holdup is the calls that the gateway holds back.
+func (g *Gateway) Holdup() link.Holdup { return g.links.Holdup() }
+
+// Backlog is the memory of the writes that shards have yet to store. It is safe from any goroutine.
 func (g *Gateway) Backlog() int64 { return g.links.Backlog() }
 
 // Sync calls done once the view is as new as the catalog was at this call.

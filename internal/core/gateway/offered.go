@@ -63,16 +63,21 @@ func (r *Request) afterPatience(f func()) {
 // startPatience is for a named take, which waits at its leader. A cancel could overtake the search for its
 // match. A Reserve cannot, as it joins the same queue, so the cancel waits for the first word of one.
 func (o *directedTake) startPatience() {
-	o.afterPatience(func() {
-		if o.Cancel {
-			return
-		}
+	o.afterPatience(o.endPatience)
+}
+
+func (o *directedTake) endPatience() {
+	switch {
+	case o.Cancel:
+	case len(o.calls) > 0 && (o.calls[0].HeldBack() || o.calls[0].Unsent()): // The Reserve could pass it here.
+		o.after(0, o.endPatience)
+	default:
 		o.reserving = o.gateway.call(o.span.Home(), &command.Reserve{Query: o.query()}, func(a *command.Answer) {
 			o.declineIfOffered(a)
 			o.leave()
 			o.cancel()
 		})
-	})
+	}
 }
 
 func (o *directedTake) leave() {

@@ -90,12 +90,14 @@ func (t *openTake) start() {
 	}
 }
 
-// cancel ends a take that has no undecided attempt. Any other ends when it would listen again, but
-// a shipment may wait for another shard until then.
+// cancel ends a take that has no undecided attempt, or one that no shard knows. Any other ends when it would listen
+// again, but a shipment may wait for another shard until then.
 func (t *openTake) cancel() {
 	switch {
 	case t.state == listening || t.state == offered:
 		t.giveUp(command.Cancelled)
+	case t.state == undecided && t.isUnsent():
+		t.timeOut()
 	case t.state == undecided && t.ships():
 		t.withdrawCalls()
 		t.commit(wire.Attempt{Number: t.attempt, Shard: t.shard})

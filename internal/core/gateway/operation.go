@@ -99,6 +99,8 @@ type Request struct {
 	began   time.Duration
 	calls   []*link.Call
 	ended   bool
+	// isFirstCopy is set while no shard can know of the request but through these calls. See firstcopy.go.
+	isFirstCopy bool
 	// charge is what it counts for in the account of requests, and weight in that of costly calls.
 	charge, weight int
 	// unwelcome is why there is no room for it, or nil.
@@ -173,9 +175,10 @@ func (r *Request) lease() (terms wire.Lease) {
 // call makes a call that ends with the request.
 func (r *Request) call(shard uint32, c command.Command, handler link.Handler) {
 	if len(r.calls) > 0 && !r.calls[0].Waiting() {
+		r.isFirstCopy = false
 		r.calls = slices.DeleteFunc(r.calls, func(call *link.Call) bool { return !call.Waiting() })
 	}
-	r.calls = append(r.calls, r.gateway.call(shard, c, handler))
+	r.calls = append(r.calls, r.gateway.links.CallFor(r.origin(), shard, c, handler))
 }
 
 // withdrawCalls gives up the request's calls.
@@ -190,7 +193,7 @@ func (r *Request) withdrawCalls() {
 		}
 		r.gateway.links.Withdraw(call, late)
 	}
-	r.calls = nil
+	r.calls, r.isFirstCopy = nil, false
 }
 
 // end frees the request's slot, and gives up all that it waits for.

@@ -39,10 +39,8 @@ func (o *requeueStep) start() {
 // cancel is logged, as a blocking write's is.
 func (o *requeueStep) cancel() {
 	o.withdrawCalls()
-	o.inTurn(cancellation, func() {
-		o.call(o.span.At(o.index), &command.Close{Request: o.identity(), Ending: command.Cancelled}, func(a *command.Answer) {
-			o.conclude(a.Outcome, clientCursor(o.span.At(o.index), o.place()))
-		})
+	o.call(o.span.At(o.index), &command.Close{Request: o.identity(), Ending: command.Cancelled}, func(a *command.Answer) {
+		o.conclude(a.Outcome, clientCursor(o.span.At(o.index), o.place()))
 	})
 }
 

@@ -37,6 +37,8 @@ type rig struct {
 	lastHold *leaderCall
 	// holdCalls are the calls of all reports.
 	holdCalls []*leaderCall
+	// isBusy keeps the leaders from answering fences.
+	isBusy bool
 	// syncErr is how a read of the catalog ends.
 	syncErr error
 	// catalog, if it is set, answers administrative commands.
@@ -93,6 +95,8 @@ func (l rigLeader) Serve(ticket link.Ticket, _ consensus.TermAttestation, encode
 	if hold, ok := c.(*command.Hold); ok {
 		l.rig.holds, l.rig.lastHold = append(l.rig.holds, hold), call
 		l.rig.holdCalls = append(l.rig.holdCalls, l.rig.lastHold)
+	} else if standby, ok := c.(*command.Standby); ok && standby.IsFence() && !l.rig.isBusy {
+		ticket.Answer(command.FenceAnswer(0))
 	} else {
 		l.rig.calls = append(l.rig.calls, call)
 	}

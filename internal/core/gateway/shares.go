@@ -3,8 +3,6 @@ package gateway
 import (
 	"slices"
 	"time"
-
-	"github.com/shardline/shardline/internal/core/threshold"
 )
 
 // Some requests cost the cluster far more than they cost their client. A gateway has only so many of each kind
@@ -23,12 +21,10 @@ const (
 	// A tally is the count of one bag on many shards, and a listing that of all bags.
 	tally
 	listing
-	// A cancellation is logged.
-	cancellation
 	costlyKinds
 )
 
-var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, tally: 256, listing: 4, cancellation: threshold.Of(256, 16)}
+var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, tally: 256, listing: 4}
 
 // slowRequest is the age at which a request gives up its place, since a search may take any time.
 const slowRequest = 250 * time.Millisecond
@@ -68,7 +64,7 @@ func (g *Gateway) flushShares() {
 			slow = slowLargeTop
 		}
 		s.underWay = slices.DeleteFunc(s.underWay, func(r startedRequest) bool { return r.request.ended || g.env.Now()-r.at >= slow })
-		for len(s.turns) > 0 && len(s.underWay) < mostUnderWay[kind] && (kind == cancellation || g.fanned.used < g.fanned.limit) {
+		for len(s.turns) > 0 && len(s.underWay) < mostUnderWay[kind] && g.fanned.used < g.fanned.limit {
 			client := s.turns[0]
 			s.turns[0], s.turns = nil, s.turns[1:]
 			queue := &client.waiting[kind]
@@ -86,18 +82,15 @@ func (g *Gateway) flushShares() {
 
 func (s *share) start(w waitingRequest) {
 	r := w.request
-	if r.ended && !r.Op.Writes() {
+	if !r.ended {
+		w.start()
+	}
+	if r.ended {
 		return
 	}
-	w.start()
-	if !r.Op.Writes() && !r.ended {
-		r.gateway.fanned.requests = append(r.gateway.fanned.requests, r)
-		r.weighCalls()
-	}
-	switch {
-	case r.ended: // the answer may still tell of claims that its client has won
-		r.withdrawCalls()
-	case !r.waitsFor(r.gateway.links.IsStuck): // a shard that is down must not hold up the others
+	r.gateway.fanned.requests = append(r.gateway.fanned.requests, r)
+	r.weighCalls()
+	if !r.waitsFor(r.gateway.links.IsStuck) { // a shard that is down must not hold up the others
 		s.underWay = append(s.underWay, startedRequest{r, r.gateway.env.Now()})
 	}
 }

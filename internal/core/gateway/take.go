@@ -18,12 +18,17 @@ func (o *blocking) send(c command.Command) {
 	}
 }
 
-// cancel is logged, even if the command was never sent from here: a copy may be on its way from another gateway.
+// cancel is logged, unless no shard can have the command. If that is nearly done, its own answer may spare the entry.
 func (o *blocking) cancel() {
-	o.withdrawCalls()
-	o.inTurn(cancellation, func() {
+	switch {
+	case o.isUnsent():
+		o.timeOut()
+	case len(o.calls) > 0 && o.calls[0].NearlyDone():
+		o.after(0, o.cancel)
+	default:
+		o.withdrawCalls()
 		o.callWrite(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
-	})
+	}
 }
 
 func (o *blocking) answered(a *command.Answer) {

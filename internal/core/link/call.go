@@ -20,8 +20,12 @@ type Call struct {
 	id uint64
 	// written is set once the call has been sent in this epoch.
 	written bool
-	// isInWindow is set while its bytes count in its stream's writtenBytes.
-	isInWindow bool
+	origin  Origin
+	demand
+	// heldIn and heldAt are its place while it is held back. round is the one that it was admitted in, or 0.
+	heldIn *heldCalls
+	heldAt int
+	round  uint64
 	// stall is what it waits for, or nil.
 	stall *Stall
 	// repeated is set once it has been sent in an earlier one.
@@ -45,14 +49,26 @@ func (c *Call) Repeated() bool { return c.repeated }
 // Waiting reports whether the call is still unanswered.
 func (c *Call) Waiting() bool { return c.id != 0 }
 
-// Call sends c to a shard's leader, and again to each new one, until it is
-// answered. c is the link's meanwhile. A nil handler ignores the answer.
+// Unsent reports whether the call waits, and has never left this node.
+func (c *Call) Unsent() bool { return c.Waiting() && !c.written && !c.repeated }
+
+// HeldBack reports whether the call waits for room in its window.
+func (c *Call) HeldBack() bool { return c.heldIn != nil }
+
+// Call is CallFor the node itself.
 func (l *Links) Call(shard uint32, c command.Command, handler Handler) *Call {
+	return l.CallFor(Origin{}, shard, c, handler)
+}
+
+// CallFor sends c to a shard's leader, and again to each new one, until it is
+// answered. c is the link's meanwhile. A nil handler ignores the answer.
+func (l *Links) CallFor(origin Origin, shard uint32, c command.Command, handler Handler) *Call {
 	s := l.stream(shard)
 	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls), bytes: command.WriteBytes(c)}
 	if update, ok := c.(*command.Update); ok {
 		call.updateBytes = update.Update.Size()
 	}
+	call.origin, call.demand = origin, demandOf(c, call.bytes+call.updateBytes)
 	l.account(s, call.bytes, call.updateBytes)
 	l.number(call)
 	if check, ok := c.(*command.BagVersions); ok {
@@ -78,6 +94,9 @@ func (l *Links) Withdraw(call *Call, late Handler) {
 		return
 	}
 	call.handler, call.withdrawn = late, true
+	if call.HeldBack() && call.outlivesCaller {
+		return
+	}
 	if call.written {
 		l.write(call.stream, call)
 	}
@@ -88,7 +107,7 @@ func (l *Links) Withdraw(call *Call, late Handler) {
 
 func (l *Links) forget(call *Call) {
 	l.uncount(call)
-	call.leaveWindow()
+	l.leaveWindow(call)
 	s := call.stream
 	last := len(s.calls) - 1
 	s.calls[last].index = call.index

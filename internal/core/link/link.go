@@ -6,6 +6,8 @@
 // every unanswered call again, and the leader drops the waiters of the old one. So
 // no call needs a timer of its own, and a blocked call costs nothing while it waits.
 // A call may run more than once; request IDs make that harmless.
+//
+// When a leader's node has more to do than it can, calls wait here, before they are sent. See window.go.
 package link
 
 import (
@@ -57,7 +59,7 @@ type Links struct {
 func New(e env.Env, router Router) *Links {
 	return &Links{
 		env: e, router: router, Clock: newClock(e), servers: map[uint32]*Server{}, early: map[uint32][]greeting{},
-		callers: callers{stalls: map[Stall]int{}},
+		callers: callers{stalls: map[Stall]int{}, nodeWindows: map[topology.NodeID]*window{}},
 	}
 }
 

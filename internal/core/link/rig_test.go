@@ -136,6 +136,7 @@ type node struct {
 	checks []command.BagVersions
 
 	server *Server
+	fences []Ticket // unanswered
 	// served and withdrawn name the calls that came and that were given up, in order.
 	served, withdrawn []string
 	tickets           map[string]Ticket
@@ -188,6 +189,11 @@ func (n *node) Serve(ticket Ticket, attestation consensus.TermAttestation, encod
 		name, n.checks = "check", append(n.checks, *asked)
 	case *command.Out:
 		name = asked.Name
+	case *command.Undo:
+		name = asked.Name
+	case *command.Standby:
+		n.fences = append(n.fences, ticket)
+		return rest, nil
 	}
 	n.served, n.tickets[name], n.attestations[name] = append(n.served, name), ticket, attestation
 	ticket.Await(waiterFunc(func() { n.withdrawn = append(n.withdrawn, name) }))
@@ -198,6 +204,14 @@ func (n *node) Serve(ticket Ticket, attestation consensus.TermAttestation, encod
 func (n *node) answer(name, tuple string) {
 	require.Contains(n.network.t, n.tickets, name)
 	n.tickets[name].Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done, Count: 1, Tuples: []byte(tuple)}})
+}
+
+// answerFences says that the node has logged all that it must, in turns of this length.
+func (n *node) answerFences(longestTurn time.Duration) {
+	for _, ticket := range n.fences {
+		ticket.Answer(command.FenceAnswer(longestTurn))
+	}
+	n.fences = nil
 }
 
 // caller is a call and what its handler has been given.

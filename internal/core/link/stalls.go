@@ -25,7 +25,7 @@ func (l *Links) IsStalled(stall Stall) bool { return l.stalls[stall] > 0 }
 func (l *Links) StalledBytes() int { return l.stalledBytes }
 
 func (l *Links) noteStall(call *Call, to uint32) {
-	call.leaveWindow()
+	l.leaveWindow(call)
 	l.uncount(call)
 	call.stall = &Stall{call.stream.shard, to}
 	l.stalls[*call.stall]++

@@ -33,6 +33,9 @@ type callers struct {
 	vacant []uint32
 	serial uint64
 	answer command.Answer
+	// windows are those of the leading nodes and of late streams, and nodeWindows the first kind again.
+	windows     []*window
+	nodeWindows map[topology.NodeID]*window
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
 	backlog    atomic.Int64
 	stuckBytes int
@@ -50,10 +53,10 @@ type stream struct {
 	calls  []*Call // in no order
 	// bytes and updateBytes are those of the calls that have not stalled.
 	bytes, updateBytes int
-	// queued are calls that wait for writtenBytes to fall below the window.
-	queued       []*Call
-	writtenBytes int
-	out          buffer
+	// window is nil until the leader has answered, and flight is what the stream has in it.
+	window *window
+	flight flight
+	out    buffer
 
 	// shared is what an answer with SameTuples stands for.
 	shared []byte
@@ -140,13 +143,15 @@ func (l *Links) restart(s *stream) {
 	}
 	s.epoch, s.session, s.out = 0, 0, s.out[:0]
 	for _, call := range slices.Clone(s.calls) {
-		if call.withdrawn {
+		call.round = 0
+		l.leaveWindow(call)
+		if call.withdrawn || call == s.flight.fence {
 			l.forget(call)
 		}
 		call.repeated, call.written = call.repeated || call.written, false
-		call.leaveWindow()
 	}
-	s.queued = nil
+	l.setWindow(s, nil)
+	s.flight = flight{}
 	if len(s.calls) > 0 {
 		l.greet(s)
 	}
@@ -176,12 +181,13 @@ func (l *Links) expectReply(s *stream) {
 }
 
 func (l *Links) write(s *stream, call *Call) {
-	s.out = msgp.AppendUint64(s.out.open(), call.id)
-	if call.withdrawn {
-		s.out = msgp.AppendNil(s.out)
-	} else {
-		s.out = command.Append(s.out, call.command, l.clusterVersion())
+	if !call.withdrawn || !call.written {
+		s.out = command.Append(msgp.AppendUint64(s.out.open(), call.id), call.command, l.clusterVersion())
 	}
+	if call.withdrawn {
+		s.out = msgp.AppendNil(msgp.AppendUint64(s.out.open(), call.id))
+	}
+	call.written = true
 	if first := l.firstPing(); s.pingEvery != first || len(s.calls) == 1 {
 		s.pingEvery, s.pingAt = first, l.env.Now()+first
 	}
@@ -208,6 +214,7 @@ func (l *Links) markDirty(s *stream) {
 }
 
 func (l *Links) flushCalls() {
+	l.openWindows()
 	for _, s := range l.dirty {
 		s.isDirty = false
 		if s.epoch != 0 && (s.ping || len(s.out) > 0) {
@@ -228,6 +235,9 @@ func (l *Links) sendCalls(s *stream) {
 
 // Tick pings the streams that have calls, and looks for the leaders of silent ones.
 func (l *Links) Tick() {
+	for _, w := range l.windows {
+		w.tick()
+	}
 	l.busy = slices.DeleteFunc(l.busy, func(s *stream) bool {
 		s.isBusy = len(s.calls) > 0
 		if !s.isBusy {
@@ -243,6 +253,7 @@ func (l *Links) Tick() {
 			l.router.Refresh(s.shard)
 		}
 		l.tickAttester(s)
+		l.setAsideIfLate(s)
 		if s.epoch != 0 {
 			l.tickRoute(s)
 		}
@@ -282,11 +293,11 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 	s.heard, s.waiting = h.Seq, false
 	if s.session == 0 {
 		s.session = h.Session
+		l.setWindow(s, l.windowOf(s.leader.node))
 		for _, call := range s.oldestFirst() {
 			l.offer(s, call)
 		}
 	}
-	defer l.openWindow(s)
 	for len(items) > 0 {
 		id, rest, err := msgp.ReadUint64Bytes(items)
 		l.answer = (command.Answer{})

@@ -256,24 +256,6 @@ func TestWaitersLastAsLongAsTheirNodePings(t *testing.T) {
 	require.Zero(t, n.a.Silence(shard))
 }
 
-func TestTuplesWaitForRoomInTheWindowAndOtherCallsPass(t *testing.T) {
-	n := newNetwork(t)
-	n.connect()
-	n.a.out("fills", windowBytes)
-	n.a.out("waits", 1)
-	n.a.Withdraw(n.a.out("withdrawn", 1).Call, nil)
-	n.a.call("passes")
-	n.run()
-	require.Equal(t, []string{"fills", "passes"}, n.b.served)
-	require.EqualValues(t, windowBytes+1, n.a.Backlog())
-
-	n.b.answer("fills", "")
-	n.run()
-	require.Equal(t, []string{"fills", "passes", "waits"}, n.b.served)
-	require.EqualValues(t, 1, n.a.Backlog())
-	require.Equal(t, 1, n.a.stream(shard).writtenBytes, "the withdrawn call holds no room")
-}
-
 func TestASilentShardsTuplesAreNotBacklog(t *testing.T) {
 	n := newNetwork(t)
 	n.connect()

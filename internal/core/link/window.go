@@ -1,67 +1,184 @@
 package link
 
-import "github.com/shardline/shardline/internal/core/threshold"
+import (
+	"slices"
+	"time"
 
-// Backlog is the bytes of tuples on their way to shards that answer. It is safe
-// from any goroutine.
-func (l *Links) Backlog() int64 { return l.backlog.Load() }
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/core/topology"
+)
 
-// AddBacklog counts bytes that the caller holds among the backlog, until it adds their negative.
-func (l *Links) AddBacklog(bytes int) { l.backlog.Add(int64(bytes)) }
+// This is where an overloaded cluster's work waits. A gateway has a window for each node that leads shards, which bounds
+// the cost of the calls that the node is working on. Further calls are held back, unsent, so that withdrawing one
+// is free and the leader's turns stay short however many wait. They go by class (classes.go), and within a class
+// spaces and clients take turns (fairqueue.go). flight.go finds out when calls have left the window, and how long they took.
+//
+// A window shrinks only if calls take long and its node says that long turns are the cause. So distance or a slow
+// sync, which a smaller window would not mend, costs no throughput.
 
-// StuckBytes is the bytes of tuples held for shards that do not answer, and in stalled calls.
-func (l *Links) StuckBytes() int { return l.stuckBytes }
+// The sizes of a window. The largest also bounds what is sent again at once when a leader changes.
+var leastWindow, usualWindow, mostWindow = threshold.Of(128, 2), threshold.Of(1024, 4), threshold.Of(8192, 16)
 
-// IsStuck reports whether a shard does not answer.
-func (l *Links) IsStuck(shard uint32) bool { return l.stream(shard).isStuck }
+const (
+	// targetDelay is how long a busy node may take over the calls of a window.
+	targetDelay = 40 * time.Millisecond
+	// A class may always have 1/floorShare of the window, whatever the others have.
+	floorShare = 8
+	// heldCallBytes is about the memory of a call and its request, apart from their tuples.
+	heldCallBytes = 1 << 10
+)
 
-func (l *Links) account(s *stream, bytes, updateBytes int) {
-	s.bytes, s.updateBytes = s.bytes+bytes, s.updateBytes+updateBytes
-	if s.isStuck {
-		l.stuckBytes += bytes + updateBytes
-	} else if bytes != 0 {
-		l.backlog.Add(int64(bytes))
+type window struct {
+	size int
+	used costs
+	held [Classes]*fairQueue
+	// wasFull is set if a call has been held back since resizedAt.
+	wasFull   bool
+	resizedAt time.Duration
+	// isNodeBusy says that the node's turns explained the last delay.
+	isNodeBusy bool
+	// isPrivate is set on the window of a late stream.
+	isPrivate bool
+}
+
+// costs has a sum for each class.
+type costs [Classes]int
+
+func (c *costs) total() int { return c[Ending] + c[Plain] + c[Bulk] }
+
+func (c *costs) add(other costs, sign int) {
+	for class, cost := range other {
+		c[class] += sign * cost
 	}
 }
 
-func (l *Links) setStuck(s *stream, stuck bool) {
-	if bytes, updateBytes := s.bytes, s.updateBytes; stuck != s.isStuck {
-		l.account(s, -bytes, -updateBytes)
-		s.isStuck = stuck
-		l.account(s, bytes, updateBytes)
+func (l *Links) newWindow(size int) *window {
+	w := &window{size: size, held: [Classes]*fairQueue{{}, {}, {}}}
+	l.windows = append(l.windows, w)
+	return w
+}
+
+func (l *Links) windowOf(node topology.NodeID) *window {
+	if l.nodeWindows[node] == nil {
+		l.nodeWindows[node] = l.newWindow(usualWindow)
+	}
+	return l.nodeWindows[node]
+}
+
+// setWindow moves a stream, with its calls, to a window or to nil.
+func (l *Links) setWindow(s *stream, to *window) {
+	from := s.window
+	if s.window = to; to != nil {
+		to.used.add(s.flight.used, 1)
+	}
+	if from == nil {
+		return
+	}
+	from.used.add(s.flight.used, -1)
+	if from.isPrivate {
+		l.windows = slices.DeleteFunc(l.windows, func(w *window) bool { return w == from })
+	}
+	if to == nil {
+		return
+	}
+	for class, queue := range from.held {
+		queue.moveFlows(s, to.held[class])
 	}
 }
 
-// windowBytes bounds the tuples on their way to one leader. Without it, sending a
-// backlog again could take so long that the node lost its leaderships, and had to
-// send it again.
-var windowBytes = threshold.Of(8<<20, 16<<10)
+func (w *window) holdsCalls() bool {
+	return w.held[Ending].size+w.held[Plain].size+w.held[Bulk].size > 0
+}
 
-// offer sends a call, unless it carries tuples and the window is full.
+func (w *window) hasRoomFor(class Class) bool {
+	return w.used.total() < w.size || w.used[class]*floorShare < w.size
+}
+
+// isInDemand reports whether the window needs to know how its calls fare.
+func (w *window) isInDemand() bool { return 2*w.used.total() >= w.size }
+
+// offer sends a call, or holds it back.
 func (l *Links) offer(s *stream, call *Call) {
-	if call.bytes > 0 && (len(s.queued) > 0 || s.writtenBytes >= windowBytes) {
-		s.queued = append(s.queued, call)
-	} else {
-		l.admit(s, call)
+	switch w := s.window; {
+	case call.cost == 0:
+		l.write(s, call)
+	case w.holdsCalls() || !w.hasRoomFor(call.class):
+		w.held[call.class].push(call)
+		l.countHeld(call, 1)
+	default:
+		l.admit(call)
 	}
 }
 
-func (l *Links) admit(s *stream, call *Call) {
-	call.written, call.isInWindow, s.writtenBytes = true, true, s.writtenBytes+call.bytes
-	l.write(s, call)
-}
-
-func (c *Call) leaveWindow() {
-	if c.isInWindow {
-		c.isInWindow, c.stream.writtenBytes = false, c.stream.writtenBytes-c.bytes
+// countHeld leaves out the calls that may park, which their gateway counts for as long as they wait.
+func (l *Links) countHeld(call *Call, sign int) {
+	if !call.mayPark {
+		l.account(call.stream, sign*heldCallBytes, 0)
 	}
 }
 
-func (l *Links) openWindow(s *stream) {
-	for len(s.queued) > 0 && s.writtenBytes < windowBytes {
-		if call := s.queued[0]; call.Waiting() {
-			l.admit(s, call)
+// openWindows sends the held calls that there is room for.
+func (l *Links) openWindows() {
+	inDemand := false
+	for _, w := range l.windows {
+		for class, queue := range w.held {
+			for queue.size > 0 && w.hasRoomFor(Class(class)) {
+				call := queue.pop()
+				l.countHeld(call, -1)
+				l.admit(call)
+			}
 		}
-		s.queued[0], s.queued = nil, s.queued[1:]
+		w.wasFull, inDemand = w.wasFull || w.holdsCalls(), inDemand || w.isInDemand()
 	}
+	if inDemand {
+		l.beginRounds()
+	}
+}
+
+// resize takes in a round that began at that time, and the longest of the node's turns meanwhile. The constant term
+// brings the windows that different gateways have for one node to the same size.
+func (w *window) resize(began, now, longestTurn time.Duration) {
+	const turnsPerCall = 8
+	if began < w.resizedAt {
+		return
+	}
+	delay, step := now-began, max(leastWindow/4, 1)
+	w.isNodeBusy = turnsPerCall*longestTurn >= delay
+	switch {
+	case delay > targetDelay && w.isNodeBusy:
+		w.size = min(w.size, max(int(time.Duration(w.size)*targetDelay/delay), w.size/2)+step)
+	case w.wasFull:
+		w.size += w.size/8 + step
+	}
+	w.size, w.resizedAt, w.wasFull = min(max(w.size, leastWindow), mostWindow), now, false
+}
+
+// tick lets a size that is not being used lapse, since the next calls may be costlier ones.
+func (w *window) tick() {
+	if w.size > usualWindow && !w.isInDemand() {
+		w.size -= w.size/128 + 1
+	}
+}
+
+// Holdup is the calls that a node holds back.
+type Holdup struct {
+	Calls [Classes]int
+	// ForProcessor is how many of them wait for a node that is short of processor time. The others wait for disks or networks.
+	ForProcessor int
+}
+
+// Total is the calls of all classes.
+func (h Holdup) Total() int { return (*costs)(&h.Calls).total() }
+
+// Holdup returns what is held back now.
+func (l *Links) Holdup() (h Holdup) {
+	for _, w := range l.windows {
+		for class, queue := range w.held {
+			h.Calls[class] += queue.size
+			if w.isNodeBusy {
+				h.ForProcessor += queue.size
+			}
+		}
+	}
+	return h
 }

@@ -8,6 +8,7 @@ package node
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/core/env"
@@ -94,6 +95,9 @@ func (n *Node) FlushBack() (more, mailed bool) {
 
 // FlushFront is described with FlushBack.
 func (n *Node) FlushFront() (mailed bool) { return n.front.flush() }
+
+// NoteTurn says how long the last turn of the back took. Gateways send less to a node whose turns are long.
+func (n *Node) NoteTurn(took time.Duration) { n.back.host.NoteTurn(took) }
 
 // Err is a failure that the node cannot go on after. It must be checked after Flush,
 // before the turn's messages and replies leave.

@@ -46,6 +46,8 @@ type budget struct {
 	// turnAt is when the last turn began, and wasBehind says that it left steps over.
 	turnAt    time.Duration
 	wasBehind bool
+	// longestTurn fades within a few ticks.
+	longestTurn time.Duration
 	// The steps that copy many tuples wait apart from the others. The two queues take turns.
 	searches, copies []step
 	copiesAreNext    bool
@@ -149,6 +151,7 @@ func (b *budget) runSteps(now time.Duration) {
 }
 
 func (b *budget) tick(now time.Duration, inserts uint64) {
+	b.longestTurn -= b.longestTurn / 4
 	if elapsed := now - b.since; elapsed >= pacePeriod {
 		b.rate = 0
 		if inserts-b.inserts >= busyInserts {

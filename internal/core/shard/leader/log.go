@@ -173,6 +173,7 @@ func (l *leader) apply(data []byte) {
 	calls := l.log.inFlight[0].calls
 	l.log.inFlight = dropFirst(l.log.inFlight)
 	l.confirmedUntil = l.now() + justCommitted
+	l.fences.applied++
 	l.host.Stats.Entries++
 	l.host.Stats.Commands += uint64(len(calls))
 	l.waiters.applying, l.lastRead = true, lastRead{}

@@ -102,6 +102,11 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 }
 
 func (l *leader) serveStandby(c *call, standby *command.Standby) {
+	if standby.IsFence() {
+		l.fences.arrived = append(l.fences.arrived, c.ticket)
+		l.markDirty()
+		return
+	}
 	if len(standby.Claims) > 0 {
 		standby.Claims = l.appendNextJobs(standby.Claims, &standby.Request)
 	}

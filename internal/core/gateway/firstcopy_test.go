@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// fillWindow has the gateway hold plain calls back until makeRoom is called.
+func (r *rig) fillWindow() (makeRoom func()) {
+	r.isBusy = true
+	for r.links.Holdup().Total() == 0 {
+		r.links.Call(0, &command.Out{}, nil)
+		r.endTurn()
+	}
+	fillers := r.calls
+	r.calls = nil
+	return func() {
+		for _, call := range fillers {
+			call.answer(status(command.Done))
+		}
+		expectCall[*command.Out](r)
+	}
+}
+
+func TestAHeldFirstCopyIsGivenUpWithoutTheLog(t *testing.T) {
+	for _, request := range []wire.Request{
+		{Op: wire.OpIn, Pattern: encode("job"), Fresh: true},
+		{Op: wire.OpClaim, Pattern: encode("job"), Fresh: true},
+		{Op: wire.OpOut, Tuples: encode("job"), Fresh: true},
+	} {
+		r := newRig(t, wire.Version3)
+		makeRoom, w := r.fillWindow(), r.connect(1)
+		w.send(request)
+		w.expectNoReply()
+		w.cancel()
+		require.EqualValues(t, errcode.Timeout, w.expectReply().Code)
+		makeRoom()
+		r.expectNoCall()
+	}
+}
+
+func TestOnlyTheLogGivesUpATakeThatAnotherGatewayMayHave(t *testing.T) {
+	for name, request := range map[string]wire.Request{
+		"the first in its slot": {Op: wire.OpIn, Pattern: encode("job")},
+		"named":                 {Op: wire.OpIn, Pattern: encode("job"), Name: "once", Fresh: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, wire.Version3)
+			makeRoom, w := r.fillWindow(), r.connect(1)
+			w.send(request)
+			w.cancel()
+			w.expectNoReply()
+			makeRoom()
+			_, call := expectCall[*command.Close](r)
+			call.answer(command.Answer{Outcome: granted(0, encode("job"))})
+			require.NotEmpty(t, w.expectReply().Tuples, "its other copy had won")
+
+			r.fillWindow()
+			w.send(wire.Request{Op: wire.OpIn, Pattern: encode("job")})
+			w.cancel()
+			require.EqualValues(t, errcode.Timeout, w.expectReply().Code, "the slot's next request began on this connection")
+		})
+	}
+}

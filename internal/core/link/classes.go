@@ -1,0 +1,88 @@
+package link
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+)
+
+// Class is how soon a call goes when its window is full.
+type Class uint8
+
+// The classes, in the order in which they go.
+const (
+	// Ending ends or collects work that has begun.
+	Ending Class = iota
+	// Plain is new claims, and every other small request.
+	Plain
+	// Bulk is loads, scans and moves.
+	Bulk
+	// Classes is how many there are.
+	Classes
+)
+
+func (c Class) String() string { return [...]string{"ending", "plain", "bulk"}[c] }
+
+// demand is what a call asks of a window.
+type demand struct {
+	// cost is in units of one small call. A call without a cost never waits.
+	cost  int
+	class Class
+	// mayPark is set if the leader may keep the call unanswered at no cost, as it does a blocked take.
+	mayPark bool
+	// outlivesCaller is set if the call is sent even though it was withdrawn while it waited.
+	outlivesCaller bool
+}
+
+// One unit of cost is about as much work for a leader as each of these.
+const bytesPerCost, claimsPerCost, tuplesPerCost = 1 << 10, 4, 64
+
+// bulkBytes is the size from which an out counts as a load.
+var bulkBytes = threshold.Of(64<<10, 2<<10)
+
+// demandOf gives no cost to the calls that keep leases, reservations and outboxes going. Their senders bound them.
+func demandOf(c command.Command, bytes int) demand {
+	cost := 1 + bytes/bytesPerCost
+	switch c := c.(type) {
+	case *command.Settle:
+		claims := len(c.Claims)
+		for i := range c.Requests {
+			claims += int(c.Requests[i].Max)
+		}
+		return demand{cost: cost + len(c.Requests) - 1 + claims/claimsPerCost, class: Ending, outlivesCaller: true}
+	case *command.Undo, *command.Acknowledge:
+		return demand{cost: cost, class: Ending, outlivesCaller: true}
+	case *command.Close:
+		return demand{cost: cost, class: Plain, outlivesCaller: true}
+	case *command.Advance:
+		return demand{cost: cost, class: Plain}
+	case *command.Out:
+		if bytes >= bulkBytes {
+			return demand{cost: cost, class: Bulk}
+		}
+		return demand{cost: cost, class: Plain}
+	case *command.Take:
+		return demandOfTake(c)
+	case *command.Update, *command.Renew, *command.Read, *command.Watch, *command.Reserve, *command.Queue, *command.Count, *command.Home:
+		return demand{cost: cost, class: Plain, mayPark: true}
+	case *command.Scan, *command.Top, *command.Held, *command.Ship, *command.Requeue:
+		return demand{cost: cost, class: Bulk, mayPark: true}
+	default:
+		return demand{}
+	}
+}
+
+func demandOfTake(take *command.Take) demand {
+	d := demand{cost: 1 + int(take.Max)/tuplesPerCost, class: Plain, mayPark: true}
+	if take.Lease != nil {
+		d.cost = 1 + int(take.Max)/claimsPerCost
+	}
+	switch isCollector := take.Lease == nil && take.Max > 1; {
+	case take.Token != 0: // Its reservation would run out.
+		d.class = Ending
+	case take.Move != nil || take.Requeue:
+		d.class = Bulk
+	case isCollector:
+		d.class = Ending
+	}
+	return d
+}

@@ -1,0 +1,166 @@
+package link
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// newFullNetwork returns a network in which reads fill a's window for b.
+func newFullNetwork(t *testing.T) *network {
+	n := newNetwork(t)
+	n.connect()
+	for i := range usualWindow {
+		n.a.call(fmt.Sprint("filler", i))
+	}
+	n.run()
+	require.Len(t, n.b.served, usualWindow)
+	n.b.served = nil
+	return n
+}
+
+// makeRoom answers the first of the reads that fill the window.
+func (n *network) makeRoom(calls int) {
+	for i := range calls {
+		n.b.answer(fmt.Sprint("filler", i), "")
+	}
+	n.run()
+}
+
+func (n *node) callFor(origin Origin, shard uint32, name string) {
+	n.CallFor(origin, shard, &command.Read{Query: command.Query{Pattern: []byte(name)}}, nil)
+}
+
+func (n *node) undo(name string) *caller {
+	return n.send(&command.Undo{Request: command.Request{Name: name}})
+}
+
+func TestCallsWaitUnsentWhileTheWindowIsFull(t *testing.T) {
+	n := newFullNetwork(t)
+	withdrawn := n.a.out("withdrawn", 1)
+	n.a.out("first", 1)
+	n.a.out("second", 1)
+	n.run()
+	require.True(t, withdrawn.Unsent())
+	require.Equal(t, 3, n.a.Holdup().Calls[Plain])
+
+	n.a.Withdraw(withdrawn.Call, nil)
+	require.Empty(t, n.take(), "giving up costs the leader nothing")
+	n.makeRoom(1)
+	require.Equal(t, []string{"first"}, n.b.served)
+	require.EqualValues(t, 2+heldCallBytes, n.a.Backlog())
+}
+
+func TestEndingsGoFirstButEachClassHasAFloor(t *testing.T) {
+	n := newFullNetwork(t)
+	for range 2 * usualWindow {
+		n.a.call("plain")
+		n.a.undo("ending")
+	}
+	n.a.out("load", bulkBytes)
+	n.run()
+	floor := usualWindow / floorShare
+	require.Equal(t, append(slices.Repeat([]string{"ending"}, floor), "load"), n.b.served)
+
+	n.makeRoom(usualWindow)
+	served := strings.Join(n.b.served, " ")
+	require.Equal(t, floor, strings.Count(served, "plain"))
+	require.Greater(t, strings.Count(served, "ending"), usualWindow-floor)
+}
+
+func TestSpacesAndThenClientsTakeTurns(t *testing.T) {
+	n := newFullNetwork(t)
+	for range 100 {
+		for client := range uint64(3) {
+			n.a.callFor(Origin{Space: 1, Client: client}, shard, "crowd")
+		}
+	}
+	for range 100 {
+		n.a.callFor(Origin{Space: 1, Client: 9}, shard, "late")
+		n.a.callFor(Origin{Space: 2}, shard, "elsewhere")
+	}
+	n.makeRoom(80)
+	served := strings.Join(n.b.served, " ")
+	require.Equal(t, 40, strings.Count(served, "elsewhere"))
+	require.Equal(t, 10, strings.Count(served, "late"))
+}
+
+func TestAClientsOldestRequestGoesFirst(t *testing.T) {
+	n := newFullNetwork(t)
+	for _, stamp := range []uint64{3, 1, 2} {
+		n.a.callFor(Origin{Stamp: stamp}, shard, fmt.Sprint(stamp))
+	}
+	n.makeRoom(3)
+	require.Equal(t, []string{"1", "2", "3"}, n.b.served)
+}
+
+func TestAnEndingOutlivesItsCaller(t *testing.T) {
+	n := newFullNetwork(t)
+	n.a.Withdraw(n.a.call("read").Call, nil)
+	n.a.call("held")
+	n.a.Withdraw(n.a.undo("undo").Call, nil)
+	n.run()
+	require.Equal(t, []string{"undo"}, n.b.served)
+}
+
+func TestParkedCallsLeaveTheWindow(t *testing.T) {
+	n := newFullNetwork(t)
+	n.a.call("next")
+	n.run()
+	require.Empty(t, n.b.served)
+	n.b.answerFences(0)
+	n.run()
+	require.Equal(t, []string{"next"}, n.b.served)
+	require.Empty(t, n.b.fences, "a window with room to spare needs no fence")
+}
+
+func TestAWindowShrinksOnlyIfItsNodeIsBusy(t *testing.T) {
+	const delay = lateAfter / 2
+	admittedAfter := func(longestTurn time.Duration) int {
+		n := newFullNetwork(t)
+		for range 2 * usualWindow {
+			n.a.call("next")
+		}
+		n.pass(delay)
+		n.b.answerFences(longestTurn)
+		n.run()
+		return len(n.b.served)
+	}
+	require.Less(t, admittedAfter(delay/2), usualWindow)
+	require.Greater(t, admittedAfter(time.Millisecond), usualWindow, "the node is only far away")
+}
+
+func TestALateShardDoesNotHoldUpItsNodesOthers(t *testing.T) {
+	n := newFullNetwork(t)
+	n.b.OpenServer(shard+1, n.b)
+	n.a.call("same shard")
+	n.a.callFor(Origin{}, shard+1, "other shard")
+	n.run()
+	require.Empty(t, n.b.served)
+	n.pass(lateAfter)
+	require.Equal(t, []string{"other shard"}, n.b.served)
+}
+
+func TestANewLeaderGetsOneWindowOfTheBacklog(t *testing.T) {
+	n := newFullNetwork(t)
+	held := n.a.out("held", 1)
+	n.elect(n.c)
+	n.run()
+	require.Len(t, n.c.served, usualWindow)
+	require.True(t, held.Unsent())
+
+	n.c.answerFences(0)
+	n.run()
+	n.c.answer("held", "")
+	n.run()
+	require.Zero(t, n.a.Backlog())
+	for _, w := range n.a.windows {
+		require.Zero(t, w.used)
+	}
+}
