@@ -74,7 +74,7 @@ func (l *latency) record(worker int, d time.Duration) {
 	_ = stripe.histogram.RecordValue(min(d, time.Hour).Microseconds()) // in range
 }
 
-// merged, longest and add are for when the workers have ended.
+// merged, percentile, longest and add are for when the workers have ended.
 func (l *latency) merged() *hdrhistogram.Histogram {
 	all := newHistogram()
 	for i := range l {
@@ -83,6 +83,10 @@ func (l *latency) merged() *hdrhistogram.Histogram {
 		}
 	}
 	return all
+}
+
+func (l *latency) percentile(percent float64) time.Duration {
+	return time.Duration(l.merged().ValueAtPercentile(percent)) * time.Microsecond
 }
 
 func (l *latency) longest() time.Duration { return time.Duration(l.merged().Max()) * time.Microsecond }

@@ -61,6 +61,7 @@ environment says. Every worker has its own connection.`,
 	set.IntVar(&f.cluster.Shards, "shards", limits.DefaultShards, "own cluster: shards")
 	set.IntVar(&f.cluster.Replicas, "replicas", 0, "own cluster: replicas of each shard (default 3, or 1 with fewer nodes)")
 	set.StringVar(&f.cluster.Dir, "data", "", "own cluster: folder on the disk to measure (default: the temporary folder)")
+	set.StringVar(&f.cluster.Binary, "server-program", "", "own cluster: the nodes' program, such as an earlier release (default: this one)")
 	set.StringArrayVar(&f.cluster.Args, "server-flag", nil, "own cluster: a flag for every node, such as --server-flag=--memory=1GiB")
 	set.StringVar(&f.serverCPUs, "server-cpus", "", "own cluster: run the nodes on these CPUs with taskset, such as 0-11")
 	set.BoolVar(&f.kill, "kill-leader", false, "own cluster: kill the busiest leader during the run")
@@ -123,6 +124,11 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 	set = f.add(parent, "wildcard", "Compare open takes over all shards with directed ones", 512, &wildcard).Flags()
 	set.IntVar(&wildcard.Few, "few", 16, "tuples in the nearly empty bag")
 
+	var overload bench.Overload
+	set = f.add(parent, "overload", "Ask for more than the cluster can do, and time light users beside that", 200, &overload).Flags()
+	set.StringVar(&overload.Form, "form", "calls", "calls, timeouts (claims give up after 1s), plain (in and out), work, http, or large (a writer of 1 MiB tuples)")
+	set.Float64Var(&overload.Factor, "factor", 2, "the load, as a multiple of the capacity; with --form large, the outs in flight")
+
 	f.add(parent, "idle", "Measure a cluster whose workers are all blocked", 6000, bench.Idle{})
 
 	var uneven bench.Uneven
@@ -151,7 +157,7 @@ func (f *benchFlags) complete(cmd *cobra.Command) (bench.Config, error) {
 		config.Cluster, config.Connect = &f.cluster, []shardline.ConnectOption{shardline.WithoutEnvironment()}
 		return config, nil
 	}
-	for _, name := range []string{"nodes", "shards", "replicas", "data", "server-flag", "server-cpus"} {
+	for _, name := range []string{"nodes", "shards", "replicas", "data", "server-program", "server-flag", "server-cpus"} {
 		if cmd.Flags().Changed(name) {
 			return config, errors.New("--" + name + " describes a benchmark's own cluster, so it cannot go with --addr or --credentials")
 		}
