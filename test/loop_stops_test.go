@@ -49,9 +49,11 @@ func TestAStoppedLoopHandsBackTheJobOfALateClaim(t *testing.T) {
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
 	var late stall
-	var isCancelled atomic.Bool
-	remote := s.screened(func(r *wire.Request, pass func(), _ func(errcode.Code)) {
+	var isCancelled, wasRefused atomic.Bool
+	remote := s.screened(func(r *wire.Request, pass func(), refuse func(errcode.Code)) {
 		switch {
+		case r.Op == wire.OpRelease && !wasRefused.Swap(true):
+			refuse(errcode.Overloaded)
 		case r.Op != wire.OpClaim:
 			pass()
 		case !r.Cancel:

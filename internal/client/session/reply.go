@@ -122,6 +122,9 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	case code == errcode.OutcomeUnknown && c.canUndo():
 		s.abandonTake(c, reply.Err())
 		return
+	case c.orphan && leavesClaimHeld(request, code):
+		s.releaseAgain(c)
+		return
 	case c.orphan:
 		s.handBack(c, reply, detached)
 		return
