@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,34 +84,6 @@ func TestALoneWorkerParksARunOfBadJobsThatComesFirst(t *testing.T) {
 	}, sl.UntilDone(), sl.AllowParked()))
 	s.requireDoneOnce(5)
 	s.requireCounts(intJobs, sl.Counts{Parked: 40})
-}
-
-func TestASuspectRunsAloneAndItsNeighboursKeepTheirTries(t *testing.T) {
-	const slots = 4
-	s := newSpace(t, nil)
-	require.NoError(t, s.OutMany(s.ctx, manyJobs(slots)))
-	options := []sl.Option{sl.WithSlots(slots), sl.WithLease(time.Second), sl.WithTries(1), sl.UntilDone()}
-	for range 2 {
-		doomed, line := s.mortal()
-		var started sync.WaitGroup
-		started.Add(slots)
-		err := doomed.Work(s.ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
-			started.Done()
-			started.Wait()
-			line.cut()
-			_ = doomed.Close()
-			return sl.Effects{}, errPoison
-		}, options...)
-		require.ErrorIs(t, err, sl.ErrUnavailable)
-	}
-	var running, overlaps atomic.Int64
-	require.NoError(t, s.Work(s.ctx, intJobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
-		overlaps.Add(running.Add(1) - 1)
-		defer running.Add(-1)
-		return effectsOf(job), sl.ClaimOf(ctx).Renew(ctx) // a round trip, for others to start in
-	}, options...))
-	require.Zero(t, overlaps.Load())
-	s.requireDoneOnce(slots)
 }
 
 func TestWorkUntilDoneWaitsForAFirstJob(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/client/campaign"
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/client/losses"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -48,6 +49,7 @@ type loop struct {
 	// slotHealth judges a failure before health does.
 	slotHealth *health.Slots
 	crew       *crew
+	spread     losses.Spread
 	// startLimit is how long after its arrival a job may start unchecked. Within a lease, it cannot have run out.
 	startLimit time.Duration
 	// patience is how long a job with a maximum age may wait for its turn, and then for its reads. It is 0 for other jobs.
@@ -99,7 +101,7 @@ type loop struct {
 func Run(ctx context.Context, space *Space, config Config) error {
 	l := &loop{
 		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
-		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots),
+		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots), spread: losses.Spread{Slots: config.Slots},
 		deferredRoom: semaphore.NewWeighted(deferredBytes), readPatterns: config.Reads.Patterns(),
 	}
 	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
@@ -309,7 +311,12 @@ func (l *loop) runAdmitted(claim *claimed.Job, slot *Slot) (verdict health.Verdi
 		if err := l.beforeAged(func(ctx context.Context) error { return l.admit(ctx, claim, &seat) }); err != nil {
 			return verdict, l.giveUp(claim, err)
 		}
+		lost := claim.Losses
+		if !l.spread.Enter(lost) {
+			return verdict, l.postpone(claim)
+		}
 		claim, verdict, err = l.runWithReads(claim, slot)
+		l.spread.Leave(lost)
 		for err == nil && len(slot.queue) > 0 {
 			claim, slot.queue = slot.queue[0], slot.queue[1:]
 			claim, verdict, err = l.runJob(claim, slot, clock())
@@ -403,7 +410,7 @@ func (l *loop) runJob(claim *claimed.Job, slot *Slot, started time.Duration) (ne
 func (l *loop) finishInSlot(slot *Slot, claim *claimed.Job, effects claimed.Effects, run jobRun) (*claimed.Job, health.Verdict, error) {
 	next, err := l.finish(claim, effects, len(slot.queue) == 0 && !l.isAtLimit())
 	verdict, err := l.conclude(claim, run, err)
-	if l.ahead != nil && next != nil && next.Losses < suspectLosses {
+	if l.ahead != nil && next != nil && next.Losses < losses.Suspect {
 		l.ahead.resume(next)
 	}
 	return next, verdict, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/depth"
+	"github.com/shardline/shardline/internal/client/losses"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -67,7 +68,7 @@ func (p *pipeline) resumeIfAstray(claim *claimed.Job) {
 	p.mu.Lock()
 	isAstray := p.isAstray
 	p.mu.Unlock()
-	if isAstray && claim.Losses < suspectLosses {
+	if isAstray && claim.Losses < losses.Suspect {
 		p.resume(claim)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/losses"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -46,7 +47,7 @@ func (s *Slot) Queue() []*claimed.Job {
 
 // mayStartUnchecked reports whether a job needs no request before it starts at this time.
 func (s *Slot) mayStartUnchecked(job *claimed.Job, at time.Duration) bool {
-	return job.Losses < suspectLosses && at-job.Arrived < s.loop.startLimit && s.missingReads(job, at) == 0
+	return job.Losses < losses.Suspect && at-job.Arrived < s.loop.startLimit && s.missingReads(job, at) == 0
 }
 
 // Unqueue hands back the jobs that were to follow the running one.

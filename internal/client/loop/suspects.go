@@ -11,16 +11,17 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/losses"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A job that kills its process takes the jobs beside it along. So a process that may hold
 // several marks its claims as shared, and losing one costs no try. A job that was lost in
-// that way too often is a suspect. It runs alone, where losing it does cost a try.
+// that way too often is a suspect. It runs alone, where losing it does cost a try. Package losses says how often that is.
 
 const (
-	// suspectLosses is how many losses make a job a suspect.
-	suspectLosses = 2
+	// spreadDelay is how long a job stays out of its bag after it was handed back for want of room.
+	spreadDelay = time.Second
 	// turnWait is how long a claimed job waits for its turn before it is left to other workers.
 	turnWait = time.Minute
 	// wholeCrew is the room that a job takes to run alone. Any other job takes 1.
@@ -133,7 +134,7 @@ func (s *seat) leave() {
 // admit waits until a job may start.
 func (l *loop) admit(ctx context.Context, claim *claimed.Job, seat *seat) error {
 	room := int64(1)
-	if claim.Losses >= suspectLosses {
+	if claim.Losses >= losses.Suspect {
 		room = wholeCrew
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, turnWait) // a finish may wait for a shard that is down
@@ -151,4 +152,13 @@ func (l *loop) admit(ctx context.Context, claim *claimed.Job, seat *seat) error 
 		})
 	}
 	return nil
+}
+
+// postpone sends an unstarted job to the back of its bag. If it waited here, it would share the next loss of the jobs that it waits for.
+func (l *loop) postpone(claim *claimed.Job) error {
+	err := l.insist(l.ending, func() error {
+		_, err := claim.Call(l.ending, &wire.Request{Op: wire.OpRelease, DelayMillis: delayMillis(l.delay(spreadDelay))})
+		return err
+	})
+	return l.concludeInBackground(ending{claim: claim, kind: wire.EndReturn}, err)
 }

@@ -5,17 +5,18 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/depth"
+	"github.com/shardline/shardline/internal/client/losses"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// These are the rules of docs/workers.md that package depth does not decide.
+// These are the rules of docs/workers.md that packages depth and losses do not decide.
 const (
-	loopLease     = time.Second
-	haltLength    = time.Second
-	suspectLosses = 2
+	loopLease   = time.Second
+	haltLength  = time.Second
+	spreadDelay = time.Second
 )
 
 // loop is a worker that works ahead, as the libraries' loops do. This file has its slots, and
@@ -24,6 +25,7 @@ type loop struct {
 	pipeline
 	// running counts the slots that have a job's turn, and suspects those that run alone or wait to.
 	running, suspects int
+	spread            losses.Spread
 }
 
 // loopJob is a job that a loop holds.
@@ -44,6 +46,7 @@ func (sc *screening) runLoop(t *world.Task) {
 			Lease: &wire.Lease{Millis: uint64(loopLease.Milliseconds()), Tries: screeningTries, Shared: true},
 		},
 	}}
+	l.spread.Slots = slots
 	s.After(s.Between(0, 5*time.Second), l.befall)
 	for range slots {
 		s.Spawn(func(t *world.Task) {
@@ -114,7 +117,7 @@ func firstOf(jobs []*loopJob) *loopJob {
 
 // run runs a job if it may start, and returns the next job if it has one at hand.
 func (l *loop) run(t *world.Task, job *loopJob) *loopJob {
-	s, isSuspect := l.sc.s, job.losses >= suspectLosses
+	s, isSuspect := l.sc.s, job.losses >= losses.Suspect
 	if isSuspect {
 		l.suspects++
 		defer func() { l.suspects-- }()
@@ -125,9 +128,16 @@ func (l *loop) run(t *world.Task, job *loopJob) *loopJob {
 	if !l.mayStart(t, job, isSuspect) {
 		return nil
 	}
+	if !l.spread.Enter(int(job.losses)) {
+		s.counts["often lost jobs postponed"]++
+		l.end(t, job, wire.Request{Op: wire.OpRelease, DelayMillis: uint64(spreadDelay.Milliseconds())})
+		l.c.forget(job.heldJob)
+		return nil
+	}
 
 	began := s.Now()
 	t.Sleep(0, l.sc.jobLength())
+	l.spread.Leave(int(job.losses))
 	if slices.Contains(l.sc.killers, job.number) {
 		l.die()
 	}
@@ -183,7 +193,7 @@ func (l *loop) finish(t *world.Task, job *loopJob) *loopJob {
 		return nil
 	}
 	next := firstOf(l.receive(&request, before, sentAt, reply))
-	if next != nil && next.losses < suspectLosses {
+	if next != nil && next.losses < losses.Suspect {
 		l.resume(next)
 	}
 	return next

@@ -46,7 +46,7 @@ if TYPE_CHECKING:
     from .loop import JobLoop
 
 # A job that has been lost this often beside others may be what killed their workers.
-_SUSPECT_LOSSES = 2
+_SUSPECT_LOSSES = 8
 _HAND_BACK_SECONDS = 2.0
 # A claim that wins at its time-out has this much longer for its reads.
 _LATE_READ_SECONDS = 1.0
