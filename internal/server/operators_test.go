@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -120,7 +121,7 @@ func TestHAProxyEndsTheRequestsOfANodeThatHasFallenSilent(t *testing.T) {
 	f := startSecure(t, 3)
 	front, ended := f.startHAProxy(), make(chan int, 3)
 	for i := range cap(ended) { // the balancer gives each node one
-		caller := f.dialAddr(front, f.tls).post(f.token, "in", `{"pattern":["job"]}`)
+		caller := f.dialAddr(front, f.tls).post(f.token, "in", fmt.Sprintf(`{"pattern":["job"],"id":"take-%d"}`, i))
 		f.awaitBlocked(1, uint64(i+1))
 		go func() {
 			status, _ := caller.answer()
@@ -137,7 +138,7 @@ func TestTheHAProxyExampleLosesNoTupleToACallerThatHungUp(t *testing.T) {
 	f := startSecure(t, 3)
 	front := f.startHAProxy()
 	ctx, hangUp := context.WithCancel(f.ctx)
-	take, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+front+"/v1/spaces/default/in", strings.NewReader(`{"pattern":["gift"]}`))
+	take, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+front+"/v1/spaces/default/in", strings.NewReader(`{"pattern":["gift"],"id":"take"}`))
 	require.NoError(t, err)
 	take.Header.Set("Authorization", "Bearer "+f.token)
 	go func() { _, _ = (&http.Client{Transport: &http.Transport{TLSClientConfig: f.tls}}).Do(take) }()

@@ -53,16 +53,26 @@ func TestACallerWhoseMachineHasDiedTakesNothing(t *testing.T) {
 func TestHAProxyEndsTheTakeOfACallerWhoseMachineHasDied(t *testing.T) {
 	t.Parallel()
 	f := startSecure(t, 3)
-	caller := f.dialAddr(f.startHAProxy(), f.tls).post(f.token, "in", `{"pattern":["job"]}`)
+	caller := f.dialAddr(f.startHAProxy(), f.tls).post(f.token, "in", `{"pattern":["job"],"id":"take"}`)
 	f.awaitBlocked(0, 1)
 	caller.fallSilent()
 	f.awaitBlocked(0, 0)
 }
 
+func TestHAProxyHasATakeWithNoIDRefused(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 3)
+	client := f.connect()
+	require.NoError(t, client.Out(f.ctx, shardline.Tuple{"job"}))
+	status, _ := f.dialAddr(f.startHAProxy(), f.tls).post(f.token, "in", `{"pattern":["job"]}`).answer()
+	require.Equal(t, http.StatusBadRequest, status)
+	require.EqualValues(t, 1, f.count(client, "job").Waiting)
+}
+
 // HAProxy does not see a hang-up behind a body that it has not read, so it must read that without waiting for a node.
 func TestHAProxyEndsTheTakeOfACallerThatHangsUpWhileItsNodeIsPaused(t *testing.T) {
 	t.Parallel()
-	const body = `{"pattern":["job"]}`
+	const body = `{"pattern":["job"],"id":"take"}`
 	f := startSecure(t, 3)
 	caller := f.dialAddr(f.startHAProxy(), f.tls)
 	for node := range 3 {

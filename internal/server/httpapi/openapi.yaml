@@ -36,6 +36,7 @@ paths:
     post:
       operationId: in
       summary: Remove a match, waiting for one.
+      description: Through a proxy, it needs an `id`.
       requestBody:
         required: true
         content:

@@ -82,6 +82,9 @@ func (o operation) serve(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := checkProxied(x.r.Header, request); err != nil {
+		return err
+	}
 	if timeout == 0 && !waitsForMatch(o.op) {
 		timeout = limits.HTTPTimeout
 	}

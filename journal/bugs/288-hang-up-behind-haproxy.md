@@ -1,6 +1,6 @@
 # 288. HAProxy hides a caller that has gone
 
-An unnamed take loses a tuple if its caller hangs up behind over 16 KiB of pipelined requests, or its machine has just died. A take with an `id` is safe.
+An unnamed take lost a tuple if its caller hung up behind over 16 KiB of pipelined requests, or its machine had just died. A take with an `id` is safe.
 
 ## Why
 
@@ -24,3 +24,12 @@ None is used.
 
 - Interim replies give only a negative sign, which comes a round trip later. The node does not know that time, so it would guess a pause, and add it to every take that has waited. Not every client expects such a reply either.
 - Blanks give a positive sign once more are acknowledged than the proxy can hold. But that amount depends on another machine's kernel and settings, and every waiting take would carry hundreds of kilobytes.
+
+## The fix
+
+Since no sign can be had, the node refuses an `in` with no `id` if a header says that it came through a proxy (`httpapi/proxy.go`), and the HAProxy file sends such a header.
+Refusing every unnamed `in` was the other option. It would have broken direct callers, whose hang-ups the node does see.
+
+A proxy that sends no such header still hides its callers. An unnamed `inp` is still served, since it does not wait, and so risks only the reply that any final take risks.
+
+The tests are `httpapi.TestAWaitingTakeThroughAProxyNeedsAnID` and `server.TestHAProxyHasATakeWithNoIDRefused`.
