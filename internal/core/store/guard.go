@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,8 +47,15 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 	return vitalFile{file, g.disk}, nil
 }
 
+// Link has Pebble copy the file on a file system without hard links. That reports EPERM, after which Pebble would give up.
 func (g guardedFS) Link(oldName, newName string) error {
-	return g.change(func() error { return g.FS.Link(oldName, newName) })
+	return g.change(func() error {
+		err := g.FS.Link(oldName, newName)
+		if errors.Is(err, fs.ErrPermission) {
+			return vfs.ErrUnsupported
+		}
+		return err
+	})
 }
 
 func (g guardedFS) Rename(oldName, newName string) error {

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"errors"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,7 +63,11 @@ func (f *Folder) LinkFiles(from, to string) error {
 		path := f.FS.PathJoin(from, name)
 		info, err := f.FS.Stat(path)
 		if err == nil && !info.IsDir() {
-			err = vfs.LinkOrCopy(f.FS, path, f.FS.PathJoin(to, name))
+			// Unlike vfs.LinkOrCopy, this also copies after EPERM, which a file system without hard links reports.
+			kept := f.FS.PathJoin(to, name)
+			if err = f.FS.Link(path, kept); err != nil && !errors.Is(err, fs.ErrExist) {
+				err = vfs.Copy(f.FS, path, kept)
+			}
 		}
 		if err != nil {
 			return err
