@@ -35,8 +35,9 @@ func TestAFullNodeHasRoomForOtherTokensAndThenStillForAnOperator(t *testing.T) {
 
 func TestTheDefaultMemoryFitsACgroup(t *testing.T) {
 	for limit, want := range map[uint64]int64{1 << 30: 768 << 20, 64 << 20: MinMemoryBytes, 1<<64 - 1: DefaultMemoryBytes} {
-		require.Equal(t, want, memoryWithin(limit))
+		require.Equal(t, want, memoryWithin(limit, 1))
 	}
+	require.EqualValues(t, 256<<20, memoryWithin(1<<30, 3), "the nodes of a local cluster share it")
 }
 
 func TestConnectionsAndTablesTogetherFitTheLimitOfOpenFiles(t *testing.T) {

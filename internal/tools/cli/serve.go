@@ -81,7 +81,7 @@ saved in the data folder, so --data alone starts a node again.`,
 // node that loses its data can only ever join.
 func (o *serveOptions) keptFlags() *pflag.FlagSet {
 	set, config := pflag.NewFlagSet("kept", pflag.ContinueOnError), &o.config
-	config.MemoryBytes = server.DefaultMemory()
+	config.MemoryBytes = server.DefaultMemory(localcluster.Size())
 	set.StringVar(&config.Listen, "listen", session.DefaultAddr, "host:port for clients, peers and HTTP; any but loopback needs --credentials")
 	set.StringVar(&config.Node.Addr, "advertise", "", "host:port that others reach this node at (default --listen)")
 	set.StringSliceVar(&config.Node.Join, "join", nil, "addresses of other members, separated by commas")

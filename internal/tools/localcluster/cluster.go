@@ -60,10 +60,16 @@ type Cluster struct {
 	nodes []*process
 }
 
-// MemberEnv is set for the nodes of a local cluster. Their --join lists all other members, so they
+// MemberEnv tells the nodes of a local cluster how many they are. Their --join lists all other members, so they
 // need not listen for a cluster that had these ports before, and must not join one. It is no flag,
 // because the program may be an older release.
 const MemberEnv = "SHARDLINE_LOCAL_CLUSTER"
+
+// Size returns the number of nodes in the local cluster that started this process, or 1 if none did.
+func Size() int {
+	nodes, _ := strconv.Atoi(os.Getenv(MemberEnv)) // 0 if it is not set
+	return max(nodes, 1)
+}
 
 const pollInterval = 20 * time.Millisecond
 
@@ -145,7 +151,7 @@ func (c *Cluster) launch(i int, found bool) (*process, error) {
 	if o.MemoryDir != "" {
 		command = append(command, "--memory-dir", filepath.Join(o.MemoryDir, nodeName(i)))
 	}
-	return startProcess(append(command, o.Args...), c.addrs[i], c.LogPath(i))
+	return startProcess(append(command, o.Args...), o.Nodes, c.addrs[i], c.LogPath(i))
 }
 
 func nodeName(i int) string { return "node" + strconv.Itoa(i) }

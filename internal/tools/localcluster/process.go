@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -25,7 +26,7 @@ type process struct {
 	exited   chan struct{}
 }
 
-func startProcess(command []string, addr, logPath string) (*process, error) {
+func startProcess(command []string, nodes int, addr, logPath string) (*process, error) {
 	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -35,7 +36,7 @@ func startProcess(command []string, addr, logPath string) (*process, error) {
 	if p.logStart, err = log.Seek(0, io.SeekEnd); err != nil {
 		return nil, err
 	}
-	p.command.Stdout, p.command.Stderr, p.command.Env = log, log, append(os.Environ(), MemberEnv+"=1")
+	p.command.Stdout, p.command.Stderr, p.command.Env = log, log, append(os.Environ(), MemberEnv+"="+strconv.Itoa(nodes))
 	// In its own group, the node leaves Ctrl-C to its parent.
 	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if p.stdin, err = p.command.StdinPipe(); err != nil {
