@@ -35,7 +35,7 @@ func Require(dir string, used func(name string) bool) error {
 		return err
 	}
 	if othersMayWrite(info) {
-		return fmt.Errorf("other users may write to %s; use a folder inside it, or run chmod go-w on it", dir)
+		return fmt.Errorf("other users may write to %s; use a folder inside it, or run chmod go-w on it; if you trust them all, give the node --trust-local-users", dir)
 	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {
