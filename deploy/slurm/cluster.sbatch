@@ -17,7 +17,12 @@ set -euo pipefail
 
 dir=${1:?usage: sbatch cluster.sbatch DIR}
 server=$SLURM_ARRAY_TASK_ID
-addr=$SLURMD_NODENAME:$((${SHARDLINE_PORT:-7400} + server))
+# Slurm's name for a machine need not be a host name.
+host=$SLURMD_NODENAME
+if ! getent ahosts "$host" >/dev/null; then
+  host=$(scontrol show node "$host" | grep -oP '\bNodeAddr=\K\S+') || host=$(hostname)
+fi
+addr=$host:$((${SHARDLINE_PORT:-7400} + server))
 mkdir -p "$dir/addrs"
 
 # A second job for the same server waits here until the first has ended.

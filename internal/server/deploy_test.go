@@ -54,11 +54,14 @@ func TestSlurmScriptsOutliveARequeueAndANewAllocation(t *testing.T) {
 	}
 	var servers [4]*exec.Cmd
 	lastHost := 1
+	// Every other machine has a name that only Slurm knows.
+	names := []string{"127.0.0.", "batch..node-"}
+	require.NoError(t, os.WriteFile(filepath.Join(tools, "scontrol"), []byte("#!/bin/sh\necho \"   NodeAddr=127.0.0.${3#*-} NodeHostName=other\"\n"), 0o700))
 	// Each start is on a machine that has never been used, and so has no mirror.
 	startElsewhere := func(server int) {
 		lastHost++
 		servers[server] = batch("cluster.sbatch", dir, "--memory-dir", t.TempDir())
-		servers[server].Env = append(servers[server].Env, fmt.Sprint("SLURM_ARRAY_TASK_ID=", server), fmt.Sprint("SLURMD_NODENAME=127.0.0.", lastHost))
+		servers[server].Env = append(servers[server].Env, fmt.Sprint("SLURM_ARRAY_TASK_ID=", server), fmt.Sprint("SLURMD_NODENAME=", names[server%2], lastHost))
 		f.background(servers[server])
 	}
 	kill := func(server int) {
