@@ -23,10 +23,3 @@ func readWalk(m *members, r *wire.Request) {
 	r.Walk = m.raw("cursor") != nil
 	readCursor(m, r)
 }
-
-// pinCursor adds the space to a reply's cursor, once no node is of a release that would refuse that.
-func (x *exchange) pinCursor(request *wire.Request, reply *wire.Reply) {
-	if x.session.ClusterVersion() >= wire.Version3 {
-		reply.Cursor = wire.PinCursor(request.Space, reply.Cursor)
-	}
-}

@@ -123,7 +123,7 @@ func (o operation) serve(x *exchange) error {
 	if len(d.Refusals) > 0 {
 		return &errcode.Error{Code: errcode.Code(d.Refusals[0].Code), Message: d.Refusals[0].Message}
 	}
-	x.pinCursor(request, &d.Reply)
+	d.Cursor = wire.PinCursor(request.Space, d.Cursor)
 	if len(request.Reads) > 0 {
 		x.completeReads(ctx, request, &d.Reply)
 	}
@@ -137,7 +137,7 @@ func (o operation) serveCancel(ctx context.Context, x *exchange, request *wire.R
 	waiting := *request
 	waiting.Area = wire.Waiting
 	d, err := x.callInSpace(ctx, request)
-	if err == nil && d.Count == 0 || errors.Is(err, &errcode.Error{Code: errcode.Version}) { // version 1 has no delays
+	if err == nil && d.Count == 0 {
 		d, err = x.callInSpace(ctx, &waiting)
 	}
 	if err != nil {
@@ -164,11 +164,6 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*ses
 			// Without a target, the node can still give a repeated move its first answer.
 			mayRepeat := request.Name != "" && errors.Is(err, &errcode.Error{Code: errcode.NoSpace})
 			if err != nil && !mayRepeat {
-				return nil, err
-			}
-		}
-		if request.DelayMillis > 0 { // version 1 would ignore it
-			if err := x.session.Require(ctx, wire.Version2); err != nil {
 				return nil, err
 			}
 		}

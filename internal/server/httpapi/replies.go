@@ -75,11 +75,7 @@ func (p printer) replyParked(request *wire.Request, reply *wire.Reply) json.RawM
 
 func (printer) replyRequeued(request *wire.Request, reply *wire.Reply) json.RawMessage {
 	opening := []byte("{")
-	switch {
-	case !request.Walk:
-	case len(reply.Cursor) == 0 && !reply.Walked && reply.Count > 0: // below cluster version 3, only "none" ends it
-		opening = []byte(`{"cursor":"",`)
-	default:
+	if request.Walk {
 		opening = beginPage(reply)
 	}
 	return fmt.Appendf(opening, `"requeued":%d}`, reply.Count)

@@ -154,11 +154,6 @@ func Preview(ctx context.Context, paths []string, o Options, visit func(encoded 
 // Load loads files, of which "-" is standard input. Several need Options.As. Unless its
 // error is Unfinished, a load that fails has written no row.
 func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]Result, error) {
-	if o.Schedule != (wire.Schedule{}) {
-		if err := space.Session.Require(ctx, wire.Version2); err != nil {
-			return nil, err
-		}
-	}
 	l, results, release, err := newLoad(paths, o)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ const highestFirstNumber = 1 << 62
 // were moved here, and of the jobs that have come into the load's bag in another way.
 func (l *load) firstFreeNumber(ctx context.Context) (uint64, error) {
 	free := l.ledger.nextNumber()
-	if !l.Number || l.space.Session.ClusterVersion() < wire.Version2 { // version 1 has no moves and no ranges
+	if !l.Number {
 		return free, nil
 	}
 	free = max(free, l.movedIn)
