@@ -47,14 +47,31 @@ func (all activities) summarize(bag *admin.Bag) (overdue []command.HeldJob) {
 	if finished > 0 {
 		bag.MedianMillis, bag.P95Millis = max(sum.Lengths.Percentile(50), 1), max(sum.Lengths.Percentile(95), 1)
 	}
+	if youngest := slices.IndexFunc(sum.Ages, func(claims uint32) bool { return claims > 0 }); youngest >= 0 && !sum.Partial {
+		bag.YoungestMillis = command.BucketStart(youngest)
+	}
 	if finished < enoughLengths {
 		return nil
 	}
 	first := command.BucketOf(max(overdueFactor*bag.P95Millis, leastOverdueMillis)) + 1
 	bag.Overdue = sum.Ages.From(first)
-	overdue = slices.DeleteFunc(sum.Oldest, func(job command.HeldJob) bool { return job.Holding.AgeMillis < command.BucketStart(first) })
-	slices.SortStableFunc(overdue, func(a, b command.HeldJob) int { return cmp.Compare(b.Holding.AgeMillis, a.Holding.AgeMillis) })
-	return overdue[:min(len(overdue), admin.ListedOverdue)]
+	return oldestFrom(sum.Oldest, first)
+}
+
+// longest returns a bag's oldest claims if too few lengths are known to call any overdue, as after a restart.
+func (all activities) longest(bag *admin.Bag) []command.HeldJob {
+	sum := all[queryKey{space: bag.Space, pattern: string(bag.Pattern)}]
+	if sum == nil || sum.Lengths.From(0) >= enoughLengths {
+		return nil
+	}
+	return oldestFrom(sum.Oldest, command.BucketOf(leastOverdueMillis)+1)
+}
+
+// oldestFrom returns the few oldest of the jobs whose age has reached a bucket. It overwrites jobs.
+func oldestFrom(jobs []command.HeldJob, bucket int) []command.HeldJob {
+	jobs = slices.DeleteFunc(jobs, func(job command.HeldJob) bool { return job.Holding.AgeMillis < command.BucketStart(bucket) })
+	slices.SortStableFunc(jobs, func(a, b command.HeldJob) int { return cmp.Compare(b.Holding.AgeMillis, a.Holding.AgeMillis) })
+	return jobs[:min(len(jobs), admin.ListedOverdue)]
 }
 
 // completeBags adds to the shards' sums what only gateways know: who holds the overdue jobs, and how many requests wait.
@@ -62,7 +79,7 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, done func()) 
 	var q question
 	overdue := make([][]command.HeldJob, len(total.Bags))
 	for i := range total.Bags {
-		overdue[i] = work.summarize(&total.Bags[i])
+		overdue[i] = append(work.summarize(&total.Bags[i]), work.longest(&total.Bags[i])...)
 		q.Clients = append(q.Clients, clientsOf(overdue[i])...)
 	}
 	// A shard sees one waiter for all of a gateway's takers of an open pattern, and often for its readers of any pattern.
@@ -83,10 +100,14 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, done func()) 
 		// A gateway goes on asking a dry shard for a while after its takers have been served by others.
 		total.Blocked = slices.DeleteFunc(total.Blocked, func(row admin.Blocked) bool { return row.Waiters == 0 })
 		for i, jobs := range overdue {
+			list := &total.Bags[i].Oldest
+			if total.Bags[i].Overdue == 0 {
+				list = &total.Bags[i].Longest
+			}
 			for _, job := range jobs {
 				claim := found.describe(job.Holding, job.Client)
 				listed := admin.OverdueJob{Tuple: job.Tuple, AgeMillis: claim.AgeMillis, Tries: claim.Failures + 1, Host: claim.Host, Process: claim.Process}
-				total.Bags[i].Oldest = append(total.Bags[i].Oldest, listed)
+				*list = append(*list, listed)
 			}
 		}
 		done()

@@ -149,7 +149,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
 			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped
 			bag.Failed, bag.Error = bag.Failed+sum.Failed, cmp.Or(sum.Error, bag.Error)
-			bag.Urgent = addCounts(bag.Urgent, sum.Urgent)
+			bag.Urgent, bag.Retries = addCounts(bag.Urgent, sum.Urgent), bag.Retries || sum.Retries
 			bags[key] = bag
 		}
 		for _, load := range report.Loads { // one load may have several markers

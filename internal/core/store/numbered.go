@@ -61,3 +61,30 @@ func (s *Shard) Numbered(space uint64, prefix string, from, end uint64) (records
 	slices.SortFunc(records, func(a, b NumberedRecord) int { return cmp.Compare(a.Number, b.Number) })
 	return records
 }
+
+// AnyNumbered reports whether some record's key is prefix and a number below end. It stops at the first.
+func (s *Shard) AnyNumbered(space uint64, prefix string, end uint64) (found bool) {
+	sp := s.spaces[space]
+	if sp == nil {
+		return false
+	}
+	isLive := func(number uint64) bool {
+		value, changed := sp.changedRecord(string(binary.BigEndian.AppendUint64([]byte(prefix), number)))
+		return number < end && (!changed || value != nil)
+	}
+	if sp.recordsStored {
+		stem := slices.Clip(s.home.recordKey(space, prefix))
+		s.engine.scan(appendNumbers(stem, 0), appendNumbers(stem, end), func(stored, _ []byte) bool {
+			found = isLive(lastNumber(stored))
+			return !found
+		})
+	}
+	for _, layer := range [...]map[string][]byte{sp.savingRecords, sp.records} {
+		for key := range layer {
+			if found || len(key) == len(prefix)+8 && strings.HasPrefix(key, prefix) && isLive(lastNumber([]byte(key))) {
+				return true
+			}
+		}
+	}
+	return found
+}

@@ -151,6 +151,8 @@ type Bag struct {
 	Work
 	// Oldest are the first of the Overdue jobs.
 	Oldest []OverdueJob `json:"oldest,omitempty"`
+	// Longest are the oldest claims, while too few lengths are known to call any overdue.
+	Longest []OverdueJob `json:"longest,omitempty"`
 }
 
 // Work is how a bag's jobs are being served.
@@ -164,6 +166,10 @@ type Work struct {
 	P95Millis    uint64 `json:"p95_ms,omitempty"`
 	// Overdue counts the jobs that have been claimed for far longer than that.
 	Overdue uint64 `json:"overdue,omitempty"`
+	// YoungestMillis is about the age of the newest claim, or 0 with AtLeast.
+	YoungestMillis uint64 `json:"youngest_ms,omitempty"`
+	// Retries is set if a job waits for another try, after it failed or lost its worker. Unlike Failed, it outlasts a leader.
+	Retries bool `json:"retries,omitempty"`
 	// AtLeast is set if a shard had too many claims to look at, so that Workers and Overdue may be too low.
 	AtLeast bool `json:"at_least,omitempty"`
 }

@@ -35,9 +35,13 @@ func connect(t *testing.T, cluster *localcluster.Cluster, options ...shardline.C
 }
 
 func start(t *testing.T, nodes, shards int) (*page, *shardline.Client, *localcluster.Cluster) {
+	return startWith(t, localcluster.Options{Nodes: nodes, Shards: shards})
+}
+
+func startWith(t *testing.T, options localcluster.Options) (*page, *shardline.Client, *localcluster.Cluster) {
 	t.Parallel()
 	chromium := needChromium(t)
-	cluster := clustertest.Start(t, localcluster.Options{Nodes: nodes, Shards: shards})
+	cluster := clustertest.Start(t, options)
 	return openPage(t, chromium, "http://"+cluster.Addrs()[0]), connect(t, cluster), cluster
 }
 

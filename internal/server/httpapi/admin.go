@@ -98,7 +98,8 @@ type bag struct {
 	Error   string `json:"error,omitempty"`
 	Delayed uint64 `json:"delayed,omitempty"`
 	admin.Work
-	Oldest []overdueJob `json:"oldest,omitempty"`
+	Oldest  []overdueJob `json:"oldest,omitempty"`
+	Longest []overdueJob `json:"longest,omitempty"`
 }
 
 type load struct {
@@ -148,7 +149,7 @@ func serveBags(x *exchange) error {
 		if at, ok := locate(b.Space, b.Pattern); ok {
 			reply.Named = append(reply.Named, bag{
 				at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed - b.Moved, b.Dropped, b.Written, b.Failed, b.Error,
-				b.Delayed, b.Work, appendPattern.overdueJobs(b.Oldest),
+				b.Delayed, b.Work, appendPattern.overdueJobs(b.Oldest), appendPattern.overdueJobs(b.Longest),
 			})
 		}
 	}

@@ -838,6 +838,9 @@ components:
         p95_ms: {type: integer}
         overdue: {type: integer, description: Jobs that have been claimed for far longer than the rest.}
         oldest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}}
+        longest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}, description: "The oldest claims, while too few lengths are known to call any overdue."}
+        youngest_ms: {type: integer, description: About the age of the newest claim.}
+        retries: {type: boolean, description: "Given if a job waits for another try, after it failed or lost its worker."}
         at_least: {type: boolean, description: "Given if a shard had too many claims to look at, so that workers and overdue may be too low."}
     Load:
       type: object

@@ -38,11 +38,19 @@ type bagReport struct {
 	Space   string          `json:"space"`
 	Pattern jsonTuple       `json:"pattern"`
 	Oldest  []overdueReport `json:"oldest,omitempty"`
+	Longest []overdueReport `json:"longest,omitempty"`
 }
 
 type overdueReport struct {
 	admin.OverdueJob
 	Tuple jsonTuple `json:"tuple,omitempty"`
+}
+
+func reportJobs(jobs []admin.OverdueJob) (reports []overdueReport) {
+	for _, job := range jobs {
+		reports = append(reports, overdueReport{job, job.Tuple})
+	}
+	return reports
 }
 
 type blockedReport struct {
@@ -182,9 +190,7 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 	for _, bag := range bags.Bags {
 		if name, ok := names[bag.Space]; ok {
 			row := bagReport{Bag: bag, Space: name, Pattern: bag.Pattern}
-			for _, job := range bag.Oldest {
-				row.Oldest = append(row.Oldest, overdueReport{job, job.Tuple})
-			}
+			row.Oldest, row.Longest = reportJobs(bag.Oldest), reportJobs(bag.Longest)
 			r.Bags = append(r.Bags, row)
 		}
 	}

@@ -198,7 +198,7 @@ func (l *leader) report(x *inspection) {
 		if r := rows[bag]; r != nil {
 			l.measure(bag, r)
 			r.Pattern = bag.Signature().Pattern()
-			r.Urgent = l.waitingByPriority(bag)
+			r.Urgent, r.Retries = l.waitingByPriority(bag), l.machine.HasRetries(bag)
 			l.failures[bag].describe(r, l.now())
 			report.Bags = append(report.Bags, *r)
 		}

@@ -80,8 +80,26 @@ func (m *Machine) dropNotes(space uint64) {
 
 // mayHaveNote reports false only if no tuple of the span has one.
 func (m *Machine) mayHaveNote(bag store.BagKey, span command.Span) bool {
+	return m.hasUnindexedNotes(bag) || m.notes.hasAny(bag, span)
+}
+
+// hasUnindexedNotes reports whether the bag's bucket has notes that only the store knows.
+func (m *Machine) hasUnindexedNotes(bag store.BagKey) bool {
 	bucket := bucketOf(bag)
-	return m.ledger.noted.get(bucket) > m.notes.byBucket[bucket] || m.notes.hasAny(bag, span)
+	return m.ledger.noted.get(bucket) > m.notes.byBucket[bucket]
+}
+
+// HasRetries reports whether a waiting or delayed job of the bag, at any priority, has a note.
+func (m *Machine) HasRetries(bag store.BagKey) bool {
+	for _, area := range [...]wire.Area{wire.Waiting, wire.Delayed} {
+		for part := range m.EachPriority(bag.In(area)) {
+			if len(m.notes.seqs[part]) > 0 ||
+				m.hasUnindexedNotes(part) && m.store.AnyNumbered(part.Space(), noteStem(part), m.store.Bag(part).Tail) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // visitNotes adds a span's notes to out, whose tuples the span's are about to follow.

@@ -3,7 +3,7 @@
 import { progressBar, rateChart, sparkline } from "./charts.js";
 import { badge, byId, errorText, heading, html, patternLink, quiet, show, table } from "./dom.js";
 import { NONE, count, counted, duration, errorSummary, percent, plainError, rate } from "./format.js";
-import { isAllOverdue, isFailing, isHung, isJobs, pace, recentRate, secondsLeft, series, stalledSeconds } from "./history.js";
+import { isAllOverdue, isFailing, isHung, isJobs, pace, recentRate, secondsLeft, series, stalledSeconds, unprovenSeconds } from "./history.js";
 import { overdueJobs, urgentJobs, workFigures } from "./work.js";
 
 const CAMPAIGNS = 3;
@@ -19,6 +19,7 @@ const ANY_NAME = "";
 const cancelled = (bag) => (isJobs(bag) ? bag.removed : 0);
 const size = (bag) => bag.waiting + bag.claimed + bag.delayed + bag.done + bag.parked + bag.dropped + cancelled(bag);
 const nameOf = (space, first) => JSON.stringify([space, first]);
+const shapeOf = ({ space, pattern }) => JSON.stringify([space, pattern[0], pattern.length]);
 const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed + bag.delayed > 0;
 const limited = (rows, most) => rows.length > most && quiet(`And ${count(rows.length - most)} more.`);
 
@@ -30,13 +31,14 @@ export function showBags({ bags: allBags, blocked, loads, whole }) {
   const loading = new Set(loads.map((load) => nameOf(load.space, load.as)));
   const mistyped = new Set(blocked.filter(takesWrongTypes).map((row) => nameOf(row.space, row.pattern[0])));
   const awaited = new Set(blocked.filter((row) => !row.only_reads).map((row) => nameOf(row.space, row.pattern[0])));
+  const untouched = new Set(allBags.filter((bag) => bag.waiting > 0 && !isJobs(bag)).map(shapeOf));
   const running = Map.groupBy(allBags.filter(isRunning), (bag) => bag.space);
   const bags = allBags.filter((bag) => size(bag) + bag.removed > 0 || pace(bag) > 0).map((bag) => {
     const name = nameOf(bag.space, bag.pattern[0]);
     // A later stage is often empty while an earlier one feeds it.
     const mayBeFed = running.get(bag.space)?.some((other) => other.claimed > 0 || awaited.has(name));
     const isLoading = loading.has(name) || loading.has(nameOf(bag.space, ANY_NAME));
-    return { ...bag, whole, loading: isLoading, mistyped: mistyped.has(name), mayBeFed };
+    return { ...bag, whole, loading: isLoading, mistyped: mistyped.has(name) || untouched.has(shapeOf(bag)), mayBeFed };
   });
   bags.sort((a, b) => isRunning(b) - isRunning(a) || isJobs(b) - isJobs(a) || size(b) - size(a));
   const campaigns = bags.filter(isJobs).slice(0, CAMPAIGNS);
@@ -60,13 +62,15 @@ function state(bag) {
   if (bag.loading) return badge("warn", "load is unfinished");
   if (!isRunning(bag)) {
     if (bag.mistyped) return badge("warn", "jobs of other types are waiting");
-    if (bag.mayBeFed) return badge("", "empty while other jobs run");
+    if (bag.mayBeFed) return bag.parked > 0 ? badge("warn", "empty but for parked jobs") : badge("", "empty while other jobs run");
     const notDone = states(bag).filter(([kind, amount]) => kind !== "done" && amount > 0).map(([kind]) => kind);
     return notDone.length ? badge("warn", `ended with ${notDone.join(" and ")} jobs`) : badge("good", "finished");
   }
   if (isFailing(bag) && !isHung(bag)) return badge("bad", "tries are failing");
   if (stalledSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
   if (isAllOverdue(bag)) return badge("warn", "every claimed job is overdue");
+  if (unprovenSeconds(bag)) return badge("warn", `every claim is over ${duration(unprovenSeconds(bag))} old`);
+  if (bag.retries && bag.claimed === 0 && !(pace(bag) > 0)) return badge("warn", "jobs have failed, and nothing is claimed");
   if (bag.waiting + bag.claimed === 0) return badge("", "the rest is delayed");
   if (pace(bag) > 0) return badge("good", "running");
   return bag.claimed > 0 ? badge("", "running, with no finish seen yet") : badge("warn", "nothing is claimed");

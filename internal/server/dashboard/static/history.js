@@ -8,8 +8,10 @@ const RATE_EVENTS = 20;
 // Claimed jobs have stalled once none has finished for this long, and for this many of the usual gaps.
 const STALL_SECONDS = 30;
 const STALL_GAPS = 5;
+// The nodes call no younger claim overdue.
+const LEAST_OVERDUE_SECONDS = 3;
 
-export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0 || bag.failed > 0;
+export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0 || bag.failed > 0 || bag.retries === true;
 const keyOf = (bag) => `${bag.space} ${bag.text}`;
 const unfinished = (bag) => bag.waiting + bag.claimed + bag.delayed;
 
@@ -109,13 +111,24 @@ export function isFailing(bag) {
 // Whether every claimed job is overdue, and none has finished lately. Unlike a stall, it shows on a page that was just opened.
 export const isAllOverdue = (bag) => bag.claimed > 0 && bag.overdue >= bag.claimed && !(recentRate(bag, "done") > 0);
 
+// The age of the newest claim, or 0 if that is no cause for concern. It stands in for isAllOverdue while the nodes know too few lengths.
+// If they have forgotten the lengths in a restart, these claims may have been overdue before it.
+export function unprovenSeconds(bag) {
+  const seconds = (bag.youngest_ms ?? 0) / 1000;
+  const isForgotten = bag.done > 0 && !bag.p95_ms;
+  const usual = isForgotten ? LEAST_OVERDUE_SECONDS : Math.max(STALL_SECONDS, (STALL_GAPS * (bag.p95_ms ?? 0)) / 1000);
+  return bag.longest && seconds >= usual && !(recentRate(bag, "done") > 0) ? seconds : 0;
+}
+
+const isStill = (bag) => stalledSeconds(bag) > 0 || isAllOverdue(bag) || unprovenSeconds(bag) > 0;
+
 // Whether claimed jobs neither finish nor fail.
-export const isHung = (bag) => (stalledSeconds(bag) > 0 || isAllOverdue(bag)) && !(recentRate(bag, "failed") > 0);
+export const isHung = (bag) => isStill(bag) && !(recentRate(bag, "failed") > 0);
 
 // Null if the bag is not on its way to being empty. Delayed jobs are left out, since nothing says when they fall due.
 export function secondsLeft(bag) {
   const [perSecond, due] = [isJobs(bag) ? pace(bag) : recentRate(bag, "drained"), bag.waiting + bag.claimed];
-  const isStuck = stalledSeconds(bag) || isAllOverdue(bag) || isFailing(bag);
+  const isStuck = isStill(bag) || isFailing(bag);
   return perSecond > 0 && due > 0 && !isStuck ? due / perSecond : null;
 }
 

@@ -19,13 +19,13 @@ export function workFigures(bag) {
 }
 
 export function overdueJobs(bag) {
-  if (!bag.overdue) return null;
+  if (!bag.overdue && !bag.longest) return null;
   const row = (job) => [
     job.text ? patternLink({ space: bag.space, text: job.text }) : "A large tuple",
     html("bdi", { class: "host" }, job.host ?? NONE), String(job.process ?? NONE), length(job.age_ms), count(job.tries),
   ];
   return html("div", { class: "overdue" },
-    html("h3", {}, `${counted(bag.overdue, "job")}${orMore(bag)} claimed for far longer than the rest`),
-    table(["Job", "Host", "Process", "Age", "Tries"], (bag.oldest ?? []).map(row)),
-    quiet("`shardline held` lists every claim, and `--take-back` gives a job to another worker."));
+    html("h3", {}, bag.overdue ? `${counted(bag.overdue, "job")}${orMore(bag)} claimed for far longer than the rest` : "The oldest claims"),
+    table(["Job", "Host", "Process", "Age", "Tries"], (bag.oldest ?? bag.longest ?? []).map(row)),
+    quiet("`shardline held` shows who holds every claimed job, and `--take-back` gives a job to another worker."));
 }
