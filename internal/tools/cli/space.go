@@ -66,7 +66,13 @@ func newSpaceListCommand() *cobra.Command {
 func endSpaceCommand(name, short string, end func(*shardline.Client, context.Context, string) error) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " NAME", Short: short, Args: exactArgs(1)}
 	flags := addClientFlags(cmd)
+	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask on a terminal before deleting tuples")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if !*yes {
+			if err := flags.confirmDeletion(cmd, args[0]); err != nil {
+				return err
+			}
+		}
 		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
 			if err := end(client, ctx, args[0]); err != nil {
 				return err
