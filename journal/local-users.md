@@ -25,7 +25,11 @@ Root is refused like any other user. Root can read the data anyway, but a proxy 
 ## Systems that cannot tell
 
 macOS has the owner in `net.inet.tcp.pcblist64`, whose layout we could not test. Serving everyone with a warning is the old fault. So a node
-there refuses to start without `--credentials` or `--trust-local-users`. That costs laptop users one flag.
+there refuses to start without `--credentials` or `--trust-local-users`.
+
+At first, `demo`, `bench` and `shardline.local()` passed the second flag by themselves, and so served every user. Now every local cluster makes credentials there, `dev` included.
+They stay in the cluster's folder and are renewed at each start, since new ones would lock out the clients of a restarted `dev`. Benchmarks there now include TLS.
+This was tried on Linux, with a build whose lookup of owners always fails, and not on macOS.
 
 ## `dev`
 

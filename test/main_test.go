@@ -46,7 +46,7 @@ func sharedAddrs(t testing.TB) []string {
 		defer cancel()
 		if shared.dir, shared.err = os.MkdirTemp("", "shardline-test-"); shared.err == nil {
 			options := localcluster.Options{Binary: binary, Dir: shared.dir, MemoryDir: shared.dir + "/memory", Shards: 8}
-			options.Disposable = true
+			options.Open = true
 			shared.cluster, shared.err = localcluster.Start(ctx, options)
 		}
 	})

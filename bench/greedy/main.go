@@ -87,7 +87,7 @@ func measure(ctx context.Context, l load) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	options := localcluster.Options{Binary: *binary, Dir: dir, MemoryDir: dir + "/memory", Port: *port, Disposable: true}
+	options := localcluster.Options{Binary: *binary, Dir: dir, MemoryDir: dir + "/memory", Port: *port, Open: true}
 	if *cpus != "" {
 		options.Wrap = []string{"taskset", "-c", *cpus}
 	}

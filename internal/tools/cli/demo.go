@@ -31,11 +31,11 @@ func newDemoCommand() *cobra.Command {
 
 func newDemoWorkerCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:    demo.WorkerCommand + " ADDR...",
+		Use:    demo.WorkerCommand + " CONNECTION_FILE ADDR...",
 		Hidden: true,
-		Args:   cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, addrs []string) error {
-			return demo.Work(cmd.Context(), addrs, cmd.InOrStdin())
+		Args:   cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return demo.Work(cmd.Context(), args[0], args[1:], cmd.InOrStdin())
 		},
 	}
 }

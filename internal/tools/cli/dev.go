@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/server/auth"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 )
 
@@ -45,14 +44,10 @@ stays down until "shardline serve --data DIR/node<i>" starts it again.`,
 		}
 		outliveClosedPipes()
 		options.Args = args
-		// The probes of readiness need TLS whenever the nodes do.
 		if credentials = cmp.Or(credentials, options.Credentials()); credentials != "" {
-			node, err := auth.LoadNode(credentials)
-			if err != nil {
+			if err := options.UseCredentials(credentials); err != nil {
 				return err
 			}
-			options.TLS, options.Args = node.ToPeers.Clone(), append(args, "--credentials", credentials)
-			options.TLS.NextProtos = nil
 		}
 		if *restore != "" {
 			if err := restoreDev(cmd, *restore, options); err != nil {
@@ -77,6 +72,10 @@ func runDev(cmd *cobra.Command, options localcluster.Options) error {
 		return err
 	}
 	defer cluster.Stop()
+	if file := cluster.ConnectionFile(); file != "" {
+		cmd.PrintErrf("This system cannot tell its users apart, so the cluster has made credentials. For its clients:\n"+
+			"  export SHARDLINE_CREDENTIALS='%s'\nIf the machine is yours alone, `dev -- --trust-local-users` does without.\n", strings.ReplaceAll(file, "'", `'\''`))
+	}
 	addrs := cluster.Addrs()
 	if _, err := fmt.Fprintln(cmd.OutOrStdout(), "ready", strings.Join(addrs, ",")); err != nil {
 		return afterChange(err)

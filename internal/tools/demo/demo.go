@@ -56,12 +56,12 @@ func Run(ctx context.Context, binary string, out io.Writer, terminal bool) (err 
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	if d.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: binary, Dir: dir, Disposable: true}); err != nil {
+	if d.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: binary, Dir: dir}); err != nil {
 		return err
 	}
 	defer d.cluster.Stop()
 	d.say("Started 3 nodes at %s.", strings.Join(d.cluster.Addrs(), ", "))
-	if d.client, err = shardline.Connect(ctx, d.cluster.Addrs(), ownCluster...); err != nil {
+	if d.client, err = connect(ctx, d.cluster.ConnectionFile(), d.cluster.Addrs()); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.client.Close()) }()
@@ -73,7 +73,7 @@ func Run(ctx context.Context, binary string, out io.Writer, terminal bool) (err 
 	}
 	d.say("Loaded %d jobs. Each reads a parameter, writes %d results and may raise the best score.", jobs, screen.Poses)
 	for range workerProcesses {
-		worker, err := startWorkerProcess(binary, d.cluster.Addrs())
+		worker, err := startWorkerProcess(binary, d.cluster.ConnectionFile(), d.cluster.Addrs())
 		if err != nil {
 			return err
 		}

@@ -29,13 +29,15 @@ const (
 // rerunPattern matches a note of each job that was done after an earlier try.
 var rerunPattern = shardline.Pattern{"rerun", shardline.Int}
 
-// ownCluster keeps the environment's credentials, which are another cluster's, out of the demo.
-var ownCluster = []shardline.ConnectOption{shardline.WithoutEnvironment()}
+// connect keeps the environment's credentials, which are another cluster's, out of the demo.
+func connect(ctx context.Context, connectionFile string, addrs []string) (*shardline.Client, error) {
+	return shardline.Connect(ctx, addrs, shardline.WithoutEnvironment(), shardline.WithCredentials(connectionFile))
+}
 
 type workerProcess struct{ kill func() }
 
-func startWorkerProcess(binary string, addrs []string) (*workerProcess, error) {
-	command := exec.Command(binary, append([]string{WorkerCommand}, addrs...)...)
+func startWorkerProcess(binary, connectionFile string, addrs []string) (*workerProcess, error) {
+	command := exec.Command(binary, append([]string{WorkerCommand, connectionFile}, addrs...)...)
 	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is the demo's to handle
 	if _, err := command.StdinPipe(); err != nil {
@@ -51,7 +53,7 @@ func startWorkerProcess(binary string, addrs []string) (*workerProcess, error) {
 }
 
 // Work is a worker process. It ends when parent, its standard input, closes.
-func Work(ctx context.Context, addrs []string, parent io.Reader) error {
+func Work(ctx context.Context, connectionFile string, addrs []string, parent io.Reader) error {
 	alive, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -60,7 +62,7 @@ func Work(ctx context.Context, addrs []string, parent io.Reader) error {
 	}()
 	group, ctx := errgroup.WithContext(alive)
 	for range workersPerProcess {
-		group.Go(func() error { return work(ctx, addrs) })
+		group.Go(func() error { return work(ctx, connectionFile, addrs) })
 	}
 	if err := group.Wait(); alive.Err() == nil {
 		return err
@@ -68,8 +70,8 @@ func Work(ctx context.Context, addrs []string, parent io.Reader) error {
 	return nil
 }
 
-func work(ctx context.Context, addrs []string) error {
-	client, err := shardline.Connect(ctx, addrs, ownCluster...)
+func work(ctx context.Context, connectionFile string, addrs []string) error {
+	client, err := connect(ctx, connectionFile, addrs)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/sys/pace"
-	"github.com/shardline/shardline/internal/sys/sockowner"
 )
 
 // Options describe a cluster. Only Dir is required.
@@ -44,17 +43,18 @@ type Options struct {
 	MemoryDir string
 	// TLS verifies the nodes. It is needed when Args has --credentials.
 	TLS *tls.Config
-	// Disposable says that the cluster holds nobody's data, so it may run even on a system
-	// where nodes cannot keep other users out.
-	Disposable bool
+	// Open is for tests. Where nodes cannot tell the machine's users apart, the cluster then serves
+	// them all, instead of making credentials.
+	Open bool
 }
 
 // Cluster is a set of node processes, which end when this process does. Its
 // methods are safe for concurrent use.
 type Cluster struct {
-	options Options
-	addrs   []string
-	probes  *http.Client
+	options        Options
+	addrs          []string
+	connectionFile string
+	probes         *http.Client
 
 	mu    sync.Mutex
 	nodes []*process
@@ -92,11 +92,12 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err := o.separateCopy(addrs); err != nil {
 		return nil, err
 	}
-	if o.Disposable && sockowner.Supported() != nil {
-		o.Args = append(slices.Clip(o.Args), "--trust-local-users")
+	connectionFile, err := o.keepOthersOut(addrs)
+	if err != nil {
+		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: o.TLS, DisableKeepAlives: true}
-	c := &Cluster{options: o, addrs: addrs, probes: &http.Client{Transport: transport, Timeout: time.Second}}
+	c := &Cluster{options: o, addrs: addrs, connectionFile: connectionFile, probes: &http.Client{Transport: transport, Timeout: time.Second}}
 	for i := range addrs {
 		node, err := c.launch(i, i == 0)
 		if err != nil {

@@ -26,7 +26,7 @@ const (
 	placeName = "shardline-place.json"
 )
 
-var nodeFolderName, ownName = regexp.MustCompile(`^node\d+$`), regexp.MustCompile(`^(node\d+(\.log)?|` + addrsName + `|` + placeName + `)$`)
+var nodeFolderName, ownName = regexp.MustCompile(`^node\d+$`), regexp.MustCompile(`^(node\d+(\.log)?|` + addrsName + `|` + placeName + `|` + credentialsName + `)$`)
 
 // PrepareDir makes o.Dir, and refuses one through which other users could steer the cluster.
 func (o *Options) PrepareDir() error {

@@ -32,18 +32,30 @@ func (o *Options) keepsAddrs(i int, addr string) bool {
 }
 
 // Credentials returns the path that Args gives as --credentials, or else the one that a node's folder has saved.
-// It is empty if the nodes will run without.
+// It is empty if the nodes will run without, or with those that the cluster has made for itself.
 func (o *Options) Credentials() string {
-	var flags nodeFlags
+	if path := o.nodeFlags().Credentials; filepath.Base(filepath.Dir(path)) != credentialsName || !o.hasOwnCredentials() {
+		return path
+	}
+	return ""
+}
+
+// nodeFlags returns the flags that the nodes will run with.
+func (o *Options) nodeFlags() (flags nodeFlags) {
 	for i := 0; i < o.Nodes && flags.Credentials == ""; i++ {
-		flags, _ = o.savedFlags(i)
+		if saved, ok := o.savedFlags(i); ok {
+			flags = saved
+		}
 	}
 	_ = flags.parse(o.Args) // the nodes refuse bad flags themselves
-	return flags.Credentials
+	return flags
 }
 
 // nodeFlags are the flags of serve that a local cluster must know of.
-type nodeFlags struct{ Listen, Advertise, Credentials string }
+type nodeFlags struct {
+	Listen, Advertise, Credentials string
+	TrustLocalUsers                bool `json:"trust-local-users,string"`
+}
 
 func (o *Options) savedFlags(i int) (flags nodeFlags, ok bool) {
 	text, err := os.ReadFile(filepath.Join(o.DataDir(i), FlagsName))
@@ -58,5 +70,6 @@ func (f *nodeFlags) parse(args []string) error {
 	set.StringVar(&f.Listen, "listen", f.Listen, "")
 	set.StringVar(&f.Advertise, "advertise", f.Advertise, "")
 	set.StringVar(&f.Credentials, "credentials", f.Credentials, "")
+	set.BoolVar(&f.TrustLocalUsers, "trust-local-users", f.TrustLocalUsers, "")
 	return set.Parse(args)
 }

@@ -8,14 +8,13 @@ import re
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import threading
 from collections.abc import Iterator
 from pathlib import Path
 
 from ._files.program import find_program
-from ._transport.dial import Target
+from ._transport.dial import Target, read_connection_file
 from .blocking import Space, open_space
 from .errors import Unavailable
 
@@ -26,18 +25,24 @@ _RUN_UNTIL_INPUT_ENDS = 'exec 3<&0; (read -r _ <&3; kill 0) >/dev/null 2>&1 & ex
 
 
 class Cluster:
-    """Real nodes on this machine. `addresses` is the value for SHARDLINE_ADDR."""
+    """Real nodes on this machine.
+
+    `addresses` is the value for SHARDLINE_ADDR, and `credentials` that for SHARDLINE_CREDENTIALS.
+    The second is empty where nodes can tell the machine's users apart, as on Linux.
+    """
 
     def __init__(self, program: str, folder: Path, addresses: list[str]) -> None:
         self.nodes = addresses
         self.addresses = ",".join(addresses)
+        made = folder / "local-credentials" / "admin.json"
+        self.credentials = str(made) if made.exists() else ""
         self._program, self._folder = program, folder
         self._restarted: dict[str, subprocess.Popen[bytes]] = {}
         with self.connect() as space:
             self._pids = {node["addr"]: node["pid"] for node in space.status()["nodes"]}
 
     def connect(self, space: str = "default") -> Space:
-        return _connect(self.nodes, space)
+        return self._connect(self.nodes, space)
 
     def signal(self, address: str, number: int) -> None:
         """Send a signal to a node, such as SIGSTOP to freeze it."""
@@ -58,16 +63,16 @@ class Cluster:
                 [self._program, "serve", "--data", data], stdout=log, stderr=log
             )
         self._restarted[address], self._pids[address] = process, process.pid
-        _connect([address], "default").close()
+        self._connect([address], "default").close()
 
     def _stop_restarted(self) -> None:
         for address in list(self._restarted):
             self.kill(address)
 
-
-def _connect(addresses: list[str], name: str) -> Space:
-    """Take nothing from the environment, whose credentials are another cluster's."""
-    return open_space(Target(tuple(addresses), "", ""), name, _START_SECONDS)
+    def _connect(self, addresses: list[str], name: str) -> Space:
+        """Take nothing from the environment, whose credentials are another cluster's."""
+        saved = read_connection_file(self.credentials) if self.credentials else Target((), "", "")
+        return open_space(Target(tuple(addresses), saved.token, saved.ca), name, _START_SECONDS)
 
 
 @contextlib.contextmanager
@@ -79,8 +84,6 @@ def cluster(*, nodes: int = 1, shards: int = 8) -> Iterator[Cluster]:
         stack.callback(shutil.rmtree, folder)
         command = [program, "dev", f"--nodes={nodes}", f"--shards={shards}", "--port=0"]
         command.append(f"--data={folder}")
-        if sys.platform != "linux":  # where a node cannot tell which user is calling
-            command += ["--", "--trust-local-users"]
         log = Path(folder, "dev.log")
         with open(log, "wb") as errors:
             dev = subprocess.Popen(

@@ -70,7 +70,7 @@ func Binary(t testing.TB) string {
 // It fills in Binary, Dir and MemoryDir.
 func Start(t testing.TB, o localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	o.Disposable = true
+	o.Open = true
 	if o.Binary == "" {
 		o.Binary = Binary(t)
 	}

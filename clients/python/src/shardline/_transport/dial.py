@@ -48,7 +48,7 @@ class Target(NamedTuple):
 def find_target(addresses: Addresses, token: str | None, credentials: Path) -> Target:
     """Take each setting from its argument, else the environment, else the connection file."""
     path = credentials or os.environ.get("SHARDLINE_CREDENTIALS")
-    saved = _read_connection_file(path) if path else Target((), "", "")
+    saved = read_connection_file(path) if path else Target((), "", "")
     given = addresses or os.environ.get("SHARDLINE_ADDR") or saved.addresses or DEFAULT_ADDRESS
     listed = given.replace(",", " ").split() if isinstance(given, str) else given
     cleaned = tuple(map(str, listed))
@@ -74,7 +74,7 @@ def find_space(name: str | None) -> str:
     return (os.environ.get("SHARDLINE_SPACE") or "default") if name is None else name
 
 
-def _read_connection_file(path: str | os.PathLike[str]) -> Target:
+def read_connection_file(path: str | os.PathLike[str]) -> Target:
     import json
 
     try:
@@ -156,7 +156,7 @@ class Dialer:
         if not self._target.address_file:
             return
         with contextlib.suppress(errors.Invalid):  # it may be half written
-            listed = tuple(map(str, _read_connection_file(self._target.address_file).addresses))
+            listed = tuple(map(str, read_connection_file(self._target.address_file).addresses))
             for address in listed:
                 _split(address)
             self._target = self._target._replace(addresses=listed)
