@@ -1,6 +1,6 @@
 # 456. A first row that is made of the names of columns is taken for a header
 
-In a table without a header, `load` drops a first row such as `sugar,rt` unasked, as earlier releases do. `--no-header` loads it.
+In a table without a header, `load` drops a first row such as `sugar,rt` unasked, as earlier releases do. To avoid it, give `--no-header` for every table that has no header.
 
 [The rule for first rows](../first-rows.md) ended the larger part of this bug: one word above numbers, as in `aspirin,max_time`, no longer makes a header (`tabular.TestARowOfWordsThatCouldNameColumnsIsNotDropped`).
 What is left is a row of data that has all that proves a header:
@@ -10,7 +10,9 @@ What is left is a row of data that has all that proves a header:
 | Two listed names, one of them above numbers | `sugar,rt`, for sugar at room temperature | `sugar,rt`, for sugars and their retention times; `solvent,yield` |
 | A usual name above text, and a remark above numbers | `protein,oops` | `protein,Emax` |
 | Three different remarks for its numbers, or two and no other cell | `aspirin,oops,untested,lost` | `species,sepal,petal,stem` |
+| Three remarks above text that end in words such as `name` or `file` | `aspirin,old_file,long_name,duplicate_id` | `herb,image_file,latin_name,vendor_id` |
 | A word that is nearly always a name | `ligand` above `receptor` | `ligand` above `aspirin` |
 
-The same bytes can be either, so no rule that reads only the file is right about both. Refusing them would refuse most ordinary headers.
+Two users can hold the same bytes, `sugar,rt` above `caffeine,60`, and mean two jobs and one job. A rule that sees only the file gives both the same answer, so it is wrong for one of them or refuses both.
+Every header is also a possible row of text, so the only rule that is never wrong refuses every file that has a header and no flag. That would end `load jobs.csv --as job`.
 A header is far the likelier, since the row needs a table with no header, and just those words in its first row.

@@ -18,7 +18,7 @@ const (
 	unsure
 )
 
-// provingWords is how many different odd cells make a header of any width.
+// provingWords is how many different odd cells or phrases make a header of any width.
 const provingWords = 3
 
 // evidence sorts the cells of a row by how they compare with the cells below them.
@@ -29,6 +29,8 @@ type evidence struct {
 	values, certain int
 	// odd cells are the different words above numbers or molecules, and names are the different listed names.
 	odd, names map[string]bool
+	// phrases are the different names above text that end in a sure word, as country_name does.
+	phrases map[string]bool
 	// sure and usual count the names that have those ranks in their places.
 	sure, usual int
 	// against is the first cell that a row of data would hardly have, in words for the user.
@@ -36,7 +38,7 @@ type evidence struct {
 }
 
 func weigh(row sampled, body []sampled) evidence {
-	seen := evidence{odd: map[string]bool{}, names: map[string]bool{}}
+	seen := evidence{odd: map[string]bool{}, names: map[string]bool{}, phrases: map[string]bool{}}
 	for i := range row.cells {
 		text := row.cell(i)
 		switch {
@@ -103,6 +105,9 @@ func (seen *evidence) addMisfit(text string, body []sampled, column int) {
 	case likelyName:
 	}
 	seen.names[strings.ToLower(text)] = true
+	if !odd && rankOf(text) == sureName && !isFailure(wordsOf(text)[0]) {
+		seen.phrases[strings.ToLower(text)] = true
+	}
 	// A header that has numbers, such as country,2019, starts with its names. The row 1,zinc does not.
 	if rank == sureName || len(seen.fitting) == 0 {
 		seen.against = cmp.Or(seen.against, fmt.Sprintf("%.30q is a name for a column", text))
@@ -139,6 +144,9 @@ func withoutRepeats(row sampled, body []sampled) []sampled {
 func (seen *evidence) provesHeader(row sampled) bool {
 	filled, _ := row.filled()
 	odd, names := len(seen.odd), len(seen.names)
+	if len(seen.phrases) >= provingWords*(1+len(seen.fitting)) {
+		return true
+	}
 	if len(seen.fitting) > 0 {
 		return seen.sure > 0 && odd > 0
 	}

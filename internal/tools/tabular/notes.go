@@ -158,7 +158,7 @@ func (f *noteFilter) isNote(cells []cell) bool {
 			label = true
 		}
 	}
-	return label && len(weigh(row, f.body).fitting) == 0
+	return label && len(weigh(row, withoutRepeats(row, f.body)).fitting) == 0
 }
 
 func (f *noteFilter) hasMolecule(cells []cell) bool {

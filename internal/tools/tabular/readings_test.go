@@ -200,6 +200,20 @@ func TestARowOfWordsThatCouldNameColumnsIsNotDropped(t *testing.T) {
 	}
 }
 
+func TestThreeNamesAboveTextAreAHeader(t *testing.T) {
+	checkOutcomes(t, []outcome{
+		{file: "country_code_2,country_code_3,country_name\nAD,AND,Andorra\nAE,ARE,Emirates\n", rows: `("AD", "AND", "Andorra")("AE", "ARE", "Emirates")`},
+		{file: "aspirin,missing_file,missing_name,missing_id\ncaffeine,ok,ok,ok\n", refusal: askHeader},
+		{file: "Z1,old_file,long_name,duplicate_id\nZ2,ok,ok,ok\n", rows: `("Z1", "old_file", "long_name", "duplicate_id")("Z2", "ok", "ok", "ok")`},
+	})
+}
+
+func TestAUnitThatIsSpelledLikeAMoleculeMakesNoJob(t *testing.T) {
+	checkOutcomes(t, []outcome{
+		{file: "name,temperature,mass\nUnits,C,g\naspirin,135,1.5\ncaffeine,235,2.5\nurea,133,3.5\n", refusal: "looks like a note, units or a sum"},
+	})
+}
+
 func TestARefusalNamesTheCellsThatDisagree(t *testing.T) {
 	checkOutcomes(t, []outcome{
 		{file: "Z1,oops\nZ2,1.5\n", refusal: `"Z1" is like the cells below it, but "oops" is not; ` + askHeader},
