@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -20,8 +21,9 @@ import (
 )
 
 func TestAnExportThatLosesItsScanStartsAgainOrFails(t *testing.T) {
-	const rows = 4 * session.PagesInFlight // each fills most of a page
-	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1})
+	// Each row fills most of a page. A node this small drops a scan's view before it keeps copies of them all.
+	const rows = 80
+	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 1, Args: []string{"--memory=128MiB"}})
 	s, err := session.Dial(t.Context(), session.Config{Addrs: cluster.Addrs()})
 	require.NoError(t, err)
 	defer func() { _ = s.Close() }()
@@ -38,23 +40,27 @@ func TestAnExportThatLosesItsScanStartsAgainOrFails(t *testing.T) {
 		require.NoError(t, err)
 	}
 	pattern := encode("r", tuple.Int, tuple.String)
-	disturbed := func(priority uint8) Export {
+	client, err := shardline.Connect(t.Context(), cluster.Addrs(), shardline.WithoutEnvironment())
+	require.NoError(t, err)
+	defer func() { _ = client.Close() }()
+	disturbed := func(round int) Export {
 		isFirst := true
 		return Export{Space: space, Pattern: tuple.MustParsePattern(pattern), Layout: tabular.Layout{Format: tabular.CSV}, Progress: func(uint64, uint8) {
 			if isFirst {
 				isFirst = false
-				_, err := s.Move(t.Context(), wire.Request{Space: space.ID, Pattern: pattern, ToPriority: &priority}, func() {})
-				require.NoError(t, err)
-				cluster.Kill(0)
-				require.NoError(t, cluster.Restart(t.Context(), 0))
+				for row := range rows {
+					_, found, err := client.Update(t.Context(), shardline.Add(shardline.Pattern{"r", round*rows + row, shardline.String}, 1, rows))
+					require.NoError(t, err)
+					require.True(t, found)
+				}
 			}
 		}}
 	}
-	_, err = disturbed(1).Write(t.Context(), io.Discard)
+	_, err = disturbed(0).Write(t.Context(), io.Discard)
 	require.ErrorIs(t, err, &errcode.Error{Code: errcode.ScanLost})
 
 	path := filepath.Join(t.TempDir(), "r.csv")
-	count, err := disturbed(2).WriteFile(t.Context(), path)
+	count, err := disturbed(1).WriteFile(t.Context(), path)
 	require.NoError(t, err)
 	require.EqualValues(t, rows, count)
 	require.Equal(t, rows, strings.Count(contents(t, path)[0], "\n"))
