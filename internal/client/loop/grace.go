@@ -49,8 +49,12 @@ func (l *loop) finishAfterGrace(claim *claimed.Job, effects claimed.Effects, run
 	}
 	d := &deferral{job: claim.Tuple, effects: cloneEffects(effects)}
 	finish := func() error {
+		e := ending{claim, wire.EndFinish, d.effects, run}
+		if l.ahead != nil && l.ahead.storeDeferred(e) {
+			return nil
+		}
 		_, err := l.finish(claim, d.effects, false)
-		return l.concludeInBackground(ending{claim: claim, kind: wire.EndFinish, run: run}, err)
+		return l.concludeInBackground(e, err)
 	}
 	if l.feedsReads(effects) {
 		defer func() { slot.readsFrom = clock() }()
@@ -124,6 +128,22 @@ func (p *pipeline) noteDeferred(claim *claimed.Job, effects claimed.Effects, run
 	if !hasBegun {
 		p.resume(claim)
 	}
+}
+
+// storeDeferred lets a finish that has outlasted its grace share a request with others, and waits until that is settled.
+// It reports false if the pipeline is halted, since whoever waits for it to empty must not be kept waiting by new finishes.
+func (p *pipeline) storeDeferred(e ending) bool {
+	var stored chan struct{}
+	p.update(func(now time.Duration) {
+		if !p.halted(now) {
+			p.add(e)
+			stored = p.open.whenStored()
+		}
+	})
+	if stored != nil {
+		<-stored
+	}
+	return stored != nil
 }
 
 func cloneEffects(effects claimed.Effects) claimed.Effects {

@@ -120,15 +120,19 @@ func (p *pipeline) awaitVisible(ctx context.Context, request *wire.Request, enco
 // hurry makes the chosen settlements due, and returns the channels that close when they are stored.
 func (p *pipeline) hurry(chosen func(*settlement) bool) (stored []chan struct{}) {
 	for _, s := range p.unsettled {
-		if !chosen(s) {
-			continue
+		if chosen(s) {
+			s.urgent, stored = true, append(stored, s.whenStored())
 		}
-		if s.stored == nil {
-			s.stored = make(chan struct{})
-		}
-		s.urgent, stored = true, append(stored, s.stored)
 	}
 	return stored
+}
+
+// whenStored returns a channel that closes once s is stored. The caller has the pipeline's lock.
+func (s *settlement) whenStored() chan struct{} {
+	if s.stored == nil {
+		s.stored = make(chan struct{})
+	}
+	return s.stored
 }
 
 func awaitAll(ctx context.Context, all []chan struct{}) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"syscall"
 	"time"
@@ -111,3 +112,6 @@ func (o *cappedOutput) Write(b []byte) (int, error) {
 	}
 	return len(b), nil
 }
+
+// ReadFrom is what package exec calls with the program's pipe.
+func (o *cappedOutput) ReadFrom(pipe io.Reader) (int64, error) { return process.Copy(o, pipe) }

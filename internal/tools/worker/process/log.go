@@ -13,6 +13,12 @@ import (
 // drainWait is how long the last error output may take to arrive while a daemon keeps the pipe open.
 const drainWait = 250 * time.Millisecond
 
+// Copy is [io.Copy] for a program's output, with a small buffer. Collecting the usual ones is much of the cost of a quick job.
+func Copy(to io.Writer, from io.Reader) (int64, error) {
+	// The wrappers hide WriteTo and ReadFrom, which would bring buffers of their own.
+	return io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, 2<<10))
+}
+
 // ErrorOutput passes a program's error output on and keeps its end. It has its own pipe,
 // because exec would wait for every process that inherits one, such as a daemon.
 type ErrorOutput struct {
@@ -35,7 +41,7 @@ func NewErrorOutput(log io.Writer) (*ErrorOutput, error) {
 	go func() {
 		defer close(o.closed)
 		defer reader.Close()
-		_, _ = io.Copy(o, reader) // error output is only for people to read
+		_, _ = Copy(o, reader) // error output is only for people to read
 	}()
 	return o, nil
 }
