@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
@@ -55,6 +56,8 @@ type pipeline struct {
 	asking   *settlement
 	overdue  int
 	isAstray bool
+	// queued counts the unstarted jobs that have left the stock for a slot's queue.
+	queued atomic.Int64
 	// probing is set while the shard of a stale job is asked whether it answers.
 	probing bool
 

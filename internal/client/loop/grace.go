@@ -191,7 +191,7 @@ func (s *Slot) AwaitVisible(ctx context.Context, patterns []*tuple.Pattern, coun
 	case err != nil || p == nil:
 		return err
 	case len(patterns) == 0:
-		return p.drain(ctx)
+		return p.drainQueues(ctx)
 	case counting:
 		request.Op = wire.OpCount
 	}

@@ -318,8 +318,7 @@ func (l *loop) runAdmitted(claim *claimed.Job, slot *Slot) (verdict health.Verdi
 		claim, verdict, err = l.runWithReads(claim, slot)
 		l.spread.Leave(lost)
 		for err == nil && len(slot.queue) > 0 {
-			claim, slot.queue = slot.queue[0], slot.queue[1:]
-			claim, verdict, err = l.runJob(claim, slot, clock())
+			claim, verdict, err = l.runJob(slot.nextQueued(), slot, clock())
 		}
 	}
 	return verdict, err

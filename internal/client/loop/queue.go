@@ -1,12 +1,15 @@
 package loop
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/losses"
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 // A handler that passes its jobs to another process would spend most of a very short job on the round trip. So it
@@ -41,6 +44,7 @@ func (s *Slot) Queue() []*claimed.Job {
 		}
 		s.queue, p.lastStart = append(s.queue, p.pop()), now
 	}
+	p.queued.Add(int64(len(s.queue) - before))
 	p.advance(now)
 	return s.queue[before:]
 }
@@ -54,8 +58,27 @@ func (s *Slot) mayStartUnchecked(job *claimed.Job, at time.Duration) bool {
 func (s *Slot) Unqueue() {
 	if len(s.queue) > 0 {
 		s.loop.ahead.handBack(s.queue...)
+		s.loop.ahead.queued.Add(-int64(len(s.queue)))
 		s.queue = nil
 	}
+}
+
+// nextQueued returns the first of the slot's queued jobs.
+func (s *Slot) nextQueued() (job *claimed.Job) {
+	job, s.queue = s.queue[0], s.queue[1:]
+	s.loop.ahead.queued.Add(-1)
+	return job
+}
+
+// drainQueues is drain for a handler's call, which must also find the jobs that are queued. They have been sent
+// to another process, so it waits until they have started or expired.
+func (p *pipeline) drainQueues(ctx context.Context) error {
+	for p.update(p.halt); p.queued.Load() > 0; p.update(p.halt) {
+		if !pace.Sleep(ctx, QueueWait/10) {
+			return session.TimedOut(ctx.Err())
+		}
+	}
+	return p.drain(ctx)
 }
 
 // nextInSlot returns an unstarted job for a slot, unless it has a queued one or there is none.

@@ -108,7 +108,7 @@ func (p *pipeline) awaitVisible(ctx context.Context, request *wire.Request, enco
 	pattern := tuple.Fields(encoded, scratch[:])
 	onJobs := overlap(pattern, p.loop.jobs.Fields)
 	if onJobs && request.Op != wire.OpCount && request.Op != wire.OpWait {
-		return p.drain(ctx)
+		return p.drainQueues(ctx)
 	}
 	var stored []chan struct{}
 	p.update(func(time.Duration) {

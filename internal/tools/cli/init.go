@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-// runUnderInit is for a command that is process 1 of a container. Every orphan becomes its child, and stays a zombie
+// runUnderInit is for a command that is process 1 of a container, or adopts orphans in its place. Every orphan becomes its child, and stays a zombie
 // until it is collected. That cannot be done beside os/exec's own waits, so the command runs again in a child.
 func runUnderInit(ctx context.Context) error {
 	program, err := os.Executable()

@@ -88,6 +88,14 @@ func awaitFile(name string) {
 	}
 }
 
+func mustConnect() *shardline.Client {
+	client, err := shardline.Connect(context.Background(), nil)
+	if err != nil {
+		panic(err)
+	}
+	return client
+}
+
 func runChild(dialect, start string) {
 	socket := os.NewFile(3, "worker")
 	p := newPeer(socket, dialect)
@@ -181,6 +189,16 @@ func runChildsJob(p *peer, job message) message {
 	case "stubborn":
 		signal.Ignore(syscall.SIGTERM)
 		_ = exec.Command("sh", "-c", stubborn).Run()
+	case "new session":
+		program := exec.Command("sh", "-c", stubborn)
+		program.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		_ = program.Run()
+	case "take the next":
+		client := mustConnect()
+		defer client.Close()
+		if _, found, _ := client.Inp(context.Background(), shardline.Pattern{"job", id + 1, shardline.String}); !found {
+			return message{"type": "abort", "error": "the next job is hidden"}
+		}
 	case "wait":
 		isFirstTime("waiting")
 		awaitFile("go")
@@ -189,10 +207,7 @@ func runChildsJob(p *peer, job message) message {
 	case "hold and fail":
 		return message{"type": "fail", "n": job["n"], "hold": true}
 	case "look", "look and hold":
-		client, err := shardline.Connect(context.Background(), nil)
-		if err != nil {
-			panic(err)
-		}
+		client := mustConnect()
 		defer client.Close()
 		counts, _ := client.Count(context.Background(), shardline.Pattern{"result", shardline.Int})
 		answer["outs"], answer["hold"] = []any{result, []any{"missed", finishedHere - counts.Waiting}}, deed != "look"

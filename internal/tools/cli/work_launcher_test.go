@@ -78,6 +78,7 @@ func launcherEvents(c child) {
 		require.EqualValues(c, count, events["progress"][key], key)
 	}
 	require.EqualValues(c, 2, events["end"]["failed"])
+	require.Regexp(c, `parked jobs: 1 of \(.*\)$`, events["end"]["error"])
 }
 
 func launcherReasons(c child) {
@@ -116,7 +117,7 @@ func launcherControls(c child) {
 
 // killedLauncher keeps the socket open, as a fork of the launcher would.
 func killedLauncher(c child) {
-	watcher := c.addStubborn()
+	watcher := c.addStubborn("stubborn")
 	l := c.launch(c.command("sh", append([]string{"-c", `shardline "$@" >/dev/null 2>&1; :`, "sh"}, c.arguments("", "--launcher", "3")...)...), plainStart())
 	c.awaitFile("started")
 	l.kill()

@@ -110,7 +110,7 @@ func TestPersistentChildren(t *testing.T) {
 		"reads and schedules": readsAndSchedules, "flags for results": flagsForResults, "large job": largeJob, "large results": largeResults,
 		"leaves between jobs": leavesBetweenJobs, "lingers": lingers, "time limit": childsTimeLimit, "limit": limitOfJobs,
 		"stop": stopsChild, "killed worker": killedWorkerLeavesNoChild, "drain": drains, "held endings": heldEndingsGoBack,
-		"slow job": slowJobKeepsNoOthers, "own calls": childSeesEarlierResults,
+		"slow job": slowJobKeepsNoOthers, "own calls": childSeesEarlierResults, "queued jobs": childFindsQueuedJobs, "new session": newSessionEndsToo,
 	})
 }
 
@@ -185,30 +185,37 @@ func lingers(c child) {
 	require.Contains(c, c.ok(c.arguments("linger", "--until-done")...), "1 job finished")
 }
 
-func (c child) addStubborn() (watcher *process) {
+func (c child) addStubborn(deed string) (watcher *process) {
 	watcher = c.watchStubborn()
 	c.ok("in", jobs)
-	c.add("stubborn")
+	c.add(deed)
 	return watcher
 }
 
 func childsTimeLimit(c child) {
-	watcher := c.addStubborn()
+	watcher := c.addStubborn("stubborn")
 	c.work("--until-done", "--allow-parked", "--tries", "1", "--time-limit", "2s").exits(0)
 	require.Contains(c, c.ok("parked", "list", jobs), "time limit of 2s")
 	watcher.exits(0)
 }
 
 func stopsChild(c child) {
-	watcher, worker := c.addStubborn(), c.work("--lease", "1h")
+	watcher, worker := c.addStubborn("stubborn"), c.work("--lease", "1h")
 	c.awaitFile("started")
 	require.Contains(c, worker.signal(syscall.SIGTERM).exits(0), "1 handed back")
 	watcher.exits(0)
 	c.isUntouched(1)
 }
 
+func newSessionEndsToo(c child) {
+	watcher, worker := c.addStubborn("new session"), c.work()
+	c.awaitFile("started")
+	worker.signal(syscall.SIGTERM).exits(0)
+	watcher.exits(0)
+}
+
 func killedWorkerLeavesNoChild(c child) {
-	watcher, worker := c.addStubborn(), c.work()
+	watcher, worker := c.addStubborn("stubborn"), c.work()
 	c.awaitFile("started")
 	worker.kill()
 	watcher.exits(0)
@@ -257,6 +264,12 @@ func slowJobKeepsNoOthers(c child) {
 	if !strings.HasSuffix(c.dialect, "queue") {
 		require.False(c, c.has("queued"))
 	}
+}
+
+func childFindsQueuedJobs(c child) {
+	c.add(amid("take the next")...)
+	require.Contains(c, c.work("--until-done").exits(0), "3000 jobs finished, 0 failed")
+	c.counts(`("result", 1001)`, 0, 0, 0)
 }
 
 func childSeesEarlierResults(c child) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/campaign"
 	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/workmsg"
@@ -185,6 +186,8 @@ func (l *Launcher) End(ctx context.Context, totals Totals, err error) {
 	m := l.begin("end").Text("reason", reasonOf(ctx, err))
 	if aborted, ok := errors.AsType[abort](err); ok {
 		m.Text("error", aborted.message).Text("code", aborted.code)
+	} else if parked, ok := errors.AsType[*campaign.Parked](err); ok {
+		m.Text("error", parked.Summary()).Text("code", shardline.ErrorCode(err)) // the launcher knows its own remedy
 	} else if err != nil {
 		m.Text("error", err.Error()).Text("code", shardline.ErrorCode(err))
 	}

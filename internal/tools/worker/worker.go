@@ -155,7 +155,7 @@ func (w *worker) command(ctx context.Context, slot int, arguments []string) *exe
 // start runs a command, which is the only one to write to output from then on.
 func (w *worker) start(cmd *exec.Cmd, output *process.ErrorOutput) (*process.Session, error) {
 	defer output.Pipe.Close()
-	started, err := w.guard.Start(cmd)
+	started, err := w.guard.Start(cmd, w.Persistent)
 	if errors.Is(err, syscall.ENOEXEC) {
 		err = fmt.Errorf("%w; a script starts with a line such as #!/bin/sh", err)
 	}

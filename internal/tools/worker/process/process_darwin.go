@@ -17,6 +17,18 @@ func isZombie(pid int) bool {
 	return err == nil && process.Proc.P_stat == zombie
 }
 
+// parentOf returns 0 for a process that is gone.
+func parentOf(pid int) int {
+	process, err := unix.SysctlKinfoProc("kern.proc.pid", pid)
+	if err != nil {
+		return 0
+	}
+	return int(process.Eproc.Ppid)
+}
+
+// AdoptOrphans does nothing here, since process 1 always collects them.
+func AdoptOrphans() bool { return false }
+
 func processIDs() (pids []int) {
 	processes, _ := unix.SysctlKinfoProcSlice("kern.proc.all") // without it, only a program's own group is stopped
 	for i := range processes {

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // processAttributes also ends the program if the worker is killed before it has told its guard.
@@ -17,10 +19,23 @@ func environmentOf(pid int) []string {
 	return strings.Split(string(entries), "\x00")
 }
 
-func isZombie(pid int) bool {
+func statusOf(pid int, key string) string {
 	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status") // the process may be gone
-	return strings.Contains(string(status), "\nState:\tZ")
+	_, rest, _ := strings.Cut(string(status), "\n"+key+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
 }
+
+func isZombie(pid int) bool { return strings.HasPrefix(statusOf(pid, "State"), "Z") }
+
+// parentOf returns 0 for a process that is gone.
+func parentOf(pid int) int {
+	parent, _ := strconv.Atoi(statusOf(pid, "PPid"))
+	return parent
+}
+
+// AdoptOrphans makes this process the parent of its descendants' orphans, and reports whether it could.
+func AdoptOrphans() bool { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == nil }
 
 func processIDs() (pids []int) {
 	entries, _ := os.ReadDir("/proc") // without it, only a program's own group is stopped

@@ -5,6 +5,7 @@
 package process
 
 import (
+	"maps"
 	"os/exec"
 	"slices"
 	"sync"
@@ -21,19 +22,25 @@ const KillGrace = 2 * time.Second
 type Session struct {
 	guard   *Guard
 	program *exec.Cmd
+	// leaders has that of the program's session, and of any others that terminate has found.
+	leaders map[int]bool
 	// terminate sends SIGTERM, once.
 	terminate func() (killAt time.Time)
 }
 
-// Start runs a program that was made by [exec.CommandContext]. When that context ends, its whole session gets
-// SIGTERM. The caller waits for the program, and then calls End.
-func (g *Guard) Start(program *exec.Cmd) (*Session, error) {
-	s := &Session{guard: g, program: program, terminate: sync.OnceValue(func() time.Time {
-		if signalSessions(map[int]bool{program.Process.Pid: true}, syscall.SIGTERM) == 0 {
+// Start runs a program that was made by [exec.CommandContext]. When that context ends, its whole session gets SIGTERM.
+// With withDescendants, so does each session that a member's child is in. The caller waits for the program, and then calls End.
+func (g *Guard) Start(program *exec.Cmd, withDescendants bool) (*Session, error) {
+	s := &Session{guard: g, program: program}
+	s.terminate = sync.OnceValue(func() time.Time {
+		if s.leaders = map[int]bool{program.Process.Pid: true}; withDescendants {
+			addDescendants(s.leaders)
+		}
+		if signalSessions(s.leaders, syscall.SIGTERM) == 0 {
 			_ = syscall.Kill(-program.Process.Pid, syscall.SIGTERM) // it may have ended
 		}
 		return time.Now().Add(KillGrace)
-	})}
+	})
 	program.SysProcAttr, program.WaitDelay = processAttributes(), KillGrace
 	program.Cancel = func() error { s.terminate(); return nil }
 	return s, g.start(program)
@@ -44,11 +51,32 @@ func (g *Guard) Start(program *exec.Cmd) (*Session, error) {
 func (s *Session) End(wasCutShort bool) {
 	leader := s.program.Process.Pid
 	if wasCutShort {
-		awaitSession(leader, s.terminate())
-		killSessions(map[int]bool{leader: true})
+		killAt := s.terminate()
+		awaitSessions(s.leaders, killAt)
+		killSessions(s.leaders)
 	}
 	_ = syscall.Kill(-leader, syscall.SIGKILL) // the group is usually empty by now
 	s.guard.tell(-leader, "")
+}
+
+// addDescendants adds the sessions of the members' children, and so on down. A daemon has left its parent, and so is not found.
+func addDescendants(leaders map[int]bool) {
+	below := map[int][]int{}
+	for _, pid := range processIDs() {
+		session, err := unix.Getsid(pid)
+		if parent := parentOf(pid); err == nil && session > 0 && parent > 0 {
+			if above, err := unix.Getsid(parent); err == nil {
+				below[above] = append(below[above], session)
+			}
+		}
+	}
+	for open := slices.Collect(maps.Keys(leaders)); len(open) > 0; open = open[1:] {
+		for _, session := range below[open[0]] {
+			if !leaders[session] {
+				leaders[session], open = true, append(open, session)
+			}
+		}
+	}
 }
 
 // signalSessions signals the members of the sessions with these leaders, and returns how many it found.
@@ -69,12 +97,12 @@ func killSessions(leaders map[int]bool) {
 	}
 }
 
-// awaitSession waits until no member of a session runs, or until the deadline.
-func awaitSession(leader int, deadline time.Time) {
+// awaitSessions waits until no member of the sessions runs, or until the deadline.
+func awaitSessions(leaders map[int]bool, deadline time.Time) {
 	const poll = 10 * time.Millisecond
 	runs := func(pid int) bool {
 		session, err := unix.Getsid(pid)
-		return err == nil && session == leader && !isZombie(pid)
+		return err == nil && leaders[session] && !isZombie(pid)
 	}
 	for time.Now().Before(deadline) {
 		pids := processIDs()
