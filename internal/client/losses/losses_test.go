@@ -77,11 +77,8 @@ func TestPreemptionIdlesNoMachineAndOnlyKillersAreParked(t *testing.T) {
 			for _, killer := range killers {
 				require.True(t, slices.Contains(f.parked, killer), s.name)
 			}
-			for _, parked := range f.parked {
-				require.True(t, parked.isKiller || f.meanLife > 0 && parked.length > f.meanLife/2,
-					"%s: only a job that machines often fail to outlive can pass for a killer", s.name)
-			}
-			require.LessOrEqual(t, f.ranAlone, len(killers), "%s: fewer healthy jobs than killers should cost a whole machine", s.name)
+			require.Empty(t, f.ordinary(f.parked), s.name)
+			require.LessOrEqual(t, len(f.ordinary(f.ranAlone)), len(killers), "%s: fewer healthy jobs than killers should cost a whole machine", s.name)
 			if killers == nil {
 				require.Less(t, f.idlePercent(), 0.01, s.name)
 			}
@@ -98,7 +95,7 @@ func BenchmarkRules(b *testing.B) {
 				f.suspect, f.spreads = rule.suspect, rule.spreads
 				play()
 				b.ReportMetric(f.idlePercent(), "idle-percent")
-				b.ReportMetric(float64(f.ranAlone), "healthy-alone")
+				b.ReportMetric(float64(len(f.ranAlone)), "healthy-alone")
 				b.ReportMetric(float64(f.deaths), "deaths")
 				b.ReportMetric(float64(f.now), "seconds")
 			})
