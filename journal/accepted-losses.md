@@ -1,5 +1,7 @@
 # Accepted losses
 
+This is how release 0.3 accepted a loss. [Recovery](recover.md) has replaced it, and keeps its skip of terms and its `Renumber`.
+
 **Problem.** `node vouch --accept-loss` takes a group back in time. Other nodes and shards remember the lost time, by numbers that the group would use again.
 
 ## The catalog

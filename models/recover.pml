@@ -113,6 +113,9 @@ proctype cluster() {
       /* The source gives another node a copy and a vote. */
       :: HEAR(a, b) && VOTES(a) && sole[a] && era[b] < era[a] ->
         era[b] = era[a]; base[b] = base[a]; log[b] = log[a]; doubt[b] = false; sole[a] = false; sole[b] = false
+      /* Replicas in doubt are vouched for if all three answer. */
+      :: a == 0 && b == 1 && HEAR(0, 1) && HEAR(0, 2) && era[0] == base[0] && era[0] == era[1] && era[0] == era[2] ->
+        for (b : 0 .. N - 1) { log[b] = log[0] | log[1] | log[2]; doubt[b] = false; sole[b] = false }
       :: a == 0 && b == 0 && !saved -> saved = true; oldEra = era[0]; oldLog = log[0]; oldSole = sole[0]
       :: a == 0 && b == 0 && saved && !restored ->
         restored = true; era[0] = oldEra; log[0] = oldLog; sole[0] = oldSole; reported[0] = 0;
@@ -199,7 +202,7 @@ proctype operator(byte me) {
       :: else
       fi
     }
-    listed = best < 2 && !alone;
+    listed = best < 2 && !alone && !(nodes == 7 && eras[0] == newest && eras[1] == newest && eras[2] == newest);
     /* The source has the best log of the latest founding. */
     source = N;
     for (i : 0 .. N - 1) {
@@ -264,6 +267,7 @@ init {
 #ifdef SAME
     pickSet(reach);
 #endif
+    if :: doubt[1] = true; doubt[2] = true :: true fi; /* Two machines may have rebooted. */
     run cluster();
     for (k : 1 .. OPS) { run operator(k) }
   }

@@ -42,17 +42,33 @@ func TestTheNodeCommandsWorkDuringARestoreAndNothingElseDoes(t *testing.T) {
 	}
 }
 
-func TestRebuildingTheCatalogNeedsConsent(t *testing.T) {
+func TestRecoverNeedsConsentAndKeepsWhatTheLastNodeHas(t *testing.T) {
 	t.Parallel()
 	f := start(t, 3)
 	f.mustRun("space", "create", "before")
-	require.Contains(t, f.mustRefuse("node", "rebuild-catalog", "--accept-loss"), "needs no rebuilding")
-	f.mustRun("space", "list", "--addr", f.Addrs()[0])
+	require.Contains(t, f.mustRun("recover", "--accept-loss"), "nothing to recover")
+	require.Contains(t, f.mustRefuse("node", "rebuild-catalog", "--accept-loss"), "shardline recover")
+	require.Contains(t, f.mustRefuse("node", "vouch", f.Addrs()[0], "--accept-loss"), "shardline recover")
 	f.Kill(1)
+	f.mustRun("out", "--space", "before", `("kept", 1)`)
+	f.mustRun("space", "list", "--addr", f.Addrs()[0])
 	f.Kill(2)
-	f.eventually(func() bool { return strings.Contains(f.mustRun("status"), "node rebuild-catalog") })
-	require.Contains(t, f.mustRefuse("node", "rebuild-catalog"), f.Addrs()[2])
-	f.mustRun("node", "rebuild-catalog", "--accept-loss")
+	f.eventually(func() bool { return strings.Contains(f.mustRun("status"), "shardline recover") })
+
+	listing := f.command("recover")
+	listed, _ := listing.Output()
+	require.Equal(t, 2, listing.ProcessState.ExitCode())
+	require.Contains(t, string(listed), "Absent: "+f.Addrs()[2])
+	require.Contains(t, string(listed), "Shard 0 loses any confirmed write that "+f.Addrs()[0]+" lacks")
+
+	f.mustRun("recover", "--accept-loss")
 	f.mustRun("space", "create", "after")
 	require.Regexp(t, `(?s)before.*after|after.*before`, f.mustRun("space", "list"))
+	added := f.command("serve", "--data", filepath.Join(t.TempDir(), "new"), "--memory-dir", filepath.Join(t.TempDir(), "memory"), "--listen", f.Addrs()[1], "--join", f.Addrs()[0])
+	require.NoError(t, added.Start())
+	t.Cleanup(func() {
+		_ = added.Process.Kill()
+		_ = added.Wait()
+	})
+	require.Contains(t, f.mustRun("rd", "--space", "before", `("kept", ?int)`), "1")
 }

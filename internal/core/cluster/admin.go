@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -185,9 +186,11 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 	case backup.IsCommand(command):
 		c.backups.Command(command, body, done)
 	case command == admin.VouchNode:
-		c.vouch(body, func(err error) { reply(struct{}{}, err) })
+		reply(struct{}{}, c.vouch(body))
 	case command == admin.RebuildCatalog:
-		c.rebuildCatalog(body, func(err error) { reply(struct{}{}, err) })
+		reply(nil, errcode.New(errcode.Invalid, admin.UseRecover))
+	case admin.IsRecoveryCommand(command) && c.supports() >= wire.Version4:
+		c.recoverer.command(command, body, reply)
 	default:
 		change, err := parseChange(command, body)
 		if err != nil {
@@ -209,44 +212,28 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 	}
 }
 
-func (c *Cluster) vouch(body []byte, done func(error)) {
-	switch consent, err := parseConsent(admin.VouchNode, body); {
-	case err != nil:
-		done(err)
+// vouch takes an operator's word for this node's disk, unless the node knows better.
+func (c *Cluster) vouch(body []byte) error {
+	var consent admin.Consent
+	switch older := c.host.KnownOlder(); {
+	case len(body) > 0 && json.Unmarshal(body, &consent) != nil:
+		return errcode.New(errcode.Invalid, "the body of %s is malformed", admin.VouchNode)
 	case consent.AcceptLoss:
-		c.survey(func(conditions map[NodeID]*condition) { done(c.acceptLoss(conditions)) })
-	default:
-		done(c.takeOperatorsWord(consent))
-	}
-}
-
-// takeOperatorsWord vouches for this node's disk, unless the node knows better.
-func (c *Cluster) takeOperatorsWord(consent admin.Consent) error {
-	older := c.host.KnownOlder()
-	if older > 0 && !consent.AcceptLoss {
+		return errcode.New(errcode.Invalid, admin.UseRecover)
+	case c.halted() != nil:
+		return errcode.New(errcode.Invalid, "%s", c.halted().Message)
+	case older > 0:
 		return errcode.New(errcode.Invalid, "this node's data folder is known to be damaged or out of date, so %d of its replicas may lack "+
 			"confirmed writes. Start the missing nodes, which have them. If their disks are gone for good, restore a backup, "+
-			"or give up those writes with --accept-loss and never start those disks again", older)
-	}
-	if !consent.AcceptLoss && c.gate.WouldShutOut() {
+			"or give up those writes with `shardline recover`", older)
+	case c.gate.WouldShutOut():
 		return errcode.New(errcode.Invalid, "this node's folder was copied or moved, and going on now would shut out nodes that some shards need. "+
-			"Start those nodes, and vouch again if `shardline status` asks for it. If their disks are gone for good, add --accept-loss")
+			"Start those nodes, and vouch again if `shardline status` asks for it. If their disks are gone for good, run `shardline recover`")
 	}
-	c.log.Warn("an operator vouched for this node's disk", "replicas_known_to_be_older", older)
-	if consent.AcceptLoss {
-		c.host.ReviveLost()
-		c.host.SkipLostTerms(c.termAfterLoss)
-	}
+	c.log.Warn("an operator vouched for this node's disk")
 	c.host.Vouch()
-	c.gate.Vouch(consent.AcceptLoss)
+	c.gate.Vouch()
 	return nil
-}
-
-func parseConsent(command string, body []byte) (consent admin.Consent, err error) {
-	if len(body) > 0 && json.Unmarshal(body, &consent) != nil {
-		return consent, errcode.New(errcode.Invalid, "the body of %s is malformed", command)
-	}
-	return consent, nil
 }
 
 var changeKinds = map[string]catalog.Kind{

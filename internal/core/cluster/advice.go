@@ -58,8 +58,13 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		say("The restore needs its first node, which does not answer. If that one's disk is gone for good, empty all the folders and restore again.")
 	} else if state.Unreplicated() > 0 && catalogIsLost(state, members) {
 		say("The restore needs a node that is missing. If that one's disk is gone for good, empty all the folders and restore again.")
-	} else if catalogIsLost(state, members) {
-		say("If most of the catalog's disks are gone for good, `shardline node rebuild-catalog` starts it again from the other nodes' copies, and first says what that risks.")
+	} else if catalog.EndsGeneration(groups[state.OwnGroup()].Term) {
+		say("Release 0.3 began to accept a loss and did not finish, so spaces, tokens and members cannot change. Run `shardline recover`.")
+	} else if state.Unreplicated() == 0 && (leaderless > 0 || catalogDown) && slices.ContainsFunc(members, func(m surveyed) bool { return m.condition == nil || m.Damaged > 0 }) || catalogIsLost(state, members) {
+		say("If what is missing is gone for good, `shardline recover` says which shards would lose writes if the cluster went on without it.")
+	}
+	if waiting := state.AwaitingCopies(); waiting > 0 {
+		say("Since a recovery, %d shards wait until %d nodes have a copy of each. If fewer nodes than that are running, add nodes with empty folders.", waiting, state.Replicas/2+1)
 	}
 	for _, m := range members {
 		if m.condition != nil && m.Unsettled != "" {
@@ -68,7 +73,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	}
 	if i := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Forked != "" }); i >= 0 {
 		say("%s and %s have confirmed different writes, so they ignore each other. One of them may run on a clone of its disk that was used elsewhere. "+
-			"Stop that one, and start it on its own disk. If that is gone, vouch for the others once the clone has stopped, with --accept-loss if they ask for it.", members[i].Addr, members[i].Forked)
+			"Stop that one, and start it on its own disk. If that is gone, vouch for the others once the clone has stopped, or run `shardline recover` if they refuse.", members[i].Addr, members[i].Forked)
 	}
 	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
 	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+

@@ -305,7 +305,7 @@ func TestVouchingForMovedFoldersDoesNotShutOutNodesThatShardsNeed(t *testing.T) 
 	r.start(r.nodes[:3]...)
 	r.Run(2 * time.Second)
 	for _, n := range r.nodes[:3] {
-		assert.ErrorContains(t, r.admin(n, admin.VouchNode, nil, nil), "--accept-loss")
+		assert.ErrorContains(t, r.admin(n, admin.VouchNode, nil, nil), "shardline recover")
 	}
 	r.Run(2 * time.Second)
 	r.start(r.nodes[3:]...)
@@ -319,7 +319,7 @@ func TestARefusedVouchChangesNothing(t *testing.T) {
 	moveInPlace(nodes[:2]...)
 	nodes[0].Start()
 	r.Run(2 * time.Second)
-	assert.ErrorContains(t, r.admin(nodes[0], admin.VouchNode, nil, nil), "--accept-loss")
+	assert.ErrorContains(t, r.admin(nodes[0], admin.VouchNode, nil, nil), "shardline recover")
 	nodes[1].Start()
 	r.Run(5 * time.Second) // with the refused word, these two would found a branch without the third
 	nodes[2].Start()

@@ -20,8 +20,6 @@ type catalogReplica struct {
 	state             *catalog.State
 	unsaved           bool
 	catalogLeadership *catalogLeadership
-	// renewal takes the place of catalogLeadership after an accepted loss.
-	renewal *renewal
 }
 
 func openCatalogReplica(c *Cluster, shard *store.Shard, group consensus.Group) *catalogReplica {
@@ -70,6 +68,14 @@ func (k *catalogReplica) Apply(index uint64, data []byte) {
 	}
 }
 
+// succeed applies the entry with which release 0.3 ended the log after an accepted loss. Only the first such entry counts.
+func (k *catalogReplica) succeed(index uint64, first *catalog.State) {
+	if k.state == nil || catalog.Base(k.state.Version) == catalog.Base(index) {
+		k.state, k.unsaved = first, true
+		k.c.advance(first, nil)
+	}
+}
+
 // propose offers one entry. Until there has been one, the node's copy can only be
 // the first version, and the entry carries it.
 func (k *catalogReplica) propose(changes []catalog.Change) bool {
@@ -90,15 +96,8 @@ func (k *catalogReplica) Save() {
 	}
 }
 
-func (k *catalogReplica) Lead(term uint64) {
-	if followsLoss(term) {
-		k.renewal = &renewal{}
-	} else {
-		k.catalogLeadership = newCatalogLeadership(k, term)
-	}
-}
-
-func (k *catalogReplica) Follow()                 { k.catalogLeadership, k.renewal = nil, nil }
+func (k *catalogReplica) Lead(term uint64)        { k.catalogLeadership = newCatalogLeadership(k, term) }
+func (k *catalogReplica) Follow()                 { k.catalogLeadership = nil }
 func (k *catalogReplica) Confirmed(ticket uint64) { k.catalogLeadership.confirmed(ticket) }
 
 func (k *catalogReplica) Close() {

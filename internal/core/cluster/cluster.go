@@ -70,6 +70,7 @@ type Cluster struct {
 	surveyor  surveyor
 	disk      diskWatch
 	backups   *backup.Service
+	recoverer recoverer
 	census    topology.Census
 	readiness readiness
 }
@@ -209,6 +210,7 @@ func (c *Cluster) Tick() {
 		c.seeker.tick()
 		return
 	}
+	c.recoverer.tick()
 	c.gate.Tick()
 	c.tickPeers()
 	c.tickReplicas()
@@ -220,7 +222,6 @@ func (c *Cluster) Tick() {
 	c.tickAsks()
 	c.tickSurvey()
 	c.backups.Tick()
-	c.tickRenewal()
 	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
 		catalogLeadership.tick()
 		catalogLeadership.tickVersion()
@@ -241,7 +242,7 @@ func (c *Cluster) Flush() (more bool) {
 	if c.copy.unapplied {
 		c.applyCatalog()
 	}
-	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
+	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil && !c.gate.Paused() { // A sole voter needs no messages.
 		catalogLeadership.flush()
 	}
 	more = c.host.Flush()

@@ -26,6 +26,12 @@ func (n gateNode) Saving() bool             { return n.copy.saving }
 func (n gateNode) Stop(err error)           { n.err = err }
 func (n gateNode) Condemn(cause error)      { n.condemn(cause) }
 
+func (n gateNode) StopServing() {
+	for _, r := range n.replicas.led {
+		r.stopServing()
+	}
+}
+
 func (n gateNode) SendCatalog(addr string, to NodeID) {
 	n.gate.SendAt(addr, to, env.Fast, wire.Append(n.gate.Seal(envelope.News, to, 0), n.newsSince(0)))
 }

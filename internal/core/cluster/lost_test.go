@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
-func TestAcceptingLossLetsTheLastWholeReplicaServeBesideADamagedLog(t *testing.T) {
+func TestARecoveryLetsTheLastWholeReplicaServeBesideADamagedLog(t *testing.T) {
 	r := found(t, 3, cluster.Config{Shards: 1})
 	damaged, gone := r.nodes[0], r.nodes[1]
 	require.EqualValues(t, 1, r.propose(0, marker(0)))
@@ -23,7 +23,7 @@ func TestAcceptingLossLetsTheLastWholeReplicaServeBesideADamagedLog(t *testing.T
 	r.Run(5 * time.Second)
 	require.Nil(t, r.leader(0))
 
-	require.NoError(t, r.admin(damaged, admin.VouchNode, admin.Consent{AcceptLoss: true}, nil))
+	r.recover(damaged)
 	require.EqualValues(t, 3, r.count(0))
 	r.restartAfter(func() {}, damaged)
 	_, kept := damaged.Replica(0)

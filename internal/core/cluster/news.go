@@ -243,7 +243,9 @@ func (c *Cluster) onReport(from NodeID, m *report) {
 	if c.missedRebuild(from, m.Version) {
 		return
 	}
-	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil && c.state.Member(uint64(from)) != nil {
+	if c.state.Member(uint64(from)) == nil {
+		c.recoverer.unlisted = c.addrOf(from)
+	} else if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
 		catalogLeadership.hear(from, m)
 		return
 	}

@@ -86,6 +86,7 @@ func open(e env.Env, config Config, app App, f *folder.Folder, damage error) (*C
 	c := &Cluster{env: e, config: config, app: app, log: config.Log, folder: f, boot: e.Random() | 1, lastTick: e.Now()}
 	c.peers = liveness.New(e, watcher{c}, c.log)
 	c.asks.lastID, c.surveyor.lastID = e.Random()>>2, e.Random()>>2
+	c.recoverer.c = c
 	c.backups = backup.New(e, backupNode{c})
 	c.loader = &identity.Loader{
 		Env: e, Folder: f, Log: c.log, MemoryDir: config.MemoryDir, PlaceOf: config.PlaceOf, Replicas: config.Replicas, Supports: c.supports(),
@@ -142,8 +143,16 @@ func (c *Cluster) hostConfig(headers []byte) consensus.Config {
 		Self: c.me.ID, Dir: f.Path(folder.DataName, folder.LogName), Create: !c.me.Joined, Resumed: !c.me.Fresh,
 		Repair: c.me.MayRepair(), Headers: headers, SaveHeaders: f.WriteHeaders,
 		OnlyCopy: func() bool { return c.state != nil && c.state.Replicas == 1 }, DropLastWrite: config.DropLastWrite,
+		Base: c.baseOf, StartsSince: c.me.StartsSince,
 		MemoryDir: c.loader.MirrorDir(c.me), Headroom: envelope.Headroom, Log: c.log,
 		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: c.segmentBytes(), RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
 	}
+}
+
+func (c *Cluster) baseOf(group uint32) uint64 {
+	if c.state == nil {
+		return 0
+	}
+	return c.state.BaseOf(group)
 }

@@ -21,10 +21,11 @@ import (
 const electionGrace = 2 * time.Second
 
 var (
-	errLeaderless = errcode.New(errcode.Unavailable, "some shard has no leader that this node knows of")
-	errNoLeaders  = errcode.New(errcode.Unavailable, "no shard has a leader that this node knows of")
-	errCatchingUp = errcode.New(errcode.Unavailable, "some of this node's replicas are still being copied or vouched for")
-	errNewcomer   = errcode.New(errcode.Unavailable, "this node is new, and some shard still lacks one of its replicas; see `shardline status`")
+	errAwaitingCopies = errcode.New(errcode.Unavailable, "some shard is still being copied after a recovery; see `shardline status`")
+	errLeaderless     = errcode.New(errcode.Unavailable, "some shard has no leader that this node knows of")
+	errNoLeaders      = errcode.New(errcode.Unavailable, "no shard has a leader that this node knows of")
+	errCatchingUp     = errcode.New(errcode.Unavailable, "some of this node's replicas are still being copied or vouched for")
+	errNewcomer       = errcode.New(errcode.Unavailable, "this node is new, and some shard still lacks one of its replicas; see `shardline status`")
 )
 
 type readiness struct {
@@ -40,6 +41,8 @@ func (c *Cluster) Unready() error {
 	switch err := c.Unable(); {
 	case err != nil:
 		return err
+	case c.state.AwaitingCopies() > 0:
+		return errAwaitingCopies
 	case c.awake >= c.readiness.graceUntil:
 		return errLeaderless
 	case !c.readiness.hasReplicas:
@@ -55,6 +58,8 @@ func (c *Cluster) Unable() error {
 	switch {
 	case c.state == nil:
 		return errNotJoined
+	case c.halted() != nil:
+		return c.halted()
 	case c.View().Restoring != nil:
 		return c.View().Restoring
 	case c.leaderless() >= int(c.state.Shards) && c.awake >= c.readiness.graceUntil:

@@ -36,6 +36,8 @@ type replica struct {
 
 	term  uint64
 	since time.Duration
+	// serving is set once the Machine has been told of the term.
+	serving bool
 	// unsettled is set until the group's members are known to be the catalog's Voters.
 	unsettled bool
 	settle    *catalog.Change
@@ -58,14 +60,35 @@ func (r *replica) Lead(term uint64) {
 	at, _ := r.c.ledIndex(r.group)
 	r.c.replicas.led = slices.Insert(r.c.replicas.led, at, r)
 	r.c.replicas.stirred, r.c.copy.urgent = true, true
-	r.Machine.Lead(term)
+	r.serveIfAble()
+}
+
+// serveIfAble tells the Machine that it leads, unless its group must not take requests yet.
+func (r *replica) serveIfAble() {
+	state := r.c.state
+	status, _ := r.c.host.Status(r.group)
+	able := !catalog.EndsGeneration(r.term)
+	if r.group != state.OwnGroup() {
+		able = state.MayServe(r.group, countVoters(status.Members))
+	}
+	if able && !r.serving && status.Leading && r.c.gate.LeftOutBy() == "" {
+		r.serving = true
+		r.Machine.Lead(r.term)
+	}
 }
 
 func (r *replica) Follow() {
 	if at, ok := r.c.ledIndex(r.group); ok {
 		r.c.replicas.led = slices.Delete(r.c.replicas.led, at, at+1)
 	}
-	r.Machine.Follow()
+	r.stopServing()
+}
+
+func (r *replica) stopServing() {
+	if r.serving {
+		r.serving = false
+		r.Machine.Follow()
+	}
 }
 
 func (c *Cluster) ledIndex(group uint32) (int, bool) {
@@ -194,6 +217,7 @@ func (c *Cluster) tickReplicas() {
 	c.replicas.stirred = false
 	for _, r := range slices.Clone(c.replicas.led) {
 		if r.unsettled {
+			r.serveIfAble()
 			r.steer()
 		}
 		c.replicas.stirred = c.replicas.stirred || r.unsettled

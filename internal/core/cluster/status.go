@@ -99,10 +99,16 @@ func (c *Cluster) condition(id uint64) *condition {
 		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.peers.Sickness(), Boot: c.boot,
 	}
 	m.Unsettled, m.Stranger = c.gate.Obstacle(), c.gate.Stranger()
-	if i := slices.IndexFunc(c.state.Members, func(other catalog.Member) bool { return c.host.Shuns(NodeID(other.ID)) }); i >= 0 {
-		m.Forked = c.state.Members[i].Addr
-	}
+	m.Forked = c.forked()
 	return m
+}
+
+// forked returns the address of a member that is shunned for its other history, if there is one.
+func (c *Cluster) forked() string {
+	if i := slices.IndexFunc(c.state.Members, func(other catalog.Member) bool { return c.host.Shuns(NodeID(other.ID)) }); i >= 0 {
+		return c.state.Members[i].Addr
+	}
+	return ""
 }
 
 func (c *Cluster) onCondition(from NodeID, m *condition) {
@@ -191,6 +197,9 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 		status.Nodes = append(status.Nodes, node)
 	}
 	status.Shards, status.Advice = groups[:c.state.Shards], advise(c.state, members, groups)
+	if why := c.halted(); why != nil { // It hears nobody, so the other advice would mislead.
+		status.Advice = []string{c.me.Addr + " serves nothing and sees no other node, because " + why.Message + "."}
+	}
 	return status
 }
 

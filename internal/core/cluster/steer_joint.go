@@ -13,7 +13,7 @@ import (
 func (r *replica) promote(node NodeID, status *consensus.Status, m *move) error {
 	c := r.c
 	switch {
-	case m.voters == 1 && len(m.want.Voters) >= 3:
+	case m.voters == 1 && !m.recovered && len(m.want.Voters) >= 3:
 		for _, other := range status.Progress {
 			if other.Learner && other.CaughtUp && other.Node != node && slices.Contains(m.want.Voters, uint64(other.Node)) {
 				return c.host.PromoteBoth(r.group, node, other.Node)

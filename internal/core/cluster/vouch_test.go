@@ -32,7 +32,7 @@ func TestANodeThatKnowsItsDiskToBeOlderIsNotVouchedFor(t *testing.T) {
 		advice := strings.Join(r.status(damaged).Advice, "\n")
 		assert.NotContains(t, advice, "vouch")
 		assert.Contains(t, advice, "may lack confirmed writes: "+damaged.config.Addr)
-		require.ErrorContains(t, r.admin(damaged, admin.VouchNode, nil, nil), "--accept-loss")
+		require.ErrorContains(t, r.admin(damaged, admin.VouchNode, nil, nil), "shardline recover")
 		damaged.PowerOff()
 		damaged.Start()
 		r.Run(5 * time.Second)
@@ -43,7 +43,7 @@ func TestANodeThatKnowsItsDiskToBeOlderIsNotVouchedFor(t *testing.T) {
 
 func TestAnOperatorMayAcceptTheLossOfWhatAnOlderDiskLacks(t *testing.T) {
 	r, damaged, _ := loseConfirmedEntry(t)
-	require.NoError(t, r.admin(damaged, admin.VouchNode, admin.Consent{AcceptLoss: true}, nil))
+	r.recover(damaged)
 	assert.EqualValues(t, 1, r.count(0))
 }
 

@@ -119,11 +119,14 @@ func (h *Host) checkpointIfDue() {
 		encoded  [][]byte
 	)
 	for _, r := range h.inOrder() {
-		if r.applied.index == r.saved.Applied || r.installing || r.removed {
+		if r.applied.index == r.saved.Applied && !r.foundsNext() || r.installing || r.removed {
 			continue
 		}
 		r.machine.Save()
 		next := header{headerVersion, r.applied.index, r.applied.term, r.members, r.landmarks(r.applied.index)}
+		if r.foundsNext() {
+			next = soleHeader(h.config.Self, h.base(r.group))
+		}
 		b, _ := json.Marshal(next) // It holds only numbers and booleans.
 		replicas, shards = append(replicas, r), append(shards, r.shard)
 		headers, encoded = append(headers, next), append(encoded, b)
@@ -157,6 +160,8 @@ func (r *replica) checkpointed(saved header) {
 	r.saved, r.host.headerCopies.outdated = saved, true
 	switch {
 	case r.retired:
+	case r.founding && saved.Applied > r.applied.index:
+		r.founded()
 	case first:
 		r.saveState()
 		r.begin()

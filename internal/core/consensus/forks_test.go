@@ -99,7 +99,7 @@ func TestAnAcceptedLossIsNoFork(t *testing.T) {
 	w.boot(original)
 	h := w.nodes[0].host
 	require.True(t, h.replicas[0].forksFrom(lost))
-	h.SkipLostTerms(func(_ uint32, term uint64) uint64 { return TermAfterLoss(term, w.nodes[0].Wall()) })
+	w.nodes[0].skipLostTerms()
 	require.False(t, h.replicas[0].forksFrom(lost))
 }
 

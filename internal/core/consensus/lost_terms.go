@@ -9,7 +9,8 @@ const (
 	leastTermAfterLoss = 1 << 40
 )
 
-// TermAfterLoss returns a term for SkipLostTerms. The clock passes an earlier skip that the disk has forgotten
+// TermAfterLoss returns a base for a group that has got to this term or index.
+// The clock passes an earlier skip that the disk has forgotten
 // too. It counts microseconds, so that no skip lands much more than a second ahead of it.
 func TermAfterLoss(term uint64, now time.Time) uint64 {
 	return max(term+mostLostTerms, uint64(max(now.UnixMicro(), leastTermAfterLoss)))

@@ -2,7 +2,7 @@ package consensus
 
 import pb "go.etcd.io/raft/v3/raftpb"
 
-// An accepted loss takes a group back in time, but a node that it added in the lost time keeps its replica.
+// Release 0.3 accepted a loss in place, which took a group back in time. A folder that the group added in the lost time may still have its replica.
 // That replica has committed entries which the group no longer has. And since an ID is an index, the group may give the node
 // the same ID again, or a lower one. So across a loss, indexes and IDs prove nothing, and terms decide:
 //

@@ -27,7 +27,7 @@ func loseTime(t *testing.T, inLostTime func(w *world)) *world {
 	ledger.chain = ledger.chain[:commands+1]
 	older.restore(backup, false)
 	away.start()
-	older.host.SkipLostTerms(func(_ uint32, term uint64) uint64 { return TermAfterLoss(term, older.Wall()) })
+	older.skipLostTerms()
 	older.host.Vouch()
 	older.flush()
 	w.write(0, 1, 100)
@@ -120,4 +120,13 @@ func TestAVoterInDoubtTakesNoMembershipFromTheLostTime(t *testing.T) {
 	v := rebooted.host.replicas[0].vouching
 	require.Contains(t, v.answers, added.ID)
 	require.Equal(t, members, v.memberships[0])
+}
+
+// skipLostTerms does to the replicas in doubt what release 0.3 did when it accepted a loss.
+func (n *node) skipLostTerms() {
+	for _, r := range n.host.inOrder() {
+		if r.takesOperatorsWord() {
+			r.raiseTerm(TermAfterLoss(r.state.Term, n.Wall()))
+		}
+	}
 }

@@ -51,7 +51,7 @@ func (h *Host) receive(from NodeID, m *message) {
 	case msgOffer:
 		h.offered[m.group] = true
 	}
-	r := h.replicas[m.group]
+	r := h.awake(m.group)
 	switch {
 	case r != nil && r.id < m.to:
 		// The group has given this node a newer replica, so it has removed this one.

@@ -157,7 +157,9 @@ func (h *Host) firstFreshSegment() uint32 {
 }
 
 // cannotApply reports whether even the replica's committed entries wait for something that may never come.
-func (r *replica) cannotApply() bool { return r.vouching != nil || r.stateless() || r.leaving }
+func (r *replica) cannotApply() bool {
+	return r.vouching != nil || r.stateless() || r.leaving || r.dormant()
+}
 
 // tailBytes is the size in the log of the entries after the checkpoint.
 func (r *replica) tailBytes() (bytes int64) {

@@ -81,7 +81,7 @@ func (h *Host) receiveOffer(from NodeID, m *message) {
 // its last entry: later entries may then have been acknowledged and be committed too.
 // A stateless replica takes the state even then, and keeps its log.
 func (h *Host) needsSnapshot(offer *message, offered header) bool {
-	r := h.replicas[offer.group]
+	r := h.awake(offer.group)
 	if h.storeBusy[offer.group] || r == nil {
 		return !h.storeBusy[offer.group] && (!h.wasRemoved(offer.group, offer.to) || h.removedBeforeLoss(offer.group, offered.Term))
 	}
@@ -201,6 +201,10 @@ func (h *Host) install(s *snapshotReceive) {
 
 func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
 	state := h.firstState(s.offer.to)
+	if old != nil && old.id != s.offer.to { // It is dormant.
+		h.retire(old)
+		old = nil
+	}
 	if old != nil {
 		state = old.state
 		h.retire(old)

@@ -42,6 +42,7 @@ const (
 	// firstStartRecord is the first of the group numbers under which the log keeps starts, one
 	// for each node. Such a State has the node in Replica and its start in Term. It is marked
 	// Removed, so that it is never taken for a replica. Doubt says that this node was superseded.
+	// Commit is the Config.StartsSince under which it was written.
 	firstStartRecord = 1 << 31
 	// contestTicks is the least that a process waits before it stops, if it is superseded
 	// just as its predecessor was. Meanwhile its rival can be vouched for.
@@ -84,6 +85,9 @@ func (h *Host) openStarts() {
 			continue
 		}
 		state, _ := h.log.State(number)
+		if NodeID(state.Replica) != h.config.Self && state.Commit != h.config.StartsSince {
+			state.Term = 0
+		}
 		s.latest[NodeID(state.Replica)], s.nextNumber = startRecord{number, Start(state.Term)}, number+1
 		if state.Doubt != trusted {
 			s.doubt, s.contested = state.Doubt, true
@@ -104,8 +108,19 @@ func (h *Host) recordStart(node NodeID, start Start, doubt uint8) {
 		s.nextNumber++
 	}
 	s.latest[node] = startRecord{record.number, start}
-	h.log.SetState(record.number, wal.State{Replica: uint64(node), Term: uint64(start), Doubt: doubt, Removed: true})
+	h.log.SetState(record.number, wal.State{Replica: uint64(node), Term: uint64(start), Commit: h.config.StartsSince, Doubt: doubt, Removed: true})
 	s.written = h.log.Sequence()
+}
+
+// ForgetStarts is for a node that enters another branch, with this ID. The starts that it knows may be from a time that
+// the branch has given up. No process from before the branch can be heard in it, so none of them is needed any more.
+func (h *Host) ForgetStarts(since uint64) {
+	h.config.StartsSince = since
+	for node, record := range h.starts.latest {
+		if node != h.config.Self {
+			h.starts.latest[node] = startRecord{number: record.number}
+		}
+	}
 }
 
 // Start returns this process's start, and whether its replicas have been vouched for since it began.

@@ -32,7 +32,7 @@ func TestAnUnknownVoterThatMissedAnAcceptedLossIsElected(t *testing.T) {
 	moveBehind(w)
 	gone.kill()
 	older.restore(backup, false)
-	older.host.SkipLostTerms(func(_ uint32, term uint64) uint64 { return TermAfterLoss(term, older.Wall()) })
+	older.skipLostTerms()
 	older.host.Vouch()
 	older.flush()
 	w.run(time.Second)

@@ -39,7 +39,7 @@ import (
 //
 // A node that has never had its replica, or has forgotten it, gives an empty answer, which
 // counts as one in doubt. A sole voter has nobody to ask. It trusts its disk unless the
-// mirror says it is older, or it has been superseded (starts.go).
+// mirror says it is older, or it has been superseded (starts.go), or a recovery has founded its group (refound.go).
 
 // A replica's doubt is kept in the log until it has reached its floor, so that a
 // restart does not end it.
@@ -96,8 +96,7 @@ func (h *Host) KnownOlder() (count int) {
 	return count
 }
 
-// Vouch is the operator's word that this node's disk has not gone back in time. For replicas
-// that are KnownOlder, it gives up whatever only the missing ones have.
+// Vouch is the operator's word that this node's disk has not gone back in time.
 func (h *Host) Vouch() {
 	for _, r := range h.inOrder() {
 		if !r.takesOperatorsWord() {
@@ -109,16 +108,6 @@ func (h *Host) Vouch() {
 		if r.vouching != nil {
 			r.vouching = nil
 			r.begin()
-		}
-	}
-}
-
-// SkipLostTerms moves each replica in doubt on to the term that past returns for its present one. It is for an
-// operator who gives up the missing replicas, and Vouch follows it.
-func (h *Host) SkipLostTerms(past func(group uint32, term uint64) uint64) {
-	for _, r := range h.inOrder() {
-		if r.takesOperatorsWord() {
-			r.raiseTerm(past(r.group, r.state.Term))
 		}
 	}
 }
@@ -300,7 +289,7 @@ func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
 	case !membership.votes(r.id):
 		return enough, false
 	case voters == 1:
-		return r.state.Doubt != doubtOlder, false
+		return r.state.Doubt != doubtOlder && !r.mayBeFormerSource(), false
 	}
 	mayHaveForgotten := voters > oneBadDiskVoters && sound < voters-1
 	mayBeRemoved := v.memberships[0].Index > r.members.Index

@@ -17,8 +17,11 @@ const (
 	EmptySpace     = "space.empty"          // Space (ID); the name and keys stay, under a new ID
 	DrainNode      = "node.drain"           // NodeRef
 	RemoveNode     = "node.remove"          // NodeRef
-	VouchNode      = "node.vouch"           // Consent; the receiving node trusts its own disk
-	RebuildCatalog = "node.rebuild_catalog" // Consent; starts the catalog again from the newest copy
+	VouchNode      = "node.vouch"           // The receiving node trusts its own disk
+	RebuildCatalog = "node.rebuild_catalog" // Refused with UseRecover
+	InspectNode    = "recover.inspect"      // → recovery.Report; these three speak for the receiving node
+	PauseNode      = "recover.pause"        // recovery.PauseOrder → recovery.Report
+	EnterBranch    = "recover.enter"        // recovery.EntryOrder
 	ListSettings   = "setting.list"         // → []Setting
 	PutSetting     = "setting.put"          // Setting
 	DeleteSetting  = "setting.delete"       // Setting (Key)
@@ -26,8 +29,16 @@ const (
 
 // IsNodeCommand reports whether a command only shows or mends the nodes, and so may run during a restore.
 func IsNodeCommand(command string) bool {
-	return slices.Contains([]string{GetStatus, ListMembers, DrainNode, RemoveNode, VouchNode, RebuildCatalog}, command)
+	return slices.Contains([]string{GetStatus, ListMembers, DrainNode, RemoveNode, VouchNode, RebuildCatalog}, command) || IsRecoveryCommand(command)
 }
+
+// IsRecoveryCommand reports whether a command is a step of `shardline recover`.
+func IsRecoveryCommand(command string) bool {
+	return slices.Contains([]string{InspectNode, PauseNode, EnterBranch}, command)
+}
+
+// UseRecover is the refusal of the commands with which release 0.3 accepted a loss.
+const UseRecover = "a loss is now accepted for the whole cluster at once; run `shardline recover`, which first lists what would be lost"
 
 // DefaultSpace always exists.
 const DefaultSpace = "default"
@@ -45,7 +56,7 @@ type NodeRef struct {
 	Node string `json:"node,omitempty"`
 }
 
-// Consent lets a command go ahead although it may lose what was confirmed.
+// Consent is the body that release 0.3 sends with VouchNode. AcceptLoss is refused with UseRecover.
 type Consent struct {
 	AcceptLoss bool `json:"accept_loss,omitempty"`
 }

@@ -17,7 +17,7 @@ import (
 const drainPoll = 200 * time.Millisecond
 
 func newNodeCommand() *cobra.Command {
-	return commandFamily("node", "Drain, remove and vouch for nodes, and rebuild their catalog",
+	return commandFamily("node", "Drain, remove and vouch for nodes",
 		newNodeDrainCommand(), newNodeRemoveCommand(), newNodeVouchCommand(), newNodeRebuildCatalogCommand())
 }
 
@@ -82,47 +82,34 @@ writes could be lost. A node that knows its folder to be damaged or out of date 
 		Args: exactArgs(1),
 	}
 	flags := addClientFlags(cmd)
-	var consent admin.Consent
-	// Accepting a loss restarts shards whose only reachable copy is unsound; there is no figure to measure. It is
-	// off because confirmed writes may vanish. Turn it on once the missing disks are gone for good. See
-	// journal/bugs/3-vouch-for-a-known-bad-disk.md.
-	cmd.Flags().BoolVar(&consent.AcceptLoss, "accept-loss", false,
-		"vouch even for a damaged or outdated folder, and lose the confirmed writes that only the missing nodes have; never start their disks again")
+	acceptLoss := addRetiredConsent(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		// The command speaks for the node that receives it, so it must not fail over.
-		return flags.withConfig(cmd, session.Config{Addrs: args, FixedAddrs: true, Operator: true}, giveConsent(cmd, flags, admin.VouchNode, consent))
-	}
-	return cmd
-}
-
-func newNodeRebuildCatalogCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "rebuild-catalog",
-		Short: "Start the catalog again after most of its disks were lost",
-		Long: `Start the catalog of members, spaces and tokens again from the newest copy on the nodes that answer, after most of
-the disks that kept it were lost. Shards are not touched. A change that none of those nodes has heard of is lost, so first
-start every node that still has its disk. Without --accept-loss, this only says what is at risk and which nodes are missing.`,
-		Args: exactArgs(0),
-	}
-	flags := addClientFlags(cmd)
-	var consent admin.Consent
-	// Accepting a loss brings back a catalog that has no majority; there is no figure to measure. It is off
-	// because confirmed changes may vanish. Turn it on once the missing disks are gone for good. See
-	// journal/bugs/11-catalog-majority-lost.md.
-	cmd.Flags().BoolVar(&consent.AcceptLoss, "accept-loss", false, "go ahead, and lose the changes to spaces, tokens and members that only the missing nodes know")
-	cmd.RunE = func(*cobra.Command, []string) error {
-		return flags.withOperator(cmd, giveConsent(cmd, flags, admin.RebuildCatalog, consent))
-	}
-	return cmd
-}
-
-func giveConsent(cmd *cobra.Command, flags *clientFlags, command string, consent admin.Consent) func(context.Context, bulk.Space) error {
-	return func(ctx context.Context, space bulk.Space) error {
-		ctx, cancel := flags.bounded(ctx)
-		defer cancel()
-		if err := space.Session.Admin(ctx, command, consent, nil); err != nil {
-			return err
+		if *acceptLoss {
+			return errors.New(admin.UseRecover)
 		}
-		return flags.reportChange(cmd, struct{}{}, "")
+		// The command speaks for the node that receives it, so it must not fail over.
+		return flags.withConfig(cmd, session.Config{Addrs: args, FixedAddrs: true, Operator: true}, func(ctx context.Context, space bulk.Space) error {
+			ctx, cancel := flags.bounded(ctx)
+			defer cancel()
+			if err := space.Session.Admin(ctx, admin.VouchNode, nil, nil); err != nil {
+				return err
+			}
+			return flags.reportChange(cmd, struct{}{}, "")
+		})
 	}
+	return cmd
+}
+
+// newNodeRebuildCatalogCommand only names the command that has taken its place.
+func newNodeRebuildCatalogCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "rebuild-catalog", Hidden: true, RunE: func(*cobra.Command, []string) error { return errors.New(admin.UseRecover) }}
+	addClientFlags(cmd)
+	addRetiredConsent(cmd)
+	return cmd
+}
+
+func addRetiredConsent(cmd *cobra.Command) *bool {
+	given := cmd.Flags().Bool("accept-loss", false, "")
+	_ = cmd.Flags().MarkHidden("accept-loss") // defined just above
+	return given
 }

@@ -96,7 +96,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
 	addGroup(root, "Run a cluster:", newDevCommand(), newServeCommand(), newCredentialsCommand(), newTokenCommand(), newNodeCommand(),
-		newBackupCommand(), newRestoreCommand())
+		newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 
 	addGroup(root, "Try and measure:", newDemoCommand(), newBenchCommand(), newDemoWorkerCommand())
 	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newGuardCommand(), newWaitCommand(), newExportCommand(),

@@ -69,7 +69,7 @@ func (s *simulation) checkGroupCopies(group uint32) {
 			g.committed = replica.Membership
 		}
 	}
-	if g.committed.Index == before.Index {
+	if recovered := consensus.LossBetween(before.Index, g.committed.Index); recovered || g.committed.Index == before.Index {
 		return
 	}
 	s.counts["memberships checked"]++

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,8 +28,8 @@ const (
 	StoreName    = "store"
 	catalogName  = "catalog"
 	asidePrefix  = "set-aside-"
-	// OtherBranchPrefix names data that no other node may have, which is never deleted.
-	OtherBranchPrefix = "other-branch-"
+	// otherBranchPrefix names data that no other node may have, which is never deleted.
+	otherBranchPrefix = "other-branch-"
 	// RestoringName marks a folder whose restore has not ended.
 	RestoringName = "restoring"
 	// CopySuffix names the second copy of the identity and of the catalog.
@@ -234,3 +235,19 @@ func (f *Folder) RemoveNode() error {
 
 // Unlock releases the folder.
 func (f *Folder) Unlock() error { return f.lock.Close() }
+
+// OtherBranchPath names a place for data that no other node may have. Nothing there is ever deleted.
+func (f *Folder) OtherBranchPath(tag uint64) string {
+	return f.Path(fmt.Sprintf("%s%016x", otherBranchPrefix, tag))
+}
+
+// KeepSetAside takes all that is in an AsidePath out of RemoveSetAside's reach.
+func (f *Folder) KeepSetAside() error {
+	names, err := f.FS.List(f.Dir)
+	for _, name := range names {
+		if asideName.MatchString(name) {
+			err = errors.Join(err, f.FS.Rename(f.Path(name), f.Path(otherBranchPrefix+strings.TrimPrefix(name, asidePrefix))))
+		}
+	}
+	return errors.Join(err, durable.SyncDir(f.FS, f.Dir))
+}

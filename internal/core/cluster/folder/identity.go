@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +44,10 @@ type Identity struct {
 	// node that may be a copy has settled. See branch.go.
 	Branch *Branch    `json:"branch,omitempty"`
 	Copy   *CopyState `json:"copy,omitempty"`
+	// Pause is set from when a recovery has stopped the node until it has entered the new branch.
+	Pause *Pause `json:"pause,omitempty"`
+	// StartsSince is the branch at whose entry the node last forgot the other nodes' starts.
+	StartsSince uint64 `json:"starts_since,omitempty"`
 	// Place, LogPlace and Boot are those of the data, its log and the machine at the last start.
 	Place    string `json:"place,omitempty"`
 	LogPlace string `json:"log_place,omitempty"`
@@ -131,4 +136,15 @@ func (me *Identity) BranchID() uint64 {
 		return me.Branch.ID
 	}
 	return me.Cluster
+}
+
+// OwnBranch is never nil.
+func (me *Identity) OwnBranch() *Branch { return cmp.Or(me.Branch, &Branch{ID: me.Cluster}) }
+
+// Pause is a node's promise to a recovery.
+type Pause struct {
+	// Ballot is that of the only run that the node obeys.
+	Ballot uint64 `json:"ballot"`
+	// Nonce lasts as long as the pause, so it proves that the node has done nothing since an earlier report.
+	Nonce uint64 `json:"nonce"`
 }

@@ -27,9 +27,6 @@ import (
 // node, moved or not, comes without one, and only if its own branch is silent and the other answers
 // where it looks for its own (mayFollow). To be called or listed by a branch means nothing, since a rehearsal does that too.
 
-// keptAncestors bounds branch.Ancestors.
-const keptAncestors = 256
-
 var errOtherBranch = fmt.Errorf("the cluster has gone on from copies of its folders, and %w", folder.ErrForgotten)
 
 // receiveBranching handles what passes between branches, and all that an unsettled copy gets.
@@ -45,12 +42,16 @@ func (g *Gate) receiveBranching(addr string, e envelope.Header, body []byte) boo
 	case g.settler != nil:
 		g.settler.noteCaller(addr, e)
 	default:
-		if e.Kind != envelope.Hello && e.Branch != 0 && e.Branch != g.me.BranchID() && g.mayFollow(addr) {
-			g.PostAt(addr, envelope.Inquiry, &inquiry{Cluster: g.me.Cluster, Version: g.node.Catalog().Version, Holds: !g.holdsNothing()})
+		if e.Kind != envelope.Hello && e.Branch != 0 && e.Branch != g.me.BranchID() && (g.mayFollow(addr) || g.listsAt(e.From, addr)) {
+			g.askForBranch(addr)
 		}
 		return false
 	}
 	return true
+}
+
+func (g *Gate) askForBranch(addr string) {
+	g.PostAt(addr, envelope.Inquiry, &inquiry{Cluster: g.me.Cluster, Version: g.node.Catalog().Version, Holds: !g.holdsNothing()})
 }
 
 // mayFollow reports whether this node's branch is silent, and the node at addr has taken its place.
@@ -74,7 +75,7 @@ func (g *Gate) onInquiry(addr string, e envelope.Header, m *inquiry) {
 		}
 		return
 	case e.Branch != g.me.BranchID():
-		answer.Branch = cmp.Or(g.me.Branch, &folder.Branch{ID: g.me.Cluster})
+		answer.Branch = g.me.OwnBranch()
 		// A node that was left behind itself must not draw others away.
 		answer.InTouch = g.node.InTouch()
 		if answer.InTouch && (!m.Holds || !answer.Branch.HasFounder(e.From) && m.Version <= answer.Branch.Version) {
@@ -108,9 +109,11 @@ func (g *Gate) onTestimony(addr string, e envelope.Header, m *testimony) {
 	switch {
 	case g.settler != nil && m.Nonce == g.me.Copy.Nonce:
 		g.settler.hearWitness(addr, e.From, m)
-	case g.settler != nil || m.Nonce != 0 || b == nil || b.ID == g.me.BranchID() || !g.mayFollow(addr):
-	case g.hasNoHistoryBeside(b):
+	case g.settler != nil || m.Nonce != 0 || b == nil || b.ID == g.me.BranchID():
+	case g.mayFollow(addr) && g.hasNoHistoryBeside(b):
 		g.follow(m)
+	default:
+		g.noteLaterBranch(addr, e.From, m)
 	}
 }
 
@@ -122,7 +125,7 @@ func (g *Gate) hasNoHistoryBeside(b *folder.Branch) bool {
 // follow restarts a node that has no history to lose in the witness's branch, with that one's catalog.
 func (g *Gate) follow(m *testimony) {
 	me := *g.me
-	me.Branch, me.Copy = m.Branch, nil
+	me.Branch, me.Copy, me.StartsSince = m.Branch, nil, m.Branch.ID
 	state, err := catalog.Decode(m.State)
 	switch {
 	case err != nil || g.node.Saving():

@@ -43,6 +43,8 @@ type Node interface {
 	// Save writes an identity, and before it a catalog unless that is nil. It must not be called while the node is Saving.
 	Save(me folder.Identity, catalog []byte, done func(error))
 	Saving() bool
+	// StopServing has even the groups that need no other node refuse requests.
+	StopServing()
 	// Stop ends the node with an error. Condemn also has it come back empty.
 	Stop(error)
 	Condemn(cause error)
@@ -58,6 +60,7 @@ type Gate struct {
 	// settler is set while the node may be a copy that does not know its branch.
 	settler   *settler
 	strangers strangers
+	leftOut   leftOut
 }
 
 // NewGate returns the gate of a node that starts with this identity and catalog.
@@ -75,7 +78,11 @@ func NewGate(e env.Env, node Node, me *folder.Identity, state *catalog.State, pe
 func (g *Gate) Admit(addr string, msg []byte) (e envelope.Header, body []byte, admitted bool) {
 	s, rest := envelope.OpenStamp(msg)
 	e, body, ok := envelope.Open(rest)
+	if ok && g.leftOut.by != 0 {
+		g.hearWhileLeftOut(e)
+	}
 	switch {
+	case g.Paused():
 	case !ok || uint32(msg[0]) > g.node.Supports():
 		g.noteStranger(addr, "it speaks another version of the protocol between nodes")
 	case g.receiveBranching(addr, e, body):
@@ -86,10 +93,12 @@ func (g *Gate) Admit(addr string, msg []byte) (e envelope.Header, body []byte, a
 		if e.Kind != envelope.Stranger {
 			g.env.Send(addr, env.Fast, g.Seal(envelope.Stranger, 0, 0)[envelope.StampBytes:])
 		}
+	case g.leftOut.by != 0:
 	case g.node.Catalog() == nil || e.Kind == envelope.Hello:
 		admitted = true
 	case e.Branch == 0 || e.From == g.me.ID || e.To != 0 && e.To != g.me.ID:
 	default:
+		g.forgetStranger(addr)
 		admitted = g.admitStart(addr, e, s)
 	}
 	return e, body, admitted
@@ -112,9 +121,10 @@ func (g *Gate) PostAt(addr string, k envelope.Kind, m envelope.Body) {
 
 // Tick is called every env.TickInterval, once the node has joined.
 func (g *Gate) Tick() {
-	if g.settler != nil {
+	if g.settler != nil && !g.Paused() {
 		g.settler.tick()
 	}
+	g.tickLeftOut()
 }
 
 // Settled reports whether the node knows its branch.
@@ -132,8 +142,8 @@ func (g *Gate) Obstacle() string {
 func (g *Gate) WouldShutOut() bool { return !g.Settled() && g.settler.wouldShutOut() }
 
 // Vouch takes an operator's word that the nodes for which a copy waits are gone.
-func (g *Gate) Vouch(acceptLoss bool) {
+func (g *Gate) Vouch() {
 	if !g.Settled() {
-		g.settler.vouch(acceptLoss)
+		g.settler.vouch()
 	}
 }

@@ -135,7 +135,7 @@ func (l *Loader) startAfresh(me folder.Identity, damage error) (folder.Identity,
 	me.Condemned = ""
 	to := l.Folder.AsidePath(uint64(me.ID))
 	if damage.Error() == errOtherBranch.Error() { // The identity keeps only the text.
-		to = l.Folder.Path(fmt.Sprintf("%s%016x", folder.OtherBranchPrefix, uint64(me.ID)))
+		to = l.Folder.OtherBranchPath(uint64(me.ID))
 	}
 	return me, l.Folder.SetAside(to)
 }

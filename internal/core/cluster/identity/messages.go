@@ -13,8 +13,8 @@ type inquiry struct {
 	// Version is that of the sender's catalog, by which it Holds replicas or not.
 	Version uint64
 	Holds   bool
-	// Strict is as in copyState. Vouched and AcceptLoss are an operator's word.
-	Strict, Vouched, AcceptLoss bool
+	// Strict is as in copyState. Vouched is an operator's word.
+	Strict, Vouched bool
 	// Chair is the address of the copy that the sender expects to found a branch.
 	Chair string
 	// Dialed is the address that the inquiry was sent to.

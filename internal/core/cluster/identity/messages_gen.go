@@ -10,9 +10,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *inquiry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 8
 	// string "Cluster"
-	o = append(o, 0x89, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x88, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Cluster)
 	// string "Nonce"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
@@ -29,9 +29,6 @@ func (z *inquiry) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Vouched"
 	o = append(o, 0xa7, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Vouched)
-	// string "AcceptLoss"
-	o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x4c, 0x6f, 0x73, 0x73)
-	o = msgp.AppendBool(o, z.AcceptLoss)
 	// string "Chair"
 	o = append(o, 0xa5, 0x43, 0x68, 0x61, 0x69, 0x72)
 	o = msgp.AppendString(o, z.Chair)
@@ -95,12 +92,6 @@ func (z *inquiry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Vouched")
 				return
 			}
-		case "AcceptLoss":
-			z.AcceptLoss, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AcceptLoss")
-				return
-			}
 		case "Chair":
 			z.Chair, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -127,7 +118,7 @@ func (z *inquiry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *inquiry) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.BoolSize + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 11 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Chair) + 7 + msgp.StringPrefixSize + len(z.Dialed)
+	s = 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.BoolSize + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Chair) + 7 + msgp.StringPrefixSize + len(z.Dialed)
 	return
 }
 

@@ -41,8 +41,8 @@ type settler struct {
 	// originalAt is when the original was last said to run, or zero.
 	originalAt time.Duration
 	// metOriginal is set once it has answered itself, which proves that this is no move.
-	metOriginal         bool
-	vouched, acceptLoss bool
+	metOriginal bool
+	vouched     bool
 	// decided is the identity to go on with, until that has been saved.
 	decided *folder.Identity
 
@@ -164,7 +164,7 @@ func (s *settler) self() heardCopy {
 	g := s.g
 	return heardCopy{inquiry{
 		Cluster: g.me.Cluster, Nonce: g.me.Copy.Nonce, Version: s.state.Version, Holds: s.state.Holding(uint64(g.me.ID)) > 0,
-		Strict: g.me.Copy.Strict || s.metOriginal, Vouched: s.vouched, AcceptLoss: s.acceptLoss,
+		Strict: g.me.Copy.Strict || s.metOriginal, Vouched: s.vouched,
 	}, g.me.ID, g.me.Addr, g.node.Awake()}
 }
 
@@ -231,23 +231,20 @@ func (s *settler) newBranch() *folder.Branch {
 		return nil
 	}
 	var founders []folder.Founder
-	var vouched, acceptLoss bool
+	var vouched bool
 	here := map[uint64]bool{}
 	for _, other := range present {
 		founders, here[uint64(other.id)] = append(founders, folder.Founder{Node: uint64(other.id), Nonce: other.Nonce}), true
-		vouched, acceptLoss = vouched || other.Vouched, acceptLoss || other.AcceptLoss
+		vouched = vouched || other.Vouched
 	}
 	complete := !slices.ContainsFunc(s.state.Groups, func(group catalog.Group) bool {
 		// The folder of a replaced member was lost.
 		return slices.ContainsFunc(group.Holders(), func(id uint64) bool { return !here[id] && s.state.Member(id).State != catalog.Replaced })
 	})
-	if enough := complete || vouched && (acceptLoss || !s.needsMissingNodes()); !enough {
+	if enough := complete || vouched && !s.needsMissingNodes(); !enough {
 		return nil
 	}
-	b := &folder.Branch{ID: max(s.g.env.Random(), 1), Ancestors: []uint64{s.g.me.BranchID()}, Founders: founders}
-	if old := s.g.me.Branch; old != nil {
-		b.Ancestors = append(b.Ancestors, old.Ancestors[:min(len(old.Ancestors), keptAncestors-1)]...)
-	}
+	b := s.g.me.OwnBranch().Child(s.g.env.Random(), founders)
 	if complete {
 		b.Version = s.state.Version
 	}
@@ -321,16 +318,16 @@ func backedBy(sponsors map[uint64]bool, voters []uint64) bool {
 
 // vouch takes an operator's word that the missing nodes are gone. If the node's branch is in reach, or no
 // folder is known to be a copy, it stays there. Otherwise the copies found a branch without those nodes.
-func (s *settler) vouch(acceptLoss bool) {
+func (s *settler) vouch() {
 	if s.decided == nil && s.wouldStay() {
 		s.decide(s.g.me.Branch)
 	}
-	s.vouched, s.acceptLoss = s.decided == nil, s.acceptLoss || acceptLoss
+	s.vouched = s.decided == nil
 }
 
 // wouldShutOut reports whether an operator's word would found a branch without nodes that some group needs.
 func (s *settler) wouldShutOut() bool {
-	return s.decided == nil && !s.acceptLoss && !s.wouldStay() && s.needsMissingNodes()
+	return s.decided == nil && !s.wouldStay() && s.needsMissingNodes()
 }
 
 // wouldStay reports whether an operator's word keeps the node in its branch.

@@ -20,6 +20,13 @@ func (g *Gate) noteStranger(addr, why string) {
 	}
 }
 
+// forgetStranger takes note that a node of this cluster now has the address.
+func (g *Gate) forgetStranger(addr string) {
+	if g.strangers.addr == addr {
+		g.strangers.addr = ""
+	}
+}
+
 // Stranger returns the address of a node that was ignored lately, if there is one.
 func (g *Gate) Stranger() string {
 	if g.node.Awake()-g.strangers.heardAt > liveness.StrangerMemory {

@@ -6,23 +6,39 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
-// replicate gives the groups of a restored cluster their missing voters, once there are
-// enough nodes. lacking reports whether any group is short of them.
+// replicate gives groups the voters that a restore or a recovery has left them without. A restore waits until there
+// are enough nodes for all, and a recovery uses those that there are. lacking reports whether other moves must wait.
 func (l *layout) replicate(s *catalog.State) (changes []catalog.Change, lacking bool) {
-	for g := range s.Groups {
-		ids := slices.Clone(s.Groups[g].Voters)
-		if len(ids) >= s.Replicas {
-			continue
+	for g, group := range s.Groups {
+		switch ids := l.complete(group.Voters, s.Replicas); {
+		case len(ids) < s.Replicas && s.BaseOf(uint32(g)) == 0:
+			return changes, true
+		case len(ids) > len(group.Voters):
+			changes = append(changes, catalog.Change{Kind: catalog.Retarget, Group: uint32(g), Epoch: group.Epoch, Voters: ids})
 		}
-		for len(ids) < s.Replicas {
-			to, _ := l.best(l.lookUp(ids), nil)
-			if to == nil {
-				return changes, true
-			}
-			to.replicas++
-			ids = append(ids, to.id)
-		}
-		changes = append(changes, catalog.Change{Kind: catalog.Retarget, Group: uint32(g), Epoch: s.Groups[g].Epoch, Voters: ids})
 	}
 	return changes, len(changes) > 0
+}
+
+// complete returns the voters with as many more as can be found, up to this number in all.
+func (l *layout) complete(voters []uint64, replicas int) []uint64 {
+	for len(voters) < replicas {
+		to, _ := l.best(l.lookUp(voters), nil)
+		if to == nil {
+			break
+		}
+		to.replicas++
+		voters = append(slices.Clip(voters), to.id)
+	}
+	return voters
+}
+
+// Replicate returns only those changes of MoveReplicas that add missing voters.
+func Replicate(s *catalog.State, health func(id uint64) Health) []catalog.Change {
+	l := newLayout(s.Members, health)
+	for g := range s.Groups {
+		l.count(&s.Groups[g], true)
+	}
+	changes, _ := l.replicate(s)
+	return changes
 }

@@ -1199,8 +1199,8 @@ func (z *Space) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -1222,9 +1222,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.SpaceLead == 0 {
+	if z.Bases == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.SpaceLead == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1336,6 +1340,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Bases"
+			o = append(o, 0xa5, 0x42, 0x61, 0x73, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bases)))
+			for za0010 := range z.Bases {
+				o = msgp.AppendUint64(o, z.Bases[za0010])
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "SpaceLead"
 			o = append(o, 0xa9, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x65, 0x61, 0x64)
 			o = msgp.AppendUint64(o, z.SpaceLead)
@@ -1598,6 +1610,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Bases":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bases")
+				return
+			}
+			if cap(z.Bases) >= int(zb0012) {
+				z.Bases = (z.Bases)[:zb0012]
+			} else {
+				z.Bases = make([]uint64, zb0012)
+			}
+			for za0010 := range z.Bases {
+				z.Bases[za0010], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bases", za0010)
+					return
+				}
+			}
 		case "SpaceLead":
 			z.SpaceLead, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1638,6 +1669,6 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Settings {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Settings[za0005].Key) + 6 + msgp.StringPrefixSize + len(z.Settings[za0005].Value)
 	}
-	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size)) + 10 + msgp.Uint64Size
+	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Bases) * (msgp.Uint64Size)) + 10 + msgp.Uint64Size
 	return
 }

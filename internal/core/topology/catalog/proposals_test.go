@@ -84,7 +84,7 @@ func TestACatalogThatWasCutOffGivesOutLowerSpaceIDsThanItsSuccessor(t *testing.T
 	old.ClusterVersion = wire.Version3
 	for range 2 {
 		now = now.Add(time.Hour)
-		successor := old.Rebuilt(old.NextGeneration(1, now, 0), []uint64{1}, []uint64{1}, wire.Version3)
+		successor := old.Rebuilt(old.NextGeneration(now, 0), []uint64{1}, []uint64{1}, wire.Version3)
 		_, lost := apply(t, old, old.Dated(create, now.AddDate(0, 1, 0)))
 		_, kept := apply(t, successor, successor.Dated(create, now))
 		assert.Greater(t, kept[0].Space.ID, lost[0].Space.ID)
@@ -96,7 +96,7 @@ func TestTheSpaceIDsOfARestoredCatalogRiseWithTheClock(t *testing.T) {
 	taken := time.Date(2030, time.June, 1, 0, 0, 0, 0, time.UTC)
 	create := Change{Kind: CreateSpace, Space: &Space{Name: "x"}}
 	old := three()
-	old = old.Rebuilt(old.NextGeneration(1, taken, 0), []uint64{1}, []uint64{1}, wire.Version3)
+	old = old.Rebuilt(old.NextGeneration(taken, 0), []uint64{1}, []uint64{1}, wire.Version3)
 	old, _ = apply(t, old, old.Dated(create, taken))
 	restored := three()
 	restored.ClusterVersion = wire.Version3
@@ -106,6 +106,6 @@ func TestTheSpaceIDsOfARestoredCatalogRiseWithTheClock(t *testing.T) {
 		return s.LastSpace
 	}
 	assert.Greater(t, idAfter(restored, time.Minute), idAfter(restored, time.Second))
-	successor := restored.Rebuilt(restored.NextGeneration(1, taken.Add(time.Minute), 0), []uint64{1}, []uint64{1}, wire.Version3)
+	successor := restored.Rebuilt(restored.NextGeneration(taken.Add(time.Minute), 0), []uint64{1}, []uint64{1}, wire.Version3)
 	assert.Greater(t, idAfter(successor, time.Minute), idAfter(restored, time.Hour))
 }

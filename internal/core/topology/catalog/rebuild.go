@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// When most of the catalog's own replicas are gone, an operator has it founded again from the newest
+// A recovery founds the catalog's own group again, from the newest
 // copy. That begins a generation, which is in the high bits of Version. So every copy of the new
 // catalog is later than every copy of the old, whatever that went on to do.
 
 const (
 	generationShift = 32
 	// A generation is a period of the calendar, so that it passes one that all the copies at hand have forgotten.
-	// Its low bits are the rebuilding node's place among the members, so that one of two simultaneous rebuilds prevails.
+	// Its low bits are zero, unless release 0.3 made it.
 	periodLength, placeBits = 4 * time.Second, 4
 	// The periods above lastPeriod, which is in 2042, are left for steps by chance, so that differences of versions fit an int64.
 	lastPeriod, mostPeriodsByChance = 1<<(63-generationShift-placeBits) - 1<<22, 1 << 12
@@ -28,15 +28,14 @@ var firstPeriod = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // The catalog's group numbers its entries, terms and replicas from there too.
 func Base(version uint64) uint64 { return version >> generationShift << generationShift }
 
-// NextGeneration returns a generation after this copy's, for a member to begin now.
-// If the clock is of no use, chance keeps two attempts of that member apart.
-func (s *State) NextGeneration(member uint64, now time.Time, chance uint64) uint64 {
+// NextGeneration returns a generation after this copy's, to begin now.
+// If the clock is of no use, chance keeps two attempts apart.
+func (s *State) NextGeneration(now time.Time, chance uint64) uint64 {
 	period := uint64(max(now.Sub(firstPeriod)/periodLength, 0))
 	if present := s.Version >> (generationShift + placeBits); period <= present || period > lastPeriod {
 		period = present + 1 + chance%mostPeriodsByChance
 	}
-	place := slices.IndexFunc(s.Members, func(m Member) bool { return m.ID == member })
-	return period<<placeBits | uint64(place)%(1<<placeBits)
+	return period << placeBits
 }
 
 // Rebuilt returns the first version of a later generation, whose own group these nodes must found.

@@ -4,8 +4,7 @@ package catalog
 // that is being restored has any: it starts as one node that holds everything.
 func (s *State) Unreplicated() (count int) {
 	for i := range s.Groups {
-		rebuilt := uint32(i) == s.OwnGroup() && Base(s.Version) != 0 // It may have had too few nodes to found it.
-		if len(s.Groups[i].Settled.Replicas) < s.Replicas && !rebuilt {
+		if len(s.Groups[i].Settled.Replicas) < s.Replicas && s.BaseOf(uint32(i)) == 0 {
 			count++
 		}
 	}

@@ -128,6 +128,8 @@ type State struct {
 	Vacant      []uint64 `msg:",omitempty"`
 	// FounderBoots name the processes that the founders of this generation's own group ran when they were chosen.
 	FounderBoots []uint64 `msg:",omitempty"`
+	// Bases has, for each shard, the number above which a recovery last founded it again. It is nil until one has, and needs version 4.
+	Bases []uint64 `msg:",omitempty"`
 	// SpaceLead is how far the space IDs of the backup that this cluster was restored from were ahead of the clock.
 	SpaceLead uint64 `msg:",omitempty"`
 }

@@ -18,8 +18,8 @@ import (
 
 func main() {
 	dir := os.Getenv(rig.DirVariable)
-	if dir == "" {
-		log.Fatal("faultnode is for faultcheck to start")
+	if dir == "" { // The rig runs an operator's command.
+		os.Exit(cli.Main())
 	}
 	files, err := disk.New(filepath.Join(dir, rig.UndoFolder))
 	if err != nil {

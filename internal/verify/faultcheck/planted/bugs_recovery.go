@@ -20,7 +20,7 @@ var recoveryBugs = []Bug{
 	},
 	{
 		Name:  "older-disk-vouched-for",
-		edits: []edit{{"internal/core/cluster/admin.go", "if older > 0 && !consent.AcceptLoss {", "if false {"}},
+		edits: []edit{{"internal/core/cluster/admin.go", "case older > 0:", "case older < 0:"}},
 		test:  goTest{simulation, oneBadDisk, "has two answers"},
 	},
 	{
@@ -34,6 +34,11 @@ var recoveryBugs = []Bug{
 			{"internal/core/consensus/gaps.go", "if group == seamRecord {", "if false {"},
 		},
 		test: goTest{simulation, recoveryByLogs, "did not mend"},
+	},
+	{
+		Name:  "recovery-from-any-replica",
+		edits: []edit{{"internal/core/consensus/holdings.go", "	if len(sources) == 0 {\n		return nil", "	if len(sources) >= 0 {\n		return sources"}},
+		test:  goTest{simulation, "TestARecoveryFromTheBestLogsLosesNothing", "Received unexpected error"},
 	},
 	{
 		Name:  "retained-log-left-unread",

@@ -55,6 +55,7 @@ var faults = map[string]fault{
 	"older-folder":     olderFolder,
 	"folder-returns":   folderReturns,
 	"two-disks":        twoDisks,
+	"recover":          recoverWithoutOne,
 	"moved-folder":     movedFolder,
 	"running-copy":     runningCopy,
 	"add-and-drain":    addAndDrain,

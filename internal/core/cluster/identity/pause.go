@@ -1,0 +1,50 @@
+package identity
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/cluster/folder"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Paused reports whether a recovery has stopped the node. It then neither sends nor hears anything.
+func (g *Gate) Paused() bool { return g.me.Pause != nil }
+
+// Pause stops the node for the recovery with this ballot, once that is on disk. The node must not be Saving.
+func (g *Gate) Pause(ballot uint64, done func(error)) {
+	me := *g.me
+	me.Pause, me.Marked = &folder.Pause{Ballot: ballot, Nonce: g.env.Random()}, max(me.Marked, wire.Version4)
+	if g.Paused() {
+		me.Pause.Nonce = g.me.Pause.Nonce
+	}
+	g.node.Save(me, nil, func(err error) {
+		if err == nil {
+			g.me.Pause, g.me.Marked = me.Pause, me.Marked
+		}
+		done(err)
+	})
+}
+
+// Enter takes a paused node into a recovery's branch, once that and the branch's first catalog are on disk. The node must not be Saving.
+func (g *Gate) Enter(b *folder.Branch, catalog []byte, done func(error)) {
+	enter := func(me *folder.Identity) { me.Branch, me.StartsSince, me.Pause, me.Copy = b, b.ID, nil, nil }
+	me := *g.me
+	enter(&me)
+	g.node.Save(me, catalog, func(err error) {
+		if err == nil {
+			enter(g.me)
+			g.settler = nil
+			g.node.Host().ForgetStarts(b.ID)
+		}
+		done(err)
+	})
+}
+
+// Leads returns the addresses of nodes that an unsettled copy has come across.
+func (g *Gate) Leads() []string {
+	if g.Settled() {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(g.settler.leads))
+}
