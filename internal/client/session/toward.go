@@ -7,7 +7,8 @@ import (
 
 // A move may name nodes on the other side of a partition, but they may as well be dead. So a session
 // leaves as it would without them, and meanwhile tries them on a second connection. Only if the next
-// node sends it toward one that has just answered does it go there out of turn.
+// node sends it toward one that has just answered does it go there out of turn. With a redirect, it tries
+// the first before it leaves, since where single links are cut, most other nodes may be no better.
 
 const (
 	// towardWait is how long each named node gets to answer, so that a dead one does not hide the next.
@@ -15,6 +16,50 @@ const (
 	// answerLasts is how long that answer is believed.
 	answerLasts = 5 * time.Second
 )
+
+// moves slows down a session that every node sends elsewhere.
+type moves struct {
+	pause, lastAt, heardAt time.Duration
+	// left are the nodes that have sent the session on since the pause was last zero.
+	left []string
+	// answered is the node that last passed a trial of headToward.
+	answered   string
+	answeredAt time.Duration
+}
+
+// move leaves the current node, if there is another and c still needs one.
+func (s *Session) move(c *call, toward []string, isRedirect bool) {
+	conn, seq, at := s.conn, c.seq, now()
+	s.moves.heardAt = at
+	if len(s.addrs) < 2 {
+		return
+	}
+	if at-s.moves.lastAt > 2*maxBackoff {
+		s.moves.pause, s.moves.left = 0, nil
+	}
+	if !slices.Contains(s.moves.left, conn.addr) {
+		s.moves.left = append(s.moves.left, conn.addr)
+	}
+	triesFirst := isRedirect && len(toward) > 0 && !s.config.FixedAddrs && !slices.Contains(s.moves.left, toward[0])
+	hello := s.hello()
+	time.AfterFunc(jitter(s.moves.pause), func() {
+		firstAnswers := triesFirst && s.wouldServe(toward[0], hello, minHandshake)
+		s.mu.Lock()
+		needed := s.conn == conn && c.busy && c.seq == seq
+		if needed {
+			s.moves.pause, s.moves.lastAt = nextBackoff(2*s.moves.pause), now()
+			if firstAnswers {
+				s.prefer(toward[:1])
+			} else {
+				s.headToward(toward)
+			}
+		}
+		s.mu.Unlock()
+		if needed {
+			s.drop(conn, errMoved)
+		}
+	})
+}
 
 // headToward is called as the session leaves a node that has named these.
 func (s *Session) headToward(addrs []string) {

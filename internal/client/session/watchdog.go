@@ -192,35 +192,3 @@ func (s *slack) noteReply(askedAt time.Duration) {
 		s.extra = usualSlack
 	}
 }
-
-// moves slows down a session that every node sends elsewhere.
-type moves struct {
-	pause, lastAt, heardAt time.Duration
-	// answered is the node that last passed a trial of headToward.
-	answered   string
-	answeredAt time.Duration
-}
-
-// move leaves the current node, if there is another and c still needs one.
-func (s *Session) move(c *call, toward []string) {
-	conn, seq, at := s.conn, c.seq, now()
-	s.moves.heardAt = at
-	if len(s.addrs) < 2 {
-		return
-	}
-	if at-s.moves.lastAt > 2*maxBackoff {
-		s.moves.pause = 0
-	}
-	time.AfterFunc(jitter(s.moves.pause), func() {
-		s.mu.Lock()
-		needed := s.conn == conn && c.busy && c.seq == seq
-		if needed {
-			s.moves.pause, s.moves.lastAt = nextBackoff(2*s.moves.pause), now()
-			s.headToward(toward)
-		}
-		s.mu.Unlock()
-		if needed {
-			s.drop(conn, errMoved)
-		}
-	})
-}

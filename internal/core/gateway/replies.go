@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -90,20 +92,36 @@ func (r *Request) timeOut() { r.reply(&wire.Reply{Code: string(errcode.Timeout),
 
 func (r *Request) fail(err error) { r.reply(errorReply(err)) }
 
-// suggestMove tells the client that this node cannot reach the group that the request needs, and names
-// those of its replicas that this node does not hear. They are rotated, so that clients spread over them.
+// suggestMove tells the client that this node cannot reach the group that the request needs. If the node
+// still hears others, those may be no better, so the client is asked to try a named node first.
 func (r *Request) suggestMove(group uint32) {
-	var toward []string
-	if unheard := r.gateway.cluster.Unheard(); len(unheard) > 0 {
-		replicas := r.gateway.cluster.View().Replicas(group)
-		for i := range uint64(len(replicas)) {
-			if addr, ok := unheard[replicas[(r.client.id+i)%uint64(len(replicas))]]; ok {
-				toward = append(toward, addr)
-			}
+	toward := r.gateway.unheardReplicas(group, r.client.id)
+	r.client.mayLeaveUntil = max(r.client.mayLeaveUntil, r.gateway.env.Now()+leavesWithin)
+	r.client.send(r.Request, &wire.Reply{Move: true, Toward: toward, Redirect: len(toward) > 0 && !r.gateway.isIsolated()})
+}
+
+// unheardReplicas returns their addresses, rotated so that clients spread over them. The leader
+// comes last, since the shards that this node leads are as far out of its reach.
+func (g *Gateway) unheardReplicas(group uint32, rotation uint64) (addrs []string) {
+	unheard := g.cluster.Unheard()
+	if len(unheard) == 0 {
+		return nil
+	}
+	var leader []string
+	replicas := g.cluster.View().Replicas(group)
+	for i := range uint64(len(replicas)) {
+		node := replicas[(rotation+i)%uint64(len(replicas))]
+		if addr, ok := unheard[node]; ok && node == g.links.LastLeader(group) {
+			leader = []string{addr}
+		} else if ok {
+			addrs = append(addrs, addr)
 		}
 	}
-	r.client.mayLeaveUntil = max(r.client.mayLeaveUntil, r.gateway.env.Now()+leavesWithin)
-	r.client.send(r.Request, &wire.Reply{Move: true, Toward: toward})
+	return append(addrs, leader...)
+}
+
+func (g *Gateway) isIsolated() bool {
+	return g.env.Now()-time.Duration(g.heardAt.Load()) > isolatedAfter
 }
 
 // suggestMoveToCatalog is suggestMove for the catalog, whose group follows the shards'.

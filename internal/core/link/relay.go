@@ -31,6 +31,14 @@ type route struct {
 	via topology.NodeID
 }
 
+// LastLeader returns the node to which a shard's calls last went, or zero.
+func (l *Links) LastLeader(shard uint32) topology.NodeID {
+	if int(shard) >= len(l.streams) || l.streams[shard] == nil {
+		return 0
+	}
+	return l.streams[shard].leader.node
+}
+
 // relaysFor returns the nodes to try as relays: the shard's other replicas, a neighbour and a few more.
 func (l *Links) relaysFor(s *stream) []topology.NodeID {
 	view, self := l.router.View(), l.router.Self()
