@@ -85,7 +85,7 @@ func (s *Session) receive(reply *wire.Reply) {
 		c.onCutOff()
 	case reply.Move:
 		s.noteTrouble(errMoved)
-		s.move(c, reply.Toward, reply.Redirect)
+		s.move(c, reply.Toward, reply.TryFirst)
 	case reply.Again:
 		s.send(c)
 	case !c.request.Cancel:

@@ -7,7 +7,7 @@ import (
 
 // A move may name nodes on the other side of a partition, but they may as well be dead. So a session
 // leaves as it would without them, and meanwhile tries them on a second connection. Only if the next
-// node sends it toward one that has just answered does it go there out of turn. With a redirect, it tries
+// node sends it toward one that has just answered does it go there out of turn. If asked to, it tries
 // the first before it leaves, since where single links are cut, most other nodes may be no better.
 
 const (
@@ -28,7 +28,7 @@ type moves struct {
 }
 
 // move leaves the current node, if there is another and c still needs one.
-func (s *Session) move(c *call, toward []string, isRedirect bool) {
+func (s *Session) move(c *call, toward []string, tryFirst bool) {
 	conn, seq, at := s.conn, c.seq, now()
 	s.moves.heardAt = at
 	if len(s.addrs) < 2 {
@@ -40,7 +40,7 @@ func (s *Session) move(c *call, toward []string, isRedirect bool) {
 	if !slices.Contains(s.moves.left, conn.addr) {
 		s.moves.left = append(s.moves.left, conn.addr)
 	}
-	triesFirst := isRedirect && len(toward) > 0 && !s.config.FixedAddrs && !slices.Contains(s.moves.left, toward[0])
+	triesFirst := tryFirst && len(toward) > 0 && !s.config.FixedAddrs && !slices.Contains(s.moves.left, toward[0])
 	hello := s.hello()
 	time.AfterFunc(jitter(s.moves.pause), func() {
 		firstAnswers := triesFirst && s.wouldServe(toward[0], hello, minHandshake)

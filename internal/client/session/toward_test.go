@@ -76,11 +76,11 @@ func TestANodeThatHasAnsweredIsPassedOverUnlessItIsSoonNamedAgain(t *testing.T) 
 	}
 }
 
-func TestAMoveWithARedirectGoesToTheNamedNodeOnlyIfItAnswers(t *testing.T) {
+func TestANodeThatIsToBeTriedFirstIsUsedOnlyIfItAnswers(t *testing.T) {
 	for named, answers := range map[string]bool{"beyond:1": true, "dead:1": false} {
 		holdingAndWaiting(t, func(t *testing.T, all *nodes, n *node) {
 			began := time.Now()
-			n.reply(n.expect(wire.OpIn), wire.Reply{Move: true, Redirect: true, Toward: []string{named}})
+			n.reply(n.expect(wire.OpIn), wire.Reply{Move: true, TryFirst: true, Toward: []string{named}})
 			for n = <-all.accepted; len(n.hello.Claims) == 0; {
 				n = <-all.accepted
 			}

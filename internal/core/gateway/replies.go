@@ -97,7 +97,7 @@ func (r *Request) fail(err error) { r.reply(errorReply(err)) }
 func (r *Request) suggestMove(group uint32) {
 	toward := r.gateway.unheardReplicas(group, r.client.id)
 	r.client.mayLeaveUntil = max(r.client.mayLeaveUntil, r.gateway.env.Now()+leavesWithin)
-	r.client.send(r.Request, &wire.Reply{Move: true, Toward: toward, Redirect: len(toward) > 0 && !r.gateway.isIsolated()})
+	r.client.send(r.Request, &wire.Reply{Move: true, Toward: toward, TryFirst: len(toward) > 0 && !r.gateway.isIsolated()})
 }
 
 // unheardReplicas returns their addresses, rotated so that clients spread over them. The leader

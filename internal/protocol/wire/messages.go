@@ -322,8 +322,9 @@ type Reply struct {
 	// knows another node reconnects there; the request stays alive here otherwise.
 	Move bool `msg:"move,omitempty"`
 	// Toward may come with Move. These nodes hold what the request needs, and are beyond a partition or dead.
-	// With Redirect, the client should go to the first if that one answers.
 	Toward []string `msg:"toward,omitempty"`
+	// TryFirst asks the client to greet the first of Toward before it moves, and to go there if that one answers.
+	TryFirst bool `msg:"try_first,omitempty"`
 	// Again asks for the same request once more. The node had no room to keep it while its shard could not take it.
 	Again bool `msg:"again,omitempty"`
 	// ClusterVersion is set in a connection's first reply after the version has risen.
