@@ -6,60 +6,45 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/server/auth"
 )
 
-const (
-	// A busy node begins handshakesPerCore of its clients' TLS handshakes a second for each core (journal/crowds.md).
-	handshakesPerCore = 140
-	// It may save up savedSeconds of that pace, so that the clients of a lost node wait only if they are a crowd.
-	savedSeconds = 3
-)
+// maxWaitingHandshakes leaves room among the strangers for those of other queues.
+const maxWaitingHandshakes = maxStrangers - 1024
 
-var errAbandoned = errors.New("the client gave up while it waited")
+var errNoTurn = errors.New("the handshake got no turn in time")
 
 // handshakeQueue has TLS handshakes take turns, so that a crowd of them leaves the cores to the loop.
 type handshakeQueue struct {
-	turns *semaphore.Weighted
-	// perSecond gives the pace, or zero while there is no need for one.
-	perSecond func() int
-	pace      *rate.Limiter
+	waiting atomic.Int32
+	turns   *semaphore.Weighted
+	pace    func(context.Context) error
 }
 
-func newHandshakeQueue(perSecond func() int) *handshakeQueue {
-	most := handshakesPerCore * processors
-	return &handshakeQueue{turns: semaphore.NewWeighted(int64(parallelism())), perSecond: perSecond, pace: rate.NewLimiter(rate.Limit(most), savedSeconds*most)}
+func newHandshakeQueue(pace func(context.Context) error) *handshakeQueue {
+	return &handshakeQueue{turns: semaphore.NewWeighted(int64(parallelism())), pace: pace}
 }
 
-func unpaced() int { return 0 }
+func unpaced(context.Context) error { return nil }
 
-func (s *server) clientHandshakeRate() int {
-	view := s.loop.node.Cluster().View()
-	if view == nil || !s.loop.isBusy() {
-		return 0
-	}
-	return max(handshakesPerCore*processors/max(view.MembersBeside(s.config.Node.Addr), 1), 1)
-}
-
-// await returns when a handshake may begin. Those whose clients have gone use none of the pace.
+// await returns when a handshake may begin. Those whose clients have gone, or are about to, use none of the pace.
 func (q *handshakeQueue) await(ctx context.Context, isAbandoned func() bool) (endTurn func(), err error) {
-	if err := q.turns.Acquire(ctx, 1); err != nil {
-		return func() {}, err
+	began := time.Now()
+	defer q.waiting.Add(-1)
+	if q.waiting.Add(1) > maxWaitingHandshakes || q.turns.Acquire(ctx, 1) != nil {
+		return func() {}, errNoTurn
 	}
 	endTurn = sync.OnceFunc(func() { q.turns.Release(1) })
-	if isAbandoned() {
-		return endTurn, errAbandoned
+	if isAbandoned() || time.Since(began) > limits.HandshakeTime {
+		return endTurn, errNoTurn
 	}
-	if perSecond := q.perSecond(); perSecond > 0 {
-		q.pace.SetLimit(rate.Limit(perSecond))
-		q.pace.SetBurst(savedSeconds * perSecond)
-		err = q.pace.Wait(ctx)
-	}
-	return endTurn, err
+	return endTurn, q.pace(ctx)
 }
 
 // handshake holds a turn only from reading the client's hello to answering it. That
@@ -71,10 +56,15 @@ func (ln *listener) handshake(v *visitor) (*tls.ConnectionState, error) {
 		config, queue := ln.credentials.Load().ForClients, ln.clientHandshakes
 		if slices.Contains(hello.SupportedProtos, auth.PeerProtocol) {
 			config, queue = ln.credentials.Load().ForPeers, ln.peerHandshakes
+		} else if len(hello.SupportedProtos) > 0 {
+			queue = ln.webHandshakes
 		}
-		endTurn, err = queue.await(ln.ctx, v.Abandoned)
+		if endTurn, err = queue.await(ln.ctx, v.Abandoned); err != nil {
+			v.Close() // An alert would call it an internal error.
+			return nil, err
+		}
 		v.BeforeWrite(endTurn)
-		return config, err
+		return config, hello.Conn.SetDeadline(time.Now().Add(limits.HandshakeTime))
 	}})
 	if err := secure.Handshake(); err != nil {
 		return nil, err

@@ -82,14 +82,11 @@ func (p *pulse) stop() {
 // ExpectTick says when the loop will next tick. If it does not call again by then, pulses begin.
 func (m *Mesh) ExpectTick(within time.Duration) { m.pulse.timer.Reset(within + pulseGap) }
 
-// IsBehind reports whether the loop has lately missed a tick. Any goroutine may call it.
-func (m *Mesh) IsBehind() bool { return m.pulse.sent.isRecent() }
-
 // IsBusy reports whether this node or the one at addr has lately sent pulses. It is false unless each has a connection to the other.
 func (m *Mesh) IsBusy(addr string) bool {
 	fast := route{addr, env.Fast}
 	out := m.links[fast]
-	return out != nil && out.conn != nil && len(m.inbound[fast]) > 0 && (out.pulsed.isRecent() || m.IsBehind())
+	return out != nil && out.conn != nil && len(m.inbound[fast]) > 0 && (out.pulsed.isRecent() || m.pulse.sent.isRecent())
 }
 
 // Silence is how long nothing has come from addr on the Fast lane, in either direction's connection.
