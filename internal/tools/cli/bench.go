@@ -72,6 +72,7 @@ environment says. Every worker has its own connection.`,
 	cmd.MarkFlagsMutuallyExclusive("kill-leader", "freeze-leader")
 	addWorkloadCommands(cmd, f)
 	addDeepCommand(cmd, f)
+	addFleetCommand(cmd, f)
 	return cmd
 }
 

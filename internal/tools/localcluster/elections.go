@@ -14,8 +14,13 @@ var unplannedElections = regexp.MustCompile(`(?m)^shardline_unplanned_elections_
 // UnplannedElections adds up that metric of the nodes at addrs, which must need no credentials.
 func UnplannedElections(addrs []string) (total int, err error) {
 	client := http.Client{Timeout: 10 * time.Second}
+	return UnplannedElectionsBy(func(addr string) (*http.Response, error) { return client.Get("http://" + addr + "/metrics") }, addrs)
+}
+
+// UnplannedElectionsBy is [UnplannedElections] with the caller's way to get a node's metrics.
+func UnplannedElectionsBy(getMetrics func(addr string) (*http.Response, error), addrs []string) (total int, err error) {
 	for _, addr := range addrs {
-		response, err := client.Get("http://" + addr + "/metrics")
+		response, err := getMetrics(addr)
 		if err != nil {
 			return 0, err
 		}

@@ -37,6 +37,17 @@ func (l *Ledger) Mark(item int64, marks uint32) error {
 	return nil
 }
 
+// Marks returns the marks of an item.
+func (l *Ledger) Marks(item int64) uint32 {
+	if item < 0 || item >= Items {
+		return 0
+	}
+	if p := l.pages[item>>pageBits].Load(); p != nil {
+		return p[item%(1<<pageBits)].Load()
+	}
+	return 0
+}
+
 // All visits the items that have a mark, in order.
 func (l *Ledger) All() iter.Seq2[int64, uint32] {
 	return func(yield func(int64, uint32) bool) {

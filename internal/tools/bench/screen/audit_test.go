@@ -18,7 +18,7 @@ func TestIDsAreShuffledAndParametersSkewed(t *testing.T) {
 		if c.ID(number+1) < c.ID(number) {
 			descents++
 		}
-		if paramOf(c.ID(number)) == 0 {
+		if c.paramOf(c.ID(number)) == 0 {
 			firstParam++
 		}
 	}
@@ -31,7 +31,7 @@ func collect(a *Audit, number, first, end int64) error {
 	var batch shardline.Batch
 	id := a.ID(number)
 	for pose := first; pose < end; pose++ {
-		batch.Text("result").Int(id).Int(pose).Float(expected(id).score(pose)).End()
+		batch.Text("result").Int(id).Int(pose).Float(a.expected(id).score(pose)).End()
 	}
 	return a.checkResults(&batch)
 }

@@ -16,7 +16,7 @@ func (c Campaign) Pile(ctx context.Context, client *shardline.Client, first, end
 	bestID, best := int64(-1), -1.0
 	for number := first; number < end; number++ {
 		id := c.ID(number)
-		for pose, docked := int64(0), expected(id); pose < Poses; pose++ {
+		for pose, docked := int64(0), c.expected(id); pose < Poses; pose++ {
 			score := docked.score(pose)
 			if score > best {
 				bestID, best = id, score

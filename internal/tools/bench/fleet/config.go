@@ -1,0 +1,150 @@
+package fleet
+
+import (
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/bench/screen"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+)
+
+// Config describes a run. Its times count from the first machine's boot.
+type Config struct {
+	Work
+	// Slots is the size of the fleet. Its machines have each of Sizes equally often.
+	Slots int
+	Sizes []int
+	Sites []Site
+	// Boot is the time within which the machines start.
+	Boot       time.Duration
+	Preemption Preemption
+	// Processes is how many share the machines. With 0, that follows from Slots.
+	Processes int
+	// HostArgs make the cluster's program call [Host].
+	HostArgs []string
+
+	// ParamChange is how often one parameter is replaced. With 0, none is.
+	ParamChange time.Duration
+	Collectors  int
+	Keyed       bool
+
+	Cluster localcluster.Options
+	TLS     bool
+	Fault   bench.Fault
+	// Join is how many more nodes start at JoinAt.
+	Join   int
+	JoinAt time.Duration
+
+	// Interval is the length of a line of the timeline.
+	Interval time.Duration
+	// Log gets progress lines.
+	Log io.Writer
+}
+
+// Work is the part of a Config that the machines need.
+type Work struct {
+	screen.Campaign
+	// The figures cover the time from WarmUp to Duration.
+	WarmUp, Duration time.Duration
+	// MaxWait bounds each wait that follows.
+	MaxWait time.Duration
+	// Jobs have log-normal lengths, with this mean and sigma.
+	JobLength time.Duration
+	Sigma     float64
+	// ParamBytes is added to each parameter.
+	ParamBytes int
+}
+
+// Preemption takes machines away in waves.
+type Preemption struct {
+	// Percent of the machines go in all, and NoticedPercent of those are told first.
+	Percent, NoticedPercent float64
+	Waves                   int
+	// A machine that is told stops its worker, and lets running jobs go on for Grace. It is off when the worker has ended, or after Notice.
+	Notice, Grace time.Duration
+	// ReplaceAfter is when another machine of the same size boots at the same site.
+	ReplaceAfter time.Duration
+}
+
+// Site is a group of machines that share one link to the cluster.
+type Site struct {
+	// Share is its weight among the sites.
+	Share     int
+	RoundTrip time.Duration
+	// Mbit is the link's speed each way. 0 is no limit.
+	Mbit float64
+	// The link passes nothing from CutAt on, for CutFor.
+	CutAt, CutFor time.Duration
+}
+
+// ParseSite reads settings such as "rtt=240ms,mbit=1000,cut-at=1m,cut-for=1m,share=2".
+func ParseSite(text string) (Site, error) {
+	var s Site
+	set := pflag.NewFlagSet("site", pflag.ContinueOnError)
+	set.IntVar(&s.Share, "share", 1, "")
+	set.DurationVar(&s.RoundTrip, "rtt", 0, "")
+	set.Float64Var(&s.Mbit, "mbit", 0, "")
+	set.DurationVar(&s.CutAt, "cut-at", 0, "")
+	set.DurationVar(&s.CutFor, "cut-for", 0, "")
+	for setting := range strings.SplitSeq(text, ",") {
+		if key, value, _ := strings.Cut(setting, "="); set.Set(key, value) != nil {
+			return s, invalid("%q is not like share=1, rtt=240ms, mbit=1000, cut-at=1m or cut-for=1m", setting)
+		}
+	}
+	return s, nil
+}
+
+func invalid(format string, args ...any) error { return errcode.New(errcode.Invalid, format, args...) }
+
+const mostSlots, mostMachineSlots, mostShare, mostParamBytes = 100_000_000, 10_000, 1000, 1_000_000
+
+func (c *Config) check() error {
+	p, f := c.Preemption, c.Fault
+	isPercent := func(x float64) bool { return x >= 0 && x <= 100 }
+	isWithinRun := func(at, length time.Duration) bool { return at >= 0 && length >= 0 && length < c.Duration-at }
+	switch {
+	case runtime.GOOS != "linux":
+		return errors.New("a simulated fleet needs Linux")
+	case c.Slots < 1 || c.Slots > mostSlots:
+		return invalid("--slots must be from 1 to %d", mostSlots)
+	case len(c.Sizes) == 0 || slices.Min(c.Sizes) < 1 || slices.Max(c.Sizes) > mostMachineSlots:
+		return invalid("--machine-slots must each be from 1 to %d", mostMachineSlots)
+	case c.Collectors < 1 || p.Waves < 1:
+		return invalid("--collectors and --waves must be at least 1")
+	case min(c.Processes, c.Join) < 0 || min(c.ParamChange, p.Notice, p.Grace, p.ReplaceAfter) < 0:
+		return invalid("no count or time can be negative")
+	case c.JobLength < time.Millisecond || !(c.Sigma >= 0 && c.Sigma <= 3):
+		return invalid("--job-length must be at least 1ms, and --sigma from 0 to 3")
+	case c.Keys < 1 || c.Keys > screen.Params || c.ParamBytes < 0 || c.ParamBytes > mostParamBytes:
+		return invalid("--params must be from 1 to %d, and --param-bytes from 0 to %d", screen.Params, mostParamBytes)
+	case !isPercent(p.Percent) || !isPercent(p.NoticedPercent):
+		return invalid("--preempt and --noticed must be from 0 to 100")
+	case c.Interval <= 0 || c.Interval%step != 0 || c.Duration%step != 0 || c.WarmUp%step != 0:
+		return invalid("--duration, --warm-up and --interval must be multiples of %v", step)
+	case !isWithinRun(c.WarmUp, 0) || !isWithinRun(c.Boot, 0):
+		return invalid("--boot and --warm-up must end within --duration")
+	case !isWithinRun(c.JoinAt, 0) || !isWithinRun(f.At, f.For):
+		return invalid("the join, the fault and the restart must come within --duration")
+	case f.Kind == "" && (f.At != 0 || f.For != 0) || c.Join == 0 && c.JoinAt != 0:
+		return invalid("--fault-at and --restart-after need --kill-leader or --freeze-leader, and --join-at needs --join")
+	case f.Kind != "" && c.Cluster.Replicas < 3:
+		return invalid("a cluster needs 3 nodes and 3 replicas to survive a fault")
+	}
+	for i, s := range c.Sites {
+		switch {
+		case s.Share < 1 || s.Share > mostShare || s.RoundTrip < 0 || !(s.Mbit >= 0 && s.Mbit <= 1e6):
+			return invalid("site %d needs a share from 1 to %d, an rtt from 0, and mbit from 0 to a million", i, mostShare)
+		case !isWithinRun(s.CutAt, s.CutFor) || s.CutAt > 0 && s.CutFor == 0:
+			return invalid("the cut of site %d needs a cut-for that ends within --duration", i)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,264 @@
+// Package fleet measures how much of a fleet's paid time a campaign loses, and checks every job.
+//
+// One process owns the cluster, the campaign and the account. Others simulate the machines, each with a worker
+// on the public library, and report every run of a job. bench/build-fleet.sh builds this package into
+// release 0.3, so it may use only what that release has, or what the script copies.
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/bench/screen"
+)
+
+const (
+	// Processes get leadTime to start, and leadPerProcess more for each.
+	leadTime, leadPerProcess = 500 * time.Millisecond, 30 * time.Millisecond
+	leaderWait               = 3 * time.Second
+	loggedErrors             = 5
+)
+
+// trial is one run of the benchmark.
+type trial struct {
+	campaign
+	servers   *servers
+	owner     access
+	machines  int
+	processes []*process
+	start     time.Time
+	// elections is nil if the nodes did not say.
+	elections *int
+
+	mu           sync.Mutex
+	account      *account
+	longestWait  time.Duration
+	workerErrors int
+}
+
+// Run runs the benchmark on a cluster of its own. The report is nil if it could not start. Otherwise its
+// "verified" says whether every check passed, and the error says which did not.
+func Run(ctx context.Context, c Config) (report bench.Report, err error) {
+	if len(c.Sites) == 0 {
+		c.Sites = []Site{{Share: 1}}
+	}
+	if c.Fault.Kind != "" {
+		c.Fault.At = cmp.Or(c.Fault.At, c.Duration/3)
+	}
+	if c.Join > 0 {
+		c.JoinAt = cmp.Or(c.JoinAt, c.Duration/3)
+	}
+	if c.Cluster.Dir, err = os.MkdirTemp(c.Cluster.Dir, "shardline-bench-"); err != nil {
+		return nil, err
+	}
+	t := &trial{campaign: campaign{Config: &c, audit: screen.Audit{Campaign: c.Campaign, IsPatient: true}}}
+	defer func() {
+		if report["verified"] == false && ctx.Err() == nil {
+			t.logf("the nodes' data and logs are kept in %s", c.Cluster.Dir)
+		} else {
+			err = cmp.Or(err, os.RemoveAll(c.Cluster.Dir))
+		}
+	}()
+	if err := cmp.Or(c.Cluster.Complete(), c.check()); err != nil {
+		return nil, err
+	}
+	if t.servers, err = startServers(ctx, c.Cluster, c.TLS); err != nil {
+		return nil, err
+	}
+	defer t.servers.stop()
+	t.owner = access{Addrs: t.servers.first.Addrs(), Credentials: t.servers.adminFile}
+	if c.Keyed {
+		t.owner.Space = "bench-keyed"
+	}
+	if t.client, err = t.owner.connect(ctx); err != nil {
+		return nil, err
+	}
+	defer func() { _ = t.client.Close() }() // the cluster goes too
+	if c.Keyed {
+		_, err = t.client.CreateSpace(ctx, t.owner.Space, map[string]int{"job": 1, "result": 1})
+	}
+	if err == nil {
+		err = t.prepare(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	report, err = t.run(ctx)
+	if report["verified"] = err == nil; err != nil {
+		report["error"] = err.Error()
+	}
+	return report, err
+}
+
+// run returns the figures even if the audit fails, provided that the machines ran to the end.
+func (t *trial) run(ctx context.Context) (bench.Report, error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	var collectors sync.WaitGroup
+	defer collectors.Wait()
+	defer fail(nil)
+	workDone := make(chan struct{})
+	for range t.Collectors {
+		collectors.Go(func() {
+			if err := t.collect(ctx, workDone); err != nil {
+				fail(err)
+			}
+		})
+	}
+	if err := t.work(ctx); err != nil {
+		return bench.Report{"slots": t.Slots}, cmp.Or(context.Cause(ctx), err)
+	}
+	t.logf("%.0f s: every machine is off; checking the jobs", t.now().Seconds())
+	defer time.AfterFunc(t.MaxWait, func() { fail(fmt.Errorf("the check took longer than the --timeout of %v", t.MaxWait)) }).Stop()
+	var done int64
+	err := t.takeUnfinished(ctx)
+	if err == nil {
+		close(workDone)
+		collectors.Wait()
+		done, err = t.audit.Verify(ctx, t.client, t.loaded)
+	}
+	t.account.settle(t.audit.HasUnconfirmedResults)
+	if counted := t.account.runs[stored]; err == nil && counted != done {
+		err = fmt.Errorf("%d jobs have results, but %d runs were stored", done, counted)
+	}
+	if cause := context.Cause(ctx); !errors.Is(err, cause) {
+		err = cmp.Or(cause, err)
+	}
+	return t.report(), err
+}
+
+func (t *trial) collect(ctx context.Context, workDone <-chan struct{}) error {
+	client, err := t.owner.connect(ctx)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(t.audit.Collect(ctx, client, workDone), client.Close())
+}
+
+// work runs the machines, and all that happens beside them.
+func (t *trial) work(ctx context.Context) error {
+	lives, machines := t.plan()
+	t.machines, t.processes, t.account = machines, t.divide(lives, machines), newAccount(t.Config)
+	t.logf("loaded %d jobs; starting %d machines in %d processes", t.loaded, machines, len(t.processes))
+	electionsBefore, err := t.servers.unplannedElections()
+	if err != nil {
+		return err
+	}
+	t.start = time.Now().Add(leadTime + time.Duration(len(t.processes))*leadPerProcess)
+	// The machines get MaxWait to settle their last runs, and as long again to stop.
+	ctx, cancel := context.WithDeadline(ctx, t.start.Add(t.Duration+tail+2*t.MaxWait+2*stopWait))
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	over, end := context.WithDeadline(ctx, t.start.Add(t.Duration+tail+t.MaxWait))
+	defer end()
+	for _, p := range t.processes {
+		p.Start, p.Access = t.start, access{t.owner.Addrs, t.servers.workerFile, t.owner.Space}
+		group.Go(func() error { return t.host(ctx, over, p) })
+	}
+	// every calls do at each multiple of period within the measurement, from the given one on.
+	every := func(first int, period time.Duration, do func(round int) error) {
+		group.Go(func() (err error) {
+			for round := first; err == nil && period > 0 && time.Duration(round)*period <= t.Duration && t.sleepUntil(ctx, time.Duration(round)*period); round++ {
+				err = do(round)
+			}
+			return cmp.Or(err, ctx.Err())
+		})
+	}
+	every(0, step, func(int) error { t.servers.sample(); return nil })
+	every(1, t.Interval, func(int) error { t.logProgress(); return nil })
+	every(1, time.Second, func(int) error { return t.restock(ctx) })
+	every(1, t.ParamChange, func(round int) error { return t.setParam(ctx, (round-1)%t.Keys) })
+	group.Go(func() error { return t.strike(ctx) })
+	group.Go(func() error { return t.grow(ctx) })
+
+	t.sleepUntil(ctx, t.Duration)
+	if elections, err := t.servers.unplannedElections(); err == nil {
+		t.elections = new(max(elections-electionsBefore, 0))
+	}
+	for slices.ContainsFunc(t.processes, func(p *process) bool { return !p.isSettled.Load() }) && pace.Sleep(over, pollEvery) {
+	}
+	end()
+	return group.Wait()
+}
+
+func (t *trial) strike(ctx context.Context) error {
+	f := t.Fault
+	if f.Kind == "" || !t.sleepUntil(ctx, f.At) {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(ctx, leaderWait)
+	defer cancel()
+	node, err := bench.BusiestLeader(asking, t.client, t.owner.Addrs)
+	why := "the busiest leader"
+	if err != nil { // an overloaded cluster must not escape its fault
+		node, why = 0, fmt.Sprint("since the busiest leader is unknown: ", err)
+	}
+	t.logf("%.1f s: %s %s, %s", t.now().Seconds(), f.Kind, t.owner.Addrs[node], why)
+	mend, err := t.servers.strike(ctx, f.Kind, node)
+	if err != nil || f.For == 0 || !pace.Sleep(ctx, f.For) {
+		return err
+	}
+	t.logf("%.1f s: %s returns", t.now().Seconds(), t.owner.Addrs[node])
+	return mend()
+}
+
+func (t *trial) grow(ctx context.Context) error {
+	if t.Join == 0 || !t.sleepUntil(ctx, t.JoinAt) {
+		return nil
+	}
+	t.logf("%.1f s: %d more nodes start", t.now().Seconds(), t.Join)
+	return t.servers.join(filepath.Join(t.Cluster.Dir, "joined"), t.Join)
+}
+
+func (t *trial) hear(n *news) error {
+	if n.Failure != "" {
+		return errors.New(n.Failure)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.longestWait = max(t.longestWait, n.LongestWait)
+	for _, text := range n.WorkerErrors {
+		if t.workerErrors++; t.workerErrors <= loggedErrors {
+			t.logf("%.1f s: a worker ended: %s", t.now().Seconds(), text)
+		}
+	}
+	for _, l := range n.Lives {
+		t.account.addLife(l)
+	}
+	for _, r := range n.Runs {
+		t.account.addRun(r)
+		if r.Fate == stored {
+			if err := t.audit.Finished(shardline.Tuple{"job", r.Job}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *trial) now() time.Duration { return time.Since(t.start) }
+
+func (t *trial) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return pace.Sleep(ctx, at-t.now())
+}
+
+func (t *trial) logProgress() {
+	var busy int64
+	for _, p := range t.processes {
+		busy += p.busy.Load()
+	}
+	t.logf("%.0f s: %d slots are busy, and %d jobs collected", t.now().Seconds(), busy, t.audit.Results.Load()/screen.Poses)
+}
+
+func (t *trial) logf(format string, args ...any) { _, _ = fmt.Fprintf(t.Log, format+"\n", args...) }

@@ -1,0 +1,96 @@
+package fleet
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// line is one machine's end of a link. While it is cut, nothing passes: no data, no acknowledgement and no hang-up.
+type line struct {
+	*link
+	dialer net.Dialer
+	// mayBeCut is false if the machine can have plain sockets, which cost the load generator less.
+	mayBeCut bool
+	fail     func(error)
+
+	mu sync.Mutex
+	// mended is closed unless the line is cut. cuts counts the reasons for that.
+	mended chan struct{}
+	cuts   int
+	// sockets says of each open one whether the machine has hung up.
+	sockets map[*net.TCPConn]bool
+}
+
+func newLine(l *link, machine int, mayBeCut bool, fail func(error)) *line {
+	// Each machine has an address of its own, so that a storm of connections does not use up one's ports.
+	addr := &net.TCPAddr{IP: net.IPv4(127, byte(1+machine>>15), byte(machine>>7), byte(1+machine%128))}
+	mended := make(chan struct{})
+	close(mended)
+	return &line{
+		link: l, dialer: net.Dialer{LocalAddr: addr, KeepAlive: -1}, mayBeCut: mayBeCut, fail: fail,
+		mended: mended, sockets: map[*net.TCPConn]bool{},
+	}
+}
+
+func (l *line) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if !l.await(ctx) || l.oneWay > 0 && !pace.Sleep(ctx, 2*l.oneWay) {
+		return nil, ctx.Err()
+	}
+	conn, err := l.dialer.DialContext(ctx, "tcp4", addr)
+	if err != nil || !l.mayBeCut && !l.isSlow() {
+		return conn, err
+	}
+	socket := conn.(*net.TCPConn)
+	l.change(func() { l.sockets[socket] = false })
+	return newSlowConn(socket, l), nil
+}
+
+func (l *line) hangUp(socket *net.TCPConn) { l.change(func() { l.sockets[socket] = true }) }
+
+func (l *line) cut() {
+	l.change(func() {
+		if l.cuts++; l.cuts == 1 {
+			l.mended = make(chan struct{})
+		}
+	})
+}
+
+func (l *line) mend() {
+	l.change(func() {
+		if l.cuts--; l.cuts == 0 {
+			close(l.mended)
+		}
+	})
+}
+
+// change applies an event, and makes the sockets follow it.
+func (l *line) change(event func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	event()
+	for socket, hasHungUp := range l.sockets {
+		if err := setDeaf(socket, l.cuts > 0); err != nil {
+			l.fail(err)
+		}
+		if hasHungUp && l.cuts == 0 {
+			_ = socket.Close() // nobody waits for what it may lose
+			delete(l.sockets, socket)
+		}
+	}
+}
+
+// await waits while the line is cut. It reports false if ctx ends first.
+func (l *line) await(ctx context.Context) bool {
+	l.mu.Lock()
+	mended := l.mended
+	l.mu.Unlock()
+	select {
+	case <-mended:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,206 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/bench/screen"
+)
+
+const (
+	// restartPause is how long a machine takes to start its worker again after an error.
+	restartPause = time.Second
+	// tail is how long after the end a run may go on, and still be waited for.
+	tail = 30 * time.Second
+)
+
+// machine is one worker with one connection, on the public library with its default settings.
+type machine struct {
+	life
+	host *host
+	line *line
+	// When working ends, the worker is told to stop. When running does, its jobs are cut short. When powered does, it is off.
+	working, running, powered          context.Context
+	stopWorking, stopRunning, cutPower context.CancelFunc
+	dockers                            []screen.Worker
+
+	mu    sync.Mutex
+	offAt time.Duration
+	// idleSince is never for a slot that has a job.
+	idleSince []time.Duration
+	// ended has the runs whose outcomes the library has yet to report, by job.
+	ended map[int64][]run
+}
+
+func newMachine(ctx context.Context, h *host, l life) *machine {
+	m := &machine{life: l, host: h, offAt: never, dockers: make([]screen.Worker, l.Slots), ended: map[int64][]run{}}
+	m.line = newLine(h.links[l.Site], l.Number, l.KillAt != never || h.Links[l.Site].CutFor > 0, h.fail)
+	m.powered, m.cutPower = context.WithCancel(ctx)
+	m.running, m.stopRunning = context.WithCancel(m.powered)
+	m.working, m.stopWorking = context.WithCancel(m.powered)
+	for range l.Slots {
+		m.idleSince = append(m.idleSince, l.BootAt)
+	}
+	return m
+}
+
+func (m *machine) live() {
+	h := m.host
+	defer m.turnOff()
+	if m.NoticeAt < h.Duration {
+		h.at(m.NoticeAt, m.stopWorking)
+		h.at(m.NoticeAt+h.Grace, m.stop)
+	}
+	if m.KillAt < h.Duration {
+		h.at(m.KillAt, m.kill)
+	}
+	for wait := m.BootAt - h.now(); pace.Sleep(m.working, wait) && m.working.Err() == nil; wait = restartPause {
+		if err := m.work(); err != nil && m.powered.Err() == nil {
+			h.note(func(n *news) { n.WorkerErrors = append(n.WorkerErrors, err.Error()) })
+		}
+	}
+}
+
+func (m *machine) work() error {
+	client, err := m.host.Access.connect(m.working, shardline.WithDialer(m.line.dial), shardline.WithLog(func(string) {}))
+	if err != nil {
+		if m.working.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	defer func() { _ = client.Close() }() // Work has reported what is undecided
+	defer context.AfterFunc(m.powered, func() { _ = client.Close() })()
+	return client.Work(m.working, screen.JobPattern, m.handle, shardline.WithSlots(m.Slots), screen.WithParam, shardline.WithObserver(m.observe))
+}
+
+// stop is what SIGTERM does to a worker. The loop hears first, or it would take its jobs' ends for failures.
+func (m *machine) stop() {
+	m.stopWorking()
+	m.stopRunning()
+}
+
+// kill ends the machine without a word to the cluster.
+func (m *machine) kill() {
+	m.line.cut()
+	m.turnOff()
+}
+
+// turnOff ends the time that is paid for.
+func (m *machine) turnOff() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.offAt != never {
+		return
+	}
+	m.offAt = m.host.now()
+	m.stopWorking()
+	m.cutPower()
+	for slot := range m.idleSince {
+		m.endWait(slot, m.offAt)
+	}
+	for _, runs := range m.ended {
+		for _, r := range runs {
+			m.host.record(r, unanswered)
+		}
+	}
+	m.ended = nil
+	m.host.note(func(n *news) { n.Lives = append(n.Lives, paidLife{m.Site, m.Slots, m.BootAt, m.offAt}) })
+}
+
+// endWait notes how long a slot has been without a job. The caller has the lock.
+func (m *machine) endWait(slot int, now time.Duration) {
+	h := m.host
+	waited := min(now, h.Duration, m.NoticeAt) - max(m.idleSince[slot], h.WarmUp)
+	m.idleSince[slot] = never
+	if waited > 0 {
+		h.note(func(n *news) { n.LongestWait = max(n.LongestWait, waited) })
+	}
+}
+
+// lengthOf is the same for each run of a job.
+func (w *Work) lengthOf(job int64) time.Duration {
+	normal := rand.New(rand.NewPCG(uint64(job), 0)).NormFloat64()
+	return time.Duration(min(float64(w.JobLength)*math.Exp(w.Sigma*normal-w.Sigma*w.Sigma/2), float64(never)))
+}
+
+func (m *machine) handle(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
+	h, slot, param := m.host, shardline.SlotOf(ctx), shardline.ClaimOf(ctx).Reads[0]
+	value, padding, _ := strings.Cut(param.Text(2), "\n")
+	if len(padding) != h.ParamBytes {
+		h.fail(fmt.Errorf("parameter %d came with %d of its %d bytes", param.Int(1), len(padding), h.ParamBytes))
+	}
+	r, ok := m.begin(slot, job.Int(1))
+	if !ok { // the fleet falls quiet while its last runs end
+		<-m.running.Done()
+		return shardline.Effects{}, context.Canceled
+	}
+	if !m.end(slot, r, pace.Sleep(m.running, r.Length)) {
+		return shardline.Effects{}, context.Canceled
+	}
+	return m.dockers[slot].Dock(job, shardline.Tuple{param[0], param[1], value}), nil
+}
+
+// begin reports false if the machine is off, or the measurement over.
+func (m *machine) begin(slot int, job int64) (r run, ok bool) {
+	h := m.host
+	r = run{Job: job, Site: m.Site, Length: h.lengthOf(job)}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r.Start = h.now()
+	m.endWait(slot, r.Start)
+	if m.offAt != never || r.Start >= h.Duration {
+		return r, false
+	}
+	h.busy.Add(1)
+	if h.awaits(r) {
+		h.awaited.Add(1)
+	}
+	return r, true
+}
+
+// end reports whether the run has a result.
+func (m *machine) end(slot int, r run, isComplete bool) bool {
+	h := m.host
+	h.busy.Add(-1)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r.End = min(h.now(), m.offAt)
+	switch {
+	case isComplete && m.offAt == never:
+		m.idleSince[slot], m.ended[r.Job] = r.End, append(m.ended[r.Job], r)
+		return true
+	case r.End >= h.Duration:
+		h.record(r, unended)
+	case m.NoticeAt == never:
+		h.record(r, killed)
+	default:
+		h.record(r, stopped)
+	}
+	return false
+}
+
+func (m *machine) observe(report shardline.JobReport) {
+	job := report.Job.Int(1)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	runs := m.ended[job]
+	switch {
+	case len(runs) == 0 || report.Outcome == shardline.JobHeldUp:
+		return
+	case report.Outcome == shardline.JobFinished:
+		m.host.record(runs[0], stored)
+	default:
+		m.host.record(runs[0], refused)
+	}
+	if m.ended[job] = runs[1:]; len(runs) == 1 {
+		delete(m.ended, job)
+	}
+}

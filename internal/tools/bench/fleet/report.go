@@ -1,0 +1,160 @@
+package fleet
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/shardline/shardline/internal/tools/bench"
+)
+
+const (
+	// After a join or a fault, the worst rate over dipWindow is compared with that of the baseWindow before.
+	dipWindow, baseWindow = 3 * time.Second, 10 * time.Second
+	// A site is busy again once it is idle for less than this share of a second.
+	recoveredIdlePercent = 5
+)
+
+func round(x float64) float64 { return float64(int64(math.Round(x*1000))) / 1000 } // an integer has no -0
+
+func percent(part, whole float64) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return round(100 * part / whole)
+}
+
+func finishes(sites []*siteAccount, from, to time.Duration) (count float64) {
+	for _, s := range sites {
+		for _, n := range s.finishes[from/step : to/step] {
+			count += float64(n)
+		}
+	}
+	return count
+}
+
+// figures says where these sites' time went between two multiples of step.
+func figures(sites []*siteAccount, from, to time.Duration) bench.Report {
+	var paid, busy, overrun float64
+	var spent [fates]float64
+	for _, s := range sites {
+		paid, overrun = paid+s.paid.seconds(from, to), overrun+s.overrun.seconds(from, to)
+		for f := range fates {
+			seconds := s.spent[f].seconds(from, to)
+			spent[f], busy = spent[f]+seconds, busy+seconds
+		}
+	}
+	return bench.Report{
+		"paid_slots":        int64(math.Round(paid / (to - from).Seconds())),
+		"jobs_per_s":        int64(math.Round(finishes(sites, from, to) / (to - from).Seconds())),
+		"lost_percent":      percent(paid-busy+spent[refused]+spent[unanswered], paid),
+		"idle_percent":      percent(paid-busy, paid),
+		"discarded_percent": percent(spent[refused], paid),
+		"unstored_percent":  percent(spent[unanswered], paid),
+		"counted_percent":   percent(spent[stored], paid),
+		"killed_percent":    percent(spent[killed], paid),
+		"stopped_percent":   percent(spent[stopped], paid),
+		"unended_percent":   percent(spent[unended], paid),
+		"overrun_percent":   percent(overrun, paid),
+	}
+}
+
+// worstRate returns the lowest rate after an event as a percentage of that before it, unless either is unknown.
+func (a *account) worstRate(event, end time.Duration) (worst float64, ok bool) {
+	event = event.Truncate(step)
+	from, fewest := max(event-baseWindow, 0), math.Inf(1)
+	for at := event; at+dipWindow <= end; at += step {
+		fewest = min(fewest, finishes(a.sites, at, at+dipWindow))
+	}
+	before := finishes(a.sites, from, event)
+	return percent(fewest/dipWindow.Seconds(), before/(event-from).Seconds()), before > 0 && !math.IsInf(fewest, 1)
+}
+
+func (s *siteAccount) report(w *Work) bench.Report {
+	alone := []*siteAccount{s}
+	r := figures(alone, w.WarmUp, w.Duration)
+	r["rtt_ms"] = s.RoundTrip.Milliseconds()
+	if s.CutFor == 0 {
+		return r
+	}
+	r["cut_runs_discarded_percent"] = percent(float64(s.cutLosses), float64(s.cutRuns))
+	mended := (s.CutAt + s.CutFor).Truncate(step)
+	for at := mended; at+time.Second <= w.Duration; at += step {
+		if figures(alone, at, at+time.Second)["idle_percent"].(float64) < recoveredIdlePercent {
+			r["busy_after_cut_s"] = (at - mended).Seconds()
+			break
+		}
+	}
+	return r
+}
+
+func (t *trial) report() bench.Report {
+	a := t.account
+	between := func(from, to time.Duration) bench.Report {
+		r, used := figures(a.sites, from, to), t.servers.usedBetween(from, to)
+		r["server_cores"] = round(used.cpu / (to - from).Seconds())
+		r["server_written_mb_per_s"] = round(used.written / 1e6 / (to - from).Seconds())
+		if jobs := finishes(a.sites, from, to); jobs > 0 {
+			r["server_us_per_job"] = round(used.cpu * 1e6 / jobs)
+		}
+		return r
+	}
+	var timeline, sites []bench.Report
+	for from := time.Duration(0); from < t.Duration; from += t.Interval {
+		line := between(from, min(from+t.Interval, t.Duration))
+		line["from_s"] = from.Seconds()
+		timeline = append(timeline, line)
+	}
+	for i, s := range a.sites {
+		sites = append(sites, s.report(&t.Work))
+		sites[i]["site"] = i
+	}
+	r := between(t.WarmUp, t.Duration)
+	maps.Copy(r, bench.Report{
+		"timeline": timeline, "sites": sites, "slots": t.Slots, "machines": t.machines, "processes": len(t.processes),
+		"seconds": (t.Duration - t.WarmUp).Seconds(), "jobs": a.runs[stored], "worker_errors": t.workerErrors,
+		"max_wait_ms": round(t.longestWait.Seconds() * 1000), "largest_node_mib": t.servers.mostMemory >> 20,
+	})
+	if t.elections != nil {
+		r["unplanned_elections"] = *t.elections
+	}
+	for name, at := range map[string]time.Duration{"join": t.JoinAt, "fault": t.Fault.At} {
+		if worst, ok := a.worstRate(at, t.Duration); ok {
+			r["worst_rate_after_"+name+"_percent"] = worst
+		}
+	}
+	return r
+}
+
+// Print writes a report of [Run] for people.
+func Print(w io.Writer, r bench.Report) error {
+	const parts = "paid_slots jobs_per_s lost_percent idle_percent discarded_percent unstored_percent killed_percent stopped_percent"
+	table, rest := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight), maps.Clone(r)
+	printTable := func(name, columns string) {
+		rows, _ := r[name].([]bench.Report)
+		delete(rest, name)
+		text := strings.NewReplacer(" ", "\t", "_percent", " %").Replace(columns) + "\t\n"
+		for _, row := range rows {
+			for column := range strings.FieldsSeq(columns) {
+				if value, ok := row[column]; ok {
+					text += fmt.Sprint(value)
+				}
+				text += "\t"
+			}
+			text += "\n"
+		}
+		_, _ = fmt.Fprintln(table, text) // Flush reports errors
+	}
+	if r["timeline"] != nil {
+		printTable("timeline", "from_s "+parts+" server_cores")
+		printTable("sites", "site rtt_ms "+parts+" cut_runs_discarded_percent busy_after_cut_s")
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return rest.Print(w)
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/shardline/shardline/internal/tools/bench/fleet"
+	"github.com/shardline/shardline/internal/tools/bench/screen"
+)
+
+// fleetHostCommand is the hidden command of the processes that simulate machines.
+const fleetHostCommand = "fleet-host"
+
+func addFleetCommand(parent *cobra.Command, f *benchFlags) {
+	config := fleet.Config{HostArgs: []string{parent.Name(), fleetHostCommand}}
+	var nodeCores uint
+	cmd := &cobra.Command{
+		Use:   "fleet",
+		Short: "Measure the paid time that machines of many slots lose to preemption, distance and faults",
+		Long: `Run the campaign on simulated machines of many slots, and check every job.
+
+lost_percent is the share of paid slot time that does not end in a counted result: idle time
+and discarded runs, but not the runs that were under way on a machine when it went. Times count
+from the start of the boot. The benchmark starts its own cluster, and needs Linux.`,
+		Example: `  shardline bench fleet --slots 100000 --duration 3m --preempt 30 --kill-leader
+  shardline bench fleet --duration 2m --site share=3 --site rtt=80ms,mbit=1000,cut-at=30s,cut-for=1m`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.runFleet(cmd, config, nodeCores) },
+	}
+	addFleetFlags(cmd.Flags(), &config)
+	cmd.Flags().UintVar(&nodeCores, "node-cores", 0, "the most cores that each node runs Go code on (default: all)")
+	parent.AddCommand(cmd, &cobra.Command{
+		Use: fleetHostCommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return fleet.Host(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	})
+}
+
+func addFleetFlags(set *pflag.FlagSet, c *fleet.Config) {
+	set.SortFlags = false
+	set.IntVar(&c.Slots, "slots", 10_000, "slots in the fleet")
+	set.IntSliceVar(&c.Sizes, "machine-slots", []int{16, 96, 32, 64, 16, 192, 32, 48}, "the machines' sizes, which are used in turn")
+	set.IntVar(&c.Processes, "processes", 0, "processes that share the machines (default: one for 16,000 slots, and at least 4)")
+	set.Func("site", "add a site with these `settings`: share=1,rtt=240ms,mbit=1000,cut-at=1m,cut-for=1m", func(text string) error {
+		site, err := fleet.ParseSite(text)
+		c.Sites = append(c.Sites, site)
+		return err
+	})
+
+	set.DurationVar(&c.Duration, "duration", time.Minute, "length of the run, including --boot and --warm-up")
+	set.DurationVar(&c.Boot, "boot", 10*time.Second, "the machines start at random within this time")
+	set.DurationVar(&c.WarmUp, "warm-up", 0, "leave this much of the run out of the totals")
+	set.DurationVar(&c.Interval, "interval", 10*time.Second, "length of each line of the timeline")
+	set.Uint32Var(&c.Seed, "seed", 1, "picks the jobs, and the machines that are preempted")
+
+	set.DurationVar(&c.JobLength, "job-length", 10*time.Second, "mean length of a job")
+	set.Float64Var(&c.Sigma, "sigma", 0.6, "of the jobs' log-normal lengths; a higher one gives a longer tail")
+	set.IntVar(&c.Keys, "params", screen.Params, "parameters, of which each job reads one")
+	set.IntVar(&c.ParamBytes, "param-bytes", 0, "bytes to add to each parameter")
+	set.DurationVar(&c.ParamChange, "param-change", 0, "replace one parameter this often (default: never)")
+	set.IntVar(&c.Collectors, "collectors", 4, "clients that take results during the run")
+
+	p := &c.Preemption
+	set.Float64Var(&p.Percent, "preempt", 0, "`percent` of the machines that are preempted and replaced")
+	set.IntVar(&p.Waves, "waves", 6, "waves of preemption, evenly spaced after the boot")
+	set.Float64Var(&p.NoticedPercent, "noticed", 50, "`percent` of the preempted machines that get notice")
+	set.DurationVar(&p.Notice, "notice", 30*time.Second, "how long such a machine has to end its worker")
+	set.DurationVar(&p.Grace, "grace", 0, "how long its running jobs may go on")
+	set.DurationVar(&p.ReplaceAfter, "replace-after", 10*time.Second, "time from a wave to its replacements' boot")
+
+	set.BoolVar(&c.TLS, "tls", true, "use TLS and tokens")
+	set.IntVar(&c.Join, "join", 0, "more nodes that join during the run")
+	set.DurationVar(&c.JoinAt, "join-at", 0, "when they do (default: a third into the run)")
+}
+
+func (f *benchFlags) runFleet(cmd *cobra.Command, config fleet.Config, nodeCores uint) error {
+	for _, name := range []string{"addr", "credentials", "token", "space", "rate"} {
+		if cmd.Flags().Changed(name) {
+			return fmt.Errorf("a fleet runs at its own pace on a cluster of its own, so leave out --%s", name)
+		}
+	}
+	shared, err := f.complete(cmd)
+	if err != nil {
+		return err
+	}
+	config.Cluster, config.Fault, config.Keyed, config.MaxWait, config.Log = *shared.Cluster, shared.Fault, shared.Keyed, shared.MaxWait, shared.Log
+	if nodeCores > 0 {
+		config.Cluster.Wrap = append(config.Cluster.Wrap, "env", fmt.Sprint("GOMAXPROCS=", nodeCores))
+	}
+	report, err := fleet.Run(cmd.Context(), config)
+	if report == nil {
+		return err
+	}
+	if err != nil {
+		err = exitError{exitFailed, err}
+	}
+	report["workload"] = cmd.Name()
+	if f.client.json {
+		return afterChange(cmp.Or(printJSON(cmd, report), err))
+	}
+	return afterChange(cmp.Or(fleet.Print(cmd.OutOrStdout(), report), err))
+}
