@@ -1,26 +1,56 @@
-# Telling that a job's program was stopped
+# Holding a result while a signal may be on its way
 
-A scheduler may signal a job's processes up to 0.25 s before their worker. A program that traps the signal exits with 0 and half its results.
-Always waiting that long would hold a slot to four jobs a second, so the worker looks for evidence of the signal.
+A scheduler may signal a job's processes before their worker. A program that traps the signal exits with 0 and half its results.
+So a result waits for `--signal-grace`, and its job goes back if the worker is stopped meanwhile. [No wait covers every delay](open/387-signal-later-than-the-grace.md).
+
+## Who waits
+
+A worker can have any two of these: a program starts only when its slot's last result is stored, no result is stored within the grace, and a slot does more than one job in each grace.
+
+| Give up | Outcome |
+|---|---|
+| The third | It is safe, and one job a second for each slot. `--ahead 0` does this. |
+| The second, for quick jobs with no evidence of a signal | Release 0.3 did, with a grace of 0.25 s. It left [bug 386](bugs/386-quick-script-stopped-by-its-id.md), and still halved the rate of short jobs. |
+| The first | Chosen. The slot goes on, so the grace can be a whole second. |
+
+Scripts that read their own earlier results relied on the first. So their clients ask at the worker's gate before each call with a pattern. A gate that held every call made each such script take a second,
+so it waits only for results that the pattern matches. `curl` and older libraries know no gate, and need `--ahead 0`.
+
+A failure or a success is judged at once, since their order tells a broken worker from bad jobs. Only the charge or the finish waits. The costs are that a campaign ends a second later, that a chain of jobs makes
+one step a second, and that a stop repeats the jobs of its last second. A lone slot now holds several jobs, so a job that kills its worker counts two losses before its first try.
+
+## Speed
+
+Jobs a second for eight `sh -c 'sleep T; echo …'` at once, from start to exit, in three alternating runs. One node shared the three cores, on a busy machine. Release 0.3 ran a quarter or an eighth of the jobs.
+
+| Job | Jobs | `xargs -P 8` | `work --jobs 8` | Release 0.3 |
+|---|--:|--:|--:|--:|
+| 250 ms | 1,920 | 31.4, 31.3, 31.1 | 30.6, 26.9, 30.1 | 15.3, 15.1, 15.3 |
+| 50 ms | 6,000 | 145, 144, 144 | 141, 141, 113 | 59, 57, 59 |
+| No `sleep` | 16,000 | 1,182, 799, 908 | 1,098, 1,020, 995 | 188, 209, 265 |
+
+During the runs of 26.9 and 113, another process's `fsync` stalled for 9 s in all. The last row flatters `work`: with the machine less busy, `xargs` did 1,200 to 2,000 such jobs a second,
+and `work` 870 to 1,110 in runs of 8,000. When programs keep every core busy, the worker's 0.5 ms and the node's 0.2 ms of processor time for each job count in full, beside the shell's 1.2 ms.
+
+Two changes lowered that time, each measured alone on those runs of 8,000:
+
+| Change | Before, µs a job | After |
+|---|--:|--:|
+| Held results share the loop's requests, in place of one each | Node: 296 to 370 | 189 to 200 |
+| Output is copied through 2 KiB in place of 32 KiB, so the collector runs less | Worker: 581 to 636 | 450 to 531 |
+
+## Looking for evidence
+
+Release 0.3 looked for evidence of the signal, so that quick jobs need not wait. None of this is used now.
 
 | Evidence | Outcome |
 |---|---|
 | The exit code, or the zombie's entry in `/proc` | A signal that was handled leaves no mark there. Linux does not keep `ru_nsignals`. |
 | The zombie's list of the signals that it catches | It shows a shell's trap. But Python and Perl remove their handlers as they exit, and every Go program and every `trap … EXIT` of bash has one. |
 | Tracing the program | Exact. But a traced program that is built with AddressSanitizer exited with 1 in place of 0. Nor can it be debugged, or gain its set-user-ID, which container tools rely on. |
-| One idle `cat` for the worker | Kept. It misses a stop that goes job by job. |
-| A `cat` in each program's process group | Used by `shardline work` on Linux. It dies of a signal to the group, the session or the cgroup. |
+| One idle `cat` for the worker | Used. It misses a stop that goes job by job. |
+| A witness, which was a `cat` in each program's process group | Used by `shardline work` on Linux. It dies of a signal to the group, the session or the cgroup. |
 | The process that runs the function | In Python it is in the programs' group already, and dies of the signal. |
 
-Only a descendant of a session's leader can join its groups, so something must run before the program. `sh` would not do, since some shells drop variables such as the exported
-function `module`. So the worker runs its own executable. A start as far as `main` took 16 ms on a busy machine, so the launcher is the `init` of a package that comes early, and takes 9 ms with both of its
-program starts. It makes the witness the worker's child, since a program may wait for all of its own.
-
-A witness for every program did not scale: 256 slots ran out of 1,024 descriptors, and 1,024 launches took seconds. So only up to 64 slots have them, if the limit of open files allows. Other workers
-always wait in full, which is as safe. Undoing the witnesses would have brought back a wrong answer, so their cost stays: 520 empty jobs a second with `-j 8`, against 2,100.
-
-A signal to the program's ID alone reaches no witness. Such a job is covered by the wait, which is as long as recent jobs take, up to 0.25 s. [No rule does better](open/386-late-signals.md) without another loss.
-
-Python does not choose how a function starts programs, but its finishes are in the background. So it holds the finish of every job that had a program for the whole 0.25 s, and runs the next job meanwhile.
-With `ahead=0` it claims that job only with the finish, since earlier reads would miss it. A process that is merely still there may be an idle helper, so it makes a job wait only as long as jobs take.
-A failure is judged at once, since the order of failures and successes tells a broken worker from bad jobs. Only its charge waits.
+Only a descendant of a session's leader can join its groups, so a launcher had to run before each program, which took 9 ms. Nor did witnesses scale: 256 slots ran out of 1,024 descriptors,
+and 1,024 launches took seconds. A signal to the program's ID alone reached none of them.

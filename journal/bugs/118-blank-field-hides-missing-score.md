@@ -11,3 +11,5 @@
 **Tests.** `worker.TestABlankFieldOfTheJobDoesNotHideAMissingValue`. `TestEchoedFieldsComeBackTheSame` required the guess on a worker's first line, and now gives it one plain line first.
 
 **Cost.** A script that prints a blank field loses a try on such jobs until its worker has seen the field filled. If it never is, the script needs `--results`. Bug 256 narrowed this, and took the plain line out of the test.
+
+**Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.

@@ -17,3 +17,5 @@ A scheduler that signals a quick script, spares the witness until that script ha
 **Tests.** `cli.TestWorkStops` and `worker.TestAJobsEndWaitsForALateSignal`.
 
 **Cost.** A slot idles after each job: as long again for jobs of 2 to 25 ms, 25 ms for jobs up to 0.5 s, 5% up to 5 s, and 0.25 s for longer ones and for its first. The 20 ms jobs above ran at about half their rate. Bug 251 made the wait longer.
+
+**Later.** The waits in the slot and the witnesses gave way to [holding every result](../late-stops.md), which `cli.TestSignalGrace` tests.

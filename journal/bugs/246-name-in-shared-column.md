@@ -11,3 +11,5 @@
 **Test.** `worker.TestAColumnMayHoldAScoreInOneLineAndTheNameInAnother`.
 
 **Cost.** A short score that is spelled like the name, under a label or in a place that the worker has not seen, fails the try and asks for `--results`.
+
+**Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.

@@ -13,3 +13,5 @@ A script that prints only some of the job's values, or leaves out the tuples tha
 **Tests.** `worker.TestALineThatRepeatsTheWholeJobKeepsItsBlankField`. `TestEchoedFieldsComeBackTheSame` gives every line to a new worker, and requires a refusal only for a bare `17` beside another field.
 
 **Cost.** None.
+
+**Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.

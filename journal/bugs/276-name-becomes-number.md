@@ -6,3 +6,4 @@
 - **Fix.** A role is all the program's own words in the line, the line's place among those with the same words, and how many those are. Four characters or more that are spelled like the job's string never become a number. See [reading-columns.md](../reading-columns.md).
 - **Test.** `worker.TestEachJobGetsWhatItsScriptMeantOrFailsForAMissingScore`.
 - **Cost.** A score that is spelled like its job's name fails the try if it is that long, or its line has words that the worker has not seen together.
+- **Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.

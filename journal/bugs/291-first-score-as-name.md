@@ -6,3 +6,4 @@
 - **Fix.** That guess is gone, as is the one for digits that the job has as a number and as a string. The job is handed back at no cost, and the next one settles the column. See [reading-columns.md](../reading-columns.md).
 - **Test.** `worker.TestEachJobGetsWhatItsScriptMeantOrFailsForAMissingScore`.
 - **Cost.** A worker whose first name has up to three digits runs that job twice, and a campaign of one such job needs `--results`.
+- **Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.

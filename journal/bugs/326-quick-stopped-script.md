@@ -11,3 +11,5 @@
 **Tests.** `worker.TestASignalToAProgramsGroupIsSeenAlthoughTheProgramHidesIt`, `TestAWitnessedProgramGetsWhatAnyOtherWould` and `cli.TestAProgramInheritsItsWorkersDescriptors`.
 
 **Cost.** Two more program starts for each job, about 7 ms on a busy machine where one plain start took 2 ms. One idle process and three descriptors for each running job. Bugs 367 and 372 came of this fix.
+
+**Later.** The waits in the slot and the witnesses gave way to [holding every result](../late-stops.md), which `cli.TestSignalGrace` tests.

@@ -11,3 +11,5 @@
 **Test.** `cli.TestWorkRunsManyProgramsUnderALowLimitOfOpenFiles`.
 
 **Cost.** Each slot of such a worker does at most four jobs a second.
+
+**Later.** The waits in the slot and the witnesses gave way to [holding every result](../late-stops.md), which `cli.TestSignalGrace` tests.

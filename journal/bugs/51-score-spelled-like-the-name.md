@@ -11,3 +11,5 @@
 **Tests.** `worker.TestAScoreThatIsSpelledLikeTheJobsName` and `TestNamesThatAreDigitsNeedNoFlag`.
 
 **Cost.** A worker's first job may lose a try if its name is up to three digits and is printed beside another field of the job.
+
+**Later.** A line is now [read by itself](../reading-columns.md), and a cell with two readings needs `--results`. The tests of package `worker/results` replace those above.
