@@ -1,4 +1,6 @@
-# How `space.work` makes its children
+# How `space.work` made its children in 0.3
+
+Release 0.4 replaced all of this with [new interpreters](python-new-interpreters.md).
 
 A function must give the same results under `space.work` as in a plain loop. Up to 0.2 each child was forked from the supervisor's thread, whenever one was
 needed. It had that thread's stack and settings, shared the program's file positions and random states, and copied whatever lock another thread held just then.
@@ -60,7 +62,7 @@ A job that reads the state and then sets it may be borrowing the generator for a
 | Seed anew when a second process sets the same state | A retry or a second round of a job that seeds itself would differ in silence. |
 | Fail the job | It refuses programs that worked in 0.2. |
 | Wait for the job's end, and run it again if it has left the state changed and another process was first | Tried. It spoiled jobs that set a counter, and doubled their own writes. |
-| Take every setting for a seed, and leave a state alone while a job that has read it runs | Chosen. Children that restore or jump the state [draw the same numbers](open/396-restored-state-repeats.md), but no program of 0.2 gets others. |
+| Take every setting for a seed, and leave a state alone while a job that has read it runs | Chosen. Children that restore or jump the state [draw the same numbers](bugs/396-restored-state-repeats.md), but no program of 0.2 gets others. |
 
 The program uses its generators too, and its copy still stands at the start of the numbers that the first child drew.
 
@@ -97,7 +99,7 @@ A plain local may keep more beside its connection: a mark of being set up, a set
 | Put back every value of the program's after the function has connected | Right for a setting, but all children would share a scratch folder or a session's ID. |
 | Fail the job if any value then differs | It refuses counters and caches. |
 | Put them back, run the job again, and fail it if it leaves such a value alone | Tried. It still refused caches, and ran jobs twice that had succeeded. |
-| Keep what the child's set-up writes, and repeat only a call that has missed an attribute | Chosen. A default that the program has changed [comes back](open/380-setting-returns-to-its-default.md), as in 0.2. |
+| Keep what the child's set-up writes, and repeat only a call that has missed an attribute | Chosen. A default that the program has changed [comes back](bugs/380-setting-returns-to-its-default.md), as in 0.2. |
 
 ## After a crash
 
@@ -112,7 +114,7 @@ other got "accepted" and hung before the score came. Going on is right after the
 | Keep it only if the dead job did not use it | Chosen, as the only one that cannot mix answers. |
 
 The child notes each TCP connection's counters in shared memory after every job. Unix sockets and pipes have no counters, so a crash closes them all.
-The price is that the first kind of job stops the worker, with the cause and with no job parked. [No rule can spare it](open/320-idle-connection.md).
+The price is that the first kind of job stops the worker, with the cause and with no job parked. [No rule can spare it](bugs/320-idle-connection.md).
 
 ## What went wrong
 

@@ -48,8 +48,8 @@ class Recorder:
         self._worker, self._start = worker, start
         self.begin()
 
-    def begin(self) -> None:
-        self._began = time.monotonic()
+    def begin(self, at: float | None = None) -> None:
+        self._began = time.monotonic() if at is None else at
 
     def record(self, kind: Kind, value: int = 0) -> None:
         wait = time.monotonic() - self._began

@@ -7,6 +7,7 @@ import random
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -44,37 +45,20 @@ class BrokenProgram(Exception):
 
 
 class Worker:
-    def __init__(self, space: shardline.Space, number: int, log: Recorder, plan: Plan) -> None:
-        self._space, self._number, self._log, self._plan = space, number, log, plan
+    """What a worker's child keeps from job to job."""
+
+    def __init__(
+        self, space: shardline.Space, number: int, start: float, connected: float, plan: Plan
+    ) -> None:
+        self._space, self._number, self._plan = space, number, plan
+        self._log = Recorder(plan.folder, number, start)
+        self._log.begin(connected)
+        self._breaks_at = start + plan.break_at
         self._random = random.Random(number)
         self._notes = 0
         self._has_started = False
 
-    def run(self, schedule: Schedule) -> None:
-        self._breaks_at = schedule.start + self._plan.break_at
-        over = threading.Event()
-        timer = threading.Timer(schedule.start + schedule.duration - time.time(), over.set)
-        timer.start()
-        try:
-            self._space.work(
-                self._do,
-                *campaign.JOB,
-                reads=[("parameter", shardline.field(3), float)],
-                progress=False,
-                on_finish=self._note_finish,
-                stop_event=over,
-            )
-        except shardline.WorkerFailing:
-            self._log.begin()
-            self._log.record(Kind.GAVE_UP)
-        finally:
-            timer.cancel()
-
-    def _note_finish(self, finish: Finish) -> None:
-        self._log.begin()
-        self._log.record(Kind.LOST if finish.error else Kind.STORED, finish.tuple[1])
-
-    def _do(self, job: WorkJob) -> None:
+    def do(self, job: WorkJob) -> None:
         """Do one job. All the time from the end of its work to the next job counts as lost."""
         _, number, smiles, _ = job.tuple
         if time.time() >= self._breaks_at:
@@ -136,12 +120,32 @@ class Worker:
 
 
 def _work(connect: Connect, number: int, schedule: Schedule, plan: Plan) -> None:
-    multiprocessing.set_start_method("fork", force=True)
+    def note_finish(finish: Finish) -> None:
+        log.begin()
+        log.record(Kind.LOST if finish.error else Kind.STORED, finish.tuple[1])
+
     campaign.sleep_until(schedule.start)
     log = Recorder(plan.folder, number, schedule.start)
     with connect() as space:
         log.record(Kind.CONNECT)
-        Worker(space, number, log, plan).run(schedule)
+        over = threading.Event()
+        timer = threading.Timer(schedule.start + schedule.duration - time.time(), over.set)
+        timer.start()
+        try:
+            space.work(
+                lambda job: job.state.do(job),
+                *campaign.JOB,
+                setup=partial(Worker, space, number, schedule.start, time.monotonic(), plan),
+                reads=[("parameter", shardline.field(3), float)],
+                progress=False,
+                on_finish=note_finish,
+                stop_event=over,
+            )
+        except shardline.WorkerFailing:
+            log.begin()
+            log.record(Kind.GAVE_UP)
+        finally:
+            timer.cancel()
 
 
 def share(machine: int, machines: int, workers: int) -> range:

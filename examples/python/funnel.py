@@ -9,6 +9,7 @@ The top ten is shown whenever it changes.
 
 import asyncio
 import sys
+from functools import partial
 from pathlib import Path
 
 from rdkit import Chem, DataStructs, RDConfig, RDLogger
@@ -19,8 +20,9 @@ from shardline import aio, where
 
 COMPOUNDS = Path(RDConfig.RDDataDir, "NCI", "first_5K.smi")
 QUERY = Chem.MolFromSmiles("CC(=O)Oc1ccccc1C(=O)O")  # aspirin
-CHEAP = rdFingerprintGenerator.GetMorganGenerator(radius=2)
-DEAR = rdFingerprintGenerator.GetAtomPairGenerator()
+# A fingerprint generator cannot be copied, so each child makes its own in `setup`.
+CHEAP = partial(rdFingerprintGenerator.GetMorganGenerator, radius=2)
+DEAR = rdFingerprintGenerator.GetAtomPairGenerator
 WORTH_DOCKING, PROMISING = 0.2, 0.3
 PILOT = 50
 URGENT = [  # they skip the filter, so their cheap score is made up
@@ -49,7 +51,7 @@ def prepare(job: shardline.WorkJob) -> None:
 
 def sift(job: shardline.WorkJob) -> None:
     _, number, smiles = job.tuple
-    cheap = similarity(smiles, CHEAP)
+    cheap = similarity(smiles, job.state)
     if cheap >= WORTH_DOCKING:
         job.out("candidate", number, smiles, cheap)
 
@@ -57,7 +59,7 @@ def sift(job: shardline.WorkJob) -> None:
 def dock(job: shardline.WorkJob) -> None:
     _, number, smiles, _ = job.tuple
     _, cutoff = job.reads[0]
-    score = similarity(smiles, DEAR)
+    score = similarity(smiles, job.state)
     job.out("result", number, smiles, score)
     if score >= cutoff:
         job.update(shardline.add(HITS, 1, 1, initial=("hits", 0)))
@@ -76,12 +78,12 @@ async def show_top_ten(space: aio.Space) -> None:
 
 async def dock_and_steer(space: aio.Space) -> None:
     options = {"reads": [CUTOFF], "ahead": 0, "until_done": True, "after": [MOLECULE, PREPARED]}
-    await space.work(dock, *CANDIDATE, limit=PILOT, progress=False, **options)
+    await space.work(dock, *CANDIDATE, setup=DEAR, limit=PILOT, progress=False, **options)
 
     await space.wait(*PREPARED, after=MOLECULE)
     await space.move("candidate", int, str, where(float, ge=PROMISING), priority=5)
     await space.load(URGENT, "candidate", priority=9)
-    await space.work(dock, *CANDIDATE, progress=False, **options)
+    await space.work(dock, *CANDIDATE, setup=DEAR, progress=False, **options)
 
 
 async def main() -> None:
@@ -92,7 +94,7 @@ async def main() -> None:
         options = {"processes": 2, "until_done": True, "progress": False}
         await asyncio.gather(
             space.work(prepare, *MOLECULE, **options),
-            space.work(sift, *PREPARED, after=MOLECULE, **options),
+            space.work(sift, *PREPARED, setup=CHEAP, after=MOLECULE, **options),
             dock_and_steer(space),
         )
         display.cancel()

@@ -13,3 +13,5 @@ child, and buffered writes are neither doubled nor lost. See [the design](../pyt
 `test_lines_that_jobs_write_are_neither_lost_nor_doubled`, `test_only_a_lone_child_may_use_the_program_s_connection`.
 
 **Cost.** A flush of the program's files after each job. With several processes, the function must open its own connections.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -12,3 +12,5 @@ See [the design](../python-children.md).
 **Test.** Python's `test_children_draw_different_numbers`, `test_a_lone_child_goes_on_with_a_seeded_generator_and_no_other_repeats_it`.
 
 **Cost.** One pass over the program's objects as `work` starts, about 0.35 s a million on a busy machine.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -11,3 +11,5 @@
 **Test.** Python's `test_python_s_own_default_start_method_does_not_hide_the_program_s_variables`.
 
 **Cost.** A program that chose `forkserver` gets forked children.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

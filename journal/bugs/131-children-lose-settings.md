@@ -11,3 +11,5 @@
 **Test.** Python's `test_children_and_their_replacements_have_the_caller_s_settings`.
 
 **Cost.** One more process for each loop.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

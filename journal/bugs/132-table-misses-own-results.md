@@ -11,3 +11,5 @@
 **Test.** Python's `test_a_job_s_table_has_the_results_of_its_process_s_earlier_jobs`.
 
 **Cost.** A loop whose function calls `table` or `load` does not work ahead.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -11,3 +11,5 @@
 **Test.** Python's `test_children_have_the_program_s_stack`, `test_openmp_works_in_the_program_and_then_in_its_children`.
 
 **Cost.** With an old `libgomp`, each parallel region in a child starts its threads anew.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -14,3 +14,5 @@ killed and its job goes back. After a deadlock in Polars, jobs run in new interp
 `test_a_child_that_does_not_start_is_replaced_or_reported`, `test_the_program_s_greenlets_do_not_run_in_its_copies`.
 
 **Cost.** The client depends on cloudpickle. A function that needs Polars loses about 5 s at the start, and each child then has its own copy of the variables.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

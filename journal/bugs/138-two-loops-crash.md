@@ -11,3 +11,5 @@
 **Test.** Python's `test_a_loop_closes_no_process_that_another_thread_may_be_polling`.
 
 **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

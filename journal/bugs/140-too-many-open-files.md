@@ -11,3 +11,5 @@
 **Test.** Python's `test_the_limit_on_open_files_is_raised_or_named`.
 
 **Cost.** The program keeps the higher limit.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

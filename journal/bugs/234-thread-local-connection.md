@@ -12,3 +12,5 @@ settings stay. The old values are kept alive, so that no finalizer ends the prog
 **Test.** Python's `test_each_child_opens_its_own_thread_local_connection`.
 
 **Cost.** A walk over those values as a child starts. Context variables and gevent's locals are not examined.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

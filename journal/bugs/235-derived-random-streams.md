@@ -13,3 +13,5 @@ state. A bit generator with no wrapper is left alone, and a job that draws from 
 `test_draws_from_a_bare_bit_generator_are_never_stored_twice`.
 
 **Cost.** After each job, a look at the bit generators that have no wrapper. A `random.Random` for each job still does not repeat with several processes.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -11,3 +11,5 @@
 **Test.** Python's `test_a_new_interpreter_has_whole_molecules_and_warning_filters`.
 
 **Cost.** None. Other libraries' settings still do not reach a new interpreter.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

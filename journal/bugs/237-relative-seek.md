@@ -11,3 +11,5 @@
 **Test.** Python's `test_a_relative_seek_holds_for_the_first_read`.
 
 **Cost.** One more system call for each write to such a file.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

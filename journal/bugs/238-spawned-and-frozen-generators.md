@@ -11,3 +11,5 @@
 **Test.** Python's `test_spawned_and_frozen_generators_differ_between_children`.
 
 **Cost.** In a program that has frozen its objects, `work` freezes the newer ones too.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

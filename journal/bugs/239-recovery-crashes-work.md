@@ -11,3 +11,5 @@
 **Test.** Python's `test_a_template_that_is_being_made_is_not_heard`.
 
 **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

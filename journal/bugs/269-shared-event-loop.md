@@ -11,3 +11,5 @@
 **Test.** Python's `test_no_child_has_the_program_s_event_loop`.
 
 **Cost.** None. A loop that the function reaches through a variable is still shared.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

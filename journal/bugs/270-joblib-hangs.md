@@ -11,3 +11,5 @@
 **Test.** Python's `test_no_child_has_joblib_s_executor`.
 
 **Cost.** None. Other code that polls for a missing thread is ended only by `time_limit`.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -11,3 +11,5 @@
 **Test.** Python's `test_a_child_is_killed_before_its_programs`.
 
 **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -6,3 +6,5 @@
 - **Fix.** That of [282](282-seeded-streams.md).
 - **Test.** `test_every_way_to_seed_from_the_job_repeats`.
 - **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -6,3 +6,5 @@
 - **Fix.** Children hang up connections to named Unix sockets as they do TCP ones, wherever those are kept. The search has no limit. See [the design](../python-children.md#connections).
 - **Test.** `test_only_a_lone_child_may_use_a_unix_connection_and_all_may_use_a_pair`, `test_a_connection_beside_a_large_table_is_opened_anew_with_a_notice`.
 - **Cost.** One walk over the calling thread's values as `work` starts. Several children can no longer write to one inherited Unix connection.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

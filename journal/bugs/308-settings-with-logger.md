@@ -6,3 +6,5 @@
 - **Fix.** Only an open socket or pipe, or a native handle, counts, and loggers are not searched. A variable with a default other than `None` is always kept, a plain `threading.local` loses only the attribute, and each loss is logged. See [the design](../python-children.md#connections).
 - **Test.** `test_settings_are_kept_whatever_they_refer_to`.
 - **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

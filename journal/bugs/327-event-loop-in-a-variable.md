@@ -6,3 +6,5 @@
 - **Fix.** Each child gives every idle asyncio loop a new selector, wake-up socket and default executor.
 - **Test.** `test_each_child_has_its_own_workings_for_an_event_loop_in_a_variable`.
 - **Cost.** None. A loop of uvloop is native, and is not renewed.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -6,3 +6,5 @@
 - **Fix.** A child is outside every such block, so each call finds workers of its own.
 - **Test.** `test_no_child_is_inside_joblib_s_parallel_block`, and `test_joblib_works_inside_the_program_s_parallel_block` where joblib is installed.
 - **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -6,3 +6,5 @@
 - **Fix.** It closes them as it starts.
 - **Test.** `test_no_child_holds_descriptors_for_its_siblings`.
 - **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -11,3 +11,5 @@
 **Test.** Python's `test_jobs_beside_an_idle_helper_wait_only_briefly`.
 
 **Cost.** A quick job whose lasting helper is signalled alone is covered only for that shorter time. A chain of jobs that really run programs still makes four steps a second.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -6,3 +6,5 @@
 - **Fix.** A descriptor on the local's type notes the miss itself.
 - **Test.** `test_a_function_that_catches_every_error_sets_itself_up_again`.
 - **Cost.** None beyond that of 359.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

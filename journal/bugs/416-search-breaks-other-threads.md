@@ -6,3 +6,5 @@
 - **Fix.** The search fills one list, and empties it within the same native call.
 - **Test.** `test_the_search_of_the_program_s_objects_keeps_none`.
 - **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

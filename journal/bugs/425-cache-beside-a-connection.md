@@ -5,4 +5,6 @@
 - **Cause.** That fix refused a function whose set-up gave an attribute another value than the program's.
 - **Fix.** It is undone. What a child's set-up writes stays.
 - **Test.** `test_a_job_runs_once_whatever_it_keeps_beside_its_connection`.
-- **Cost.** [380](../open/380-setting-returns-to-its-default.md) is open again, as in 0.2.
+- **Cost.** [380](380-setting-returns-to-its-default.md) is open again, as in 0.2.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

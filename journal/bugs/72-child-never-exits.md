@@ -11,3 +11,5 @@
 **Test.** Python's `test_a_child_that_cannot_exit_is_replaced`, `test_a_child_that_outlives_its_kill_does_not_hold_up_the_loop`.
 
 **Cost.** None.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

@@ -12,3 +12,5 @@ template is made. None of 18,720 children hung. See [the design](../python-child
 **Test.** Python's `test_no_child_copies_a_lock_that_native_code_holds`.
 
 **Cost.** Other threads pause as `work` starts, for up to 1 s if one of them is computing.
+
+Release 0.4 deleted this fix with the supervisor and its forks. [Its design](../python-new-interpreters.md#tests) names the tests that replace those above.

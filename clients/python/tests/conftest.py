@@ -82,6 +82,24 @@ def spawn(shardline_cluster, space):
         yield start
 
 
+@pytest.fixture
+def run(tmp_path, shardline_cluster, space):
+    """Run a script with `space` connected and no guard for `__main__`, and return its output."""
+
+    def run(code, ulimit="-c 0"):
+        script = tmp_path / "script.py"
+        script.write_text(
+            f"import shardline\nspace = shardline.connect(space={space.name!r})\n{dedent(code)}"
+        )
+        command = ["sh", "-c", f'ulimit {ulimit} && exec "$@"', "sh", sys.executable, script]
+        settings = {"SHARDLINE_ADDR": shardline_cluster.addresses, "PYTHONUNBUFFERED": ""}
+        return subprocess.check_output(
+            command, env=os.environ | settings, cwd=tmp_path, text=True, timeout=100
+        )
+
+    return run
+
+
 @pytest.fixture(params=["blocking", "asyncio"])
 def either_api(request, shardline_space, shardline_cluster):
     """The test's space, once blocking and once through asyncio."""

@@ -1,3 +1,4 @@
+import os
 import subprocess
 import time
 from pathlib import Path
@@ -11,6 +12,20 @@ def eventually(condition, max_wait=30):
     while not condition():
         assert time.monotonic() < deadline, "the condition never held"
         time.sleep(0.01)
+
+
+def meet(folder, count):
+    """Wait until this many processes have come here."""
+    (folder / f"{os.getpid()}.arrived").touch()
+    eventually(lambda: len(list(folder.glob("*.arrived"))) >= count, max_wait=90)
+
+
+def workers_running():
+    """Return the `shardline work` commands that this process has started."""
+    listing = subprocess.check_output(["ps", "-Awwo", "ppid=,args="], text=True).splitlines()
+    return [
+        line for line in listing if int(line.split()[0]) == os.getpid() and "--launcher" in line
+    ]
 
 
 def is_running(pid):

@@ -101,17 +101,17 @@ def test_the_funnel_docks_each_candidate_once_and_in_the_steered_order(space, sh
     )
     assert ran.returncode == 0, ran.stderr
 
-    priority, expected = {}, []
+    priority, expected, rough, dear = {}, [], funnel.CHEAP(), funnel.DEAR()
     for smiles, number in map(str.split, funnel.COMPOUNDS.read_text().splitlines()):
         molecule = funnel.Chem.MolFromSmiles(smiles)
         prepared = molecule and funnel.Chem.MolToSmiles(molecule)
-        cheap = funnel.similarity(prepared, funnel.CHEAP) if prepared else 0
+        cheap = funnel.similarity(prepared, rough) if prepared else 0
         if cheap >= funnel.WORTH_DOCKING:
             priority[int(number)] = 5 if cheap >= funnel.PROMISING else 0
-            expected.append((int(number), prepared, funnel.similarity(prepared, funnel.DEAR)))
+            expected.append((int(number), prepared, funnel.similarity(prepared, dear)))
     for number, smiles, _ in funnel.URGENT:
         priority[number] = 9
-        expected.append((number, smiles, funnel.similarity(smiles, funnel.DEAR)))
+        expected.append((number, smiles, funnel.similarity(smiles, dear)))
 
     results = [result[1:] for result in space.scan(*funnel.RESULT)]
     assert sorted(results) == sorted(expected)

@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import os
 import select
 import socket
 import subprocess
@@ -114,10 +115,10 @@ def test_the_program_follows_the_connection_file(shardline_cluster, space, tmp_p
     with Proxy(shardline_cluster.nodes[0]) as proxy:
         file.write_text(json.dumps({"addrs": [proxy.address]}))
         client = shardline.connect(credentials=file, space=space.name)
-    with client, _program.Command(client._client, space.name, None)._environment() as settings:
+    with client, _program.environment(client._client, space.name) as settings:
         file.write_text(json.dumps({"addrs": shardline_cluster.nodes}))
         command = [_program.find_program(), "--timeout=60s", "out", '("found",)']
-        subprocess.run(command, env=settings, check=True)
+        subprocess.run(command, env=os.environ | settings, check=True)
 
 
 @pytest.mark.parametrize("stranger", [shardline.Invalid, shardline.Forbidden, dial.Untrusted])
@@ -137,6 +138,8 @@ def test_an_expired_certificate_is_an_outage_for_children_and_programs(program, 
         return False
 
     def try_both(job):
+        subprocess.run([program, "credentials", "renew", folder, "--valid-for=5s"], check=True)
+        eventually(is_expired)
         for call in space.try_read, space.table:
             with pytest.raises((shardline.Unavailable, shardline.Timeout)):
                 call("result", int, timeout=0.5)
@@ -150,9 +153,6 @@ def test_an_expired_certificate_is_an_outage_for_children_and_programs(program, 
         try:
             address = dev.stdout.readline().split()[1]
             with shardline.connect(address, credentials=worker) as space:
-                renew = [program, "credentials", "renew", folder, "--valid-for=5s"]
-                subprocess.run(renew, check=True)
-                eventually(is_expired)
                 space.out("job", 1)
                 space.work(try_both, "job", int, tries=1, until_done=True)
                 assert space.try_read("waited")

@@ -11,7 +11,6 @@ import shardline
 from shardline import errors
 from shardline._jobs import retry
 from shardline._transport import wire
-from shardline._work.finisher import Finisher
 from support import ROOT, eventually
 
 JOB = ("job", int)
@@ -54,9 +53,7 @@ def test_a_finish_that_may_not_have_run_is_no_success(space, proxy, behind_proxy
 
 
 @pytest.mark.parametrize("op", [wire.FINISH, wire.SETTLE], ids=["alone", "in a batch"])
-def test_on_finish_is_not_told_that_stored_results_were_lost(
-    space, proxy, behind_proxy, op, monkeypatch
-):
+def test_on_finish_is_not_told_that_stored_results_were_lost(space, proxy, behind_proxy, op):
     def note_request(request):
         if request.get("op") == op and request.get("tuples"):
             finishes.append((request["slot"], request["seq"]))
@@ -66,15 +63,14 @@ def test_on_finish_is_not_told_that_stored_results_were_lost(
             reply["code"] = "outcome_unknown"
         return True
 
-    if op == wire.SETTLE:
-        finish = Finisher.finish
-        monkeypatch.setattr(Finisher, "finish", lambda self, jobs, *_, **__: finish(self, jobs, 0))
-    space.out("job", 0)
+    jobs = 1000 if op == wire.SETTLE else 1
+    space.out_many(("job", n) for n in range(jobs))
     finishes, heard = [], []
     proxy.answer, proxy.on_reply = note_request, hide_first_outcome
     by_work(behind_proxy, until_done=True, on_finish=heard.append)
-    assert_done_once(space, 1)
-    assert [type(each.error) for each in heard] == [shardline.OutcomeUnknown]
+    assert_done_once(space, jobs)
+    assert len(heard) == jobs
+    assert {type(each.error) for each in heard if each.error} == {shardline.OutcomeUnknown}
 
 
 def test_errors_are_sorted_as_the_shared_table_says():
@@ -113,12 +109,16 @@ def test_a_loop_repeats_every_request_whose_error_will_pass(space, proxy, behind
 @pytest.mark.parametrize("loop", [by_jobs, by_work])
 def test_an_outage_is_not_idleness(space, proxy, behind_proxy, loop):
     space.out("job", 0)
-    first = []
+    first, probes = [], []
 
     def ignore_the_first_claim(request):
         if request.get("op") == wire.CLAIM:
-            first.append(request["seq"])
-            return {} if request["seq"] == first[0] else None
+            first.append((request.get("slot"), request["seq"]))
+            return {} if first[-1] == first[0] and len(probes) < 2 else None
+        if request.get("op") == wire.RDP:  # `work` keeps its claim open, and looks for a job.
+            probes.append(request)
+            if len(probes) == 2:
+                proxy.cut()
         return None
 
     proxy.answer = ignore_the_first_claim
@@ -163,18 +163,20 @@ def test_only_a_loop_that_keeps_going_passes_over_a_claim_that_ran_out(space, ke
     assert space.count("result", int).waiting == 0
 
 
-@pytest.mark.parametrize("op", [wire.FINISH, wire.SETTLE])
-def test_work_goes_on_while_a_request_for_jobs_is_unanswered(space, proxy, behind_proxy, op):
+@pytest.mark.parametrize("finishes", [False, True], ids=["alone", "with finishes"])
+def test_work_goes_on_while_a_request_for_jobs_is_unanswered(space, proxy, behind_proxy, finishes):
     """The request stands for one that has gone to a shard which is down."""
-    jobs, held = 300, []
+    jobs, held = 1000, []
     space.out_many(("job", n) for n in range(jobs))
     is_holding = threading.Event()
 
     def hold_one(request):
-        if request.get("op") == op and "pattern" in request and not held:
-            held.append(request["seq"])
+        name = request.get("slot"), request.get("seq")
+        asks = request.get("op") == wire.SETTLE and "pattern" in request
+        if asks and ("groups" in request) == finishes and not held:
+            held.append(name)
             is_holding.set()
-        return {} if held and request.get("seq") == held[0] else None
+        return {} if name in held else None
 
     proxy.answer = hold_one
     with ThreadPoolExecutor() as threads:

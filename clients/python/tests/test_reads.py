@@ -140,10 +140,11 @@ def test_reads_in_a_reply_that_was_held_up_are_made_again(
         if "claims" in reply and next(grants) == late_job:
             space.update(shardline.add(("version", int), 1, 1))
             asked_by = time.monotonic()
-            eventually(lambda: time.monotonic() > asked_by + _reads._FRESH_SECONDS)
+            eventually(lambda: time.monotonic() > asked_by + fresh_seconds)
         return True
 
-    monkeypatch.setattr(_reads, "_FRESH_SECONDS", 0.1)
+    fresh_seconds = 2 if loop is versions_under_work else 0.1
+    monkeypatch.setattr(_reads, "_FRESH_SECONDS", fresh_seconds)
     grants, proxy.on_reply = itertools.count(), hold_up
     space.out_many([("version", 1), *(("job", n) for n in range(3))])
     loop(behind_proxy)

@@ -1,6 +1,5 @@
 """A result that a job accepts is stored, whichever thread adds it and when."""
 
-import asyncio
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +9,6 @@ import pytest
 import shardline
 from shardline._requests.fields import decode_all
 from shardline._transport import wire
-from shardline._work.finisher import Finisher
 
 
 @pytest.mark.parametrize("line", range(1, 12))
@@ -50,22 +48,3 @@ def test_a_result_that_would_miss_the_finish_is_refused(behind_proxy, proxy, spa
         finally:
             may_answer.set()
         finishing.result()
-
-
-def test_a_job_s_table_has_the_results_of_its_process_s_earlier_jobs(space, monkeypatch):
-    def dock(job):
-        if job.tuple[1] == 300:
-            job.out("seen", len(space.table("score", int)))
-        job.out("score", job.tuple[1])
-
-    async def send_slowly(finisher, request, *rest):
-        if b"score\xcd\x01\x2b" in request.get("tuples", b""):  # the result of job 299
-            await asyncio.sleep(1.5)
-        return await send(finisher, request, *rest)
-
-    send = Finisher._send
-    monkeypatch.setattr(Finisher, "_send", send_slowly)
-    space.out_many(("job", n) for n in range(1000))
-    assert len(space.table("score", int)) == 0  # which imports pyarrow
-    space.work(dock, "job", int, until_done=True)
-    assert space.read("seen", int) == ("seen", 300)

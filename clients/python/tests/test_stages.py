@@ -28,21 +28,39 @@ def test_a_stage_outlasts_the_one_before(space, behind_proxy, proxy, second_stag
     with ThreadPoolExecutor() as threads:
         stage = threads.submit(second_stage, behind_proxy)
         for number in range(3):
-            proxy.await_request(wire.WAIT)
+            if number == 0 or second_stage is with_jobs:  # The one wait of `work` stays open.
+                proxy.await_request(wire.WAIT)
             with space.claim(*ROUGH) as job:
                 job.out("fine", number)
             space.read("result", number, timeout=30)
         stage.result()
 
 
-@pytest.mark.parametrize("second_stage", [with_jobs, with_work])
 @pytest.mark.parametrize(("begun", "unbegun"), [("rough", "fine"), ("fine", "rough")])
-def test_a_stage_that_never_had_a_job_is_named(space, second_stage, begun, unbegun, monkeypatch):
+def test_a_stage_that_never_had_a_job_is_named(space, begun, unbegun, monkeypatch):
     monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
     space.out(begun, 1)
     space.claim(begun, int).finish()
     with pytest.raises(shardline.NoJobs, match=unbegun):
-        second_stage(space)
+        with_jobs(space)
+
+
+def test_work_names_a_stage_that_never_had_a_job(space):
+    """Each case waits 30 s for a first job, so they run side by side."""
+
+    def check(number, begun, after, unbegun):
+        own = space.create_space(f"{space.name}-{number}")
+        for stage in begun:
+            own.out(stage, 7)
+            own.claim(stage, int).finish()
+        with pytest.raises(shardline.NoJobs, match=unbegun):
+            with_work(own, [after])
+
+    cases = (["rough"], ROUGH, "fine"), (["fine"], ROUGH, "rough")
+    cases += ((["rough", "fine"], ("rough", 8), "rough"),)
+    with ThreadPoolExecutor(len(cases)) as threads:
+        for checked in [threads.submit(check, n, *case) for n, case in enumerate(cases)]:
+            checked.result()
 
 
 def test_a_stage_whose_jobs_went_to_others_ends_with_the_one_before(space):
@@ -60,7 +78,7 @@ def test_a_stage_may_follow_a_part_of_what_other_workers_did(space, second_stage
     second_stage(space, [("rough", shardline.where(int, ge=5))])
     assert space.count("result", 7).waiting == 1
     with pytest.raises(shardline.NoJobs, match="rough"):
-        second_stage(space, [("rough", 8)])
+        with_jobs(space, [("rough", 8)])
 
 
 def with_wait(space, after):

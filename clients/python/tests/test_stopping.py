@@ -15,7 +15,6 @@ import shardline
 from shardline._jobs import callers
 from shardline._jobs.process_jobs import neighbours
 from shardline._transport import engine, wire
-from shardline._work import supervisor
 from support import eventually
 
 JOB = ("job", int)
@@ -233,7 +232,6 @@ def test_the_waits_of_a_shutdown_in_an_outage_do_not_add_up(behind_proxy, proxy,
         proxy.cut()
         raise KeyError
 
-    monkeypatch.setattr(supervisor, "_WIND_DOWN_SECONDS", 0.1)
     for module in engine, shardline.aio:
         monkeypatch.setattr(module, "SETTLE_SECONDS", 3600, raising=False)
     monkeypatch.setattr("shardline._transport.link._JOIN_SECONDS", 3600, raising=False)

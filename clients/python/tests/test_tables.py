@@ -48,7 +48,7 @@ def test_a_temporary_file_loads_whole_while_it_is_open(either_api):
         file.write("id,smiles\n1,CCO\n2,C")
         file.flush()
         file.write("CN")
-        assert either_api.load(file.name, "job") == (JOB, 2, 0)
+        assert either_api.load(file, "job") == (JOB, 2, 0)
     assert list(either_api.scan(*JOB)) == [("job", 1, "CCO"), ("job", 2, "CCN")]
 
 
@@ -83,10 +83,38 @@ def test_buffered_rows_load_beside_another_thread(either_api, tmp_path):
     assert [job[1] for job in either_api.scan(*JOB)] == [1, 2, 3]
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux shows who has a file open")
+def test_half_a_row_of_a_temporary_file_is_no_job(space):
+    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file, ThreadPoolExecutor() as writer:
+        writer.submit(file.write, "id,smiles\n1,CCO\n2,CC").result()
+        with pytest.raises(shardline.OutcomeUnknown, match="pass the file object"):
+            space.load(file.name, "job")
+        writer.submit(file.write, "N").result()
+        space.load(file, "job")
+    assert list(space.scan(*JOB)) == [("job", 1, "CCO"), ("job", 2, "CCN")]
+
+
+def test_a_file_object_is_refused_unless_its_path_has_the_same_rows(space, tmp_path):
+    path = tmp_path / "jobs.csv"
+    path.write_text("id,smiles\n1,CCO\n")
+    with open(path) as begun, open(path) as replaced, tempfile.TemporaryFile() as nameless:
+        begun.readline()
+        with pytest.raises(shardline.Invalid, match="has been read"):
+            space.load(begun, "job")
+        path.unlink()
+        path.write_text("id,smiles\n2,CCN\n")
+        with pytest.raises(shardline.Invalid, match="not the one at"):
+            space.load(replaced, "job")
+        with pytest.raises(shardline.Invalid, match="no path"):
+            space.load(nameless, "job")
+    with open(path) as whole:
+        assert space.load(whole, "job").rows == 1
+
+
 def test_a_temporary_file_loads_whole_from_a_pool(space):
     with tempfile.NamedTemporaryFile("w", suffix=".csv") as file, ThreadPoolExecutor() as pool:
         file.write("id,smiles\n1,CCO\n2,CCN")
-        assert pool.submit(space.load, file.name, "job").result().rows == 2
+        assert pool.submit(space.load, file, "job").result().rows == 2
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux shows who has a file open")

@@ -39,8 +39,8 @@ def test_a_client_may_be_told_to_trust_other_users(shardline_cluster, monkeypatc
 
 def test_the_program_is_told_to_trust_other_users_too(space, monkeypatch):
     monkeypatch.setenv("SHARDLINE_TRUST_LOCAL_USERS", "1")
-    with _program.Command(space._client, space.name, None)._environment() as environment:
-        assert environment["SHARDLINE_TRUST_LOCAL_USERS"] == "1"
+    with _program.environment(space._client, space.name) as settings:
+        assert (os.environ | settings)["SHARDLINE_TRUST_LOCAL_USERS"] == "1"
 
 
 @needs_root

@@ -14,28 +14,44 @@ FIRST_STEPS = """
 import shardline
 with shardline.local() as space:
     space.out("job", 21)
-    print(space.take("job", int))
+    space.work(lambda job: job.out("result", 2 * job.tuple[1]), "job", int, until_done=True)
+    print(space.take("result", int), shardline.__file__)
 """
 
 
-def test_a_wheel_runs_a_cluster_with_nothing_on_the_path(program, tmp_path):
-    def pip(*arguments, **settings):
-        command = [sys.executable, "-m", "pip", "--quiet", *arguments, "--no-deps", "--no-index"]
-        subprocess.run(command, env=os.environ | settings, check=True)
+def pip(*arguments, **settings):
+    command = [sys.executable, "-m", "pip", "--quiet", *arguments]
+    offline = "--no-deps", "--no-index", "--no-build-isolation"
+    subprocess.run([*command, *offline], env=os.environ | settings, check=True)
 
-    machine = "amd64" if platform.machine() == "x86_64" else "arm64"
-    pip(
-        *("wheel", "--no-build-isolation", "--wheel-dir", tmp_path, ROOT / "clients/python"),
-        SHARDLINE_WHEEL_PROGRAM=str(program),
-        SHARDLINE_WHEEL_PLATFORM=f"{sys.platform}/{machine}",
-    )
-    prefix = tmp_path / "prefix"
-    pip("install", "--ignore-installed", "--prefix", prefix, *tmp_path.glob("*.whl"))
+
+def assert_works_with_nothing_on_the_path(prefix):
     subprocess.run([prefix / "bin/shardline", "--version"], check=True)
     (packages,) = prefix.glob("lib*/*/site-packages")
     bare = {"PATH": "", "PYTHONPATH": str(packages)}
     printed = subprocess.check_output([sys.executable, "-c", FIRST_STEPS], env=bare, text=True)
-    assert printed == "('job', 21)\n"
+    assert printed == f"('result', 42) {packages}/shardline/__init__.py\n"
+    assert (packages / f"shardline-{shardline.__version__}.dist-info").is_dir()
+
+
+def test_a_wheel_runs_a_cluster_and_a_worker(program, tmp_path):
+    machine = "amd64" if platform.machine() == "x86_64" else "arm64"
+    pip(
+        *("wheel", "--wheel-dir", tmp_path, ROOT / "clients/python"),
+        SHARDLINE_WHEEL_PROGRAM=str(program),
+        SHARDLINE_WHEEL_PLATFORM=f"{sys.platform}/{machine}",
+    )
+    pip("install", "--ignore-installed", "--prefix", tmp_path, *tmp_path.glob("*.whl"))
+    assert_works_with_nothing_on_the_path(tmp_path)
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.skipif(not (ROOT / ".git").exists(), reason="it needs the repository")
+def test_an_install_from_a_git_url_runs_a_cluster_and_a_worker(tmp_path):
+    """This installs the last commit, and not the working tree."""
+    url = f"git+{ROOT.as_uri()}#subdirectory=clients/python"
+    pip("install", "--ignore-installed", "--prefix", tmp_path, url, GOFLAGS="-pgo=off")
+    assert_works_with_nothing_on_the_path(tmp_path)
 
 
 @pytest.mark.usefixtures("program")

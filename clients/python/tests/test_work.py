@@ -1,9 +1,8 @@
-"""`space.work` as a supervisor: its children, their deaths and its own end."""
+"""`space.work` as a whole: its children, their deaths and its own end."""
 
 import asyncio
 import ctypes
 import fcntl
-import multiprocessing
 import os
 import pty
 import signal
@@ -14,22 +13,15 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
 import shardline
 from shardline import field
-from shardline._jobs import health, judge
 from shardline._transport import wire
-from shardline._transport.link import Link
-from support import assert_all_back, eventually, is_running
-
-
-@pytest.fixture(autouse=True)
-def short_pauses(monkeypatch):
-    monkeypatch.setattr(health, "_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(health, "_REPEAT_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(judge, "_FIRST_BACK_OFF_MILLIS", 1)
+from support import assert_all_back, eventually, is_running, meet, workers_running
 
 
 def double(job):
@@ -57,20 +49,19 @@ def test_every_job_counts_once(either_api, processes, ahead):
     either_api.work(dock, "job", int, int, reads=[("param", field(2), int)], **options)
     assert results(either_api) == sorted(n * (10 + n % 7) for n in range(300))
     assert either_api.read("done", int) == ("done", 300)
-    assert not multiprocessing.active_children()
+    assert not workers_running()
 
 
-def test_processes_run_side_by_side_over_one_connection(behind_proxy, proxy, space):
-    together = multiprocessing.get_context("fork").Barrier(3)
+def test_processes_run_side_by_side_over_one_connection(behind_proxy, proxy, space, tmp_path):
     load(space, 3)
     behind_proxy.work(
-        lambda job: (together.wait(30), job.out("result", os.getpid())),
+        lambda job: (meet(tmp_path, 3), job.out("result", os.getpid())),
         *("job", int),
         processes=3,
         until_done=True,
     )
     assert len(set(results(space)) - {os.getpid()}) == 3
-    assert proxy.connections == 1
+    assert proxy.connections == 2  # The other is the program's own.
 
 
 def test_a_keyed_space_is_worked_off(space):
@@ -112,7 +103,7 @@ def exits():
     [
         (raises, "ValueError: no such atom", True),
         (segfaults, "killed by SIGSEGV", True),
-        (hangs_holding_the_lock, "time limit of 1 s", True),
+        (hangs_holding_the_lock, "time limit of 1s", True),
         (exits, "SystemExit: cannot prepare this ligand", True),
         (lambda: os._exit(3), "exited with code 3", False),
         (lambda: signal.raise_signal(signal.SIGKILL), "killed by SIGKILL", False),
@@ -126,7 +117,7 @@ def test_a_bad_job_is_parked_alone_with_its_cause(space, fault, cause, has_trace
         job.out("result", job.failures)
 
     load(space, 1000)
-    space.work(dock, "job", int, time_limit=1, tries=2, until_done=True)
+    space.work(dock, "job", int, time_limit=1, tries=2, until_done=True, allow_parked=True)
     (parked,) = space.parked("job", int)
     assert (parked.tuple, parked.failures) == (("job", 500), 2)
     assert cause in parked.error.splitlines()[0]
@@ -143,7 +134,7 @@ def test_a_long_traceback_keeps_its_cause_and_its_end(space):
         return descend(depth)
 
     space.out("job", 1)
-    space.work(lambda _: descend(200), "job", int, tries=1, until_done=True)
+    space.work(lambda _: descend(200), "job", int, tries=1, until_done=True, allow_parked=True)
     (parked,) = space.parked("job", int)
     assert parked.error.startswith("ValueError: no such atom\n")
     assert "in raises" in parked.error
@@ -159,28 +150,6 @@ def test_a_broken_machine_stops_and_spares_the_jobs(space, fault):
     assert sum(job.failures for job in space.claim_many("job", int, limit=20)) == 3
 
 
-@pytest.mark.parametrize("bad", [range(20), range(0, 40, 2)])
-@pytest.mark.parametrize("tries", [1, 3])
-def test_bad_jobs_are_parked_and_do_not_stop_a_healthy_worker(space, bad, tries):
-    load(space, 40)
-    options = {"processes": 3, "tries": tries, "until_done": True}
-    space.work(lambda job: raises() if job.tuple[1] in bad else double(job), "job", int, **options)
-    assert sorted(job.tuple[1] for job in space.parked("job", int)) == list(bad)
-    assert len(results(space)) == 20
-
-
-@pytest.mark.parametrize("tries", [1, 3])
-def test_bad_jobs_are_parked_with_an_error_if_they_come_last(space, tries):
-    load(space, 40)
-    options = {"processes": 1, "tries": tries, "until_done": True}  # one, so the order is certain
-    with pytest.raises(shardline.WorkerFailing):
-        space.work(
-            lambda job: raises() if job.tuple[1] >= 20 else double(job), "job", int, **options
-        )
-    assert sorted(job.tuple[1] for job in space.parked("job", int)) == list(range(20, 40))
-    assert len(results(space)) == 20
-
-
 def test_results_that_the_cluster_refuses_fail_only_their_job(space):
     def dock(job):
         double(job)
@@ -188,7 +157,7 @@ def test_results_that_the_cluster_refuses_fail_only_their_job(space):
             job.update(shardline.add(("sum", str), 1, 1, initial=("sum", "")))
 
     load(space, 200)
-    space.work(dock, "job", int, tries=2, until_done=True)
+    space.work(dock, "job", int, tries=2, until_done=True, allow_parked=True)
     (parked,) = space.parked("job", int)
     assert "results were refused" in parked.error
     assert results(space) == [2 * n for n in range(200) if n != 100]
@@ -196,7 +165,7 @@ def test_results_that_the_cluster_refuses_fail_only_their_job(space):
 
 def test_the_function_may_not_end_its_job(space):
     space.out("job", 1)
-    space.work(lambda job: job.finish(), "job", int, tries=1, until_done=True)
+    space.work(lambda job: job.finish(), "job", int, tries=1, until_done=True, allow_parked=True)
     assert "space.work ends its jobs" in next(space.parked("job", int)).error
 
 
@@ -216,14 +185,14 @@ def test_a_loop_that_misses_its_jobs_says_so(space):
 
 @pytest.mark.parametrize(
     "options",
-    [{"processes": 0}, {"time_limit": 0}, {"ahead": -1}, {"ahead": 1.5}, {"keep_going": False}],
+    [{"processes": 0}, {"time_limit": 0}, {"ahead": -1}, {"ahead": 1.5}, {"setup": 1}],
 )
 def test_bad_options_are_refused(space, options):
     with pytest.raises(shardline.Invalid):
         space.work(double, "job", int, **options)
 
 
-@pytest.mark.parametrize("function", ["job", lambda job: (yield job)])
+@pytest.mark.parametrize("function", ["job", "__main__:dock", lambda job: (yield job)])
 def test_what_would_do_no_work_is_refused(space, function):
     with pytest.raises(shardline.Invalid):
         space.work(function, "job", int)
@@ -255,7 +224,7 @@ def test_a_signal_ends_the_loop_with_results_stored_and_jobs_back(space, spawn, 
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux can signal a group for the dead")
-def test_nothing_outlives_a_killed_supervisor(space, spawn):
+def test_nothing_outlives_a_killed_program(space, spawn):
     load(space, 101)
     worker = spawn(STUCK_AT_JOB_100 % "processes=3")
     pids = list(map(int, worker.stdout.readline().split()))
@@ -321,21 +290,14 @@ def test_an_error_in_the_background_reaches_the_caller(space):
     doomed = space.create_space(f"{space.name}-d")
     load(doomed, 100)
     with pytest.raises(shardline.NoSpace):
-        doomed.work(lambda job: job.tuple[1] == 50 and space.drop_space(doomed.name), "job", int)
+        doomed.work(
+            lambda job: space.drop_space(doomed.name) if job.tuple[1] == 50 else None, "job", int
+        )
 
 
 SCRIPT = """
-import multiprocessing, sys, shardline
-def dock(job):
-    job.out("result", job.tuple[1])
-if __name__ == "__main__":
-    multiprocessing.set_start_method(sys.argv[1])
-    space = shardline.connect()
-    try:
-        space.work(lambda job: None, "other", int, idle_timeout=0)
-    except shardline.Invalid as error:
-        print(error)
-    space.work(dock, "job", int, processes=2, until_done=True)
+import shardline
+shardline.connect().work(lambda job: job.out("result", 1), "job", int, processes=2, until_done=True)
 """
 
 
@@ -348,15 +310,6 @@ def script(tmp_path, shardline_cluster, space, monkeypatch):
     return [sys.executable, tmp_path / "worker.py"]
 
 
-@pytest.mark.parametrize("method", ["spawn", "forkserver"])
-def test_children_are_forked_unless_the_program_chose_to_spawn(script, space, method):
-    ran = subprocess.run([*script, method], capture_output=True, text=True, check=True)
-    is_forked = sys.platform == "linux" and method != "spawn"
-    assert ("define the function in a module" in ran.stdout) != is_forked
-    assert ran.stderr == ""
-    assert results(space) == list(range(50))
-
-
 def test_a_terminal_gets_a_progress_bar(script):
     def read_screen():
         with suppress(OSError):
@@ -366,7 +319,7 @@ def test_a_terminal_gets_a_progress_bar(script):
     (screen, terminal), shown = pty.openpty(), []
     reader = threading.Thread(target=read_screen)
     reader.start()
-    subprocess.run([*script, "fork"], stderr=terminal, check=True)
+    subprocess.run(script, stderr=terminal, check=True)
     os.close(terminal)
     reader.join()
     os.close(screen)
@@ -385,14 +338,14 @@ def test_a_process_that_one_job_has_broken_is_replaced(space):
     assert results(space) == list(range(0, 2000, 2))
 
 
-def test_a_stop_event_lets_the_running_job_finish(space):
+def test_a_stop_event_lets_the_running_job_finish(space, tmp_path):
     def dock(job):
         if job.tuple[1] == 100:
-            stop.set()
+            (tmp_path / "stop").touch()
             eventually(lambda: space.count("job", int).claimed == 1)
         double(job)
 
-    stop = multiprocessing.get_context("fork").Event()
+    stop = SimpleNamespace(is_set=(tmp_path / "stop").exists)
     load(space, 100_000)
     space.work(dock, "job", int, stop_event=stop)
     stored = results(space)
@@ -441,58 +394,10 @@ def test_one_dead_device_among_several_parks_nothing(space, tmp_path):
     assert_all_back(space, 60 - len(results(space)))
 
 
-def test_a_slot_is_doubted_and_then_found_broken_only_beside_successes():
-    slots = health.Slots(2)
-    assert not any(slots.note_failure(1, 0.1, job) for job in range(8))
-    slots.note_success(0, 0.1, 0)
-    assert slots.note_failure(1, 0.1, 8)[0] is health.Verdict.PASS_OVER
-    assert slots.note_failure(1, 5.0, 9) is None
-    for job in range(1, 8):
-        slots.note_success(0, 0.1, job)
-    assert slots.note_failure(1, 0.1, 10)[0] is health.Verdict.STOP
-    slots.note_success(1, 0.1, 11)
-    assert slots.note_failure(1, 0.1, 12) is None
-
-
-@pytest.mark.parametrize("code", ["overloaded", "disk_full"])
-def test_a_cluster_with_no_room_is_waited_out(space, monkeypatch, code):
-    def refuse_the_first_of_each(link, call):
-        op = call.request["op"]
-        if op in refused or op not in (wire.CLAIM, wire.FINISH, wire.SETTLE):
-            submit(link, call)
-        else:
-            refused.add(op)
-            call.error = shardline.errors.from_code(code, "no room")
-            call.notify()
-
-    load(space, 300)
-    refused, submit = set(), Link.submit
-    monkeypatch.setattr(Link, "submit", refuse_the_first_of_each)
-    space.work(double, "job", int, until_done=True)
-    assert len(refused) == 3
-    assert results(space) == list(range(0, 600, 2))
-
-
-def test_a_loop_that_ends_with_an_error_holds_nothing_for_ever(space, monkeypatch):
-    def forbid_finishes(link, call):
-        if call.request["op"] == wire.FINISH:
-            call.error = shardline.Forbidden("not allowed")
-            call.notify()
-        else:
-            submit(link, call)
-
-    space.out("job", 1)
-    submit = Link.submit
-    monkeypatch.setattr(Link, "submit", forbid_finishes)
-    with pytest.raises(shardline.Forbidden):
-        space.work(double, "job", int, lease=1)
-    assert space.claim("job", int, timeout=30).tuple == ("job", 1)
-
-
 def test_a_job_that_hangs_past_its_maximum_age_frees_its_process(space, monkeypatch):
-    monkeypatch.setattr("shardline._work.run._PAST_MAX_AGE_SECONDS", 0)
+    monkeypatch.setattr("shardline._work.options._PAST_MAX_AGE_SECONDS", 0)
     load(space, 2)
-    options = {"max_age": 1, "tries": 1, "until_done": True}
+    options = {"max_age": 1, "tries": 1, "until_done": True, "allow_parked": True}
     space.work(lambda job: double(job) if job.tuple[1] else time.sleep(600), "job", int, **options)
     assert results(space) == [2]
 
@@ -506,20 +411,114 @@ def test_an_interrupt_as_the_loop_starts_leaves_nothing_running(space, monkeypat
         raise KeyboardInterrupt
 
     threads = []
-    monkeypatch.setattr("shardline._work.run.start_thread", interrupted_start)
+    monkeypatch.setattr("shardline._work.launcher.start_thread", interrupted_start)
     with pytest.raises(KeyboardInterrupt):
         space.work(double, "job", int)
     if not has_started:
         threads[0].start()
     threads[0].join(30)
     assert not threads[0].is_alive()
-    assert not multiprocessing.active_children()
+    assert not workers_running()
 
 
-def test_a_program_that_ignores_its_children_s_exits_is_refused(space):
-    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-    try:
-        with pytest.raises(shardline.Invalid, match="SIGCHLD"):
-            space.work(double, "job", int, idle_timeout=0)
-    finally:
-        signal.signal(signal.SIGCHLD, before)
+def test_a_program_that_ignores_its_children_s_exits_still_hears_of_a_crash(space, run):
+    load(space, 1)
+    run("""
+        import os, signal
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        space.work(lambda _: os._exit(3), "job", int, tries=1, limit=1)
+    """)
+    assert "code 3" in next(space.parked("job", int)).error
+
+
+@pytest.mark.parametrize("code", ["overloaded", "disk_full"])
+def test_a_cluster_with_no_room_is_waited_out(behind_proxy, proxy, space, code):
+    def refuse_the_first_of_each(request):
+        if request.get("op") in {wire.CLAIM, wire.FINISH, wire.SETTLE} - refused:
+            refused.add(request["op"])
+            return {"code": code, "message": "no room"}
+
+    load(space, 300)
+    refused, proxy.answer = set(), refuse_the_first_of_each
+    behind_proxy.work(double, "job", int, until_done=True)
+    assert {wire.CLAIM, wire.SETTLE} <= refused
+    assert results(space) == list(range(0, 600, 2))
+
+
+def test_parked_jobs_are_an_error_unless_they_are_allowed(either_api):
+    def dock(job):
+        return raises() if job.tuple[1] == 2 else double(job)
+
+    load(either_api, 5)
+    with pytest.raises(shardline.Parked, match="allow_parked=True"):
+        either_api.work(dock, "job", int, tries=1, until_done=True)
+    assert results(either_api) == [0, 2, 6, 8]
+    either_api.work(dock, "job", int, until_done=True, allow_parked=True)
+
+
+@pytest.mark.parametrize("value", [("result", 1), -7.5, False, [0]])
+def test_a_returned_result_is_not_thrown_away(space, value):
+    load(space, 20)
+    with pytest.raises(shardline.Invalid, match=r"job\.out"):
+        space.work(lambda _: value, "job", int, until_done=True)
+    assert [job.failures for job in space.claim_many("job", int, limit=20)] == [0] * 20
+
+
+def test_a_value_beside_stored_results_is_logged_once(space, run, capfd):
+    load(space, 3)
+    run('space.work(lambda job: job.out("result", 7) or 1, "job", int, until_done=True)')
+    assert results(space) == [7] * 3
+    assert capfd.readouterr().err.count("is not stored") == 1
+
+
+def test_a_lambda_may_write_any_number_of_results(space):
+    load(space, 3)
+    space.work(
+        lambda job: [job.out("result", n) for n in range(job.tuple[1])], "job", int, until_done=True
+    )
+    assert results(space) == [0, 0, 1]
+
+
+def test_setup_runs_once_in_each_child(either_api, tmp_path):
+    async def setup():
+        (tmp_path / str(os.getpid())).touch(exist_ok=False)
+        return os.getpid()
+
+    def dock(job):
+        meet(tmp_path, 2)
+        job.out("result", job.state - os.getpid())
+
+    load(either_api, 20)
+    either_api.work(dock, "job", int, setup=setup, processes=2, until_done=True)
+    assert results(either_api) == [0] * 20
+
+
+def test_a_setup_that_fails_costs_no_try(space):
+    load(space, 1)
+    with pytest.raises(shardline.WorkerFailing, match=r"(?s)no such atom.*in raises"):
+        space.work(double, "job", int, setup=raises, processes=2, until_done=True)
+    assert space.claim("job", int).failures == 0
+
+
+def test_a_named_function_is_imported_in_each_child(space, tmp_path, monkeypatch):
+    (tmp_path / "docking.py").write_text(
+        "import sqlite3\n"
+        "DATABASE = sqlite3.connect(':memory:')\n"
+        "def start(): return 10\n"
+        "def score(job): job.out('result', job.state + next(DATABASE.execute('select 7'))[0])\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    load(space, 2)
+    for missing in "docking:scor", "dockin:score", "docking:sqlite3":
+        with pytest.raises(shardline.Invalid, match=missing):
+            space.work(missing, "job", int, until_done=True)
+    space.work("docking:score", "job", int, setup="docking:start", limit=1)
+    space.work("docking:score", "job", int, setup=partial(int, 20), until_done=True)
+    assert results(space) == [17, 27]
+    assert "docking" not in sys.modules
+
+
+def test_without_the_program_the_error_names_the_remedy(space, monkeypatch):
+    monkeypatch.setenv("SHARDLINE_BIN", "no-such-program")
+    with pytest.raises(FileNotFoundError, match=r"install a wheel.*SHARDLINE_BIN"):
+        space.work(double, "job", int)

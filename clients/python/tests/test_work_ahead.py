@@ -1,36 +1,22 @@
 """The ways in which working ahead has gone wrong in other systems, each as a test."""
 
-import asyncio
 import ctypes
 import itertools
-import multiprocessing
 import os
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from unittest.mock import Mock
 
 import pytest
 
 import shardline
-from shardline._jobs import claims
-from shardline._jobs.reads import Reads
-from shardline._requests import operations
-from shardline._requests.fields import encode_pattern, encode_tuple
 from shardline._transport import wire
-from shardline._transport.link import Link
-from shardline._work import depth, reports
-from shardline._work.depth import Depth
-from shardline._work.finisher import Finisher
-from shardline._work.own_calls import OwnCalls
-from shardline._work.queue import JobQueue
-from shardline._work.supervisor import Supervisor
+from shardline._transport.call import Call, ignore
 from support import eventually
 
 JOB = ("job", int)
-FORK = multiprocessing.get_context("fork")
 
 
 def load(space, count):
@@ -59,49 +45,23 @@ def working(space, function, **options):
 class Gate:
     """Holds up one job, and records which jobs start."""
 
-    def __init__(self, number):
-        self.number = number
-        self._reached, self._opened = FORK.Semaphore(0), FORK.Semaphore(0)
-        self._starts = FORK.RawArray("i", 20_000)
+    def __init__(self, number, folder):
+        self.number, self._folder = number, folder
 
     def __call__(self, job):
-        self._starts[job.tuple[1]] += 1
-        if job.tuple[1] == self.number and self._starts[self.number] == 1:
-            self._reached.release()
-            self._opened.acquire()
+        (self._folder / f"{job.tuple[1]}.started").touch()
+        if job.tuple[1] == self.number:
+            eventually((self._folder / "open").exists, max_wait=100)
         note(job)
 
     def await_job(self):
-        assert self._reached.acquire(timeout=30)
+        eventually((self._folder / f"{self.number}.started").exists)
 
     def open(self):
-        self._opened.release()
+        (self._folder / "open").touch()
 
     def started(self):
-        return [number for number, times in enumerate(self._starts) if times]
-
-
-@pytest.fixture
-def stuck_on(monkeypatch):
-    """The jobs on which a loop has been stuck, with no other job held, asked for or wanted.
-
-    A count cannot tell that from the moment between a hand-back and the claim that replaces it.
-    """
-
-    def watch(supervisor):
-        now = time.monotonic()
-        advance(supervisor)
-        finisher, patience = supervisor._finisher, supervisor._depth._lasting(depth._STUCK_GAPS)
-        if (
-            len(finisher.held) == 1
-            and not finisher.asked
-            and now > supervisor._last_start + patience
-        ):
-            numbers.update(job.claimed.fields[1] for job in supervisor._active.values())
-
-    numbers, advance = set(), Supervisor._advance
-    monkeypatch.setattr(Supervisor, "_advance", watch)
-    return numbers
+        return sorted(int(file.stem) for file in self._folder.glob("*.started"))
 
 
 def settles(proxy):
@@ -122,22 +82,13 @@ def test_working_ahead_can_be_off(behind_proxy, proxy, space, options):
     assert settles(proxy) == []
 
 
-def test_a_cluster_of_version_1_gets_only_the_requests_that_it_knows(proxy, space):
-    proxy.hidden.add("cluster_version")
-    load(space, 100)
-    with shardline.connect(proxy.address, space=space.name) as own:
-        own.work(note, *JOB, processes=3, until_done=True)
-    assert results(space) == list(range(100))
-    assert settles(proxy) == []
-
-
 def test_ahead_limits_the_unstarted_jobs(behind_proxy, proxy, space):
     load(space, 500)
     behind_proxy.work(note, *JOB, until_done=True, ahead=3)
     assert max(request.get("max", 1) for request in settles(proxy)) <= 3
 
 
-def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space, stuck_on):
+def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space):
     def dock(job):
         if job.tuple[1] == 10_000:
             ctypes.PyDLL(None).sleep(600)
@@ -146,29 +97,31 @@ def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space, stuck
     load(space, 16_000)
     with working(space, dock):
         eventually(lambda: space.count("result", int).waiting == 10_000)
-        eventually(lambda: 10_000 in stuck_on)
-        assert space.count(*JOB) == (5999, 1, 0)
-        returned = [job for _ in range(3) for job in space.claim_many(*JOB, limit=1000)]
-        assert sorted(job.tuple[1] for job in returned) == list(range(10_001, 13_001))
+        returned = []
+        while len(returned) < 5999:
+            returned += space.claim_many(*JOB, limit=1000, timeout=30)
+        assert sorted(job.tuple[1] for job in returned) == list(range(10_001, 16_000))
         assert not any(job.failures or job._claimed.losses for job in returned)
 
 
-def test_a_job_that_was_cancelled_or_taken_back_does_not_start(space, stuck_on):
+def test_a_job_that_was_cancelled_or_taken_back_does_not_start(space, tmp_path):
     load(space, 3000)
-    gate = Gate(1000)
+    gate = Gate(1000, tmp_path)
     with working(space, gate, until_done=True) as loop:
         gate.await_job()
-        eventually(lambda: 1000 in stuck_on)
-        assert space.count(*JOB).claimed == 1
-        assert len(space.try_take_many(*JOB, limit=5000)) == 1999
+        taken = []
+        while len(taken) < 1999:
+            taken += space.take_many(*JOB, limit=5000, timeout=30)
         gate.open()
         loop.result()
     assert gate.started() == list(range(1001))
 
 
-def test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs(behind_proxy, proxy, space):
+def test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs(
+    behind_proxy, proxy, space, tmp_path
+):
     load(space, 3000)
-    gate, is_reachable = Gate(1000), threading.Event()
+    gate, is_reachable = Gate(1000, tmp_path), threading.Event()
     with working(behind_proxy, gate, until_done=True, lease=1) as loop:
         gate.await_job()
         proxy.may_connect = is_reachable.is_set
@@ -182,25 +135,25 @@ def test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs(behind_proxy, pr
     assert 1000 not in results(space)
 
 
-def test_a_paused_supervisor_s_child_starts_no_stale_job(space, spawn):
+def test_a_paused_worker_s_child_starts_no_stale_job(space, spawn):
     load(space, 3000)
     worker = spawn("""
         import os, signal, time
-        supervisor = os.getpid()
         def dock(job):
             if job.tuple[1] == 1000:
-                os.kill(supervisor, signal.SIGSTOP)
+                print(os.getppid())
+                os.kill(os.getppid(), signal.SIGSTOP)
                 time.sleep(2)
                 print("awake")
             job.out("result", job.tuple[1], job.reads[0][1])
         space.out("version", 1)
         space.work(dock, "job", int, reads=[("version", int)], until_done=True)
     """)
-    space.read("result", 0, int)
-    eventually(lambda: "T" in os.popen(f"ps -o stat= -p {worker.pid}").read())
+    paused = int(worker.stdout.readline())
+    eventually(lambda: "T" in os.popen(f"ps -o stat= -p {paused}").read())
     space.update(shardline.add(("version", int), 1, 1))
     assert worker.stdout.readline() == "awake\n"
-    worker.send_signal(signal.SIGCONT)
+    os.kill(paused, signal.SIGCONT)
     assert worker.wait() == 0
     versions = {n: version for _, n, version in space.scan("result", int, int)}
     assert {versions[n] for n in range(1001, 3000)} == {2}
@@ -246,50 +199,27 @@ def test_a_job_s_own_calls_see_what_earlier_jobs_wrote(space):
     assert space.count("seen", True).waiting == 20
 
 
-@pytest.mark.parametrize(
-    ("pattern", "awaited"),
-    [
-        (("param", int), None),
-        (("result", int, int), None),
-        (("result", 5), reports.AWAITS_FINISHES),
-        (("best", float), reports.AWAITS_FINISHES),
-        (("job", 7), reports.AWAITS_BAG),
-        ((str, int), reports.AWAITS_BAG),
-    ],
-)
-def test_a_call_waits_only_for_what_it_could_match(pattern, awaited):
-    seat, reporter = Mock(settled=0), Mock()
-    calls = OwnCalls("default", encode_pattern(JOB), seat, reporter)
-    best = shardline.keep_max(("best", float), 1, ("best", 1.0), initial=("best", 1.0))
-    calls.report(reports.FINISHED, 1, 0.0, encode_tuple(("result", 1)), [best.message])
-    sent = []
-    reporter.send = lambda kind, *_: (sent.append(kind), setattr(seat, "settled", 2))
-    calls.before_call(operations.probe("default", wire.RDP, pattern))
-    assert sent == ([awaited] if awaited else [])
-
-
-def test_results_that_are_not_stored_stay_bounded(behind_proxy, proxy, space):
+def test_results_that_are_not_stored_stay_bounded(behind_proxy, proxy, space, tmp_path):
     def dock(job):
         if job.tuple[1] >= 1000:
-            with big_jobs.get_lock():
-                big_jobs.value += 1
+            (tmp_path / str(job.tuple[1])).touch()
             job.out("big", bytes(1_000_000))
         note(job)
 
     def on_reply(reply):
-        if big_jobs.value and not is_mended.is_set() and reply["seq"]:
+        if os.listdir(tmp_path) and not is_mended.is_set() and reply["seq"]:
             held.append(reply)
             return False
         return True
 
-    big_jobs, is_mended, held = FORK.Value("i"), threading.Event(), []
+    is_mended, held = threading.Event(), []
     proxy.on_reply = on_reply
     load(space, 1060)
     space.out_many(("job", -1) for _ in range(3000))
     with working(behind_proxy, dock, until_done=True) as loop:
         eventually(lambda: held)
         proxy.await_pings(3)
-        assert big_jobs.value <= 20
+        assert len(os.listdir(tmp_path)) <= 20 + 16  # The child may have had a full queue.
         is_mended.set()
         proxy.cut()
         loop.result()
@@ -307,13 +237,13 @@ def test_late_workers_get_jobs_at_once(space):
         assert len({space.claim(*JOB).tuple for _ in range(50)}) == 50
 
 
-def test_reconnecting_loses_and_repeats_nothing(behind_proxy, proxy, space):
+def test_reconnecting_loses_and_repeats_nothing(behind_proxy, proxy, space, tmp_path):
     def on_reply(_reply):
         if next(replies) % 7 == 6:
             proxy.cut()
         return True
 
-    replies, gate = itertools.count(), Gate(-1)
+    replies, gate = itertools.count(), Gate(-1, tmp_path)
     proxy.on_reply = on_reply
     load(space, 1500)
     behind_proxy.work(gate, *JOB, until_done=True)
@@ -324,32 +254,21 @@ def test_reconnecting_loses_and_repeats_nothing(behind_proxy, proxy, space):
 def test_a_job_that_kills_the_whole_worker_is_parked_alone(space, spawn):
     code = """
         import os, signal, time
-        supervisor = os.getpid()
+        program = os.getpid()
         def dock(job):
             if job.tuple[1] == 200:
-                os.kill(supervisor, signal.SIGKILL)
+                os.kill(os.getppid(), signal.SIGSTOP)
+                os.system(f"kill -KILL {program} {os.getppid()}")
                 time.sleep(600)
             job.out("result", job.tuple[1])
-        space.work(dock, "job", int, processes=2, lease=1, tries=2, until_done=True)
+        ending = {"until_done": True, "allow_parked": True}
+        space.work(dock, "job", int, processes=2, lease=1, tries=2, **ending)
     """
     load(space, 400)
     while (code_at_exit := spawn(code).wait()) != 0:
         assert code_at_exit == -signal.SIGKILL
     assert [job.tuple for job in space.parked(*JOB)] == [("job", 200)]
     assert results(space) == [n for n in range(400) if n != 200]
-
-
-def test_suspects_run_one_at_a_time(space, monkeypatch):
-    def dock(job):
-        job.out("was alone", alone.acquire(block=False))
-        space.out("busy")
-        alone.release()
-
-    monkeypatch.setattr(claims, "_SUSPECT_LOSSES", 0)
-    alone = FORK.Semaphore()
-    load(space, 20)
-    space.work(dock, *JOB, processes=4, until_done=True)
-    assert space.count("was alone", True).waiting == 20
 
 
 def test_a_missing_read_holds_up_only_its_job(space):
@@ -363,55 +282,7 @@ def test_a_missing_read_holds_up_only_its_job(space):
     assert results(space) == list(range(2000))
 
 
-def learned(seconds, size=100, processes=1, latency=0.005):
-    policy = Depth(processes, most=10_000)
-    for _ in range(100):
-        policy.note_finish(seconds, size)
-        policy.note_finish_latency(latency, now=0)
-        policy.note_grant(latency, 100)
-    return policy
-
-
-@pytest.mark.parametrize(
-    ("policy", "expected"),
-    [
-        (Depth(1, most=10_000), 0),
-        (learned(0.0007), 43),
-        (learned(0.0007, processes=4), 173),
-        (learned(1.3), 1),
-        (learned(1.3, processes=8), 2),
-        (learned(11), 0),
-        (learned(1e-6), 2048),
-        (learned(1e-6, size=1 << 20), 8),
-        (learned(0.001, latency=1), depth._LEAST_WINDOW),
-    ],
-)
-def test_the_depth_follows_job_length_latency_and_size(policy, expected):
-    assert policy.target(last_start=0, now=0) == expected
-
-
-def test_slow_replies_never_deepen_the_loop():
-    policy = learned(0.001)
-    before = policy.target(0, 0)
-    for _ in range(1000):
-        policy.note_finish_latency(3.0, now=1)
-        policy.note_grant(3.0, 30)
-    assert policy.target(1, 1) <= before
-
-
-def test_one_long_job_does_not_put_off_the_next_claim():
-    policy = Depth(1, most=10_000)
-    policy.note_finish(3.0, 100)
-    assert policy.is_successor_due(oldest_job_began=0, now=0)
-
-
-def test_a_long_job_s_successor_is_claimed_near_its_end():
-    policy = learned(5.0)
-    assert not policy.is_successor_due(oldest_job_began=0, now=4.4)
-    assert policy.is_successor_due(oldest_job_began=0, now=4.6)
-
-
-def test_a_claim_whose_reply_came_too_late_never_starts(behind_proxy, proxy, space):
+def test_a_claim_whose_reply_came_too_late_never_starts(behind_proxy, proxy, space, tmp_path):
     def lose_the_first_grant(reply):
         if "claims" not in reply or was_cut.is_set():
             return True
@@ -420,7 +291,7 @@ def test_a_claim_whose_reply_came_too_late_never_starts(behind_proxy, proxy, spa
         was_cut.set()
         return False
 
-    gate, was_cut, is_reachable = Gate(-1), threading.Event(), threading.Event()
+    gate, was_cut, is_reachable = Gate(-1, tmp_path), threading.Event(), threading.Event()
     proxy.on_reply = lose_the_first_grant
     load(space, 2)
     with working(behind_proxy, gate, until_done=True, lease=1) as loop:
@@ -431,75 +302,42 @@ def test_a_claim_whose_reply_came_too_late_never_starts(behind_proxy, proxy, spa
     assert gate.started() == [1]
 
 
-def test_the_reads_of_a_job_s_own_claim_wait_for_earlier_results():
-    seat, reporter = Mock(settled=0), Mock()
-    calls = OwnCalls("default", encode_pattern(JOB), seat, reporter)
-    calls.report(reports.FINISHED, 1, 0.0, encode_tuple(("result", 1)), [])
-    sent = []
-    reporter.send = lambda kind, *_: (sent.append(kind), setattr(seat, "settled", 2))
-    reads = Reads([("result", shardline.field(1))], ("licence", int))
-    calls.before_call(claims.claim("default", encode_pattern(("licence", int)), 1, {}, None, reads))
-    assert sent == [reports.AWAITS_FINISHES]
-
-
-def test_with_nothing_ahead_a_job_starts_after_its_process_s_last_finish(space, monkeypatch):
+@pytest.mark.parametrize(
+    "look",
+    [
+        lambda space: space.try_read("result", 0),
+        lambda space: space.count("result", int).waiting,
+        lambda space: space.claim("licence", reads=[("result", 0)]).reads[0],
+        lambda space: space.update(shardline.add(("result", int), 1, 1), timeout=30),
+        lambda space: len(space.table("result", int)),
+    ],
+    ids=["read", "count", "claim", "update", "table"],
+)
+def test_a_job_s_own_call_waits_for_a_result_that_is_held(space, look):
     def dock(job):
-        # The pattern of a program's own connection is unknown, so nothing waits on its behalf.
-        monkeypatch.setattr(Link, "before_submit", None)
-        if earlier:
-            job.out("seen", space.try_read("result", earlier[-1]) is not None)
-        earlier.append(job.tuple[1])
-        note(job)
+        if job.tuple[1] == 0:
+            os.system("true")
+            note(job)
+        else:
+            job.out("seen", bool(look(space)))
 
-    async def send_some_late(finisher, request, *doubt):
-        await asyncio.sleep(next(delays))
-        return await send(finisher, request, *doubt)
-
-    earlier, delays, send = [], itertools.cycle((0, 0, 0.05)), Finisher._send
-    monkeypatch.setattr(Finisher, "_send", send_some_late)
-    load(space, 60)
-    space.work(dock, *JOB, processes=3, ahead=0, until_done=True)
-    assert space.count("seen", True).waiting >= 57
+    space.out("licence")
+    load(space, 2)
+    space.work(dock, *JOB, setup=lambda: __import__("pyarrow.parquet"), until_done=True)
+    assert space.read("seen", bool) == ("seen", True)
 
 
-@pytest.fixture
-def events(monkeypatch):
-    """Release one claim just before its batch is finished, and record what the loop then does."""
+def test_on_finish_hears_of_a_refusal_inside_a_batch(behind_proxy, proxy, space):
+    def take_one_back(request):
+        for group in request.get("groups", ()):
+            if group["end"] == wire.END_FINISH and not lost:
+                claim = request["shard"], group["claims"][0]
+                ending = {"op": wire.RELEASE, "space": request["space"], "claim": claim}
+                lost.append(space._run(Call(ending, ignore), None))
 
-    async def lose_a_claim(finisher, request, *doubt):
-        groups = request.get("groups")
-        if lost and request.get("claim") == lost[0]:
-            seen.append("asked why")
-        if lost or not groups or groups[0]["end"] != wire.END_FINISH:
-            return await send(finisher, request, *doubt)
-        lost.append((request["shard"], groups[0]["claims"][0]))
-        await send(finisher, {"op": wire.RELEASE, "space": request["space"], "claim": lost[0]})
-        reply = await send(finisher, request, *doubt)
-        seen.append("refused")
-        return reply
-
-    def note_take_back(queue):
-        seen.append("taken back")
-        return take_back(queue)
-
-    seen, lost, send, take_back = [], [], Finisher._send, JobQueue.take_back
-    monkeypatch.setattr(Finisher, "_send", lose_a_claim)
-    monkeypatch.setattr(JobQueue, "take_back", note_take_back)
-    return seen
-
-
-def test_no_job_starts_once_a_batch_has_shown_a_lost_claim(space, events):
+    heard, lost, proxy.answer = [], [], take_one_back
     load(space, 3000)
-    space.work(note, *JOB, until_done=True)
-    assert events[events.index("refused") + 1] == "taken back"
-    assert results(space) == list(range(3000))
-
-
-@pytest.mark.usefixtures("events")
-def test_on_finish_hears_of_a_refusal_inside_a_batch(space):
-    heard = []
-    load(space, 3000)
-    space.work(note, *JOB, until_done=True, on_finish=heard.append)
+    behind_proxy.work(note, *JOB, until_done=True, on_finish=heard.append)
     stored = sorted(finish.tuple[1] for finish in heard if finish.error is None)
     assert stored == results(space), "a refused finish was reported as stored"
     assert [type(finish.error) for finish in heard if finish.error] == [shardline.ClaimLost]

@@ -5,10 +5,6 @@ from __future__ import annotations
 import signal
 import threading
 from collections.abc import Callable
-from contextlib import suppress
-
-# What Linux calls these threads, so that a supervisor can tell them from a job's.
-SYSTEM_NAME = "shardline-own"
 
 
 def start_thread(target: Callable[[], object], *, unless_green: bool = False) -> None:
@@ -22,8 +18,6 @@ def start_thread(target: Callable[[], object], *, unless_green: bool = False) ->
     def run() -> None:
         if threading.get_native_id() != starter:
             signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-            with suppress(OSError), open("/proc/thread-self/comm", "wb", buffering=0) as name:
-                name.write(SYSTEM_NAME.encode())
         elif unless_green:
             return
         target()

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextvars
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
@@ -38,8 +37,9 @@ if TYPE_CHECKING:
     import pyarrow
 
     from ._files.tables import Command, Source
-    from ._work.child import WorkJob
-    from ._work.supervisor import Event, Finish
+    from ._work.job import Finish
+    from ._work.launcher import Event
+    from ._work.task import Function, Setup
 
 T = TypeVar("T")
 
@@ -235,8 +235,9 @@ class Space:
 
     async def work(
         self,
-        function: Callable[[WorkJob], object],
+        function: Function,
         *pattern: object,
+        setup: Setup = None,
         processes: int = 1,
         time_limit: float | None = None,
         ahead: int | None = None,
@@ -248,33 +249,22 @@ class Space:
         after: Stages = (),
         idle_timeout: float | None = None,
         limit: int | None = None,
-        keep_going: bool = True,
         reads: Iterable[Fields] = (),
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
     ) -> None:
-        from ._work.run import Run, check_settings
+        from ._work.launcher import Launcher
+        from ._work.options import work_arguments
 
         terms = lease_terms(lease, max_age, tries)
         options = check_options(
             self.name, pattern, terms, reads, limit, idle_timeout, until_done, after, allow_parked
         )
-        settings = check_settings(
-            function,
-            options,
-            processes,
-            time_limit,
-            ahead,
-            progress,
-            keep_going,
-            on_finish,
-            stop_event,
-        )
-        call_soon = asyncio.get_running_loop().call_soon_threadsafe
-        run = Run(self._client, settings, partial(call_soon, context=contextvars.copy_context()))
+        arguments = work_arguments(options, processes, time_limit, ahead)
+        run = Launcher(self._client, options, progress, on_finish, stop_event)
         try:
-            run.start()
+            run.start(function, setup, arguments)
             await asyncio.wrap_future(run.ended)
         except BaseException as error:
             run.note_cause(error)

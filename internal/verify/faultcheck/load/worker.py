@@ -7,7 +7,6 @@ Given --abandon, it gives up takes for abandons_processes.go, and prints the tup
 
 import asyncio
 import contextlib
-import multiprocessing
 import os
 import random
 import sys
@@ -100,7 +99,6 @@ def supervise(space: shardline.Space) -> None:
     def report(finish: shardline.Finish) -> None:
         say("lost" if finish.error else "finished", *finish.results[0][1:])
 
-    multiprocessing.set_start_method("fork")
     options = {"processes": random.choice((1, 3)), "ahead": 16, "on_finish": report, **TERMS}
     space.work(check_and_do, "job", int, reads=[DONE], **options)
 

@@ -11,8 +11,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -58,7 +60,28 @@ func (r *Run) command(command []string, args ...string) *exec.Cmd {
 	if r.Credentials != "" {
 		worker.Env = append(worker.Env, "SHARDLINE_CREDENTIALS="+r.Credentials)
 	}
+	if len(r.Program) > 0 {
+		worker.Env = append(worker.Env, "SHARDLINE_BIN="+r.Program[0])
+	}
 	return worker
+}
+
+// signalWorker signals a worker and its children, since the claims of Python's space.work are a child's.
+func signalWorker(worker *os.Process, signal syscall.Signal) {
+	var children []string
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", worker.Pid)) // the pattern is valid
+	for _, list := range lists {
+		text, _ := os.ReadFile(list) // the thread may have ended
+		children = append(children, strings.Fields(string(text))...)
+	}
+	if worker.Signal(signal) != nil {
+		return
+	}
+	for _, child := range children {
+		if pid, err := strconv.Atoi(child); err == nil {
+			_ = syscall.Kill(pid, signal) // it may have ended
+		}
+	}
 }
 
 // abuseWorker runs a worker process, perhaps freezes it until it has lost its claim,
@@ -77,12 +100,12 @@ func (c *campaign) abuseWorker(language string) {
 		return
 	}
 	go func() {
-		defer func() { _ = worker.Process.Kill() }()
+		defer signalWorker(worker.Process, syscall.SIGKILL)
 		pause(r.loading, time.Second+rand.N(3*time.Second))
 		if oneIn(2) {
-			_ = worker.Process.Signal(syscall.SIGSTOP)
+			signalWorker(worker.Process, syscall.SIGSTOP)
 			pause(r.loading, lease+rand.N(lease))
-			_ = worker.Process.Signal(syscall.SIGCONT)
+			signalWorker(worker.Process, syscall.SIGCONT)
 			pause(r.loading, time.Second)
 		}
 	}()

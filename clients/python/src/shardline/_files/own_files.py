@@ -5,34 +5,50 @@ import gc
 import io
 import os
 import stat
-import tempfile
 import threading
 from contextlib import suppress
 from typing import Any
 
+from ..errors import Invalid
+
 _BUFFERED = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+
+
+def path_of_finished(file: Any) -> str:
+    """Flush a file object whose owner has declared it finished, and return its path."""
+    name = getattr(file, "name", None)
+    if not isinstance(name, (str, bytes, os.PathLike)) or not os.path.isfile(name):
+        raise Invalid("this file has no path; use a NamedTemporaryFile, or pass its rows")
+    path, descriptor = os.fsdecode(name), _descriptor(file)
+    if file.closed:
+        return path
+    if descriptor is None or not os.path.samestat(os.fstat(descriptor), os.stat(path)):
+        raise Invalid(f"this file is not the one at {path!r}; pass its path, or its rows")
+    if file.writable():
+        file.flush()
+    elif os.lseek(descriptor, 0, os.SEEK_CUR):
+        raise Invalid("a part of this file has been read; pass its path, with skip= if need be")
+    return path
+
+
+def is_open_for_writing(path: str) -> bool:
+    return bool(_writing_descriptors(path))
 
 
 def flush_own_files(path: str) -> bool:
     """Flush the program's files at path, and return whether it cannot be in the middle of a row.
 
-    It cannot if its only thread is the one that waits for the load. A temporary file counts as
-    finished too, since it cannot be closed first. Otherwise the flush may write half a row, which
-    the command holds back.
+    It cannot if its only thread is the one that waits for the load. Otherwise the flush may write
+    half a row, which the command holds back.
     """
     descriptors = _writing_descriptors(path)
     if not descriptors:
         return False
-    objects = gc.get_objects()
-    is_alone = all(
+    is_finished = all(
         thread is threading.current_thread() or thread.name == "shardline"
         for thread in threading.enumerate()
     )
-    is_finished = is_alone or any(
-        type(each) is tempfile._TemporaryFileWrapper and _descriptor(each) in descriptors
-        for each in objects
-    )
-    for each in objects:
+    for each in gc.get_objects():
         if issubclass(type(each), _BUFFERED) and _descriptor(each) in descriptors:
             with suppress(ValueError):  # another thread has closed it
                 if is_finished or _has_lock(each):

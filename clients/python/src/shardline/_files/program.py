@@ -1,4 +1,4 @@
-"""Runs the `shardline` program, which alone knows how to read and write files of tuples."""
+"""Runs the `shardline` program, which reads and writes files of tuples and runs workers."""
 
 from __future__ import annotations
 
@@ -16,7 +16,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from typing import IO, ClassVar
+from typing import IO
 
 from .. import errors
 from .._requests.fields import decode_pattern, encode_pattern
@@ -24,7 +24,6 @@ from .._requests.ranges import Range
 from .._transport import lifecycle
 from .._transport.call import seconds
 from .._transport.lifecycle import Client
-from .._transport.owner import TRUST_VARIABLE
 from .streams import Streams
 
 Feed = Callable[[IO[bytes]], object]
@@ -32,6 +31,7 @@ Feed = Callable[[IO[bytes]], object]
 
 # The program bounds each request, where a call without a timeout should outlast any outage.
 _NO_TIMEOUT_SECONDS = 366 * 86400.0
+_LONGEST_SECONDS = 100 * _NO_TIMEOUT_SECONDS
 _REFUSAL_SECONDS = 30
 _EXIT_REFUSED, _EXIT_FAILED = 2, 4
 _ERROR = re.compile(r"^shardline error (\w+): (.*)", re.MULTILINE | re.DOTALL)
@@ -43,8 +43,9 @@ def find_program() -> str:
     program = shutil.which(os.environ.get("SHARDLINE_BIN") or _installed_program() or "shardline")
     if program is None:
         raise FileNotFoundError(
-            "no shardline program was found: install a wheel that contains it, "
-            "or put it on PATH, or its path in SHARDLINE_BIN"
+            "no shardline program was found, and work, load, table and local need it: install a "
+            "wheel that contains it, install this package from its repository, or put the program "
+            "on PATH or its path in SHARDLINE_BIN"
         )
     return program
 
@@ -57,11 +58,35 @@ def _installed_program() -> str | None:
     return None
 
 
+@contextmanager
+def environment(client: Client, space: str) -> Iterator[dict[str, str]]:
+    """Give the variables that pass this client's settings on, with the token kept off the disk."""
+    target = client.target
+    settings = {
+        "SHARDLINE_ADDR": ",".join(target.addresses),
+        "SHARDLINE_SPARE_ADDR": ",".join(client.book.read()),
+        "SHARDLINE_ADDR_FILE": target.address_file,
+        "SHARDLINE_SPACE": space,
+        "SHARDLINE_TOKEN": target.token,
+        "SHARDLINE_CLUSTER": f"{client.cluster or 0:x}",
+        "SHARDLINE_CREDENTIALS": "",
+    }
+    if not target.ca:
+        yield settings
+        return
+    with tempfile.NamedTemporaryFile("w", prefix="shardline-ca-") as authority:
+        json.dump({"ca": target.ca}, authority)
+        authority.flush()
+        yield settings | {"SHARDLINE_CREDENTIALS": authority.name}
+
+
+def duration(seconds: float) -> str:
+    """Return a flag's value. The program takes 0 to mean for ever."""
+    return f"{math.ceil(min(seconds, _LONGEST_SECONDS) * 1000) or 1}ms"
+
+
 class Command:
     """Runs the program against a space. Any thread may `stop` it, which is final."""
-
-    # Set in a child of `space.work`. It gets the space and the time-out, and may wait.
-    before_run: ClassVar[Callable[[str, float], None] | None] = None
 
     def __init__(self, client: Client, space: str, timeout: float | None) -> None:
         self._client, self._space = client, space
@@ -97,20 +122,18 @@ class Command:
     ) -> Iterator[tuple[IO[bytes], list[str]]]:
         """Give the program's output and its notes, or raise its error.
 
-        No pipe is used. A child that `space.work` forks meanwhile would keep one open for ever.
+        No pipe is used. A child that the program forks meanwhile would keep one open for ever.
         The output's file has no name, so a killed process does not leave it behind.
         """
-        if Command.before_run is not None:
-            Command.before_run(self._space, self._timeout)
         with ExitStack() as stack:
             output = stack.enter_context(tempfile.TemporaryFile())
             sink, stdin = map(stack.enter_context, socket.socketpair())
             source, stderr = map(stack.enter_context, socket.socketpair())
-            environment = stack.enter_context(self._environment())
+            variables = stack.enter_context(environment(self._client, self._space))
             lifecycle.before_closing[self.interrupt] = self._client
             stack.callback(lifecycle.before_closing.pop, self.interrupt, None)
             stack.callback(self._stop_if_running)
-            timeout = f"--timeout={math.ceil(self._timeout * 1000) or 1}ms"
+            timeout = f"--timeout={duration(self._timeout)}"
             with self._lock:
                 if self._is_stopped or self._client.closed:
                     raise errors.Closed("the client was closed")
@@ -119,7 +142,7 @@ class Command:
                     stdin=stdin.fileno(),
                     stdout=output,
                     stderr=stderr.fileno(),
-                    env=environment,
+                    env=os.environ | variables | self.variables,
                     close_fds=False,  # so that Popen needs no pipe either
                 )
             streams = Streams(process, sink, source)
@@ -138,28 +161,6 @@ class Command:
             if process.returncode != 0:
                 raise self._error(process.returncode, notes)
             yield output, notes.splitlines()
-
-    @contextmanager
-    def _environment(self) -> Iterator[dict[str, str]]:
-        """Give the program this client's own settings, with the token kept off the disk."""
-        target = self._client.target
-        settings = {k: v for k, v in os.environ.items() if not k.startswith("SHARDLINE_")} | {
-            "SHARDLINE_ADDR": ",".join(target.addresses),
-            "SHARDLINE_SPARE_ADDR": ",".join(self._client.book.read()),
-            "SHARDLINE_ADDR_FILE": target.address_file,
-            "SHARDLINE_SPACE": self._space,
-            "SHARDLINE_TOKEN": target.token,
-            "SHARDLINE_CLUSTER": f"{self._client.cluster or 0:x}",
-            TRUST_VARIABLE: os.environ.get(TRUST_VARIABLE, ""),
-            **self.variables,
-        }
-        if not target.ca:
-            yield settings
-            return
-        with tempfile.NamedTemporaryFile("w", prefix="shardline-ca-") as authority:
-            json.dump({"ca": target.ca}, authority)
-            authority.flush()
-            yield settings | {"SHARDLINE_CREDENTIALS": authority.name}
 
     def _feed(self, feed: Feed, streams: Streams) -> None:
         try:

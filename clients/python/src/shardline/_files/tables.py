@@ -18,15 +18,15 @@ from .._requests import schedule
 from .._requests.fields import as_fields, as_value
 from .._requests.operations import Fields, Loaded, check_name
 from ..errors import Invalid, InvalidField, ScanLost, ShardlineError
-from .own_files import flush_own_files
+from .own_files import flush_own_files, is_open_for_writing, path_of_finished
 from .program import Command as Command
 from .program import Feed, field_to_json, kind_name, pattern_from_json, pattern_to_json
 
 if TYPE_CHECKING:
     import pyarrow
 
-Source = str | os.PathLike[str] | Iterable[Fields] | Iterable[Mapping[str, object]] | Any
-"""A file's path, rows, or anything with Arrow's stream interface, such as a data frame."""
+Source = str | os.PathLike[str] | IO[Any] | Iterable[Fields] | Iterable[Mapping[str, object]] | Any
+"""A path, a finished file, rows, or anything with Arrow's stream interface, like a data frame."""
 
 _LAYOUT = ("format", "encoding", "delimiter", "decimal", "header", "notes", "partitions", "skip")
 # The flags that the program's messages name, in the form of arguments.
@@ -70,26 +70,39 @@ def load_arguments(
 
 def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
     feed: Feed | None = None
+    advice = ""
+    is_frame = hasattr(source, "__arrow_c_stream__") or hasattr(source, "to_parquet")
+    is_finished = not is_frame and hasattr(source, "fileno")
+    if is_finished:
+        source = path_of_finished(source)
     if isinstance(source, (str, os.PathLike)):
         # Unlike abspath, this keeps a `..`, which leads elsewhere after a symbolic link.
         path = os.path.expanduser(source)
         path = path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
         os.stat(path)  # for Python's own FileNotFoundError
         arguments = [*arguments, path]
-        if flush_own_files(path):
+        if flush_own_files(path) or is_finished:
             command.variables["SHARDLINE_FINISHED_WRITER"] = str(os.getpid())
-    elif hasattr(source, "__arrow_c_stream__") or hasattr(source, "to_parquet"):
+        elif is_open_for_writing(path):
+            advice = (
+                "; if this program has finished the file, pass the file object and not its name"
+            )
+    elif is_frame:
         feed, arguments = partial(_write_frame, source), [*arguments, "--format=parquet"]
-    elif isinstance(source, Iterable) and not isinstance(source, (bytes, Mapping, io.IOBase)):
+    elif isinstance(source, Iterable) and not isinstance(source, (bytes, Mapping)):
         feed = partial(_write_rows, source)
         arguments = [*arguments, "--format=jsonl", "--notes=load"]
     else:
-        raise Invalid(f"load takes a path, a data frame or rows, not {type(source).__name__}")
+        raise Invalid(
+            f"load takes a path, a file, a data frame or rows, not {type(source).__name__}"
+        )
     try:
         with command.run(arguments, feed) as (output, _):
             report = json.load(output)
     except ShardlineError as error:
-        error.args = (_in_python_terms(str(error)),)
+        error.args = (
+            _in_python_terms(str(error)) + (advice if "no line end" in str(error) else ""),
+        )
         raise
     loaded = Loaded(
         pattern_from_json(report["pattern"] or ()), report["rows"], report["already_loaded"]

@@ -40,7 +40,7 @@ def _follows_ctrl_c(error: BaseException | None) -> bool:
     return error is not None
 
 
-def describe(error: BaseException, skipped_frames: int = 0) -> str:
+def describe(error: BaseException, skipped_frames: int = 0, names_host: bool = True) -> str:
     """Return the error, the host, and as much of the traceback's end as a try can keep."""
     import traceback
 
@@ -53,7 +53,7 @@ def describe(error: BaseException, skipped_frames: int = 0) -> str:
         summary = f"{type(error).__name__}: {error}"
     except Exception:
         summary = cause[-1].strip()
-    heading = with_host(summary)
+    heading = with_host(summary) if names_host else clip(summary, _CAUSE_BYTES)
     trace = "".join(lines[: -len(cause)] if lines[-len(cause) :] == cause else lines).rstrip()
     room = wire.MAX_ERROR_BYTES - len(heading.encode()) - 1
     ending = trace.encode(errors="replace")[-room:].decode(errors="ignore")

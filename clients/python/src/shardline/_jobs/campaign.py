@@ -22,6 +22,7 @@ from .reads import Reads
 from .retry import LONGEST_PAUSE, WAITS, insist, insist_on
 
 FIRST_JOB_SECONDS = 30.0
+PARKED_REMEDY = "`space.parked` gives their errors, and allow_parked=True accepts them"
 COUNT_SECONDS = 5.0
 _LOOK_AGAIN_SECONDS = 1.0
 # A loop that is younger than this would feel a delay in asking whether it is done.
@@ -106,10 +107,7 @@ def _is_all_finished(space: str, stages: list[bytes], deadline: float = math.inf
             parked[stage] = counts.parked
     if parked:
         listed = ", ".join(f"{jobs} of {survey.describe(stage)}" for stage, jobs in parked.items())
-        raise Parked(
-            f"the campaign ended with parked jobs: {listed}; "
-            "`space.parked` gives their errors, and allow_parked=True accepts them"
-        )
+        raise Parked(f"the campaign ended with parked jobs: {listed}; {PARKED_REMEDY}")
     return not work
 
 

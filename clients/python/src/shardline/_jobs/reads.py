@@ -45,10 +45,10 @@ class Reads:
     """The checked templates of `reads=`, for jobs that match one pattern."""
 
     def __init__(self, templates: Iterable[Fields], job_pattern: Fields) -> None:
-        self._templates = [as_fields(template) for template in templates]
-        if len(self._templates) > wire.MAX_READS:
+        self.templates = [as_fields(template) for template in templates]
+        if len(self.templates) > wire.MAX_READS:
             raise TooLarge(f"a claim may bring {wire.MAX_READS} reads")
-        self.encoded = [_encode(template, len(job_pattern)) for template in self._templates]
+        self.encoded = [_encode(template, len(job_pattern)) for template in self.templates]
 
     def all_matched(self, answers: Sequence[Answer]) -> bool:
         return len(answers) == len(self.encoded) and all(answers)
@@ -105,7 +105,7 @@ class Reads:
                 [job[f.position] if isinstance(f, Field) else f for f in template],
                 answers[index] if answers else False,
             )
-            for index, template in enumerate(self._templates)
+            for index, template in enumerate(self.templates)
         ]
 
 

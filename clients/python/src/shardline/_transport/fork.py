@@ -41,20 +41,8 @@ class _ForkBarrier:
             self._forget_exited()
             self._exiting[threading.get_native_id()] = time.monotonic() + _EXIT_SECONDS
 
-    @property
-    def is_clear(self) -> bool:
-        """Whether a fork would pass at once."""
-        return not self._inside and not self._exiting
-
-    def await_clear(self) -> None:
-        with self._changed:
-            self._wait()
-
     def close(self) -> None:
         self._changed.acquire()
-        self._wait()
-
-    def _wait(self) -> None:
         self._changed.wait_for(lambda: set(self._inside) <= {threading.get_ident()})
         self._exiting.pop(threading.get_native_id(), None)
         self._forget_exited()

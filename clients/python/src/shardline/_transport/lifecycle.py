@@ -78,7 +78,7 @@ class Client:
                 _clients.add(self)
                 # Not at exit, where it would run before the program's own exit handlers.
                 weakref.finalize(self, self._link.begin_close).atexit = False
-                _sigterm.take_over()
+                sigterm.take_over()
                 _close_at_end_of_process(pid)
             return self._link
 
@@ -168,18 +168,18 @@ def _close_at_end_of_process(_pid: int) -> None:
         register_after_fork(close_all, close_at_end)
 
 
-_sigterm = Sigterm(close_all)
+sigterm = Sigterm(close_all)
 
 
 def fate_of_dropped_job(started_at: float) -> int:
     """Ctrl-C costs no try, also where no `with` block has heard of it."""
-    return RELEASE if _sigterm.interrupted_at >= started_at else FAIL
+    return RELEASE if sigterm.interrupted_at >= started_at else FAIL
 
 
 def _before_fork() -> None:
     global forks
     forks += 1
-    _sigterm.before_fork()
+    sigterm.before_fork()
 
 
 def _after_fork_in_child() -> None:
@@ -192,11 +192,11 @@ def _after_fork_in_child() -> None:
     before_closing.clear()
     for client in list(_clients):
         client._cluster, client._link = client.cluster, None
-    _sigterm.after_fork_in_child()
+    sigterm.after_fork_in_child()
 
 
 os.register_at_fork(
     before=_before_fork,
-    after_in_parent=_sigterm.after_fork,
+    after_in_parent=sigterm.after_fork,
     after_in_child=_after_fork_in_child,
 )

@@ -17,7 +17,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import Any, ClassVar
+from typing import Any
 
 from .. import errors
 from .._log import warn
@@ -29,6 +29,7 @@ from .clock import Clock
 from .dial import Dialer, Target, Untrusted
 from .engine import SETTLE_SECONDS, Engine
 from .fork import no_fork
+from .gate import Gate
 from .holdings import Fate
 from .stream import Stream
 
@@ -76,11 +77,9 @@ def _machine_name() -> str:
 class Link:
     """One client identity and its connection, in one process."""
 
-    # Set in a child of `space.work`. It runs on the caller's thread, and may wait.
-    before_submit: ClassVar[Callable[[Call[Any]], None] | None] = None
-
     def __init__(self, target: Target, cluster: int | None, book: AddressBook) -> None:
         self.pid = os.getpid()
+        self._gate = Gate.of_this_process()
         self._dialer = self._trial_dialer = Dialer(target, cluster, book)
         # It is set while the nodes that a move has named are being tried.
         self._toward_dialer: Dialer | None = None
@@ -141,8 +140,8 @@ class Link:
         return self._engine.connections
 
     def submit(self, call: Call[Any]) -> None:
-        if Link.before_submit is not None:
-            Link.before_submit(call)
+        if self._gate is not None:
+            self._gate.pass_through(call)
         self._post(partial(self._engine.submit, call))
 
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:

@@ -8,6 +8,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 
 from .. import _log
 from .._threads import start_thread
@@ -29,6 +30,8 @@ class Sigterm:
         self._last_act = last_act
         # When Ctrl-C was last heard of, if the wake-up pipe is this object's.
         self.interrupted_at = -math.inf
+        # A child of `space.work` uses this to keep a handler of its own in front.
+        self.around_take_over: Callable[[], AbstractContextManager[None]] = nullcontext
         self._forking = threading.local()
         self._pipe: tuple[int, int] | None = None
 
@@ -43,7 +46,8 @@ class Sigterm:
             start_thread(lambda: self._nudge(reader), unless_green=True)
         if signal.getsignal(_NUDGE) == signal.SIG_DFL:
             signal.signal(_NUDGE, _do_nothing)
-        signal.signal(signal.SIGTERM, self._handle)
+        with self.around_take_over():
+            signal.signal(signal.SIGTERM, self._handle)
 
     def before_fork(self) -> None:
         """Hold the signal back, since Python forgets one that a child gets as it starts."""

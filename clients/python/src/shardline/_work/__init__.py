@@ -1,21 +1,13 @@
-"""`space.work`: a supervisor that holds the claims, and child processes that run the jobs.
+"""`space.work`, which runs on `shardline work --persistent`. docs/persistent.md is the protocol.
 
 | Module | Runs in | Its job |
 |---|---|---|
-| `run` | the caller's thread | Starts the supervisor's thread, and stops it. |
-| `supervisor` | the supervisor | Decides when to claim, start and hand back jobs. |
-| `depth` | the supervisor | Says how many jobs to claim ahead. |
-| `finisher`, `endings` | the supervisor | Ends claims, alone or in batches. |
-| `failures` | the supervisor | Ends failed jobs as the judge decides. |
-| `pool` | the supervisor | Starts and watches the children, and says why one died. |
-| `nursery` | both threads | Chooses how children are made. |
-| `template` | a copy of the program | Forks the children, and kills what they leave. |
-| `quiet`, `inheritance` | around a fork | Mend locks, files and random states. |
-| `fresh` | both | Runs the function in a new interpreter, when a fork will not do. |
-| `procfs` | any | Finds a child's programs, and its deadlock. |
-| `bar` | the supervisor | Shows progress. |
-| `queue` | both | Passes jobs to the children, and takes unstarted ones back. |
-| `reports` | both | Passes results to the supervisor. |
-| `child` | a child | Runs the function. |
-| `own_calls` | a child | Makes the function's own calls wait for its earlier jobs. |
+| `options` | the program | Checks the arguments, and turns them into the worker's flags. |
+| `launcher` | the program | Starts the worker, follows its events, and stops it. |
+| `bar` | the program | Shows progress. |
+| `task` | both | Carries the function and its `setup` to the children. |
+| `by_value` | both | Copies a function with its variables and the libraries' settings. |
+| `randomness` | both | Keeps the global random generators from repeating numbers. |
+| `child`, `job` | a child | Run one job after another. |
+| `imports` | a child | Acts on a library once it has been imported. |
 """

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 from tqdm import tqdm
 
-from .._requests.operations import Counts
+from .._transport.wire import Message
 
 
 class _Tqdm(tqdm):  # type: ignore[type-arg]
@@ -27,13 +27,18 @@ class Bar:
         self._bar = _Tqdm(unit="job", ncols=(columns or 80) - 1, nrows=rows or 24, miniters=0)
         self._left = self._finished_here = 0
 
-    def show(self, counts: Counts, finished_here: int) -> None:
-        left = counts.waiting + counts.claimed
+    def show(self, event: Message) -> None:
+        left, finished_here = (
+            event.get("waiting", 0) + event.get("claimed", 0),
+            event.get("finished", 0),
+        )
         # While jobs are being added, the fall in their number says too little.
         ended = max(self._left - left, finished_here - self._finished_here)
         self._left, self._finished_here = left, finished_here
         self._bar.total = self._bar.n + ended + left
-        self._bar.set_postfix(here=str(finished_here), parked=str(counts.parked), refresh=False)
+        self._bar.set_postfix(
+            here=str(finished_here), parked=str(event.get("parked", 0)), refresh=False
+        )
         self._bar.update(ended)
 
     @contextmanager

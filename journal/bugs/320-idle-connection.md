@@ -12,7 +12,7 @@ Take two services and one function, which sends a question, reads, computes for 
 
 At the kill, the counters of the connection, its unread bytes, the job's stack and its last system call are the same. Only the meaning of the bytes differs, and the library does not know the protocol.
 The score may come after any delay, so no wait separates the two either. A rule that keeps the first connection therefore keeps the second, and every later job then stores its predecessor's score.
-That is [bug 319](../bugs/319-successor-reads-a-dead-jobs-reply.md), which 0.2 has, and which ends with exit code 0.
+That is [bug 319](319-successor-reads-a-dead-jobs-reply.md), which 0.2 has, and which ends with exit code 0.
 
 ## Other ways
 
@@ -25,3 +25,8 @@ That is [bug 319](../bugs/319-successor-reads-a-dead-jobs-reply.md), which 0.2 h
 | Let the job run on until its reply is whole | It has passed its time limit, or crashed, and nothing says when a reply is whole. |
 
 A function that opens its own connection does not meet this.
+
+## Fix
+
+Children are [never forked](../python-new-interpreters.md), so none has the program's connection. A job that uses it is refused at once, and `setup=` gives each child and each successor its own.
+The tests are `test_what_cannot_be_copied_is_refused_at_no_cost` and `test_a_successor_makes_its_own_connection`.

@@ -1,0 +1,84 @@
+"""Lets a job's own calls see the results of its slot's earlier jobs.
+
+The worker stores those in the background. So a process that it has started asks the worker's gate
+before each call that has a pattern. docs/persistent.md has the protocol.
+"""
+
+from __future__ import annotations
+
+import os
+import socket
+import weakref
+from collections import deque
+from typing import Any
+
+import msgpack
+
+from ..errors import Timeout
+from . import wire
+from .call import Call
+
+VARIABLE = "SHARDLINE_GATE"
+# Even a call that may not wait gives earlier results this long, which outlasts a signal's grace.
+_LEAST_SECONDS = 2.0
+_MOST_SECONDS = 366 * 86400.0
+
+
+class Gate:
+    def __init__(self, setting: str) -> None:
+        self._key, _, address = setting.partition(":")
+        self._address = "\0" + address[1:] if address.startswith("@") else address
+        # Each thread that asks takes a connection, so that none waits behind another.
+        self._idle: deque[socket.socket] = deque()
+        weakref.finalize(self, _close_all, self._idle).atexit = False
+
+    @staticmethod
+    def of_this_process() -> Gate | None:
+        return Gate(setting) if (setting := os.environ.get(VARIABLE)) else None
+
+    def pass_through(self, call: Call[Any]) -> None:
+        """Return once the earlier results that a call could match are stored."""
+        request = call.request
+        looking = request["updates"] if request["op"] == wire.UPDATE else [request]
+        patterns = [each["pattern"] for each in looking if "pattern" in each]
+        if not patterns or call.space is None:
+            return
+        question: wire.Message = {"type": "sync", "key": self._key, "space": call.space}
+        question["counting"] = request["op"] in (wire.COUNT, wire.WAIT)
+        if "reads" not in request:  # A claim's reads depend on its job, so they may match anything.
+            question["patterns"] = list(
+                map(msgpack.unpackb, (*patterns, *request.get("after", ())))
+            )
+        timeout = _MOST_SECONDS if call.timeout is None else call.timeout
+        try:
+            self._ask(question, min(max(timeout, _LEAST_SECONDS), _MOST_SECONDS))
+        except TimeoutError:
+            raise Timeout("timed out before earlier jobs were stored; nothing changed") from None
+        except (ConnectionError, FileNotFoundError):
+            pass  # The worker is gone.
+
+    def _ask(self, question: wire.Message, timeout: float) -> None:
+        try:
+            connection, is_new = self._idle.pop(), False
+        except IndexError:
+            connection, is_new = socket.socket(socket.AF_UNIX), True
+        try:
+            if is_new:
+                connection.settimeout(None)  # With a time-out, a full backlog would be an error.
+                connection.connect(self._address)
+            connection.settimeout(timeout)
+            connection.sendall(msgpack.packb(question))
+            answer = msgpack.Unpacker()
+            while next(answer, None) is None:
+                if not (data := connection.recv(256)):
+                    raise ConnectionResetError
+                answer.feed(data)
+        except BaseException:
+            connection.close()
+            raise
+        self._idle.append(connection)
+
+
+def _close_all(connections: deque[socket.socket]) -> None:
+    for connection in connections:
+        connection.close()

@@ -1,0 +1,32 @@
+"""Finds what a function's code refers to."""
+
+from __future__ import annotations
+
+import dis
+from types import CodeType
+from typing import NamedTuple
+
+
+class Uses(NamedTuple):
+    variables: dict[str, None]
+    """The global variables that it reads or deletes, in order."""
+    names: set[str]
+    """Those, and the names of attributes."""
+    imports: list[tuple[str, tuple[str, ...]]]
+    """For each import statement, the module with any leading dots, and what is taken from it."""
+
+
+def uses_of(code: CodeType) -> Uses:
+    uses, unread = Uses({}, set(), []), [code]
+    while unread:
+        code = unread.pop()
+        unread += [each for each in code.co_consts if isinstance(each, CodeType)]
+        uses.names.update(code.co_names)
+        steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+        for index, step in enumerate(steps):
+            if "GLOBAL" in step.opname or step.opname == "LOAD_NAME":
+                uses.variables[step.argval] = None
+            elif step.opname == "IMPORT_NAME":
+                level, attributes = (each.argval for each in steps[index - 2 : index])
+                uses.imports.append(("." * level + step.argval, attributes or ()))
+    return uses

@@ -1,0 +1,156 @@
+"""The objects that plain pickling would refuse for no good reason, or would copy wrongly."""
+
+from __future__ import annotations
+
+import contextvars
+import io
+import mmap
+import os
+import random
+import sys
+import threading
+import weakref
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from operator import attrgetter
+from typing import Any
+
+from . import rebuild
+from .unsent import REMEDY
+
+Reduced = tuple[Any, ...]
+
+_GENERATOR = (
+    "is a random generator, whose copies would draw the same numbers in every child; make it "
+    "in the job from a seed of the job's own, or without a seed in setup=, whose value is job.state"
+)
+# A child has its own of each, and `settings` or `randomness` sees to its state.
+_PER_PROCESS = {
+    "sys": "stdout stderr __stdout__ __stderr__",
+    "os": "environ",
+    "random": "_inst",
+    "numpy.random": "mtrand._rand",
+    "torch": "default_generator",
+    "mpmath": "mp",
+    "matplotlib": "rcParams",
+    "pandas": "options",
+}
+_LOCKS = {type(threading.Lock()): "Lock", type(threading.RLock()): "RLock"}
+# Their copies would wait for threads that are not there.
+_OF_THREADS = threading.Thread, threading.Condition, threading.Event
+_WEAK_MAPS = weakref.WeakKeyDictionary, weakref.WeakValueDictionary
+
+
+class Unsendable(Exception):
+    """Its text goes on from the name of the object."""
+
+
+def cannot_copy(value: object) -> Unsendable:
+    kind = type(value)
+    name = f"{kind.__module__}.{kind.__qualname__}".removeprefix("builtins.")
+    return Unsendable(f"is a {name}, which cannot be copied to another process; {REMEDY}")
+
+
+class Objects:
+    def __init__(self, describe: Callable[[object, str], str]) -> None:
+        """describe makes a whole message of an object and the text of its `Unsendable`."""
+        self._describe = describe
+        self._per_process = {
+            id(value): (module, name)
+            for module, names in _PER_PROCESS.items()
+            for name in reversed(names.split())
+            for value in _loaded(module, name)
+        }
+        self._generators = (
+            random.Random,
+            *_loaded("numpy.random", "Generator", "RandomState", "BitGenerator"),
+            *_loaded("torch", "Generator"),
+        )
+        self._seeds = _loaded("numpy.random", "SeedSequence")
+        # A copy of a native library would hold an address in this process.
+        self._uncopyable = *_OF_THREADS, *_loaded("ctypes", "CDLL")
+        self._arrays = _loaded("numpy", "ndarray")
+
+    def reduce(self, value: Any) -> Reduced | None:
+        """Return how to rebuild a value, or None if pickle knows. It may raise `Unsendable`."""
+        kind = type(value)
+        if place := self._per_process.get(id(value)):
+            return attrgetter(place[1]), (sys.modules[place[0]],)
+        if kind is random.SystemRandom:
+            return kind, ()
+        if issubclass(kind, self._generators):
+            raise Unsendable(_GENERATOR)
+        if kind in self._seeds:
+            return rebuild.seed_sequence, (value.state, self._describe(value, _GENERATOR))
+        if issubclass(kind, self._arrays):
+            return _reduce_array(value)
+        if kind in _LOCKS:
+            return getattr(threading, _LOCKS[kind]), ()
+        if kind in _WEAK_MAPS:
+            return kind, (), None, None, iter(list(value.items()))
+        if kind is contextvars.ContextVar:
+            return _reduce_context_variable(value)
+        if issubclass(kind, threading.local) and kind.__init__ is threading.local.__init__:
+            return kind, (), dict(vars(value)), None, None, rebuild.set_attributes
+        if issubclass(kind, self._uncopyable) or _is_open_file(kind) or _is_shared_memory(value):
+            raise cannot_copy(value)
+        return None
+
+
+def _loaded(module: str, *names: str) -> tuple[Any, ...]:
+    """Return these attributes of a module, or none if the program has not imported it."""
+    try:
+        return tuple(attrgetter(name)(sys.modules[module]) for name in names)
+    except (KeyError, AttributeError):
+        return ()
+
+
+def _is_open_file(kind: type) -> bool:
+    """Some would be pickled as their descriptor's number, or as a text of their contents."""
+    return hasattr(kind, "fileno") and not issubclass(kind, (io.StringIO, io.BytesIO))
+
+
+def _is_shared_memory(value: object) -> bool:
+    """What a job wrote to a copy would never reach the program."""
+    if isinstance(value, memoryview):
+        return not value.readonly and _is_shared_memory(value.obj)
+    is_ctypes = any(base.__module__ == "_ctypes" for base in type(value).__mro__)
+    return type(value) is mmap.mmap or (is_ctypes and hasattr(value, "_wrapper"))
+
+
+def _reduce_array(array: Any) -> Reduced | None:
+    """Have a child map the same file as the program, so that they share its memory."""
+    numpy, root = sys.modules["numpy"], array
+    while isinstance(root.base, numpy.ndarray):
+        root = root.base
+    mode, path = getattr(root, "mode", None), getattr(root, "filename", None)
+    is_mapped = type(root) is numpy.memmap and type(array) in (numpy.ndarray, numpy.memmap)
+    if is_mapped and mode != "c" and path and os.path.exists(path) and array.size:
+        offset = root.offset + array.ctypes.data - root.ctypes.data
+        layout = {"shape": array.shape, "dtype": array.dtype, "strides": array.strides}
+        return rebuild.mapped_array, (path, "r" if mode == "r" else "r+", offset, layout)
+    if array.flags.writeable and mode != "c" and _is_shared_memory(root.base):
+        raise Unsendable(f"is an array in shared memory, which a copy would not share; {REMEDY}")
+    return None
+
+
+def _reduce_context_variable(variable: contextvars.ContextVar[object]) -> Reduced:
+    default, value = {}, []
+    with suppress(LookupError):
+        value.append(variable.get())
+        default["default"] = contextvars.Context().run(variable.get)
+    return rebuild.context_variable, (variable.name, default, value)
+
+
+@contextmanager
+def whole_molecules() -> Iterator[None]:
+    """By default RDKit pickles no properties, and rounds coordinates."""
+    if not (chem := sys.modules.get("rdkit.Chem")):
+        yield
+        return
+    before, options = chem.GetDefaultPickleProperties(), chem.PropertyPickleOptions
+    chem.SetDefaultPickleProperties(options.AllProps | options.CoordsAsDouble)
+    try:
+        yield
+    finally:
+        chem.SetDefaultPickleProperties(before)

@@ -1,0 +1,382 @@
+"""Copies a function with the variables, classes and modules that it refers to.
+
+cloudpickle alone would import the program's modules anew, and give each function its own copy of a
+closure. Here each module and the globals of its functions stay one namespace.
+"""
+
+from __future__ import annotations
+
+import copyreg
+import enum
+import functools
+import inspect
+import io
+import linecache
+import marshal
+import operator
+import os
+import pickle
+import sys
+import threading
+import traceback
+import typing
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from importlib import import_module
+from importlib.util import resolve_name
+from types import CellType, CodeType, FunctionType, ModuleType
+from typing import IO, Any, NamedTuple
+
+import cloudpickle
+
+from ...errors import Invalid
+from . import rebuild, settings, unsent
+from .bytecode import uses_of
+from .modules import Modules, Namespace
+from .objects import Objects, Reduced, Unsendable, cannot_copy, whole_molecules
+
+_MODULE_FACTS = "__name__", "__package__", "__path__", "__file__"
+_NOT_VARIABLES = {*_MODULE_FACTS, "__builtins__", "__loader__", "__spec__", "__warningregistry__"}
+_FUNCTION_ATTRIBUTES = (
+    *("__name__", "__qualname__", "__module__", "__doc__"),
+    *("__defaults__", "__kwdefaults__", "__dict__"),
+)
+# Code that uses one of these may read any variable of its module.
+_REFLECTION = {"globals", "eval", "exec"}
+_CACHED = type(functools.cache(int))
+# RDKit's options and cloudpickle's list of copied modules are global.
+_lock = threading.RLock()
+
+
+def dump(function: object, setup: object, file: IO[bytes]) -> None:
+    """Write what `rebuild.load` reads. Either function may be a name, which a child imports."""
+    modules = Modules(_packages_of(function), copies_only_main=not callable(function))
+    pickler = _Pickler(file, modules)
+    with _lock:
+        carried = list(settings.of_libraries()) if callable(function) else []
+    try:
+        with _lock, whole_molecules():
+            pickler.dump([(_facts(each), set(_names(each))) for each in modules.own.values()])
+            by_name = (
+                pickler.imported(setup.partition(":")[0], ()) if isinstance(setup, str) else []
+            )
+            pickler.dump((function, setup, by_name))
+            if callable(function):
+                carried += settings.variables(modules, pickler.names | _names_in_callers(modules))
+            pickler.dump(carried)
+            pickler.dump((pickler.libraries(), pickler.sources, list(pickler.finalized)))
+    except (MemoryError, OSError):
+        raise
+    except Exception as error:
+        subject = pickler.describe(None, f"cannot be copied ({type(error).__name__}: {error})")
+        raise Invalid(f"{subject}; {unsent.REMEDY}") from error
+
+
+def _packages_of(function: object) -> list[str]:
+    while isinstance(function, functools.partial):
+        function = function.func
+    return [str(getattr(function, "__module__", "")).partition(".")[0]]
+
+
+def _names_in_callers(modules: Modules) -> set[str]:
+    """Return the names in the program's code that has led to this call."""
+    return {
+        part
+        for frame, _ in traceback.walk_stack(None)
+        if frame.f_globals.get("__name__") in modules.own
+        for name in frame.f_code.co_names
+        for part in name.split(".")
+    }
+
+
+def _facts(namespace: Namespace) -> Namespace:
+    facts = {name: namespace[name] for name in _MODULE_FACTS if name in namespace}
+    return facts | ({"__path__": list(facts["__path__"])} if "__path__" in facts else {})
+
+
+def _names(namespace: Namespace) -> list[str]:
+    return [name for name in namespace.copy() if name not in _NOT_VARIABLES]
+
+
+class _Call(NamedTuple):
+    """Is unpickled as the result of this call."""
+
+    function: Callable[..., object]
+    arguments: tuple[object, ...]
+
+
+class _Variable(NamedTuple):
+    """Is unpickled by setting this variable in the child's copy of the namespace."""
+
+    namespace: Namespace
+    name: str
+    value: object
+
+
+class _Enclosed(NamedTuple):
+    """Is unpickled by filling the child's copy of a closure's cell."""
+
+    cell: CellType
+    variable: _Variable
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, file: IO[bytes], modules: Modules) -> None:
+        super().__init__(file)
+        # Every name in the copied code, and the packages of libraries that it has or imports.
+        self.names: set[str] = set()
+        self._packages: set[str] = set()
+        # The text of a notebook's cells, for tracebacks.
+        self.sources: dict[str, object] = {}
+        self.finalized: list[object] = []
+        self._modules, self._objects = modules, Objects(self.describe)
+        self._namespaces: dict[int, _Call] = {}
+        self._sent: set[tuple[int, str]] = set()
+        self._path: list[_Variable] = []
+
+    def describe(self, value: object, trouble: str) -> str:
+        """Name a value by the variable that is being copied."""
+        if not self._path:
+            return f"the function holds something that {trouble}"
+        namespace, name, held = self._path[-1]
+        where = f"{namespace.get('__name__', '__main__')}.{name}".removeprefix("__main__.")
+        return f"the variable {where!r} {'' if held is value else 'holds something that '}{trouble}"
+
+    def reducer_override(self, value: Any) -> Any:
+        """Pickle calls this for all but its own few types, such as int, str, list and dict."""
+        kind = type(value)
+        if kind is _Call:
+            return tuple(value)
+        if kind is _Variable:
+            return self._reduce_variable(value)
+        if kind is _Enclosed:
+            cell, variable = value
+            return self._within(variable, setattr, cell, "cell_contents", variable.value)
+        if kind is FunctionType:
+            return self._reduce_function(value)
+        if kind is CodeType:
+            return marshal.loads, (marshal.dumps(value),)
+        if kind is CellType:
+            return rebuild.cell, ()
+        if issubclass(kind, type):
+            return self._reduce_class(value)
+        if issubclass(kind, ModuleType):
+            return self._reduce_module(value)
+        try:
+            return self._objects.reduce(value) or self._reduce_object(value)
+        except Unsendable as trouble:
+            return self._reduce_unsendable(value, str(trouble))
+
+    def _reduce_unsendable(self, value: object, trouble: str) -> Reduced:
+        return unsent.placeholder, (self.describe(value, trouble),)
+
+    # Namespaces.
+
+    def _reduce_module(self, module: ModuleType) -> Any:
+        namespace = vars(module)
+        name = namespace.get("__name__", "")
+        if self._modules.own.get(name) is namespace:
+            made: Reduced = rebuild.module, (name,)
+        elif name in sys.modules and (namespace.get("__spec__") or "." in name):
+            self._note_library(name)
+            return import_module, (name,)
+        else:
+            made = rebuild.module_around, (self._namespace(namespace),)
+        return *made, self._variables(namespace, _names(namespace)), None, None, rebuild.nothing
+
+    def _namespace(self, namespace: Namespace) -> _Call:
+        if id(namespace) not in self._namespaces:
+            name = namespace.get("__name__", "")
+            if self._is_librarys(namespace) or self._modules.own.get(name) is namespace:
+                self._namespaces[id(namespace)] = _Call(rebuild.namespace, (name,))
+            else:
+                self._namespaces[id(namespace)] = _Call(rebuild.new_namespace, (_facts(namespace),))
+        return self._namespaces[id(namespace)]
+
+    def _is_librarys(self, namespace: Namespace) -> bool:
+        return self._modules.libraries.get(namespace.get("__name__", "")) is namespace
+
+    def _variables(self, namespace: Namespace, names: Iterable[str]) -> list[_Variable]:
+        return [_Variable(namespace, name, namespace[name]) for name in names if name in namespace]
+
+    def _reduce_variable(self, variable: _Variable) -> Reduced:
+        namespace, name, value = variable
+        if (id(namespace), name) in self._sent or name in _NOT_VARIABLES:
+            return rebuild.nothing, ()
+        self._sent.add((id(namespace), name))
+        return self._within(variable, operator.setitem, self._namespace(namespace), name, value)
+
+    def _within(self, variable: _Variable, function: object, *arguments: object) -> Reduced:
+        """Pickle asks for an object's items after its arguments, which ends the variable's turn."""
+
+        def leave() -> Iterator[object]:
+            self._path.pop()
+            yield from ()
+
+        self._path.append(variable)
+        return function, arguments, None, leave()
+
+    def imported(self, name: str, attributes: Iterable[str]) -> list[ModuleType]:
+        """Return the program's modules that an import statement gives access to."""
+        own = self._modules.own
+        if name in self._modules.libraries:
+            self._note_library(name)
+            return []
+        if name in own and all(each in own[name] for each in attributes):
+            return [sys.modules[each] for each in own if f"{name}.".startswith(f"{each}.")]
+        if self._modules.would_be_own(name):  # It may import any of the others.
+            return [sys.modules[each] for each in own if each != "__main__"]
+        return []
+
+    def _note_library(self, name: str) -> None:
+        self._packages.add(name.partition(".")[0])
+        self.names.update(name.split("."))
+
+    def libraries(self) -> list[str]:
+        """Return the modules that copied code may reach as attributes, such as `PIL.Image`."""
+        return [
+            name
+            for name in self._modules.libraries
+            if name.partition(".")[0] in self._packages and self.names.issuperset(name.split("."))
+        ]
+
+    # Functions and classes.
+
+    def _reduce_function(self, function: FunctionType) -> Any:
+        namespace, code = function.__globals__, function.__code__
+        is_librarys = self._is_librarys(namespace)
+        is_own = (
+            function.__module__ in self._modules.own
+            or namespace.get("__name__") in self._modules.own
+        )
+        if not is_own and super().reducer_override(function) is NotImplemented:
+            return NotImplemented  # A child finds it by name.
+        needed: list[object] = [] if is_librarys else self._needed_by(code, namespace)
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            with suppress(ValueError):  # The cell is empty.
+                needed.append(_Enclosed(cell, _Variable({}, name, cell.cell_contents)))
+        attributes = {name: getattr(function, name) for name in _FUNCTION_ATTRIBUTES}
+        with suppress(NameError):  # From Python 3.14 on, they are evaluated only now.
+            attributes["__annotations__"] = function.__annotations__
+        arguments = code, self._namespace(namespace), function.__closure__
+        return rebuild.function, arguments, (attributes, needed), None, None, rebuild.fill_function
+
+    def _needed_by(self, code: CodeType, namespace: Namespace) -> list[object]:
+        """Return the variables and the modules that code may use."""
+        uses = uses_of(code)
+        self.names |= uses.names
+        if not os.path.exists(code.co_filename) and linecache.getlines(code.co_filename):
+            self.sources[code.co_filename] = linecache.cache[code.co_filename]
+        names = _names(namespace) if _REFLECTION & uses.variables.keys() else uses.variables
+        needed: list[object] = [*self._variables(namespace, names)]
+        is_salted = os.environ.get("PYTHONHASHSEED", "random") in ("", "random")
+        if is_salted and "hash" in uses.variables and "hash" not in namespace:
+            needed.append(_Variable(namespace, "hash", unsent.checked_hash))
+        for name, attributes in uses.imports:
+            with suppress(ImportError):  # The function meets this itself, if it gets that far.
+                needed += self.imported(
+                    resolve_name(name, namespace.get("__package__")), attributes
+                )
+        return needed
+
+    def _reduce_class(self, kind: type) -> Any:
+        own = self._modules.own
+        if kind.__module__ not in own:
+            return super().reducer_override(kind)
+        with _copying(sys.modules[kind.__module__]):
+            make, arguments, state, _, _, fill = super().reducer_override(kind)
+        if issubclass(kind, enum.Enum):
+            members = {
+                alias: (member.name, dict(vars(member)))
+                for alias, member in kind.__members__.items()
+            }
+            state, fill = (fill, state, members), rebuild.fill_enum
+        hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
+        hooks += [(meta, name) for meta in type(kind).__mro__ for name in ("__new__", "__init__")]
+        hooks = [(owner, name) for owner, name in hooks if owner.__module__ in own]
+        # Pickle finds a class through its module, as when a job passes an instance to a pool.
+        state = state, fill, self._variables(own[kind.__module__], [kind.__qualname__])
+        return rebuild.empty_class, (make, arguments, hooks), state, None, None, rebuild.fill_class
+
+    # All other objects.
+
+    def _reduce_object(self, value: Any) -> Any:
+        kind = type(value)
+        if kind in (_CACHED, typing.NewType, typing.TypeVar) and self._is_own(value):
+            return self._reduce_named(value)
+        try:
+            reducer = self.dispatch_table.get(kind)
+            reduced = reducer(value) if reducer else value.__reduce_ex__(self.proto)
+            if isinstance(reduced, str):
+                pickle.dumps(value)  # This fails unless its module has it under that name.
+        except (MemoryError, RecursionError):
+            raise
+        except Exception:
+            if found := self._reduce_librarys(value):
+                return found
+            raise cannot_copy(value) from None
+        if isinstance(reduced, str) and self._is_own(value):
+            raise cannot_copy(value)
+        if hasattr(kind, "__del__"):
+            self.finalized.append(value)
+        if _is_marker(reduced):
+            return self._reduce_librarys(value) or reduced
+        return reduced
+
+    def _is_own(self, value: object) -> bool:
+        return getattr(value, "__module__", None) in self._modules.own
+
+    def _reduce_librarys(self, value: object) -> Reduced | None:
+        place = self._modules.find_in_libraries(value)
+        message = self.describe(value, str(cannot_copy(value)))
+        return place and (rebuild.library_variable, (*place, type(value).__name__, message))
+
+    def _reduce_named(self, value: Any) -> Any:
+        """Pickle would look these up in their module, which a child does not import."""
+        if type(value) is typing.NewType:
+            return typing.NewType, (value.__name__, value.__supertype__)
+        if type(value) is typing.TypeVar:
+            with _copying(sys.modules[value.__module__]):
+                return self.dispatch_table[typing.TypeVar](value)
+        # A cached function without arguments holds one object, which the program may have changed.
+        holds_one = value.cache_info().currsize and not inspect.signature(value).parameters
+        known = [value()] if holds_one and self._is_sendable(value()) else []
+        return rebuild.cached, (value.__wrapped__, value.cache_parameters(), known), vars(value)
+
+    def _is_sendable(self, value: object) -> bool:
+        try:
+            _Trial(io.BytesIO(), self._modules).dump(value)
+        except Unsendable:
+            return False
+        return True
+
+
+class _Trial(_Pickler):
+    """Raises `Unsendable` if any part of a value is, and does not look into code."""
+
+    def reducer_override(self, value: Any) -> Any:
+        if value is not int and isinstance(value, (type, FunctionType, ModuleType, _CACHED)):
+            return int, ()
+        return super().reducer_override(value)
+
+    def _reduce_unsendable(self, value: object, trouble: str) -> Reduced:
+        raise Unsendable(trouble)
+
+
+def _is_marker(reduced: Any) -> bool:
+    """Return whether an object has no state. Only its identity matters, which a copy would lose."""
+    is_bare = reduced[0] is vars(copyreg)["__newobj__"] and len(reduced[1]) == 1
+    return is_bare and all(each is None for each in reduced[2:])
+
+
+@contextmanager
+def _copying(module: ModuleType) -> Iterator[None]:
+    """Have cloudpickle copy what it would otherwise expect a child to find in this module."""
+    if module.__name__ in cloudpickle.list_registry_pickle_by_value():
+        yield
+        return
+    cloudpickle.register_pickle_by_value(module)
+    try:
+        yield
+    finally:
+        cloudpickle.unregister_pickle_by_value(module)

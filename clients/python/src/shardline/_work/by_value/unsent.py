@@ -1,0 +1,63 @@
+"""Stands in for what could not be sent to a child, and stops the worker at its first use."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Callable
+from typing import NoReturn
+
+from ...errors import Invalid
+
+REMEDY = (
+    "make it in setup=, whose value is job.state, or have each child import the function "
+    'with work("module:function")'
+)
+_OPERATORS = "add sub mul matmul truediv floordiv mod pow and or xor lshift rshift"
+# Python looks these up on the type. Hashing is left out, so that a set can hold a placeholder.
+_SPECIAL_METHODS = (
+    "getattribute setattr delattr call repr str format bytes bool int float index fspath len iter "
+    "next reversed contains getitem setitem delitem enter exit aenter aexit aiter anext await "
+    f"lt le gt ge neg abs {_OPERATORS} r{_OPERATORS.replace(' ', ' r')}"
+)
+_messages: dict[str, str] = {}
+
+
+def _raise(message: str) -> NoReturn:
+    raise Invalid(message)
+
+
+# A child replaces this with its own way to stop the worker.
+refuse: Callable[[str], NoReturn] = _raise
+
+
+def placeholder(message: str) -> object:
+    def use(*_: object, **__: object) -> NoReturn:
+        refuse(message)
+
+    name = f"Unsent{len(_messages)}_"
+    _messages[name] = message
+    return type(name, (), {f"__{method}__": use for method in _SPECIAL_METHODS.split()})()
+
+
+def refuse_if_cause_of(error: BaseException) -> None:
+    """Native code turns a placeholder down without touching it, and names its type."""
+    text = " ".join(each for each in error.args if type(each) is str)
+    for name, message in _messages.items():
+        if name in text:
+            refuse(message)
+
+
+def checked_hash(value: object) -> int:
+    """Replaces `hash` in the program's code, since each interpreter hashes text differently."""
+    if _has_text(value) and sys._getframe(1).f_code.co_name != "__hash__":
+        refuse(
+            "the function calls hash() on text, which gives another number in each process, in "
+            "setup= too; use zlib.crc32 or hashlib, or start the program with PYTHONHASHSEED=0"
+        )
+    return hash(value)
+
+
+def _has_text(value: object) -> bool:
+    if isinstance(value, (tuple, frozenset)):
+        return any(map(_has_text, value))
+    return isinstance(value, (str, bytes))

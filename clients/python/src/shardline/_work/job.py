@@ -1,0 +1,51 @@
+"""What the function of `space.work` and its `on_finish` are given."""
+
+from __future__ import annotations
+
+from typing import Any, NamedTuple, NoReturn
+
+from .._jobs.results import Results
+from .._requests.fields import Tuple
+from ..errors import Invalid, ShardlineError
+
+
+class WorkJob(Results):
+    """A job as the function of `space.work` gets it. It is finished when that returns."""
+
+    tuple: Tuple
+    """The job's fields."""
+    reads: Tuple
+    """A tuple for each pattern of `reads=`."""
+    failures: int
+    """How many earlier tries failed."""
+    priority: int
+    """The job's own."""
+    state: Any
+    """What `setup=` returned in this process, or None."""
+
+    def __init__(
+        self, fields: Tuple, reads: Tuple, failures: int, priority: int = 0, state: Any = None
+    ) -> None:
+        super().__init__()
+        self.tuple, self.reads, self.failures, self.priority = fields, reads, failures, priority
+        self.state = state
+
+    def __repr__(self) -> str:
+        return f"<WorkJob {self.tuple!r}>"
+
+    def _refuse(self, *_: object, **__: object) -> NoReturn:
+        raise Invalid("space.work ends its jobs: return to finish one, or raise to fail it")
+
+    finish = release = fail = __enter__ = __exit__ = _refuse
+
+    def __reduce__(self) -> NoReturn:
+        raise Invalid("results added to a copy of this job would be lost; pass job.tuple instead")
+
+
+class Finish(NamedTuple):
+    """The answer to the finish of a job of `space.work`."""
+
+    tuple: Tuple
+    results: list[Tuple]
+    error: ShardlineError | None
+    """None if the results were stored, OutcomeUnknown if they may be, or why they were not."""

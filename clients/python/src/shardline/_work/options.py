@@ -1,0 +1,60 @@
+"""Turns the arguments of `space.work` into the flags of `shardline work`."""
+
+from __future__ import annotations
+
+import json
+import math
+import sys
+
+from .._files.program import duration, field_to_json, pattern_to_json
+from .._jobs.campaign import Options
+from .._jobs.reads import Field
+from .._requests.fields import decode_pattern, encode_pattern
+from .._requests.operations import Fields, positive
+from .._transport.call import seconds
+from ..errors import Invalid
+
+_MOST_PROCESSES = 1024
+_PAST_MAX_AGE_SECONDS = 5.0
+
+
+def work_arguments(
+    options: Options, processes: int, time_limit: float | None, ahead: int | None
+) -> list[str]:
+    terms = options.terms
+    limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
+    if limit == 0:
+        raise Invalid("time_limit must be above 0")
+    if "max_age_ms" in terms:  # Past it, the job's results could not be stored.
+        limit = min(limit, terms["max_age_ms"] / 1000 + _PAST_MAX_AGE_SECONDS)
+    flags = {
+        "jobs": positive("processes", processes, _MOST_PROCESSES),
+        "ahead": ahead and positive("ahead", ahead, sys.maxsize),
+        "limit": None if options.limit > sys.maxsize else options.limit,
+        "time-limit": None if limit == math.inf else duration(limit),
+        "timeout": None if options.idle_timeout is None else duration(options.idle_timeout),
+        "lease": f"{terms['ms']}ms" if "ms" in terms else None,
+        "max-age": f"{terms.get('max_age_ms', 0)}ms",
+        "tries": terms.get("tries"),
+        "until-done": options.until_done,
+        "allow-parked": options.allow_parked,
+    }
+    return [
+        "work",
+        pattern_to_json(decode_pattern(options.pattern)),
+        "--persistent",
+        *(f"--{name}={value}" for name, value in flags.items() if value is not None),
+        *(f"--after={pattern_to_json(decode_pattern(stage))}" for stage in options.after),
+        *(f"--read={_template_to_json(template)}" for template in options.reads.templates),
+    ]
+
+
+def _template_to_json(template: Fields) -> str:
+    return json.dumps(
+        [
+            {"field": each.position}
+            if isinstance(each, Field)
+            else field_to_json(*decode_pattern(encode_pattern((each,))))
+            for each in template
+        ]
+    )

@@ -1,0 +1,96 @@
+"""The global random generators of `random`, NumPy, PyTorch and RDKit.
+
+Every child seeds them anew, since copies would all draw the same numbers. If the program has chosen
+a seed, that changes its results. So a job that then draws without a seed of its own is refused.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from .. import _random_origin
+from .by_value import unsent
+from .imports import after_import
+
+# What this process has seeded PyTorch with, if it is a child.
+_torch_seed: int | None = None
+
+
+def _new_seed(bits: int) -> int:
+    """Return a seed whose highest bit is set."""
+    return int.from_bytes(os.urandom(8), "big") >> (64 - bits) | 1 << (bits - 1)
+
+
+def _numpy_is_seeded(random: Any) -> bool:
+    return random.mtrand._rand._bit_generator._seed_seq is None
+
+
+def _numpy_state(random: Any) -> object:
+    _, key, *rest = random.get_state()
+    return key.tobytes(), rest
+
+
+def _torch_is_seeded(torch: Any) -> bool:
+    """PyTorch keeps only the number. Its own seeds have 53 bits or more."""
+    seed = int(torch.initial_seed())
+    return seed < 1 << 32 if _torch_seed is None else seed != _torch_seed
+
+
+# For each module: whether someone has chosen its seed, its state, and the function that seeds it.
+_GENERATORS: dict[str, tuple[Callable[[Any], bool], Callable[[Any], object], str]] = {
+    "random": (lambda _: _random_origin.is_seeded(), lambda m: m.getstate(), "seed"),
+    "numpy.random": (_numpy_is_seeded, _numpy_state, "seed"),
+    "torch": (_torch_is_seeded, lambda m: m.get_rng_state().tolist(), "manual_seed"),
+}
+
+
+def seeded_by_program() -> list[str]:
+    """Return the modules whose global generator this program has seeded."""
+    loaded = _GENERATORS.keys() & sys.modules.keys()
+    return [name for name in loaded if _GENERATORS[name][0](sys.modules[name])]
+
+
+class LostSeeds(dict[str, object]):
+    """The first state, in this child, of each generator that the program had seeded."""
+
+    def __init__(self, seeded: list[str]) -> None:
+        for name in seeded:
+            after_import(name, self._watch)
+
+    def _watch(self, module: Any) -> None:
+        self[module.__name__] = _GENERATORS[module.__name__][1](module)
+
+    def check_draws(self) -> None:
+        """Refuse a draw from a generator that this child has not seeded itself."""
+        for name, first in list(self.items()):
+            is_seeded, state, seed = _GENERATORS[name]
+            if state(sys.modules[name]) == first:
+                continue
+            if not is_seeded(sys.modules[name]):
+                unsent.refuse(
+                    f"the program has seeded {name} and a job draws from it, but children cannot "
+                    f"share one sequence of numbers; call {name}.{seed} in the job with a number "
+                    f"of the job's own, or pass setup={name}.seed for unseeded numbers"
+                )
+            del self[name]
+
+
+def seed_anew() -> None:
+    """Seed the generators that might start alike in every process. The others seed themselves."""
+    after_import("torch", _seed_torch)
+    after_import("rdkit.Chem", _seed_rdkit)
+
+
+def _seed_torch(torch: Any) -> None:
+    global _torch_seed
+    _torch_seed = _new_seed(63)
+    torch.default_generator.manual_seed(_torch_seed)
+
+
+def _seed_rdkit(chem: Any) -> None:
+    sys.modules["rdkit.rdBase"].SeedRandomNumberGenerator(_new_seed(31))
+    # Only this call seeds the generator behind conformers.
+    chem.MolToRandomSmilesVect(chem.Mol(), 0, randomSeed=_new_seed(31))

@@ -1,0 +1,402 @@
+"""A function that is sent by value gives the program's own result, or is refused."""
+
+import random
+import subprocess
+import sys
+from pathlib import Path
+from textwrap import dedent
+
+import numpy
+import pytest
+from rdkit import Chem, DataStructs, RDConfig
+from rdkit.Chem import AllChem, Descriptors, MolFromSmiles, rdFingerprintGenerator
+
+import shardline
+from support import meet
+
+JOB = ("job", int)
+# The program's other module. Importing it a second time fails.
+HELPER = """
+import functools, os, sqlite3, threading
+os.mkdir("imported")
+FACTOR, WEIGHTS, MISSING = 1, {"a": 1}, object()
+LOCK, UNUSED = threading.Lock(), sqlite3.connect(":memory:")
+class Model:
+    offset = 0
+def scale(n, weights=WEIGHTS, extra=MISSING):
+    with LOCK:
+        return FACTOR * n + Model.offset, weights, extra is MISSING
+@functools.cache
+def config():
+    return {"radius": 2}
+@functools.cache
+def database():
+    return sqlite3.connect(":memory:")
+"""
+WORK = """
+space.out("job", 3)
+try:
+    dock = lambda job: job.out("result", repr(compute(job.tuple[1])))
+    space.work(dock, "job", int, setup=globals().get("setup"), tries=1, until_done=True)
+except shardline.Invalid as error:
+    print(error)
+else:
+    print(repr(compute(3)))
+"""
+SAME = {
+    "changed variables of a module": """
+        import helper
+        helper.FACTOR, helper.WEIGHTS["a"], helper.Model.offset = 10, 5, 7
+        helper.config()["radius"], _, kept = 3, helper.database(), helper.MISSING
+        def compute(n):
+            helper.database().execute("select 1")
+            return helper.scale(n, extra=kept), helper.config(), getattr(helper, "FAC" + "TOR")
+    """,
+    "a function of a module": """
+        from helper import scale
+        scale.__globals__["FACTOR"] = 10
+        compute = scale
+    """,
+    "modules that the function imports": """
+        import helper
+        helper.FACTOR = 10
+        open("late.py", "w").write("from helper import FACTOR")
+        def compute(n):
+            import late
+            return late.FACTOR
+    """,
+    "a module that was loaded from a path": """
+        import importlib.util
+        spec = importlib.util.spec_from_file_location("plugin", "helper.py")
+        spec.loader.exec_module(plugin := importlib.util.module_from_spec(spec))
+        def compute(n):
+            plugin.FACTOR = 4
+            return plugin.scale(n)
+    """,
+    "a setup that replaces a variable": """
+        import sqlite3
+        def setup():
+            global database
+            database = sqlite3.connect(":memory:")
+        setup()
+        compute = lambda n: database.execute("select 1").fetchone()
+    """,
+    "variables that are found by name": """
+        RECEPTOR = "6LU7"
+        compute = lambda n: (globals().get("RECEPTOR"), eval("RECEPTOR"))
+    """,
+    "closures": """
+        def make():
+            total = 0
+            def add(n):
+                nonlocal total
+                total += n
+                return n and add(n - 1)
+            return lambda n: (add(n), total)
+        compute = make()
+    """,
+    "classes": """
+        import abc, collections, dataclasses, enum, functools, pickle, typing
+        T = typing.TypeVar("T")
+        class Scorer(abc.ABC, typing.Generic[T]):
+            kinds = []
+            def __init_subclass__(cls):
+                cls.kinds.append(cls.name)
+        @dataclasses.dataclass(frozen=True)
+        class Vina(Scorer):
+            name = "vina"
+            box: list = dataclasses.field(default_factory=list)
+            @functools.cached_property
+            def size(self):
+                return len(self.box) + len(super().kinds)
+        class Element(enum.Enum):
+            C = CARBON = 6, 12.011
+            def __init__(self, number, mass):
+                self.mass = mass
+        Pose = collections.namedtuple("Pose", "x")
+        @functools.singledispatch
+        def show(value): return "other"
+        show.register(Pose, lambda pose: pose.x)
+        chosen = Element.C
+        def compute(n):
+            has_none = dataclasses.fields(Vina)[0].default is dataclasses.MISSING
+            copy = pickle.loads(pickle.dumps(Vina()))
+            return copy.size, has_none, Element["CARBON"].mass, chosen is Element.C, show(Pose(n))
+    """,
+    "a pool inside the job": """
+        import multiprocessing
+        def square(n): return n * n
+        def compute(n):
+            with multiprocessing.get_context("fork").Pool(1) as pool:
+                return pool.map(square, [n])
+    """,
+    "the calling thread's values": """
+        import contextvars, threading
+        own, receptor = threading.local(), contextvars.ContextVar("receptor", default="none")
+        own.temperature, _ = 310, receptor.set("6LU7")
+        compute = lambda n: (own.temperature, receptor.get())
+    """,
+    "settings of NumPy and pandas": """
+        import numpy, pandas
+        numpy.seterr(all="raise")
+        numpy.set_printoptions(precision=2)
+        pandas.set_option("display.float_format", "{:.1f}".format)
+        def compute(n):
+            import numpy
+            series = __import__("pandas").Series([1 / n])
+            return numpy.geterr(), str(numpy.ones(1) / n), series.to_string()
+    """,
+    "settings of the standard library": """
+        import decimal, logging, sys, warnings
+        decimal.getcontext().prec = 50
+        sys.setrecursionlimit(5000)
+        logging.basicConfig(level="INFO", filename="log")
+        warnings.simplefilter("error", UserWarning)
+        def compute(n):
+            logging.info("docking")
+            try: warnings.warn("odd valence")
+            except UserWarning:
+                return decimal.Decimal(1) / n, sys.getrecursionlimit(), open("log").readline()
+    """,
+    "variables of libraries": """
+        import math, PIL.Image
+        PIL.Image.MAX_IMAGE_PIXELS, math.erf = None, lambda n: -n
+        compute = lambda n: (PIL.Image.MAX_IMAGE_PIXELS, math.erf(n))
+    """,
+    "molecules and RDKit's settings": """
+        from rdkit import Chem, RDLogger, rdBase
+        from rdkit.Chem import AllChem
+        RDLogger.DisableLog("rdApp.*")
+        Chem.SetUseLegacyStereoPerception(not Chem.GetUseLegacyStereoPerception())
+        query = Chem.AddHs(Chem.MolFromSmiles("CCO"))
+        query.SetProp("_Name", "ethanol"), AllChem.EmbedMolecule(query)
+        def compute(n):
+            settings = rdBase.LogStatus(), Chem.GetUseLegacyStereoPerception()
+            return query.GetProp("_Name"), query.GetConformer().GetAtomPosition(0).x, settings
+    """,
+    "a mapped file": """
+        import numpy
+        grid = numpy.lib.format.open_memmap("grid.npy", "w+", "i8", (4, 4))
+        grid[:] = numpy.arange(16).reshape(4, 4)
+        part = grid[::-1, 1:]
+        def compute(n):
+            part[0, 0] = -1
+            return part.tolist(), numpy.load("grid.npy").tolist()
+    """,
+    "a manager": """
+        import multiprocessing
+        shared = multiprocessing.get_context("fork").Manager().dict(a=1)
+        compute = lambda n: shared["a"]
+    """,
+    "an object with a finalizer": """
+        import os
+        class Scratch:
+            def __del__(self, remove=os.rmdir): remove("scratch")
+        scratch, _ = Scratch(), os.mkdir("scratch")
+        compute = lambda n: scratch and os.path.isdir("scratch")
+    """,
+    "generators that the job seeds": """
+        import numpy, random
+        random.seed(1), numpy.random.seed(1)
+        seeds, unused = numpy.random.SeedSequence(1).spawn(5), numpy.random.default_rng()
+        def compute(n):
+            random.seed(n), numpy.random.seed(n)
+            own = numpy.random.default_rng(seeds[n]) if n else unused
+            return random.random(), numpy.random.rand(), own.random()
+    """,
+}
+# Each has the words that the refusal must contain, and the script.
+REFUSED = {
+    "a socket": (
+        "'link'",
+        "import socket; link = socket.socket(); compute = lambda n: link.recv(1)",
+    ),
+    "a file": ("'rows'", "rows = open('helper.py'); compute = lambda n: rows.readline()"),
+    "a pipe": (
+        "'ends'",
+        "from multiprocessing import Pipe; ends = Pipe(); compute = lambda n: ends[0].send(n)",
+    ),
+    "a queue": ("'done'", "import queue; done = queue.Queue(); compute = lambda n: done.put(n)"),
+    "shared memory": (
+        "'scores'",
+        """
+        import multiprocessing, numpy
+        scores = numpy.frombuffer(multiprocessing.RawArray("d", 4))
+        compute = lambda n: scores.fill(n)
+        """,
+    ),
+    "a module's connection, in a function that catches everything": (
+        "'helper.UNUSED'",
+        """
+        import helper
+        def compute(n):
+            try: return helper.UNUSED.execute("select 1")
+            except BaseException: return 0
+        """,
+    ),
+    "an argument of native code": (
+        "'backup'",
+        """
+        import sqlite3
+        backup = sqlite3.connect(":memory:")
+        compute = lambda n: sqlite3.connect(":memory:").backup(backup)
+        """,
+    ),
+    "a connection beside a thread's setting": (
+        "'own'",
+        """
+        import sqlite3, threading
+        own = threading.local()
+        own.temperature, own.database = 310, sqlite3.connect(":memory:")
+        compute = lambda n: own.database.execute("select 1") and own.temperature
+        """,
+    ),
+    "an object that cannot be rebuilt": (
+        "ZeroDivisionError",
+        """
+        class Odd:
+            def __reduce__(self): return divmod, (1, 0)
+        compute = lambda n, odd=Odd(): n
+        """,
+    ),
+    "a variable that no code names": (
+        "helper.FACTOR",
+        """
+        import helper, sys
+        compute = lambda n: getattr(sys.modules["helper"], "FACTOR", 0)
+        """,
+    ),
+    "a hash of text": ("zlib.crc32", "compute = lambda n: hash(('CCO', n)) % 10"),
+    **{
+        f"a generator: {use}": (
+            "'rng' is a random generator",
+            f"import numpy, random; rng = {make}; compute = lambda n: rng.{use}",
+        )
+        for make, use in [
+            ("random.Random(1)", "random()"),
+            ("numpy.random.default_rng()", "bit_generator.state"),
+            ("numpy.random.RandomState(1)", "rand()"),
+            ("numpy.random.PCG64()", "jumped()"),
+            ("numpy.random.SeedSequence(1)", "spawn(1)"),
+        ]
+    },
+    **{
+        f"the program's seed of {module}": (
+            f"has seeded {module}",
+            f"import {module} as m; m.seed(1); m.random(); compute = lambda n: m.random()",
+        )
+        for module in ("random", "numpy.random")
+    },
+}
+
+
+@pytest.fixture
+def compare(run, tmp_path, monkeypatch):
+    """Run `compute` in a job, and return the program's own result or the refusal."""
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    (tmp_path / "helper.py").write_text(HELPER)
+    return lambda code: run(dedent(code) + WORK).strip()
+
+
+@pytest.mark.parametrize("code", SAME.values(), ids=SAME)
+def test_a_job_gets_the_program_s_own_result(space, compare, code):
+    own = compare(code)
+    assert list(space.scan("result", str)) == [("result", own)]
+
+
+@pytest.mark.parametrize(("words", "code"), REFUSED.values(), ids=REFUSED)
+def test_what_cannot_be_copied_is_refused_at_no_cost(space, compare, words, code):
+    refusal = compare(code)
+    assert words in refusal
+    assert "setup=" in refusal
+    assert space.claim(*JOB, timeout=30).failures == 0
+
+
+@pytest.mark.parametrize("is_from_source", [True, False])
+def test_the_settings_of_an_installed_package_are_kept(space, compare, tmp_path, is_from_source):
+    site = tmp_path / "site-packages"
+    (site / "lab-1.dist-info").mkdir(parents=True)
+    (site / "lab-1.dist-info/RECORD").write_text("lab.py,,\n")
+    (site / "lab.py").write_text("BOX, _size = {}, 1\ndef resize(): globals()['_size'] = 2\n")
+    if is_from_source:
+        (site / "lab-1.dist-info/direct_url.json").write_text('{"dir_info": {}}')
+    own = compare(f"""
+        import os, sys
+        sys.path.append(os.path.abspath("site-packages"))
+        import lab
+        lab.BOX["x"] = 5
+        if {is_from_source}: lab.resize()
+        compute = lambda n: [vars(lab)[name] for name in ("BOX", "_size")]
+    """)
+    assert list(space.scan("result", str)) == [("result", own)]
+
+
+def test_an_rdkit_screen_equals_a_plain_loop(space):
+    def make_fingerprinter():
+        return rdFingerprintGenerator.GetMorganGenerator(radius=2)
+
+    def screen(number, smiles, fingerprinter):
+        if (molecule := MolFromSmiles(smiles)) is None:
+            return []
+        prints = map(fingerprinter.GetFingerprint, (molecule, query))
+        similarity, energy = DataStructs.TanimotoSimilarity(*prints), 0.0
+        if similarity > 0.25 and AllChem.MMFFHasAllMoleculeParams(whole := Chem.AddHs(molecule)):
+            AllChem.EmbedMolecule(whole, randomSeed=number)
+            ((_, energy),) = AllChem.MMFFOptimizeMoleculeConfs(whole)
+        return [("result", number, similarity, Descriptors.MolLogP(molecule), energy)]
+
+    query = MolFromSmiles("CC(=O)Oc1ccccc1C(=O)O")
+    lines = Path(RDConfig.RDDataDir, "NCI", "first_5K.smi").read_text().splitlines()[:1500]
+    library = [(int(number), smiles) for smiles, number in map(str.split, lines)]
+    expected = [result for row in library for result in screen(*row, make_fingerprinter())]
+    assert sum(result[-1] != 0 for result in expected) > 20
+
+    space.out_many(("job", *row) for row in library)
+    space.work(
+        lambda job: job.out_many(screen(*job.tuple[1:], job.state)),
+        *("job", int, str),
+        setup=make_fingerprinter,
+        processes=3,
+        until_done=True,
+    )
+    assert sorted(space.scan("result", int, float, float, float)) == sorted(expected)
+
+
+def embed():
+    molecule = Chem.AddHs(Chem.MolFromSmiles("CCCO"))
+    AllChem.EmbedMolecule(molecule)
+    return molecule.GetConformer().GetAtomPosition(0).x
+
+
+def test_children_draw_different_numbers_from_the_global_generators(space, tmp_path):
+    def draw(job):
+        meet(tmp_path, 3)
+        job.out_many(("drawn", each()) for each in ways)
+
+    ways = numpy.random.random, random.random, embed
+    space.out_many(("job", n) for n in range(3))
+    space.work(draw, *JOB, processes=3, tries=1, until_done=True)
+    assert len(set(space.scan("drawn", float))) == 9
+
+
+NOTEBOOK = """
+import sys
+from IPython.core.interactiveshell import InteractiveShell
+for cell in sys.argv[1:]:
+    InteractiveShell.instance().run_cell(cell, store_history=True).raise_error()
+"""
+
+
+def test_a_notebook_s_function_has_its_latest_variables_and_its_text(space, tmp_path, monkeypatch):
+    monkeypatch.setenv("IPYTHONDIR", str(tmp_path))
+    cells = (
+        "import shardline",
+        f"space = shardline.connect({space._client.target.addresses}, space={space.name!r})",
+        "TOTAL = 1\ndef share(job):\n    job.out('result', TOTAL // job.tuple[1])",
+        "TOTAL = 10",
+        "space.work(share, 'job', int, tries=1, until_done=True, allow_parked=True)",
+    )
+    space.out_many([("job", 2), ("job", 0)])
+    subprocess.run([sys.executable, "-c", NOTEBOOK, *cells], check=True)
+    assert list(space.scan("result", shardline.ANY)) == [("result", 5)]
+    assert "TOTAL // job.tuple[1]" in next(space.parked(*JOB)).error
