@@ -153,6 +153,28 @@ def test_a_move_goes_toward_a_named_node_only_once_it_has_answered(answers, monk
         client.result()
 
 
+def test_a_node_that_is_to_be_tried_first_is_tried_once(monkeypatch):
+    monkeypatch.setattr("shardline._transport.engine._STAY_AT_LEAST", 0)
+    monkeypatch.setattr("shardline._transport.dial._SEARCH_GAP", 60)
+    with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
+        given, named, other = Node(stack), Node(stack), Node(stack)
+        refusing = stack.enter_context(socket.socket())
+        refusing.bind(("127.0.0.1", 0))
+        addresses = [given.address, f"127.0.0.1:{refusing.getsockname()[1]}"]
+
+        def run_client():
+            with shardline.connect(addresses, timeout=30) as space:
+                space.out("job", 1)
+
+        client = pool.submit(run_client)
+        for node, toward in (given, named), (named, other), (other, named):
+            node.greet()
+            node.serve(wire.OUT, move=True, try_first=True, toward=[toward.address])
+        given.greet()
+        given.serve(wire.OUT)
+        client.result()
+
+
 def test_a_stray_node_that_serves_nothing_does_not_bind_the_client():
     with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
         node = Node(stack)

@@ -44,6 +44,14 @@ def test_large_and_concurrent_requests_cross_tls(secured):
             space.drop_space("default")
 
 
+def test_a_later_connection_resumes_the_handshake(secured):
+    address, folder = secured
+    dialer = dial.Dialer(dial.find_target(address, None, folder / "worker.json"))
+    for is_later in False, True, True:
+        with dialer.open(address, {"version": 1, "client": 1})[0] as sock:
+            assert sock.session_reused == is_later
+
+
 def test_load_and_table_use_the_connections_credentials(secured):
     address, folder = secured
     with shardline.connect(address, credentials=folder / "worker.json") as space:

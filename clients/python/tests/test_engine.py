@@ -452,6 +452,14 @@ def test_a_transfer_that_stalls_now_and_then_ends_at_last(script):
     pytest.fail("the client left at every stall")
 
 
+def test_a_client_that_is_held_back_stays_for_as_long_as_it_hears_so(script):
+    script.take()
+    for _ in range(100):
+        script.reply({"slot": 0, "seq": 0}, receipt=True)
+        script.run_for(1.5)
+        assert not script.engine.stream.broken
+
+
 def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
     claims = {(0, secret) for secret in range(100_000)}
     script.engine.holdings.claims.update(dict.fromkeys(claims, SPACE))

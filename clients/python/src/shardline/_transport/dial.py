@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from .. import errors
 from . import owner, wire
 from .addresses import AddressBook
+from .backoff import random_fraction
 from .fork import no_fork
 
 if TYPE_CHECKING:
@@ -23,10 +24,14 @@ DEFAULT_ADDRESS = "127.0.0.1:7400"
 _CERTIFICATE_NAME = "shardline"
 _BAD_DATES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED
 _REDIRECT_TRIES = 4
-# A node gets this long for each step of connecting, doubling with each one that fails to.
+# A node gets this long for each step of connecting, and two to three times as long after a failure.
 _LEAST_WAIT = 0.5
 _MOST_WAIT = 16.0
 _TRIAL_WAIT = 5.0
+# A node gets at least this long for its welcome, once its TLS handshake has shown that it is alive.
+_WELCOME_WAIT = 2.0
+# Moves that are closer together than this are one search for a node that can serve.
+_SEARCH_GAP = 4.0
 
 Addresses = str | Sequence[str] | None
 Path = str | os.PathLike[str] | None
@@ -127,6 +132,11 @@ class Dialer:
         self.preferred = ""
         # The addresses that have been tried, the latest last.
         self._tried: tuple[str, ...] = ()
+        # The nodes that the latest search has left or tried out of turn, and when it last moved.
+        self._searched: frozenset[str] = frozenset()
+        self._searched_at = 0.0
+        # Any node resumes another's handshake.
+        self._tls_session: ssl.SSLSession | None = None
         self._wait = _LEAST_WAIT
         # How long the last connection took to open.
         self.greeting_seconds = 0.0
@@ -144,6 +154,15 @@ class Dialer:
         order[free:] = sorted(order[free:], key=lambda each: each not in self._target.addresses)
         preferred, self.preferred = self.preferred, ""
         return list(dict.fromkeys((preferred, *order))) if preferred else order
+
+    def prefer_once(self, address: str) -> bool:
+        """Begin the next round with address, unless the search for a node has been there."""
+        now = time.monotonic()
+        searched = self._searched if now - self._searched_at < _SEARCH_GAP else frozenset()
+        self._searched, self._searched_at = searched | {self._last, address}, now
+        if address not in searched:
+            self.preferred = address
+        return address not in searched
 
     def learn(self, addresses: Sequence[str]) -> None:
         """Replace the addresses that nodes have named."""
@@ -195,7 +214,7 @@ class Dialer:
         try:
             connection = self._greet(address, hello)
         except TimeoutError:
-            self._wait = min(2 * self._wait, _MOST_WAIT)
+            self._wait = min((2 + random_fraction()) * self._wait, _MOST_WAIT)
             raise
         self._wait, self.greeting_seconds = _LEAST_WAIT, time.monotonic() - began
         return connection
@@ -209,11 +228,14 @@ class Dialer:
                 owner.require_own_listener(sock)
             with self.tls_calls:
                 if self._tls is not None:
-                    sock = self._tls.wrap_socket(sock, server_hostname=_CERTIFICATE_NAME)
-                    self.socket = sock
+                    sock = self.socket = self._tls.wrap_socket(
+                        sock, server_hostname=_CERTIFICATE_NAME, session=self._tls_session
+                    )
+                    sock.settimeout(max(self._wait, _WELCOME_WAIT))
                 sock.sendall(wire.PREAMBLE + wire.frame(hello))
                 size = wire.body_size(_read(sock, wire.HEADER_BYTES))
                 welcome = wire.parse(_read(sock, size))
+                self._tls_session = getattr(sock, "session", None)
             self._accept(welcome)
         except Exception as error:
             sock.close()

@@ -246,8 +246,7 @@ class Engine:
                 self._send(call)
             elif reply.get("move"):
                 stay = self.stream.opened_at + _STAY_AT_LEAST - self.clock.now
-                toward = reply.get("toward", [])
-                self.clock.after(stay, partial(self._move, self.stream, call, toward))
+                self.clock.after(stay, partial(self._move, self.stream, call, reply))
             else:
                 if "notes" in reply:
                     reply["stamp_at_zero"] = self._stamp_at_zero
@@ -268,9 +267,11 @@ class Engine:
             due = min(due, self.stream.check(bool(self._slots), bool(self.holdings.claims)))
         return self.clock.sleep_until(due)
 
-    def _move(self, stream: Stream, call: Call[Any], toward: list[str]) -> None:
+    def _move(self, stream: Stream, call: Call[Any], move: wire.Message) -> None:
         if self._can_move and not call.ended:
-            stream.broken, stream.toward = "the node is cut off from the cluster", toward
+            stream.broken = "the node is cut off from the cluster"
+            stream.toward = move.get("toward", [])
+            stream.try_first = bool(stream.toward and move.get("try_first"))
 
     def _reconnect(self) -> None:
         if self.stream is not None:

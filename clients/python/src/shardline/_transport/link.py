@@ -24,6 +24,7 @@ from .._log import warn
 from .._threads import start_thread
 from . import claim_lists, wire
 from .addresses import AddressBook
+from .backoff import Backoff
 from .call import Call
 from .clock import Clock
 from .dial import Dialer, Target, Untrusted
@@ -35,8 +36,6 @@ from .stream import Stream
 
 _READ_BYTES = 1 << 16
 _WRITE_BYTES = 1 << 18
-_FIRST_BACKOFF = 0.05
-_LONGEST_BACKOFF = 2.0
 # A token that once worked may be refused for a moment by a node that is catching up.
 _REFUSALS_TOLERATED = 5
 
@@ -104,7 +103,7 @@ class Link:
 
             self._would_block += (ssl.SSLWantReadError, ssl.SSLWantWriteError)
         self._stalled_write = 0  # TLS needs a write that would block repeated exactly
-        self._backoff = 0.0
+        self._backoff = Backoff()
         self._refusals_left = 0
         self._lost_at: float | None = None
         self._is_outage_logged = False
@@ -239,7 +238,8 @@ class Link:
         if stream is None or sock is None:
             return
         if stream.broken:
-            self._head_toward(stream.toward)
+            if not (stream.try_first and self._dialer.prefer_once(stream.toward[0])):
+                self._head_toward(stream.toward)
             self._drop(stream.broken)
             return
         while stream.outgoing:
@@ -337,8 +337,7 @@ class Link:
 
     def _drop(self, trouble: str) -> None:
         assert self._engine.stream is not None
-        if self._engine.clock.now - self._engine.stream.opened_at > _LONGEST_BACKOFF:
-            self._backoff = min(self._backoff, _FIRST_BACKOFF)
+        self._backoff.note_loss(self._engine.clock.now - self._engine.stream.opened_at)
         self._disconnect(trouble)
         if not self._is_bound:
             self._dialer.cluster, self._engine.cluster_version = None, 0
@@ -365,9 +364,7 @@ class Link:
         return hello
 
     def _redial(self) -> None:
-        jitter = os.urandom(1)[0] / 255
-        self._next_dial = partial(self._dial, self._backoff * jitter, self._hello())
-        self._backoff = min(_LONGEST_BACKOFF, max(_FIRST_BACKOFF, self._backoff * 2))
+        self._next_dial = partial(self._dial, self._backoff.next_pause(), self._hello())
         self._dial_wanted.release()
 
     def _connected(self, hello: wire.Message, sock: socket.socket, welcome: wire.Message) -> None:

@@ -27,6 +27,8 @@ class Stream:
         self.broken: str | None = None
         # The nodes that were named by the `move` that broke it.
         self.toward: list[str] = []
+        # Whether the first of them is to be tried before any other.
+        self.try_first = False
         # Whether the cluster has answered a request, or may have been changed by one.
         self.binds = False
         self._incoming = bytearray()
@@ -48,22 +50,21 @@ class Stream:
         """Return the frames that data completes. Raises ConnectionError on nonsense."""
         buffer = self._incoming
         buffer += data
-        messages = []
+        messages, is_held = [], False
         while len(buffer) >= wire.HEADER_BYTES:
             end = wire.HEADER_BYTES + wire.body_size(buffer[: wire.HEADER_BYTES])
             if len(buffer) < end:
                 break
             message = wire.parse(buffer[wire.HEADER_BYTES : end])
             del buffer[:end]
-            if not message.get("seq"):
-                if "receipt" in message:
-                    continue
-                if message.get("slot") == _ROUND_TRIP_SLOT:
-                    took = self._clock.now - self.opened_at
-                    self._watchdog.round_trip = min(self._watchdog.round_trip, took)
+            if is_held := "receipt" in message:
+                continue
+            if not message.get("seq") and message.get("slot") == _ROUND_TRIP_SLOT:
+                took = self._clock.now - self.opened_at
+                self._watchdog.round_trip = min(self._watchdog.round_trip, took)
             messages.append(message)
             self.binds = self.binds or _is_final(message)
-        self._watchdog.heard(is_answer=bool(messages))
+        self._watchdog.heard(is_answer=bool(messages), is_held=is_held)
         return messages
 
     def check(self, waiting: bool, holding: bool) -> float:

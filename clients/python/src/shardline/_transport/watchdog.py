@@ -17,6 +17,8 @@ _MOST_TIMEOUT = 12.0
 _TIMEOUT_LASTS = 2 * _BUSY_PING_EVERY
 # A node that is still reading says so long before this.
 _LONGEST_SEND = 30.0
+# This is added while the node's last word was a receipt, since its next may be late.
+_HELD_WAIT = 1.0
 _LAST_CHANCE = 0.02
 _SLOW_LINK_BYTES_PER_SECOND = 1e6
 # What the buffers of a slow link may hold.
@@ -73,7 +75,7 @@ class Watchdog:
         self._ping_every = _FIRST_PING_AFTER
         self._quiet_since = clock.now
         self._unanswered_bytes = 0
-        self._pinging = False
+        self._pinging = self._is_held = False
         self._pinged_at: float | None = None
         self._bytes_ahead = 0
         self._leave_at: float | None = None
@@ -88,10 +90,10 @@ class Watchdog:
         self._unanswered_bytes += size
         self._ping_every = _FIRST_PING_AFTER
 
-    def heard(self, is_answer: bool) -> None:
+    def heard(self, is_answer: bool, is_held: bool) -> None:
         """Note input. Receipts and the first parts of a frame are no answer."""
         now = self._quiet_since = self._clock.now
-        self._unanswered_bytes = 0
+        self._unanswered_bytes, self._is_held = 0, is_held
         if not is_answer:
             self._pong_timeout.note_transfer(now - (self._pinged_at or now))
         elif self._pinged_at is not None:
@@ -123,6 +125,8 @@ class Watchdog:
             pong_by = self._pinged_at + max_wait + min(sending, _LONGEST_SEND)
             if self.is_distant:
                 pong_by += 2 * self.round_trip
+            if self._is_held:
+                pong_by += _HELD_WAIT
             if now < pong_by:
                 return Due.NOTHING, pong_by
             # Waking late is a sign of a starved machine, on which the node may be starved too.
