@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -176,6 +177,23 @@ func TestWritersAreHeldBackWhileShardsCannotCommit(t *testing.T) {
 			require.GreaterOrEqual(t, int(counts.Waiting), stored)
 			require.LessOrEqual(t, int(counts.Waiting), stored+undecided)
 		})
+	}
+}
+
+func TestReplicasKeepNoLargeEntryInMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.Cluster = clustertest.Start(t, localcluster.Options{Nodes: 3, Shards: 64, Args: []string{"--memory", "128MiB"}})
+	client, payload := f.connect(), make([]byte, 1_000_000)
+	for i := range 32 {
+		var batch shardline.Batch
+		for range 4 {
+			batch.Text(fmt.Sprint("big", i)).Bytes(payload).End()
+		}
+		require.NoError(t, client.OutBatch(f.ctx, &batch))
+	}
+	for node := range f.Addrs() {
+		f.eventually(func() bool { return f.liveMemory(node) < 64*mebibyte })
 	}
 }
 

@@ -147,6 +147,7 @@ func (c *Cluster) hostConfig(headers []byte) consensus.Config {
 		MemoryDir: c.loader.MirrorDir(c.me), Headroom: envelope.Headroom, Log: c.log,
 		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: c.segmentBytes(), RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
+		CacheBytes: min(config.MemoryBytes/8, consensus.UsualCacheBytes),
 	}
 }
 

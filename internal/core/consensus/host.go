@@ -58,6 +58,7 @@ type Host struct {
 	filled         []*outbox
 
 	led, followed applyQueue
+	unloaded      []*replica // see startLoads
 	followersHeld bool
 	checkpoints   checkpoints
 	headerCopies  headerCopies
@@ -91,6 +92,7 @@ func (h *Host) Flush() (more bool) {
 	}
 	h.startWrites()
 	h.applyCommitted()
+	h.startLoads()
 	if h.stopped() {
 		return false
 	}

@@ -129,7 +129,7 @@ func (r *replica) Propose(data []byte) bool {
 		return false
 	}
 	l := r.leadership
-	if l.unappliedBytes > maxUnappliedBytes || r.host.log.PendingBytes() > maxUnwrittenBytes ||
+	if l.unappliedBytes > maxUnappliedBytes || r.host.diskIsBehind() ||
 		r.votersChanging() || r.raft.Propose(data) != nil {
 		return false
 	}

@@ -5,10 +5,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// maxUnwrittenBytes bounds what waits in memory for the disk. Past it, proposals
-// are refused and appends dropped.
-const maxUnwrittenBytes = 64 << 20
-
 // Receive takes what another Host sent, without the headroom, and keeps it. The
 // caller has checked that it is from this cluster and for this NodeID, and from the sender's
 // latest start.
@@ -147,7 +143,7 @@ func (r *replica) receiveRaft(from NodeID, m *message) {
 		}
 		if r.endsBeforeCommit(m) {
 			r.afterSync(func() { r.send(message{kind: pb.MsgAppResp, to: m.from, term: m.term, index: m.lastEntry().index}) })
-		} else if len(m.entries) == 0 || r.host.log.PendingBytes() < maxUnwrittenBytes {
+		} else if len(m.entries) == 0 || !r.host.diskIsBehind() {
 			r.stepFromLeader(m)
 		}
 	case pb.MsgHeartbeat:

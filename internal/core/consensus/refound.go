@@ -90,7 +90,7 @@ func (r *replica) unapplied(maxBytes uint64) []*pb.Entry {
 // applyRest queues a source's next entries, or asks for the checkpoint that founds the group.
 func (r *replica) applyRest() {
 	if entries := r.unapplied(appendBytesPerMessage); len(entries) > 0 {
-		r.toApply = append(r.toApply, applyBatch{entries, &pb.Message{Entries: entries}})
+		r.toApply = append(r.toApply, applyBatch{entries: entries, done: &pb.Message{Entries: entries}})
 		r.wantApply()
 	} else {
 		r.host.checkpoints.wanted = true

@@ -55,29 +55,6 @@ func (h *Host) tickRetention() {
 	}
 }
 
-// boundCache evicts what is applied and then what is merely durable, until the cache fits.
-func (h *Host) boundCache() (fits bool) {
-	excess := -h.config.CacheBytes
-	for _, r := range h.inOrder() {
-		excess += r.log.cacheBytes
-	}
-	for _, appliedOnly := range []bool{true, false} {
-		for _, r := range h.inOrder() {
-			if excess <= 0 {
-				return true
-			}
-			index := r.stable
-			if appliedOnly {
-				index = min(index, r.applied.index)
-			}
-			excess -= r.log.cacheBytes
-			r.log.evict(index)
-			excess += r.log.cacheBytes
-		}
-	}
-	return excess <= 0
-}
-
 func (h *Host) measureDisk() {
 	t := &h.retention
 	if t.measuring {
@@ -180,7 +157,7 @@ func (r *replica) relocate() {
 	h, t := r.host, &r.host.retention
 	_, current := h.log.Segments()
 	growing := r.cannotApply() && r.log.position(r.log.lastIndex()).Segment == current
-	if r.relocating || !r.tailRests() || growing || t.relocatingBytes+h.log.PendingBytes() > maxUnwrittenBytes/2 {
+	if r.relocating || !r.tailRests() || growing || t.relocatingBytes+h.log.PendingBytes() > h.unwrittenLimit()/2 {
 		return
 	}
 	bytes := r.tailBytes()

@@ -191,6 +191,7 @@ func (l *leader) apply(data []byte) {
 		l.releaseReads(notice)
 	}
 	l.waiters.applying = false
+	clear(l.waiters.fields[:cap(l.waiters.fields)]) // They may point into the entry.
 	l.recheckProbes()
 	l.serveAwake()
 	l.markDirty()

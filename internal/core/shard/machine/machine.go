@@ -37,6 +37,8 @@ type Machine struct {
 	OnTimedEnd func(secret uint64)
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
 	Opener *command.Opener
+	// Decoder may be shared too. It keeps alive the entries that it last decoded, which may be large.
+	Decoder *command.Decoder
 	// Views are those of the scans that are under way.
 	Views *scanview.Set
 
@@ -69,7 +71,6 @@ type Machine struct {
 	// comebacks are those of the latest haul.
 	comebacks []comeback
 	settling  settling
-	decoder   command.Decoder
 	encoded   []byte
 	targets   map[string]*target
 	fields    []tuple.Field
@@ -81,6 +82,7 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		shard:    shard,
 		store:    s,
 		Opener:   new(command.Opener),
+		Decoder:  new(command.Decoder),
 		slots:    newTable[slotID, slotRecord](slotID.hash),
 		claims:   newClaimTable(),
 		outboxes: map[uint32]*outbox{},
@@ -115,7 +117,7 @@ func (m *Machine) Failed() bool { return m.store.Failed() }
 // decodeOver decodes a command that is valid until the next call. The machine keeps nothing of
 // a command but the entry's bytes that it points to.
 func (m *Machine) decodeOver(c *command.Logged, encoded []byte) (rest []byte) {
-	rest, err := m.decoder.Next(c, encoded)
+	rest, err := m.Decoder.Next(c, encoded)
 	mustDecode(err)
 	return rest
 }
@@ -126,6 +128,12 @@ func (m *Machine) Enter(entry []byte) (commands []byte) {
 	m.stamp, commands = splitEntry(entry)
 	m.ledger.clock = max(m.ledger.clock, m.stamp)
 	return commands
+}
+
+// Leave lets go of the entry that has been applied. Otherwise each of a node's replicas would keep its last one in memory.
+func (m *Machine) Leave() {
+	clear(m.fields[:cap(m.fields)])
+	m.previews.batches, m.settling.Settle, m.settling.decision = nil, nil, nil
 }
 
 // Clock is the highest stamp of any entry. Checkpoints keep it from version 3 on.
