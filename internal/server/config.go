@@ -122,9 +122,6 @@ func (c *Config) checkAddr(flag, addr string) error {
 	return nil
 }
 
-// backlogBytes is the memory for writes that are held back, or on their way to shards. Large ones may fill a quarter.
-func (c *Config) backlogBytes() int64 { return c.MemoryBytes / 16 }
-
 // largeFrameBytes is the room for large frames that are being read or wait their turn.
 func (c *Config) largeFrameBytes() int64 { return max(c.MemoryBytes/32, 2*limits.FrameBytes) }
 

@@ -235,6 +235,8 @@ func (s *Session) send(c *call) {
 		if c.request.Attempt == nil {
 			c.request.Attempt = s.hint.use(&c.request, at)
 			c.request.Fresh = c.request.Attempt != nil && c.request.Op == wire.OpClaim || isNamedTake(&c.request)
+			// A node can tell by itself that a slot's later requests are first copies, which it gives up without the log.
+			c.request.Fresh = c.request.Fresh || c.seq == 1 && c.request.Name == "" && mayBlock(&c.request)
 		}
 	}
 	s.conn.queue(&c.request)

@@ -164,6 +164,8 @@ type condition struct {
 	Unsettled string
 	// Sickness is why the node is slow, if it is.
 	Sickness string
+	// HeldBack says what work waits at the node, and for what.
+	HeldBack string
 	// Supports is as in hello.
 	Supports uint32
 	// Version is that of the node's copy of the catalog.

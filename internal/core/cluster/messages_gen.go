@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 18
 	// string "ID"
-	o = append(o, 0xde, 0x0, 0x11, 0xa2, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x12, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -266,6 +266,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Sickness"
 	o = append(o, 0xa8, 0x53, 0x69, 0x63, 0x6b, 0x6e, 0x65, 0x73, 0x73)
 	o = msgp.AppendString(o, z.Sickness)
+	// string "HeldBack"
+	o = append(o, 0xa8, 0x48, 0x65, 0x6c, 0x64, 0x42, 0x61, 0x63, 0x6b)
+	o = msgp.AppendString(o, z.HeldBack)
 	// string "Supports"
 	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendUint32(o, z.Supports)
@@ -390,6 +393,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Sickness")
 				return
 			}
+		case "HeldBack":
+			z.HeldBack, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeldBack")
+				return
+			}
 		case "Supports":
 			z.Supports, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -432,7 +441,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
+	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
 	return
 }
 

@@ -36,6 +36,8 @@ type surveyor struct {
 	described   uint64
 	lastVersion uint64
 	lastUntil   time.Duration
+
+	holdup Holdup
 }
 
 func (c *Cluster) status(done func(*admin.Status)) {
@@ -99,7 +101,7 @@ func (c *Cluster) condition(id uint64) *condition {
 		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.peers.Sickness(), Boot: c.boot,
 	}
 	m.Unsettled, m.Stranger = c.gate.Obstacle(), c.gate.Stranger()
-	m.Forked = c.forked()
+	m.Forked, m.HeldBack = c.forked(), c.describeHoldup()
 	return m
 }
 
@@ -295,7 +297,7 @@ func (m surveyed) describe(copying bool) admin.NodeStatus {
 	node := admin.NodeStatus{ID: catalog.MemberName(m.Member.ID), Addr: m.Addr, Zone: m.Zone, Up: m.condition != nil, State: "active"}
 	if node.Up {
 		node.PID, node.DiskFull, node.Supports = m.PID, m.DiskFull || m.Unstored > 0, wire.OrVersion1(m.Supports)
-		node.Slow = m.Sickness
+		node.Slow, node.HeldBack = m.Sickness, m.HeldBack
 	}
 	switch {
 	case node.Up && m.Unvouched > 0:

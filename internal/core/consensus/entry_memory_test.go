@@ -41,7 +41,8 @@ func TestEntriesThatWaitToBeAppliedShareOneBound(t *testing.T) {
 		r.frozen = false
 		r.wantApply()
 	}
-	behind.host.Flush()
-	require.NotEmpty(t, behind.host.unloaded, "they are not all read back at once")
+	w.beforeFlush = func(n *node) {
+		require.LessOrEqual(t, n.host.unappliedBytesInMemory(), bound+entryBytes, "they are not all read back at once")
+	}
 	w.until("the entries to be applied", time.Second, w.settled)
 }

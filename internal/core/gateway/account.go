@@ -92,9 +92,9 @@ func (r *Request) lackOfRoom() error {
 	switch {
 	case r.client.charged <= limits.ClientMemoryBytes:
 		return nil
-	case g.requests.used-r.charge >= g.requests.limit:
+	case g.requests.used-r.charge >= g.requests.limit && !r.client.isWithinItsPart():
 		// In an overload the share is full of new takes, which must not cost the jobs that have begun their reads.
-		isLikelyBrief := r.probes() || r.Op == wire.OpRd && g.links.Holdup().Total() > 0
+		isLikelyBrief := r.probes() || r.Op == wire.OpRd && g.links.HoldsCalls()
 		if isBrief := r.span.IsDirected() && isLikelyBrief && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
 			return errCrowded
 		}
@@ -102,6 +102,12 @@ func (r *Request) lackOfRoom() error {
 		return errCrowded
 	}
 	return nil
+}
+
+// isWithinItsPart reports whether the client has less than half of an equal part of the share that others have filled.
+func (c *Client) isWithinItsPart() bool {
+	g := c.gateway
+	return 2*c.charged*g.Stats.Clients <= g.requests.limit
 }
 
 // isAwaited reports whether takers or readers already wait for a pattern.

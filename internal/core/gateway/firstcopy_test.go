@@ -13,7 +13,7 @@ import (
 // fillWindow has the gateway hold plain calls back until makeRoom is called.
 func (r *rig) fillWindow() (makeRoom func()) {
 	r.isBusy = true
-	for r.links.Holdup().Total() == 0 {
+	for !r.links.HoldsCalls() {
 		r.links.Call(0, &command.Out{}, nil)
 		r.endTurn()
 	}
@@ -31,7 +31,6 @@ func TestAHeldFirstCopyIsGivenUpWithoutTheLog(t *testing.T) {
 	for _, request := range []wire.Request{
 		{Op: wire.OpIn, Pattern: encode("job"), Fresh: true},
 		{Op: wire.OpClaim, Pattern: encode("job"), Fresh: true},
-		{Op: wire.OpOut, Tuples: encode("job"), Fresh: true},
 	} {
 		r := newRig(t, wire.Version3)
 		makeRoom, w := r.fillWindow(), r.connect(1)

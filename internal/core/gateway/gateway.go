@@ -52,11 +52,12 @@ type Gateway struct {
 	fanned   fanned
 	stocked  account
 
-	clients     list.List
-	pools       map[queryKey]*reservationPool
-	probes      map[queryKey]*probeQueue
-	stockTables map[queryKey]*stockTable
-	headStarts  headStarts
+	clients      list.List
+	pools        map[queryKey]*reservationPool
+	probes       map[queryKey]*probeQueue
+	stockTables  map[queryKey]*stockTable
+	headStarts   headStarts
+	backlogLimit int64
 	// watchingTables counts the stock tables that watch for urgent jobs.
 	watchingTables int
 	reads          reads
@@ -108,11 +109,11 @@ type Stats struct {
 
 // New returns a gateway with no clients. Of memoryBytes, which is 1 GiB if it is zero, writes that
 // wait for silent shards may use a quarter, and waiting requests limits.WaitingBytes. Their pools and probes get limits.OpenPatternBytes.
-// The calls of costly requests may use an eighth, stock tables a sixteenth, and copies of tuples a sixty-fourth.
+// The backlog and the calls of costly requests may each use an eighth, stock tables a sixteenth, and copies of tuples a sixty-fourth.
 func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	memory := int(cmp.Or(memoryBytes, 1<<30))
 	g := &Gateway{
-		env: e, links: links, cluster: c, maxStuckBytes: memory / 4,
+		env: e, links: links, cluster: c, maxStuckBytes: memory / 4, backlogLimit: int64(memory / 8),
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
@@ -131,12 +132,6 @@ func (g *Gateway) call(shard uint32, c command.Command, handler link.Handler) *l
 }
 
 func (g *Gateway) clusterVersion() uint32 { return g.cluster.View().ClusterVersion }
-
-// Holdup is the calls that the gateway holds back.
-func (g *Gateway) Holdup() link.Holdup { return g.links.Holdup() }
-
-// Backlog is the memory of the writes that shards have yet to store. It is safe from any goroutine.
-func (g *Gateway) Backlog() int64 { return g.links.Backlog() }
 
 // Sync calls done once the view is as new as the catalog was at this call.
 func (g *Gateway) Sync(done func(error)) { g.cluster.Sync(done) }

@@ -43,13 +43,6 @@ func (o *out) start() {
 	}
 }
 
-// cancel ends an out only if none of its shards can have it.
-func (o *out) cancel() {
-	if o.isUnsent() {
-		o.timeOut()
-	}
-}
-
 func (o *out) answered(a *command.Answer) {
 	if a.Outcome.Status == command.Done {
 		o.stored = true

@@ -119,8 +119,8 @@ func (l *Links) isLate(s *stream) bool {
 
 func (l *Links) setAsideIfLate(s *stream) {
 	if l.isLate(s) && !s.window.isPrivate {
-		own := l.newWindow(max(min(s.flight.used.total(), s.window.size), leastWindow))
-		own.isPrivate = true
+		own := l.newWindow(s.window.node, max(min(s.flight.used.total(), s.window.size), leastWindow))
+		own.isPrivate, own.clearAt, own.isNodeBusy = true, s.window.clearAt, s.window.isNodeBusy
 		l.setWindow(s, own)
 	}
 }

@@ -236,7 +236,7 @@ func (l *Links) sendCalls(s *stream) {
 // Tick pings the streams that have calls, and looks for the leaders of silent ones.
 func (l *Links) Tick() {
 	for _, w := range l.windows {
-		w.tick()
+		w.tick(l.env.Now())
 	}
 	l.busy = slices.DeleteFunc(l.busy, func(s *stream) bool {
 		s.isBusy = len(s.calls) > 0

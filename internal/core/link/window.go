@@ -29,12 +29,15 @@ const (
 )
 
 type window struct {
+	node topology.NodeID
 	size int
 	used costs
 	held [Classes]*fairQueue
 	// wasFull is set if a call has been held back since resizedAt.
 	wasFull   bool
 	resizedAt time.Duration
+	// clearAt is the last tick at which it held no call back.
+	clearAt time.Duration
 	// isNodeBusy says that the node's turns explained the last delay.
 	isNodeBusy bool
 	// isPrivate is set on the window of a late stream.
@@ -52,15 +55,15 @@ func (c *costs) add(other costs, sign int) {
 	}
 }
 
-func (l *Links) newWindow(size int) *window {
-	w := &window{size: size, held: [Classes]*fairQueue{{}, {}, {}}}
+func (l *Links) newWindow(node topology.NodeID, size int) *window {
+	w := &window{node: node, size: size, clearAt: l.env.Now(), held: [Classes]*fairQueue{{}, {}, {}}}
 	l.windows = append(l.windows, w)
 	return w
 }
 
 func (l *Links) windowOf(node topology.NodeID) *window {
 	if l.nodeWindows[node] == nil {
-		l.nodeWindows[node] = l.newWindow(usualWindow)
+		l.nodeWindows[node] = l.newWindow(node, usualWindow)
 	}
 	return l.nodeWindows[node]
 }
@@ -154,31 +157,11 @@ func (w *window) resize(began, now, longestTurn time.Duration) {
 }
 
 // tick lets a size that is not being used lapse, since the next calls may be costlier ones.
-func (w *window) tick() {
+func (w *window) tick(now time.Duration) {
+	if !w.holdsCalls() {
+		w.clearAt = now
+	}
 	if w.size > usualWindow && !w.isInDemand() {
 		w.size -= w.size/128 + 1
 	}
-}
-
-// Holdup is the calls that a node holds back.
-type Holdup struct {
-	Calls [Classes]int
-	// ForProcessor is how many of them wait for a node that is short of processor time. The others wait for disks or networks.
-	ForProcessor int
-}
-
-// Total is the calls of all classes.
-func (h Holdup) Total() int { return (*costs)(&h.Calls).total() }
-
-// Holdup returns what is held back now.
-func (l *Links) Holdup() (h Holdup) {
-	for _, w := range l.windows {
-		for class, queue := range w.held {
-			h.Calls[class] += queue.size
-			if w.isNodeBusy {
-				h.ForProcessor += queue.size
-			}
-		}
-	}
-	return h
 }

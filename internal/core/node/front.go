@@ -25,6 +25,8 @@ type front struct {
 	leaders map[uint32]cluster.NodeID
 	// neighbour is drawn anew whenever a shard is silent, which is when a relay may be needed.
 	neighbour atomic.Uint64
+	// holdup is what the back has last been told.
+	holdup cluster.Holdup
 	mailbox
 }
 
@@ -40,6 +42,7 @@ func (f *front) tick() {
 	f.links.Tick()
 	f.gateway.Tick()
 	f.balancer.Tick(f.reportCensus)
+	f.reportHoldup()
 }
 
 func (f *front) leaderChanged(shard uint32, leader cluster.NodeID) {

@@ -96,6 +96,8 @@ type NodeStatus struct {
 	DiskFull bool   `json:"disk_full,omitempty"`
 	// Slow is why the node has given up its leaderships and clients, if it has.
 	Slow string `json:"slow,omitempty"`
+	// HeldBack says what work has been waiting at the node, and for which resource.
+	HeldBack string `json:"held_back,omitempty"`
 	// Supports is the highest cluster version that the node's program can follow, if it is up.
 	Supports uint32 `json:"supports,omitempty"`
 	// ListedAs is the ID of a silent node that shares its address with another. Shards list it by that.

@@ -787,6 +787,7 @@ components:
         zone: {type: string}
         state: {type: string}
         disk_full: {type: boolean}
+        held_back: {type: string, description: "What work has been waiting at the node, and for which resource."}
         slow: {type: string, description: Why the node has given up its leaderships and clients.}
         supports: {type: integer, description: The highest cluster version that the node can follow.}
     Shard:

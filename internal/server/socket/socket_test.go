@@ -239,3 +239,16 @@ func TestDataIsGivenBackOnlyOnceItIsNoLongerNeeded(t *testing.T) {
 		require.Eventually(t, func() bool { return givenBack.Load() == int64(len(want)) }, maxWait, time.Millisecond)
 	})
 }
+
+func TestAPausedConnectionShowsItsHangUpAndKeepsItsInput(t *testing.T) {
+	p := connect(t, true, false)
+	p.conn.Pause()
+	_, err := p.far.Write([]byte("an undo"))
+	require.NoError(t, err)
+	require.False(t, p.conn.HungUp())
+	require.NoError(t, p.far.Close())
+	require.Eventually(t, p.conn.HungUp, maxWait, time.Millisecond)
+	p.conn.Resume()
+	p.seen.awaitClosed(t)
+	require.Equal(t, "an undo", string(p.seen.bytes()))
+}

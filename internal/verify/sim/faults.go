@@ -71,6 +71,8 @@ var passingFaults = []mishap{
 	{"client trouble", (*simulation).troubleClients},
 }
 
+var loadFaults = []mishap{{"overload", (*simulation).overload}}
+
 // lastingFaults change the cluster for good.
 var lastingFaults = []mishap{
 	{"wiped disk", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.Disk.Wipe) }},
@@ -101,7 +103,7 @@ var lastingFaults = []mishap{
 // wreak is one round of faults. Each round draws from its own few kinds, so that
 // some rounds repeat one fault many times.
 func (s *simulation) wreak(t *world.Task) {
-	all := slices.Concat(passingFaults, lastingFaults, twinFaults, memberFaults)
+	all := slices.Concat(passingFaults, lastingFaults, twinFaults, memberFaults, loadFaults)
 	var kinds []mishap
 	for range 1 + s.Rand.IntN(8) {
 		kinds = append(kinds, world.Pick(s.World, all...))

@@ -69,6 +69,7 @@ type simulation struct {
 	copies    copies
 	bag       bag
 	abandoned abandoned
+	flood     flood
 	jobs      campaign
 	hot       hotTuples
 	schedules schedules
@@ -129,6 +130,7 @@ func (s *simulation) play(t *world.Task) {
 	s.require(t.Await(progressTime, func() bool { return s.busy == 0 }), "requests are stuck at the end", s.openCalls)
 	s.auditBag(t, operator)
 	s.auditAbandoned(t, operator)
+	s.auditFlood(t, operator)
 	s.auditCampaign(t, operator)
 	s.auditHotTuples(t, operator)
 	var bags admin.Bags

@@ -74,6 +74,7 @@ function ownAdvice() {
     name("Not answering", nodes.filter((node) => !node.up)),
     name("Nearly out of disk", nodes.filter((node) => node.disk_full)),
     name("Much slower than the other nodes", nodes.filter((node) => node.slow)),
+    name("Holding work back", nodes.filter((node) => node.held_back)),
   ].filter(Boolean);
 }
 

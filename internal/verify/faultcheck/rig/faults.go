@@ -36,6 +36,7 @@ var faults = map[string]fault{
 	"slow-node":        slowNode,
 	"starve":           starve,
 	"greedy-clients":   greedyClients,
+	"overload":         overload,
 	"cut-gateway":      cutGateway,
 	"cut-clients":      cutClients,
 	"drop-replies":     dropReplies,

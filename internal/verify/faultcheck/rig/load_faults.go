@@ -35,19 +35,23 @@ func starve(r *Rig, nodes []*Node) {
 
 // greedyClients repeats costly requests that change nothing, many at once, on every node. No leader may fall meanwhile.
 func greedyClients(r *Rig, nodes []*Node) {
+	r.withoutElections("greedy clients", nodes, func() { beGreedy(r, nodes) })
+}
+
+func (r *Rig) withoutElections(cause string, nodes []*Node, load func()) {
 	var addrs []string
 	for _, n := range nodes {
 		addrs = append(addrs, n.host.listen)
 	}
 	before, errBefore := localcluster.UnplannedElections(addrs)
-	beGreedy(r, nodes)
+	load()
 	after, errAfter := localcluster.UnplannedElections(addrs)
 	switch err := errors.Join(errBefore, errAfter); {
 	case r.ctx.Err() != nil:
 	case err != nil:
 		r.Violate(verdict.Checked, "cannot count elections: %v", err)
 	case after > before:
-		r.Violate(verdict.NoElection, "greedy clients caused %d elections", after-before)
+		r.Violate(verdict.NoElection, "%s caused %d elections", cause, after-before)
 	}
 }
 

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+// flood is the ledger of the requests that overload the cluster. The takes have time-outs, so they are given up
+// while they are held back, on their way, or done. outs are listed by their tuples' numbers.
+type flood struct {
+	client      *client
+	outs, takes []*call
+}
+
+func floodFields(kind, number any) []any { return []any{kind, number, 0.5, 0.5, 0.5, 0.5, 0.5} }
+
+func floodTuple(kind, number any) []byte { return encode(floodFields(kind, number)...) }
+
+// overload sends more requests at once than a gateway lets through, while the victim's turns are long.
+func (s *simulation) overload(t *world.Task, v *server) {
+	f := &s.flood
+	if slices.ContainsFunc(f.takes, (*call).open) {
+		return // Floods that pile up would fill a gateway's memory, and get other workloads refused.
+	}
+	if f.client == nil {
+		f.client = s.newClient()
+	}
+	for range threshold.Of(1200, 60) {
+		s.addToFlood()
+	}
+	for range 20 {
+		turn := s.Between(10*time.Millisecond, 80*time.Millisecond)
+		if life, n := v.Life(), v.node; life != nil {
+			life.Post(func() { n.NoteTurn(turn) })
+			s.After(turn, life.Freeze())
+		}
+		t.Sleep(turn+time.Millisecond, turn+2*time.Millisecond)
+	}
+}
+
+func (s *simulation) addToFlood() {
+	f := &s.flood
+	patience := func() time.Duration {
+		return s.Between(0, world.Pick(s.World, 5*time.Millisecond, 100*time.Millisecond, time.Second))
+	}
+	out := wire.Request{Op: wire.OpOut, Space: s.space, Tuples: floodTuple("flood", len(f.outs))}
+	take := wire.Request{Op: wire.OpIn, Space: s.space, Pattern: floodTuple("flood", tuple.Int)}
+	if s.Chance(0.05) {
+		take.Pattern = floodTuple(tuple.String, tuple.Int)
+	}
+	if s.Chance(0.05) {
+		take.Name = s.newName()
+	}
+	f.outs, f.takes = append(f.outs, f.client.start(out, forever)), append(f.takes, f.client.start(take, patience()))
+}
+
+// auditFlood checks that each stored tuple exists once, and that no request which timed out has changed anything.
+func (s *simulation) auditFlood(t *world.Task, c *client) {
+	f := &s.flood
+	if f.client == nil {
+		return
+	}
+	found := c.scan(t, floodFields("flood", tuple.Int)...)
+	for _, take := range f.takes {
+		switch errcode.Code(take.wait(t).Code) {
+		case "":
+			found = append(found, decodeAll(take.reply.Tuples)...)
+		case errcode.Timeout, errcode.Overloaded, errcode.DiskFull:
+			s.counts["takes given up in a flood"]++
+		default:
+			s.unexpected("a take in a flood", take.reply)
+		}
+	}
+	copies := make([]int, len(f.outs))
+	for _, values := range found {
+		copies[values[1].(int64)]++
+	}
+	for number, out := range f.outs {
+		code, wanted := out.wait(t).Code, 0
+		switch errcode.Code(code) {
+		case "":
+			wanted = 1
+		case errcode.DiskFull:
+		default:
+			s.unexpected("an out in a flood", out.reply)
+		}
+		s.require(copies[number] == wanted, "an overload has lost or doubled a tuple", func() string {
+			return fmt.Sprintf("number %d exists %d times after the answer %q", number, copies[number], code)
+		})
+	}
+}
