@@ -47,6 +47,7 @@ func beTheCrowd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	time.Sleep(calmTime + time.Second)
 	isGathering.Store(true)
 	err = serveAll(ctx, members, func(_ context.Context, m *member) error {
 		if m.client.Addr() == addrs[0] {

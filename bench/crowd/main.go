@@ -151,7 +151,7 @@ func report(name string, done *counter, served *bufio.Scanner, event func() erro
 		return err
 	}
 	after, _ := done.rateDuring(calm)
-	fmt.Printf("%d clients %s: all served in %.1f s; the others kept %.0f%% (%.0f/s before, %.0f meanwhile, %.0f after)\n",
-		*clients, name, took.Seconds(), 200*during/(before+after), before, during, after)
+	fmt.Printf("%d clients %s: all served in %.1f s; the others kept %.0f%% of their %.0f/s, and had %.0f%% afterwards\n",
+		*clients, name, took.Seconds(), 100*during/before, before, 100*after/before)
 	return nil
 }

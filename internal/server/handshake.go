@@ -20,6 +20,29 @@ const maxWaitingHandshakes = maxStrangers - 1024
 
 var errNoTurn = errors.New("the handshake got no turn in time")
 
+// handshakeQueues keep a crowd of new clients from holding up peers, health checks, or clients that have lost their node.
+// The last have requests and claims at stake, so they keep no pace.
+type handshakeQueues struct{ peers, web, returning, newcomers *handshakeQueue }
+
+func newHandshakeQueues(cores func() float64) handshakeQueues {
+	paced := func() *handshakeQueue { return newHandshakeQueue(newHandshakePace(cores, processorTime).wait) }
+	return handshakeQueues{peers: newHandshakeQueue(unpaced), web: paced(), returning: newHandshakeQueue(unpaced), newcomers: paced()}
+}
+
+func (qs *handshakeQueues) queueFor(hello *tls.ClientHelloInfo) *handshakeQueue {
+	const preSharedKey = 41 // the extension with which TLS 1.3 resumes a session
+	switch {
+	case slices.Contains(hello.SupportedProtos, auth.PeerProtocol):
+		return qs.peers
+	case len(hello.SupportedProtos) > 0:
+		return qs.web
+	case slices.Contains(hello.Extensions, preSharedKey):
+		return qs.returning
+	default:
+		return qs.newcomers
+	}
+}
+
 // handshakeQueue has TLS handshakes take turns, so that a crowd of them leaves the cores to the loop.
 type handshakeQueue struct {
 	waiting atomic.Int32
@@ -53,11 +76,9 @@ func (ln *listener) handshake(v *visitor) (*tls.ConnectionState, error) {
 	endTurn := func() {}
 	defer func() { endTurn() }()
 	secure := v.Secure(tls.Server, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-		config, queue := ln.credentials.Load().ForClients, ln.clientHandshakes
-		if slices.Contains(hello.SupportedProtos, auth.PeerProtocol) {
-			config, queue = ln.credentials.Load().ForPeers, ln.peerHandshakes
-		} else if len(hello.SupportedProtos) > 0 {
-			queue = ln.webHandshakes
+		config, queue := ln.credentials.Load().ForClients, ln.handshakes.queueFor(hello)
+		if queue == ln.handshakes.peers {
+			config = ln.credentials.Load().ForPeers
 		}
 		if endTurn, err = queue.await(ln.ctx, v.Abandoned); err != nil {
 			v.Close() // An alert would call it an internal error.

@@ -12,7 +12,7 @@ import (
 const (
 	// Even a node with no time to spare begins handshakesPerCore TLS handshakes a second for each of its cores.
 	handshakesPerCore = 140
-	// It may save up savedSeconds of those, so that the clients of a lost node wait only if they are a crowd.
+	// It may save up savedSeconds of those, so that only a crowd waits.
 	savedSeconds = 3
 	// It begins handshakesPerSpareCore more for each core by which it uses less than usableShare of them.
 	handshakesPerSpareCore, usableShare = 1000, 0.75

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"crypto/tls"
+	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/protocol/connfile"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/server/auth"
 )
 
 const testCores = 4
@@ -60,4 +65,31 @@ func TestAnEndlessCrowdIsTurnedAwayInTime(t *testing.T) {
 	greeted, took := greetCrowd(t, 2*maxStrangers, testCores, func() bool { return false })
 	require.Less(t, greeted, maxStrangers)
 	require.Less(t, took, limits.HandshakeTime+time.Second)
+}
+
+func TestAClientThatReturnsDoesNotQueueWithNewcomers(t *testing.T) {
+	folder := auth.Folder(t.TempDir())
+	require.NoError(t, folder.Create(nil, nil, time.Hour))
+	node, err := auth.LoadNode(folder.Path(auth.NodeFile))
+	require.NoError(t, err)
+	queues := newHandshakeQueues(func() float64 { return testCores })
+	client := &tls.Config{RootCAs: node.ToPeers.RootCAs, ServerName: connfile.ServerName, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
+	connect := func(config *tls.Config) (queue *handshakeQueue) {
+		near, far := net.Pipe()
+		server := tls.Server(far, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			queue = queues.queueFor(hello)
+			return node.ForClients, nil
+		}})
+		go func() {
+			_ = server.Handshake() // The client's side reports a failure.
+			_ = server.Close()
+		}()
+		_, err := io.ReadAll(tls.Client(near, config))
+		require.NoError(t, err)
+		return queue
+	}
+	require.Same(t, queues.newcomers, connect(client))
+	require.Same(t, queues.returning, connect(client))
+	client.NextProtos = []string{"http/1.1"}
+	require.Same(t, queues.web, connect(client))
 }
