@@ -11,10 +11,8 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/core/cluster/folder"
-	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
-	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
 // placed founds a cluster of one shard whose folders know their place, and counts once.
@@ -415,17 +413,6 @@ func TestAMovedNodeStaysOutOfARehearsalThatCallsIt(t *testing.T) {
 	}
 }
 
-// olderProgram knows none of the kinds of message that come without a stamp.
-type olderProgram struct{ *cluster.Cluster }
-
-func (p olderProgram) Receive(from string, msg []byte) {
-	if msg[0] < wire.Version2 {
-		msg = slices.Clone(msg)
-		msg[1] = 255
-	}
-	p.Cluster.Receive(from, msg)
-}
-
 func TestCopiesBesideOriginalsOfAnOlderReleaseBecomeABranch(t *testing.T) {
 	for name, early := range map[string]int{"all beside the original": 3, "the last once the original has stopped": 2} {
 		t.Run(name, func(t *testing.T) { rehearseUpgrade(t, early) })
@@ -434,23 +421,13 @@ func TestCopiesBesideOriginalsOfAnOlderReleaseBecomeABranch(t *testing.T) {
 
 // rehearseUpgrade starts this many of three copies while their originals run.
 func rehearseUpgrade(t *testing.T, early int) {
-	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version2, PlaceOf: func(string) string { return "the first disk" }})
+	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.OldestVersion, PlaceOf: func(string) string { return "the first disk" }})
 	originals := slices.Clone(r.nodes)
 	r.count(0)
 	r.Run(2 * time.Second)
 	r.kill(originals...)
 	copies := r.copies(false, originals...)
-	for _, n := range originals {
-		open := n.Open
-		n.Open = func(e env.Env) (world.Process, error) {
-			p, err := open(e)
-			if n.config.Supports == wire.Version2 {
-				p = olderProgram{n.Cluster}
-			}
-			return p, err
-		}
-		n.Start()
-	}
+	r.start(originals...)
 	r.whole(10 * time.Second)
 	for _, n := range copies {
 		n.config.Supports = wire.LatestVersion

@@ -22,8 +22,7 @@ func catalogIsLost(state *catalog.State, members []surveyed) bool {
 		if m.condition == nil {
 			continue
 		}
-		// An older program does not tell of its replica.
-		if m.Supports < wire.Version3 || slices.ContainsFunc(m.LedGroups, func(g ledGroup) bool { return g.Group == state.OwnGroup() }) {
+		if slices.ContainsFunc(m.LedGroups, func(g ledGroup) bool { return g.Group == state.OwnGroup() }) {
 			return false
 		}
 		if m.CatalogVoters > 0 {

@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -296,7 +295,7 @@ type surveyed struct {
 func (m surveyed) describe(copying bool) admin.NodeStatus {
 	node := admin.NodeStatus{ID: catalog.MemberName(m.Member.ID), Addr: m.Addr, Zone: m.Zone, Up: m.condition != nil, State: "active"}
 	if node.Up {
-		node.PID, node.DiskFull, node.Supports = m.PID, m.DiskFull || m.Unstored > 0, wire.OrVersion1(m.Supports)
+		node.PID, node.DiskFull, node.Supports = m.PID, m.DiskFull || m.Unstored > 0, m.Supports
 		node.Slow, node.HeldBack = m.Sickness, m.HeldBack
 	}
 	switch {

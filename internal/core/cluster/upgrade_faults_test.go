@@ -40,15 +40,3 @@ func TestNodesThatLosePowerAsTheVersionRisesHearEachOtherAgain(t *testing.T) {
 		})
 	}
 }
-
-func TestACopyThatLooksForAnOldOriginalIsNoStranger(t *testing.T) {
-	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version2, PlaceOf: func(string) string { return "the first disk" }})
-	original := r.nodes[1]
-	twin := r.add(func(c *cluster.Config) { c.PlaceOf = func(string) string { return "another disk" } })
-	twin.PowerOff()
-	twin.Disk.Restore(original.Disk.Backup())
-	twin.Start()
-	r.Run(2 * time.Second)
-	twin.Kill()
-	require.Empty(t, r.whole(5*time.Second).Advice)
-}

@@ -51,7 +51,7 @@ func (r *replica) landmarks(upTo uint64) []landmark {
 	return marks[max(len(marks)-mostLandmarks, 0):]
 }
 
-// lineage is the body of a msgAsk: the sender's term, its commit index and its landmarks. Earlier releases ignore it.
+// lineage is the body of a msgAsk: the sender's term, its commit index and its landmarks.
 func (r *replica) lineage() []byte {
 	b := binary.AppendUvarint(binary.AppendUvarint(nil, r.state.Term), r.state.Commit)
 	for _, m := range r.landmarks(r.state.Commit) {

@@ -14,8 +14,6 @@ import (
 //
 // The next change ends the joint membership, and no other is made before it. After a Swap it removes either
 // of the two, so the old voter keeps its copy until its successor has proved itself.
-//
-// Programs of cluster version 2 misread these entries, so the caller must know that no member runs one.
 
 // Joint reports whether a majority must be one of the old voters and one of the new.
 func (m Membership) Joint() bool {

@@ -45,9 +45,9 @@ const (
 	msgPong
 	// msgStarts belongs to no group either. It goes before a message that brings starts; see starts.go.
 	msgStarts
-	// msgGoal has the leader's commit index; see goal.go. Earlier releases ignore it.
+	// msgGoal has the leader's commit index; see goal.go.
 	msgGoal
-	// msgLostAnswer follows a lost replica's empty msgAnswer, with its last entry; see lost_voter.go. Earlier releases ignore it.
+	// msgLostAnswer follows a lost replica's empty msgAnswer, with its last entry; see lost_voter.go.
 	msgLostAnswer
 )
 

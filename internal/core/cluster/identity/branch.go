@@ -40,7 +40,7 @@ func (g *Gate) receiveBranching(addr string, e envelope.Header, body []byte) boo
 	case e.Kind == envelope.Testimony:
 		envelope.Decode(g.log, body, func(m *testimony) { g.onTestimony(addr, e, m) })
 	case g.settler != nil:
-		g.settler.noteCaller(addr, e)
+		g.settler.noteCaller(addr)
 	default:
 		if e.Kind != envelope.Hello && e.Branch != 0 && e.Branch != g.me.BranchID() && (g.mayFollow(addr) || g.listsAt(e.From, addr)) {
 			g.askForBranch(addr)

@@ -87,9 +87,7 @@ func (g *Gate) Admit(addr string, msg []byte) (e envelope.Header, body []byte, a
 		g.noteStranger(addr, "it speaks another version of the protocol between nodes")
 	case g.receiveBranching(addr, e, body):
 	case e.Branch != 0 && g.me.Cluster != 0 && e.Branch != g.me.BranchID():
-		if !g.isProvocation(e, body) {
-			g.noteStranger(addr, "it belongs to another cluster, or to a copy of this one")
-		}
+		g.noteStranger(addr, "it belongs to another cluster, or to a copy of this one")
 		if e.Kind != envelope.Stranger {
 			g.env.Send(addr, env.Fast, g.Seal(envelope.Stranger, 0, 0)[envelope.StampBytes:])
 		}

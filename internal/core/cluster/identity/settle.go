@@ -9,9 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/folder"
-	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -22,8 +20,6 @@ const (
 	testimonyLife = time.Second
 	// copiesGather is how long a copy waits for others that were started with it.
 	copiesGather = 500 * time.Millisecond
-	// olderProgramPatience is how long a member may ignore inquiries before it is taken to run an earlier release.
-	olderProgramPatience = 1500 * time.Millisecond
 	// rejoinPatience is how long a node looks for its own branch before it gives its data up for another.
 	rejoinPatience = 3 * time.Second
 )
@@ -58,9 +54,7 @@ type heardCopy struct {
 
 type witness struct {
 	holds bool
-	// answers is set once it has answered an inquiry, which an earlier release never does. Until then, any message counts.
-	answers           bool
-	firstHeard, heard time.Duration
+	heard time.Duration
 }
 
 func newSettler(g *Gate, state *catalog.State) *settler {
@@ -74,16 +68,7 @@ func (s *settler) recent(at time.Duration) bool { return s.g.node.Awake()-at < t
 
 func (s *settler) originalRuns() bool { return s.originalAt != 0 && s.recent(s.originalAt) }
 
-func (s *settler) noteCaller(addr string, e envelope.Header) {
-	s.leads[addr] = s.g.node.Awake()
-	if e.From == s.g.me.ID && e.Branch == s.g.me.BranchID() && e.Kind == envelope.Stranger && addr != s.g.me.Addr {
-		s.originalAt, s.metOriginal = max(s.g.node.Awake(), 1), true // See provokeOriginal.
-		return
-	}
-	if w := s.witnesses[e.From]; !w.answers && e.Branch == s.g.me.BranchID() && e.Kind != envelope.Hello {
-		s.witnesses[e.From] = witness{holds: s.state.Holding(uint64(e.From)) > 0, firstHeard: cmp.Or(w.firstHeard, s.g.node.Awake()), heard: s.g.node.Awake()}
-	}
-}
+func (s *settler) noteCaller(addr string) { s.leads[addr] = s.g.node.Awake() }
 
 func (s *settler) hearCopy(addr string, id NodeID, m *inquiry) {
 	s.copies[id] = heardCopy{*m, id, addr, s.g.node.Awake()}
@@ -95,7 +80,7 @@ func (s *settler) hearWitness(addr string, id NodeID, m *testimony) {
 		s.hearOtherBranch(addr, m)
 		return
 	}
-	s.witnesses[id] = witness{holds: m.Holds, answers: true, heard: s.g.node.Awake()}
+	s.witnesses[id] = witness{holds: m.Holds, heard: s.g.node.Awake()}
 	if m.OriginalRuns {
 		s.originalAt, s.metOriginal = max(s.g.node.Awake(), 1), s.metOriginal || id == s.g.me.ID
 	}
@@ -147,7 +132,6 @@ func (s *settler) tick() {
 	if g.node.Awake() >= s.nextInquiry {
 		s.nextInquiry = g.node.Awake() + inquiryGap
 		s.inquire()
-		s.provokeOriginal()
 	}
 	if b := s.newBranch(); b != nil {
 		s.decide(b)
@@ -208,21 +192,6 @@ func (s *settler) inquire() {
 	}
 }
 
-// provokeOriginal finds out whether the original runs an earlier release. That ignores
-// inquiries, and all else from its own ID, but tells a node of another cluster who it is.
-func (s *settler) provokeOriginal() {
-	g := s.g
-	member := s.state.Member(uint64(g.me.ID))
-	if g.me.Marked < wire.Version3 && len(s.witnesses) > 0 && member != nil && member.Addr != g.me.Addr {
-		g.env.Send(member.Addr, env.Fast, envelope.Header{Kind: envelope.Pull, Branch: g.me.Copy.Nonce, From: g.me.ID}.AppendTo(nil)[envelope.StampBytes:])
-	}
-}
-
-// isProvocation reports whether a message with another cluster's ID is from provokeOriginal, and so from no stranger.
-func (g *Gate) isProvocation(e envelope.Header, body []byte) bool {
-	return e.Kind == envelope.Pull && e.From == g.me.ID && len(body) == 0
-}
-
 // newBranch returns one if this node is to found it now. On an
 // operator's word, most of the voters of each group stand for all.
 func (s *settler) newBranch() *folder.Branch {
@@ -268,9 +237,8 @@ func (s *settler) needsMissingNodes() bool {
 // counts reports whether a witness shows that the branch goes on without this copy's original. For that it must
 // have outlasted the original, or a cluster that is being stopped would seem to have lost just that node.
 func (s *settler) counts(w witness) bool {
-	runsOlderProgram := s.g.me.Marked < wire.Version3 && w.heard-w.firstHeard > olderProgramPatience
 	outlasted := s.originalAt == 0 || w.heard-s.originalAt >= testimonyLife
-	return s.recent(w.heard) && outlasted && (w.answers || runsOlderProgram)
+	return s.recent(w.heard) && outlasted
 }
 
 // sponsors returns the nodes whose word counts, are no copies, and have no copy that is waiting with this one.
@@ -338,9 +306,6 @@ func (s *settler) wouldStay() bool {
 
 func (s *settler) decide(b *folder.Branch) {
 	me := *s.g.me
-	if b != me.Branch {
-		me.Marked = max(me.Marked, wire.Version3) // An older program would take the folder back to the first branch.
-	}
 	me.Branch, me.Copy = b, nil
 	s.decided = &me
 	s.save()
@@ -361,7 +326,7 @@ func (s *settler) save() {
 		if me.Branch != g.me.Branch {
 			g.log.Info("the nodes have all moved or been copied, and from now on ignore the folders that were left behind", "branch", catalog.ClusterName(me.BranchID()))
 		}
-		g.me.Branch, g.me.Copy, g.me.Marked, g.settler = me.Branch, nil, max(g.me.Marked, me.Marked), nil
+		g.me.Branch, g.me.Copy, g.settler = me.Branch, nil, nil
 		g.findPeers(s)
 	})
 }
