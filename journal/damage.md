@@ -64,11 +64,7 @@ The first case of 242 passes, and so do 12 seeds of the simulation's "the only s
 **Cost.** None until a replica lags by half of the log's bound, which is 1 GiB by default. With one node down, `--log-size 8MiB` and 76 MiB stored, 400 MB of tuples that were put and taken
 made a node write 1,669 MiB in place of 471, and took 29.9 s in place of 23.7. That is one run each, on a busy machine.
 
-**What stays open.** The shard still stops, with no wrong answer, if there is no snapshot from which the log goes on:
-
-- The disk has no room for one. Only refusing writes could help there, and that would break the promise that a majority serves.
-- The stored data is over four times the log's bound, which the limit of 2 million entries can cause. Keeping up would mean rewriting the store without pause.
-- The writes have used the other half of the log before the snapshot is whole. That ends with the next one.
+**What stays open** has [its own file](open/242-no-room-for-a-kept-snapshot.md).
 
 ## Still weak
 

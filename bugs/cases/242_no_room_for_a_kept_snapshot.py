@@ -1,7 +1,8 @@
 """One node is down while the others write more than the log that they keep for it. Their disks are too
 small to keep a snapshot for it either. Both of their stores are then lost, and all three
 logs are sound. Right: "While a shard's logs are sound, one undamaged store is enough to repair all
-its other replicas" (docs/guarantees.md). CONTROL=1 has larger disks."""
+its other replicas" (docs/guarantees.md). CONTROL=1 has larger disks. LATE=1 stores
+the tuples after the node has gone; see journal/open/242-no-room-for-a-kept-snapshot.md."""
 
 import os
 import shutil
@@ -20,6 +21,8 @@ for disk in disks.values():
 
 with Cluster("--log-size", "4MiB", shards=1, dirs=disks) as c:
     c.http().must("out", tuple=["kept", 1])
+    if os.environ.get("LATE"):
+        c.kill(2, signal.SIGTERM)
     for _n in range(200):
         c.http().must("out", tuple=["stored", os.urandom(250000).hex()])
     time.sleep(1)

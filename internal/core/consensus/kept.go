@@ -20,11 +20,7 @@ import (
 // again whenever the log after that one has grown as long. A stateless leader sends this kept snapshot in
 // place of the entries that it has released. Nothing waits for any of this, and the log's bounds do not change.
 
-const (
-	keptSuffix, keptDraftName = ".snapshot", "snapshot.tmp"
-	// mostKeptPerLogByte bounds what is written for the log that it replaces.
-	mostKeptPerLogByte = 8
-)
+const keptSuffix, keptDraftName = ".snapshot", "snapshot.tmp"
 
 type keptSnapshots struct {
 	byGroup map[uint32]keptSnapshot
@@ -34,6 +30,9 @@ type keptSnapshots struct {
 	removing bool
 	// failedAt is the log's last segment at the last failure.
 	failedAt uint32
+	// toMeasure are the groups that compete for room, and groupBytes what they took in the store when last measured.
+	toMeasure  []uint32
+	groupBytes map[uint32]int64
 }
 
 type keptSnapshot struct {
@@ -104,21 +103,15 @@ func (h *Host) keptBytes() (bytes int64) {
 	return bytes
 }
 
-// hasRoomToKeep reports whether snapshots of this size stay within their share of the disk.
-func (h *Host) hasRoomToKeep(bytes int64) bool {
-	t := &h.retention
-	return !h.engine.ShortOfRoom() && (!t.freeKnown || bytes <= (t.freeBytes+h.keptBytes())/retainedShare)
-}
-
 // renewKept starts the next snapshot that is due, given the bytes of log that may be kept.
 func (h *Host) renewKept(logBound int64) {
-	k, saved := &h.kept, h.retention.savedBytes
+	k := &h.kept
 	stale := h.log.FirstWithin(logBound / 2)
-	if k.draft != nil || k.removing || stale <= k.failedAt || saved/mostKeptPerLogByte > logBound/2 || !h.hasRoomToKeep(saved) {
+	if k.draft != nil || k.removing || stale <= k.failedAt {
 		return
 	}
 	var due *replica
-	for _, r := range h.inOrder() {
+	for _, r := range h.affordable(logBound) {
 		covered := max(r.allHave, k.byGroup[r.group].Applied)
 		segment, ok := r.log.segmentAfter(covered)
 		if covered < r.log.base.index {

@@ -71,6 +71,34 @@ func TestASoundStoreBehindTheKeptLogRepairsTheOthers(t *testing.T) {
 	}
 }
 
+func TestAShardKeepsItsSnapshotAlthoughTheWholeStoreWouldNotFit(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 2, repairing())
+	lagging, others := w.nodes[2], w.nodes[:2]
+	for _, n := range w.nodes {
+		w.fillStore(n, 20<<20)
+		n.freeBytes.Store(4 << 20)
+	}
+	w.write(0, 1, 10)
+	w.write(1, 1, 10)
+	w.checkpoint()
+	missed := lagging.host.replicas[1].log.lastIndex() + 1
+	lagging.kill()
+	for range 4 {
+		w.write(1, 1000, 700)
+		w.checkpoint()
+		w.run(2 * time.Second)
+	}
+	for _, n := range others {
+		require.Greater(t, n.host.replicas[1].log.base.index, missed)
+		n.restartWithoutStore()
+	}
+	lagging.start()
+	w.until("the repair", 30*time.Second, w.settled)
+	for _, n := range w.nodes {
+		require.Equal(t, 4001, n.machines[1].count)
+	}
+}
+
 func TestAKeptSnapshotGoesOnceNobodyLags(t *testing.T) {
 	w, lagging, others := outrunTheLog(t)
 	require.True(t, others[0].keepsSnapshot() && others[1].keepsSnapshot())

@@ -62,6 +62,7 @@ func (h *Host) measureDisk() {
 	}
 	t.measuring = true
 	disk, dir := h.env.Disk(), h.config.Dir
+	groups, groupBytes := h.kept.toMeasure, map[uint32]int64{}
 	var (
 		free  uint64
 		known bool
@@ -70,7 +71,13 @@ func (h *Host) measureDisk() {
 	h.env.Go(func() {
 		usage, err := disk.GetDiskUsage(dir)
 		free, known, saved = usage.AvailBytes, err == nil, h.engine.SavedBytes()
-	}, func() { t.freeBytes, t.freeKnown, t.savedBytes, t.measuring = int64(free), known, saved, false })
+		for _, group := range groups {
+			groupBytes[group] = h.engine.GroupBytes(group)
+		}
+	}, func() {
+		t.freeBytes, t.freeKnown, t.savedBytes, t.measuring = int64(free), known, saved, false
+		h.kept.groupBytes = groupBytes
+	})
 }
 
 // releaseLog gives up the segments that neither a restart nor, within bounds, a

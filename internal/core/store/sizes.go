@@ -21,3 +21,13 @@ func (e *Engine) MeasureSpaces(done func(bytes map[uint64]uint64)) {
 		}
 	}, func() { done(bytes) })
 }
+
+// GroupBytes estimates what one group's checkpoint takes. It may read the disk, so it is called off the loop.
+func (e *Engine) GroupBytes(group uint32) (bytes int64) {
+	for _, k := range spaceKinds {
+		prefix := groupKey(k, group)
+		size, _ := e.disk.db.EstimateDiskUsage(prefix, prefixEnd(prefix)) // a table that cannot be read counts as empty
+		bytes += int64(size)
+	}
+	return bytes
+}
