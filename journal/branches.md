@@ -25,10 +25,12 @@ These are all the ways in which a folder gets elsewhere, and what a node can see
 | The same, with the former address and memory folder, and no mirror that says it is older | That the original cannot run beside it | A copy in place |
 | A block clone or a shared disk, on another machine at another address | A new boot and address | A possible copy |
 | A folder of 0.1 or 0.2 at another address, copied or not | No record | A possible copy, and a known one once its original answers |
-| A block clone or snapshot, or a folder of 0.1 or 0.2, at the same address | Nothing, or a reboot | Itself, or an old disk, which starts and vouching handle |
+| A block clone on a machine with other network cards | A new boot and card | A possible copy |
+| A folder of 0.1 or 0.2 at the same address | No record | A possible copy, for 5 s |
+| A block clone or snapshot, with the same address and cards | Nothing, or a reboot | Itself, or an old disk, which starts and vouching handle |
 | `shardline restore` | | Another cluster |
 
-What a copy then does depends only on who answers. A node of 0.2 answers by any message.
+What a copy then does depends only on who answers.
 
 | Who answers | A known copy | A possible copy, or one in place |
 |---|---|---|
@@ -40,7 +42,7 @@ What a copy then does depends only on who answers. A node of 0.2 answers by any 
 
 ## Clones at the same addresses
 
-These, and copies of folders of 0.2 there, found no branch. That is what is open of bug 93. One part of it cannot be fixed, and the rest can, at a cost.
+These found no branch unless their network cards are new. That is what is open of [bug 93](open/93-clones.md). One part of it cannot be fixed, and the rest can, at a cost.
 
 ### What no node can decide
 
@@ -110,11 +112,10 @@ Nothing on a request's path. `identity` has the keys `branch`, `copy`, `place` a
 
 ## What is still not told apart
 
-- Block-level clones that keep their addresses. See [above](#clones-at-the-same-addresses).
+- Block-level clones that keep their addresses and network cards. See [above](#clones-at-the-same-addresses).
 - Block-level clones of most of a group's nodes, started while their originals are silent and an uncopied node answers. Under Slurm that is an ordinary requeue.
 - An original's gateway, or its lone moved folder, while the original is silent and a branch answers at the original's addresses. That is also a whole move. It joins the branch, and keeps any data in `other-branch-*`.
 - Stale copies of most folders, put in place after a reboot. That is also a move to new disks. They count as old disks, and take what the other nodes have.
-- Copies of an earlier release's folders, started one by one while each one's own original is down and another node of that release answers. That is also an upgrade with a move.
-- Folders that `serve` of 0.2 last ran, copied and started at the same addresses. They have no record of their place, and are like those clones. Nor can a rehearsal that 0.2 itself ran be known afterwards, except under `dev`.
+- Folders that `serve` of 0.2 last ran, copied and started at the same addresses, if one of them is missing or over 5 s late. They are then like those clones. Nor can a rehearsal that 0.2 itself ran be known afterwards, except under `dev`.
 - A copy of a `dev` folder of 0.2 at the same port, if nodes outside it hold replicas. That is also a plain upgrade.
 - A copy of such a `dev` folder of any release, once its original has been renamed or is out of sight. That is how a move is asked for.

@@ -1,7 +1,7 @@
-"""What no node can tell from old disks; see journal/branches.md. An upgrade is tried on copies of
-an earlier release's folders, at the same addresses, while the original is stopped. At the
-original's first start after that, one used copy runs in place of its third node. Right: the
-original keeps exactly its own tuples (P1, P5, P103). CONTROL=1 begins with this release."""
+"""What no node can tell from old disks; see journal/open/93-clones.md. A rehearsal runs on block-level
+clones of a stopped cluster, on its own machines and at its addresses. At the original's first start
+after that, one used clone runs in place of its third disk. Right: the original keeps exactly its own
+tuples (P1, P5, P103). CONTROL=1 starts the third disk."""
 
 import os
 import shutil
@@ -9,40 +9,44 @@ import time
 
 from harness.cluster import Cluster, verdict
 from harness.rehearsal import census, rehearse, write
-from harness.release import released_program
 
 RIGHT = {"job": 100, "rehearsed": 0}
-ORIGINAL, COPY = (0, 1, 2), (3, 4, 5)
+NODES = range(3)
 
 
-def one_round():
-    bins = {} if os.environ.get("CONTROL") else dict.fromkeys(ORIGINAL, released_program())
-    with Cluster(shards=8, bins=bins) as c:
-
-        def start(nodes):
-            for i in nodes:
-                c.start(i)
-            return c.ready(6)
-
-        def stop(nodes):
-            for i in nodes:
-                c.kill(i)
-
-        write(c.http(), "job", 100)
-        stop(ORIGINAL)
-        c.bins.clear()
-        for i in ORIGINAL:
-            shutil.copytree(c.folder(i), c.folder(i + 3))
-        for _ in range(3):
-            start(COPY)
-            rehearse(c.http())
-            stop(COPY)
-        start((0, 1, 5))
-        time.sleep(2)
-        stop((0, 1, 5))
-        start(ORIGINAL)
-        return census(c.http(), RIGHT)
+def power_off(c):
+    for i in NODES:
+        c.kill(i)
+        shutil.rmtree(c.dir / f"mem{i}")
 
 
-found = one_round()
+def boot(c):
+    for i in NODES:
+        c.start(i)
+    c.ready(10)
+
+
+def attach_original(c, i):
+    """Swap the contents and keep the folder's inode, as a block-level clone does."""
+    for entry in (c.folder(i) / "data").iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    shutil.copytree(c.dir / f"original{i}", c.folder(i), dirs_exist_ok=True)
+
+
+with Cluster(shards=8) as c:
+    write(c.http(), "job", 100)
+    power_off(c)
+    for i in NODES:
+        shutil.copytree(c.folder(i), c.dir / f"original{i}")
+    boot(c)
+    rehearse(c.http())
+    power_off(c)
+    for i in NODES if os.environ.get("CONTROL") else (0, 1):
+        attach_original(c, i)
+    boot(c)
+    time.sleep(2)
+    power_off(c)
+    attach_original(c, 2)
+    boot(c)
+    found = census(c.http(), RIGHT)
 verdict(found == RIGHT, f"the original, alone again, holds {found}; its own clients left {RIGHT}")

@@ -1,7 +1,37 @@
 # 93. Clones at the same addresses
 
-Block-level clones of a cluster, used at its addresses, cannot know that they are copies. [Branches](../branches.md#clones-at-the-same-addresses) proves that no node can protect an original
-that has committed nothing since, and tells of eras, the first attempt. This is the second. It protects most originals that have, and is in the product.
+A block-level clone that keeps its node's address and network cards cannot know that it is a copy. If a rehearsal has used it and it then meets its original, it can overwrite that.
+
+**What to avoid.** Never start a used clone of a disk beside its original. Rehearse on a backup.
+
+## Why no fix exists
+
+Take one group, a shard or the catalog, on disks A, B and C. Copy all three at one moment. Two stories follow, with the same machines, addresses, requests and random numbers.
+
+1. A's node stays down, and B and C confirm writes. Then B's disk goes back to its copy, and all three start. One disk has gone back, so the promises hold: A and B must catch up with C, which alone has the writes.
+2. A rehearsal confirms the same writes on the copies of B and C. Then the untouched A and B start beside the copy of C. They must not catch up with it.
+
+Every byte on the three disks that meet is the same in both, and so is all that their machines can show. Only the operator knows which writes were real. A program that asked would stop for every single old disk beside a lagging node.
+
+The argument needs the original to have committed nothing in that group since the copying, and the clone's machine to look like the original's. [Branches](../branches.md#clones-at-the-same-addresses) tells of eras, the first attempt at the rest.
+
+## The ways that are closed
+
+| Way | What closes it | Test in `cluster` |
+|---|---|---|
+| The original has confirmed writes since | Landmarks, below | `TestAUsedCloneAtTheSameAddress…` |
+| The clones ran on other machines, in a closed network with the same addresses | A folder records one network card, and other cards after a reboot make it a possible copy. All of them together found a branch. | `TestAnIdleOriginalKeepsItsHistory…` |
+| An upgrade was tried on copies of folders of 0.1 or 0.2, or on clones of 0.3's | Folders without a record found a branch if they start together (`identity/unrecorded.go`). | The same |
+| Such a copy of a `dev` folder took over the running nodes that had joined the original | This release refuses to start beside them. | `upgrade.TestAnOldReleaseIsUpgraded…` |
+| A gateway took the clone's catalog and passed on its `space empty` (found as 441), or the gateway was the clone | A node keeps the copy that it started with to itself, until its replicas have their answers or the catalog's leader has that version. | `TestAGatewayNeitherTakes…` |
+| The rehearsal or the original accepted a loss | A [recovery](../recover.md) starts a branch. | `TestARehearsedRecoveryCosts…` |
+| An operator vouched for the nodes while the clone ran | `node vouch` is refused while a node has proof of a fork. | `TestAUsedCloneAtTheSameAddress…` |
+
+**Which cards count.** I first counted every interface. A container gets new ones at each start, so every power cut would have been a move of the whole cluster. The simulation, with new cards at every reboot, then failed to mend in 7 of 200 seeds, with no wrong answer.
+Three were a bug of moves: a chair that rebooted just after founding a branch did not tell its founders. That is fixed. The other four are what a whole move costs: two disks from before it, a node that had never finished joining, and a running copy of one node.
+So only cards with a device count, which an ordinary reboot keeps.
+
+**Why old folders wait only 5 s.** An upgrade must go on beside a dead node. A branch of the other two could never admit it later, since it may as well be the original's.
 
 ## Landmarks
 
@@ -13,7 +43,7 @@ Neither side gives way, so shards wait as for a dead node, and `status` says why
 |---|---|
 | They missed an original that kept running | Nothing has to be logged. The clones' first election is at an index where the original has an entry of its old term. |
 | They shut out sound nodes after an accepted loss | That skips terms, and nothing is compared across a skip. A node that only remembers a lost time has no committed entry to differ in. |
-| Nothing ended a false alarm | Shunning lasts 5 s past the last ask, so `node vouch` ends it. |
+| Nothing ended a false alarm | Shunning lasts 5 s past the last ask, so stopping the other node ends it. |
 
 Two of the bug's four cases pass with it: an original that was restarted, and one that kept running. So do variants in which the original wrote to one shard of four, or the clone started beside two running nodes.
 Those two then stop serving until the third has its own disk, since the clone's later starts supersede theirs.
@@ -26,24 +56,26 @@ Those two then stop serving until the third has its own disk, since the clone's 
 
 ## What stays open
 
+All of these need clones that look like their originals, or a rehearsal that founded no branch because it left a node out. The argument above covers only the first row.
+
 | The original is not protected if | Why |
 |---|---|
-| It has committed nothing since | Proved. That an entry is committed reaches the disk only with the next write or checkpoint, so one write just before a power cut may not show either. |
-| A node that shares no written shard with the clone hears it, such as a gateway | That node has no proof. It takes the clone's newer catalog and passes it on, so a space that the rehearsal emptied is emptied. A rehearsal that emptied it twice did so in 5 of 5 runs, and without a gateway in 7 of 42 rounds in which the clone was up first (found as 441): nothing orders the clone's catalog behind the request that shows it up. One that emptied it once did not in 3 runs, which I did not trace. |
-| The rehearsal accepted a loss, or an operator vouches for every node while the clone runs | That is the operator's word, and nothing says that it was given in a rehearsal. |
-| The original accepted a loss in its last 64 terms, or the two histories' landmarks do not overlap | Nothing is compared. |
-| The nodes run 0.2, or no shard has a second replica | Nobody compares. |
+| It has committed nothing since in any group that the clone holds | Proved. That an entry is committed reaches the disk only with the next write or checkpoint, so one write just before a power cut may not show either. |
+| In one of those groups it has committed nothing, and that group's other nodes share no written shard with the clone | They have no proof. They could wait until all the clone's groups have vouched for it, but then one shard that waits would stop others that have their majority. |
+| No shard has a second replica | Nobody has anything to compare. |
+| One history has had over 64 elections more than the other | Their landmarks do not overlap. Any bounded record has such a limit. |
 
 ## Ideas that were not built
 
 | Idea | Why not |
 |---|---|
 | A random part in each term | Vouching's fence needs terms to rise by one. And log matching only finds the fork: Raft then overwrites the shorter side. |
-| Take the catalog only from nodes that have been vouched for | One shard that waits would keep a node's news from all others, and recovery reads the copies of just such nodes. |
+| Found a branch whenever all nodes have rebooted | It would expose most clones of all disks, though not those of the argument. But after each power cut nothing would serve until every node was up, and an older disk could no longer catch up. |
+| Have idle groups commit an entry on a timer | It narrows the first two rows for an original that keeps running, and makes every idle shard write for ever. |
 | Take back a catalog that came from a shunned node | A space's tuples are deleted as soon as the news comes, which may be before any proof. |
 | Keep aside what a snapshot or an emptied space replaces | A node cannot tell these from the ordinary ones, so it would keep all, and emptying a space would free no disk. |
 
 ## A clone stops a running original
 
 Found as 442, by the tester of this fix. A node believes the clone's word that it has been superseded before it has any proof against the clone. So two running originals restart, and wait for the third's own disk.
-`status` first advised an empty disk too, which cannot join then. It now names `node vouch --accept-loss`, which brought back every tuple in 6 of 6 runs.
+`status` first advised an empty disk too, which cannot join then. If that disk is gone, `shardline recover` goes on from the originals' logs once the clone has stopped.

@@ -68,7 +68,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	}
 	for _, m := range members {
 		if m.condition != nil && m.Unsettled != "" {
-			say("The folder of %s was copied or moved, so it takes no part yet, and cannot see the other nodes: %s.", m.Addr, m.Unsettled)
+			say("The folder of %s was copied or moved, or cannot tell, so it takes no part yet, and cannot see the other nodes: %s.", m.Addr, m.Unsettled)
 		}
 	}
 	if i := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Forked != "" }); i >= 0 {

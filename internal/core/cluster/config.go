@@ -32,6 +32,8 @@ type Config struct {
 	MemoryDir string
 	// PlaceOf, which may be nil, returns a text that a copy of a folder does not share, or "".
 	PlaceOf func(dir string) string
+	// Hardware names parts of the machine that no other machine has, the most lasting first.
+	Hardware []string
 	// Join holds addresses of members.
 	Join []string
 	// Found lets an empty node found a cluster of Shards shards with Replicas

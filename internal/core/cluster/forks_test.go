@@ -43,6 +43,9 @@ func TestAUsedCloneAtTheSameAddressGivesTheOriginalNeitherItsLogNorItsCatalog(t 
 	bootFrom(originals[0], originals[1], used)
 	r.leaderless(nodes...)
 	assert.Contains(t, strings.Join(r.status(nodes[0]).Advice, "\n"), nodes[2].Addr()+" have confirmed different writes")
+	for _, n := range nodes[:2] {
+		require.ErrorContains(t, r.admin(n, admin.VouchNode, nil, nil), "stop that one first")
+	}
 
 	nodes[2].PowerOff()
 	nodes[2].Disk.Restore(originals[2].Disk.Backup())

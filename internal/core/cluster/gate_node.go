@@ -33,7 +33,9 @@ func (n gateNode) StopServing() {
 }
 
 func (n gateNode) SendCatalog(addr string, to NodeID) {
-	n.gate.SendAt(addr, to, env.Fast, wire.Append(n.gate.Seal(envelope.News, to, 0), n.newsSince(0)))
+	if n.mayPassOn() {
+		n.gate.SendAt(addr, to, env.Fast, wire.Append(n.gate.Seal(envelope.News, to, 0), n.newsSince(0)))
+	}
 }
 
 func (n gateNode) MissesReports(id NodeID) bool {

@@ -40,6 +40,8 @@ type catalogCopy struct {
 	encoded      []byte // the latest version, if it has been asked for
 	// unapplied is set until the local replicas have been told of the latest version.
 	unapplied bool
+	// accepted is set once mayPassOn has held.
+	accepted bool
 
 	saved    uint64
 	saving   bool
@@ -124,8 +126,15 @@ func (c *Cluster) newsSince(version uint64) *news {
 	return m
 }
 
+// mayPassOn reports whether this node's copy is known to be of the cluster's history. The one that it started with may be
+// a used clone's, and news of it would delete spaces. Peers that can show up a clone never answer its replicas (consensus/forks.go).
+func (c *Cluster) mayPassOn() bool {
+	c.copy.accepted = c.copy.accepted || c.joinedAt != 0 || c.copy.freshAt != 0 || c.catalogLeadership() != nil || c.host.AcceptedByPeers()
+	return c.copy.accepted
+}
+
 func (c *Cluster) offerNews(to NodeID, version uint64) {
-	if version < c.state.Version {
+	if version < c.state.Version && c.mayPassOn() {
 		c.post(to, envelope.News, c.newsSince(version))
 	}
 }

@@ -89,7 +89,8 @@ func open(e env.Env, config Config, app App, f *folder.Folder, damage error) (*C
 	c.recoverer.c = c
 	c.backups = backup.New(e, backupNode{c})
 	c.loader = &identity.Loader{
-		Env: e, Folder: f, Log: c.log, MemoryDir: config.MemoryDir, PlaceOf: config.PlaceOf, Replicas: config.Replicas, Supports: c.supports(),
+		Env: e, Folder: f, Log: c.log, MemoryDir: config.MemoryDir, PlaceOf: config.PlaceOf, Hardware: config.Hardware,
+		Replicas: config.Replicas, Supports: c.supports(),
 		Flags: identity.Flags{Addr: config.Addr, Zone: config.Zone, Join: config.Join, GatewayOnly: config.GatewayOnly, Forget: config.Forget},
 	}
 	me, state, err := c.loader.Load(damage)

@@ -84,6 +84,11 @@ type answer struct {
 // replica is missing, and the remedy is that node's return or Vouch.
 func (h *Host) Unvouched() int { return h.unvouched }
 
+// AcceptedByPeers reports whether the node has replicas, and none of them still waits for answers.
+func (h *Host) AcceptedByPeers() bool {
+	return len(h.replicas) > 0 && !slices.ContainsFunc(h.inOrder(), func(r *replica) bool { return r.vouching != nil })
+}
+
 // KnownOlder counts the lost replicas, and those of the unvouched ones whose disk is known to have
 // gone back in time, to be damaged or to be a superseded copy.
 func (h *Host) KnownOlder() (count int) {

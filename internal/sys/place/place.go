@@ -1,4 +1,4 @@
-// Package place tells a folder from its copies.
+// Package place tells a folder from its copies, and a machine from others.
 package place
 
 import (

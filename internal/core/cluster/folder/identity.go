@@ -52,6 +52,8 @@ type Identity struct {
 	Place    string `json:"place,omitempty"`
 	LogPlace string `json:"log_place,omitempty"`
 	Boot     uint64 `json:"boot,omitempty"`
+	// Hardware names a part of that machine.
+	Hardware string `json:"hardware,omitempty"`
 	// MemoryDir is where the mirror was at the last start.
 	MemoryDir string `json:"memory_dir,omitempty"`
 	// Condemned says why the data must be set aside at the next start.
@@ -128,6 +130,8 @@ type CopyState struct {
 	// InPlace is set if it has only run with its original's address and memory folder. The two cannot run at
 	// once, and the original's mirror does not outlive the copy's first start.
 	InPlace bool `json:"in_place,omitempty"`
+	// Unrecorded is set at the first start of a folder that is suspected only because its release kept no record. It is not saved.
+	Unrecorded bool `json:"-"`
 }
 
 // BranchID is what envelopes have for the cluster.

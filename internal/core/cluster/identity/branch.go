@@ -69,8 +69,8 @@ func (g *Gate) onInquiry(addr string, e envelope.Header, m *inquiry) {
 	case m.Cluster != g.me.Cluster:
 		g.noteStranger(addr, "it belongs to another cluster")
 		return
-	case g.settler != nil:
-		if e.Branch == g.me.BranchID() && e.From != g.me.ID && m.Nonce != 0 {
+	case g.settler != nil && e.Branch == g.me.BranchID(): // A founder of this node's branch may have yet to learn of it.
+		if e.From != g.me.ID && m.Nonce != 0 {
 			g.settler.hearCopy(addr, e.From, m)
 		}
 		return

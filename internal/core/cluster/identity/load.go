@@ -32,6 +32,7 @@ type Loader struct {
 	// These are as in cluster.Config.
 	MemoryDir string
 	PlaceOf   func(dir string) string
+	Hardware  []string
 	Replicas  int
 	Supports  uint32
 }

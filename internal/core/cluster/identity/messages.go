@@ -15,6 +15,8 @@ type inquiry struct {
 	Holds   bool
 	// Strict is as in copyState. Vouched is an operator's word.
 	Strict, Vouched bool
+	// MayStay is set while the sender may yet stop waiting. Complete says that some copy has seen all; see unrecorded.go.
+	MayStay, Complete bool
 	// Chair is the address of the copy that the sender expects to found a branch.
 	Chair string
 	// Dialed is the address that the inquiry was sent to.

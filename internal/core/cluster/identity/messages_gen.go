@@ -10,9 +10,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *inquiry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "Cluster"
-	o = append(o, 0x88, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x8a, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Cluster)
 	// string "Nonce"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
@@ -29,6 +29,12 @@ func (z *inquiry) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Vouched"
 	o = append(o, 0xa7, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Vouched)
+	// string "MayStay"
+	o = append(o, 0xa7, 0x4d, 0x61, 0x79, 0x53, 0x74, 0x61, 0x79)
+	o = msgp.AppendBool(o, z.MayStay)
+	// string "Complete"
+	o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.Complete)
 	// string "Chair"
 	o = append(o, 0xa5, 0x43, 0x68, 0x61, 0x69, 0x72)
 	o = msgp.AppendString(o, z.Chair)
@@ -92,6 +98,18 @@ func (z *inquiry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Vouched")
 				return
 			}
+		case "MayStay":
+			z.MayStay, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayStay")
+				return
+			}
+		case "Complete":
+			z.Complete, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Complete")
+				return
+			}
 		case "Chair":
 			z.Chair, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -118,7 +136,7 @@ func (z *inquiry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *inquiry) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.BoolSize + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Chair) + 7 + msgp.StringPrefixSize + len(z.Dialed)
+	s = 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.BoolSize + 7 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Chair) + 7 + msgp.StringPrefixSize + len(z.Dialed)
 	return
 }
 

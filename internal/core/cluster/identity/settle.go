@@ -39,6 +39,9 @@ type settler struct {
 	// metOriginal is set once it has answered itself, which proves that this is no move.
 	metOriginal bool
 	vouched     bool
+	// mayStay and complete are as in inquiry. lastArrival is when a copy was last heard for the first time.
+	mayStay, complete bool
+	lastArrival       time.Duration
 	// decided is the identity to go on with, until that has been saved.
 	decided *folder.Identity
 
@@ -60,7 +63,7 @@ type witness struct {
 func newSettler(g *Gate, state *catalog.State) *settler {
 	return &settler{
 		g: g, state: state, copies: map[NodeID]heardCopy{}, witnesses: map[NodeID]witness{},
-		leads: map[string]time.Duration{}, nextNote: waitingNoteGap,
+		leads: map[string]time.Duration{}, nextNote: waitingNoteGap, mayStay: g.me.Copy.Unrecorded,
 	}
 }
 
@@ -71,6 +74,10 @@ func (s *settler) originalRuns() bool { return s.originalAt != 0 && s.recent(s.o
 func (s *settler) noteCaller(addr string) { s.leads[addr] = s.g.node.Awake() }
 
 func (s *settler) hearCopy(addr string, id NodeID, m *inquiry) {
+	if _, known := s.copies[id]; !known {
+		s.lastArrival = s.g.node.Awake()
+	}
+	s.noteComplete(m.Complete)
 	s.copies[id] = heardCopy{*m, id, addr, s.g.node.Awake()}
 	s.leads[addr], s.leads[m.Chair] = s.g.node.Awake(), s.g.node.Awake()
 }
@@ -139,7 +146,7 @@ func (s *settler) tick() {
 		s.decide(g.me.Branch)
 	} else if g.node.Awake() >= s.nextNote {
 		s.nextNote = g.node.Awake() * 2
-		g.log.Warn("this node's folder was copied or moved, and it waits to learn where it belongs", "reason", obstacle)
+		g.log.Warn("this node's folder may have been copied or moved, and it waits to learn where it belongs", "reason", obstacle)
 	}
 }
 
@@ -148,7 +155,7 @@ func (s *settler) self() heardCopy {
 	g := s.g
 	return heardCopy{inquiry{
 		Cluster: g.me.Cluster, Nonce: g.me.Copy.Nonce, Version: s.state.Version, Holds: s.state.Holding(uint64(g.me.ID)) > 0,
-		Strict: g.me.Copy.Strict || s.metOriginal, Vouched: s.vouched,
+		Strict: g.me.Copy.Strict || s.metOriginal, Vouched: s.vouched, MayStay: s.mayStay, Complete: s.complete,
 	}, g.me.ID, g.me.Addr, g.node.Awake()}
 }
 
@@ -210,7 +217,9 @@ func (s *settler) newBranch() *folder.Branch {
 		// The folder of a replaced member was lost.
 		return slices.ContainsFunc(group.Holders(), func(id uint64) bool { return !here[id] && s.state.Member(id).State != catalog.Replaced })
 	})
-	if enough := complete || vouched && !s.needsMissingNodes(); !enough {
+	enough := complete || vouched && !s.needsMissingNodes()
+	s.noteComplete(enough)
+	if !enough || slices.ContainsFunc(present, func(other heardCopy) bool { return other.MayStay }) {
 		return nil
 	}
 	b := s.g.me.OwnBranch().Child(s.g.env.Random(), founders)
@@ -223,15 +232,16 @@ func (s *settler) newBranch() *folder.Branch {
 // needsMissingNodes reports whether some group would have no majority in a branch of the copies that are present.
 func (s *settler) needsMissingNodes() bool {
 	present := s.present()
-	return slices.ContainsFunc(s.state.Groups, func(group catalog.Group) bool {
-		here := 0
-		for _, other := range present {
-			if slices.Contains(group.Voters, uint64(other.id)) {
-				here++
-			}
+	return slices.ContainsFunc(s.state.Groups, func(group catalog.Group) bool { return 2*countVoters(group, present) <= len(group.Voters) })
+}
+
+func countVoters(group catalog.Group, copies []heardCopy) (voters int) {
+	for _, other := range copies {
+		if slices.Contains(group.Voters, uint64(other.id)) {
+			voters++
 		}
-		return 2*here <= len(group.Voters)
-	})
+	}
+	return voters
 }
 
 // counts reports whether a witness shows that the branch goes on without this copy's original. For that it must
@@ -261,6 +271,8 @@ func (s *settler) staysObstacle() string {
 		return "its original is running; stop one of the two"
 	case s.g.node.Awake() < copiesGather:
 		return "other copies may yet start"
+	case s.endsGathering():
+		return ""
 	case len(sponsors) == 0:
 		return "some nodes that hold replicas do not answer" + remedy
 	case !s.self().Strict, s.g.me.Copy.InPlace && !s.metOriginal && s.g.node.Host().KnownOlder() == 0:
@@ -324,7 +336,7 @@ func (s *settler) save() {
 			return
 		}
 		if me.Branch != g.me.Branch {
-			g.log.Info("the nodes have all moved or been copied, and from now on ignore the folders that were left behind", "branch", catalog.ClusterName(me.BranchID()))
+			g.log.Info("the nodes may all have been moved or copied, so from now on they ignore any earlier copy of their folders", "branch", catalog.ClusterName(me.BranchID()))
 		}
 		g.me.Branch, g.me.Copy, g.settler = me.Branch, nil, nil
 		g.findPeers(s)
