@@ -73,8 +73,11 @@ If this command is interrupted, the nodes may stay paused until it is run again.
 		case err != nil:
 			return err
 		}
-		return flags.reportChange(cmd, found, "The cluster goes on in a new branch. A listed shard serves again once most of its replicas have a copy.\n"+
-			"Start an empty node at each absent one's address, or add others and use `shardline node remove`. `shardline status` says what is left to do.")
+		next := "`shardline status` says what is left to do."
+		if len(found.Absent) > 0 {
+			next = "Start an empty node at each absent one's address, or add others and use `shardline node remove`. " + next
+		}
+		return flags.reportChange(cmd, found, "The cluster goes on in a new branch. A listed shard serves again once most of its replicas have a copy.\n%s", next)
 	}
 	return cmd
 }
