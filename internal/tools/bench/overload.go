@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/localcluster"
 )
 
 // Overload measures a cluster's capacity, asks for a multiple of that, and lets the load fall back.
@@ -21,11 +22,13 @@ import (
 type Overload struct {
 	// Form is one of overloadForms.
 	Form string
-	// Factor multiplies the capacity, or for work and http the number of workers at which that was measured.
+	// Factor multiplies the capacity, or for work, python and http the number of workers at which that was measured.
 	Factor float64
+	// Python is the interpreter of the form "python".
+	Python string
 }
 
-var overloadForms = []string{"calls", "timeouts", "plain", "work", "http", "large"}
+var overloadForms = []string{"calls", "timeouts", "plain", "work", "python", "http", "large"}
 
 const (
 	// The capacity is measured with busyJobs open at once, or busyCallers over HTTP.
@@ -130,7 +133,7 @@ func (r *overloadRun) measure(ctx context.Context) {
 	before, begun, shed := r.measureUsage(ctx), r.begun.Load(), r.shed.Load()
 	r.timeLightUsers("during", func() {
 		var rate float64
-		if r.Form == "work" || r.Form == "http" {
+		if r.Form == "work" || r.Form == "python" || r.Form == "http" {
 			rate = r.saturate(ctx, r.Duration, r.Factor)
 		} else {
 			rate = r.offer(ctx, r.Duration, r.Factor*capacity, mostOpenJobs)
@@ -145,6 +148,9 @@ func (r *overloadRun) measure(ctx context.Context) {
 	r.report.setMillis("backlog", r.awaitBacklog(ctx, calmFactor*capacity))
 	r.offer(ctx, min(stage, recoveryTime), calmFactor*capacity, busyJobs)
 	r.timeLightUsers("after", func() { r.offer(ctx, stage, calmFactor*capacity, busyJobs) })
+	if elections, err := localcluster.UnplannedElections(r.Addrs); err == nil { // A node may have been killed.
+		r.report["unplanned_elections"] = elections
+	}
 	r.report["capacity_after_jobs_per_s"] = int64(r.saturate(ctx, stage, 1))
 	r.awaitBacklog(ctx, 0)
 }
@@ -168,6 +174,13 @@ func (r *overloadRun) saturate(ctx context.Context, d time.Duration, factor floa
 	case "work":
 		stop := r.startLoops(ctx, max(int(factor*busyJobs)/len(r.workers), 1))
 		defer stop()
+		return r.offer(ctx, d, 0, 0)
+	case "python":
+		before, stop := r.done.Load(), r.startPython(ctx, int(factor*busyJobs))
+		defer stop()
+		for end := time.Now().Add(r.MaxWait); r.done.Load() == before && time.Now().Before(end) && ctx.Err() == nil; {
+			pace.Sleep(ctx, offerEvery)
+		}
 		return r.offer(ctx, d, 0, 0)
 	case "http":
 		return r.offer(ctx, d, math.Inf(1), int64(factor*busyCallers))

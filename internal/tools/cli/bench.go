@@ -127,7 +127,8 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 
 	var overload bench.Overload
 	set = f.add(parent, "overload", "Ask for more than the cluster can do, and time light users beside that", 200, &overload).Flags()
-	set.StringVar(&overload.Form, "form", "calls", "calls, timeouts (claims give up after 1s), plain (in and out), work, http, or large (a writer of 1 MiB tuples)")
+	set.StringVar(&overload.Form, "form", "calls", "calls, timeouts (claims give up after 1s), plain (in and out), work, python, http, or large (a writer of 1 MiB tuples)")
+	set.StringVar(&overload.Python, "python", "python3", "for --form python, an interpreter that can import shardline")
 	set.Float64Var(&overload.Factor, "factor", 2, "the load, as a multiple of the capacity; with --form large, the outs in flight")
 
 	f.add(parent, "idle", "Measure a cluster whose workers are all blocked", 6000, bench.Idle{})
