@@ -96,7 +96,7 @@ func (l rigLeader) Serve(ticket link.Ticket, _ consensus.TermAttestation, encode
 		l.rig.holds, l.rig.lastHold = append(l.rig.holds, hold), call
 		l.rig.holdCalls = append(l.rig.holdCalls, l.rig.lastHold)
 	} else if standby, ok := c.(*command.Standby); ok && standby.IsFence() && !l.rig.isBusy {
-		ticket.Answer(command.FenceAnswer(0))
+		ticket.Answer(command.NodeLoad{}.Answer())
 	} else {
 		l.rig.calls = append(l.rig.calls, call)
 	}

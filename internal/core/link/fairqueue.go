@@ -2,7 +2,7 @@ package link
 
 import (
 	"cmp"
-	"container/heap"
+	"slices"
 )
 
 // Origin is whose turn a call takes while calls are held back. The zero Origin is the node itself.
@@ -37,7 +37,7 @@ func (q *fairQueue) push(call *Call) {
 	if flow.calls == nil {
 		flow.calls = &heldCalls{flow: flow}
 	}
-	heap.Push(flow.calls, call)
+	flow.calls.add(call)
 	flow.grow(1)
 }
 
@@ -59,10 +59,10 @@ func (q *fairQueue) moveFlows(s *stream, to *fairQueue) {
 		child.moveFlows(s, to)
 	}
 	if calls := q.calls; calls != nil && calls.oldest().stream == s {
-		q.grow(-calls.Len())
+		q.grow(-calls.count)
 		calls.flow = to.flowOf(calls.oldest())
 		calls.flow.calls = calls
-		calls.flow.grow(calls.Len())
+		calls.flow.grow(calls.count)
 	}
 }
 
@@ -92,7 +92,7 @@ func (q *fairQueue) pop() *Call {
 			q = next
 		}
 	}
-	call := q.calls.oldest()
+	call := q.calls.next()
 	for ; q.parent != nil; q = q.parent {
 		if len(q.parent.turns) > 1 {
 			q.credit -= call.cost
@@ -104,39 +104,78 @@ func (q *fairQueue) pop() *Call {
 
 func (c *Call) leaveQueue() {
 	calls := c.heldIn
-	heap.Remove(calls, c.heldAt)
+	calls.remove(c)
 	calls.flow.grow(-1)
 }
 
-// heldCalls is a heap of one flow's calls, by the age of their requests. A client that changes nodes sends
+// heldCalls is one flow's calls, by the age of their requests. A client that changes nodes sends
 // its requests again in any order, and only the oldest can have won claims, whose leases are running.
 type heldCalls struct {
-	calls []*Call
-	flow  *fairQueue
+	flow *fairQueue
+	// calls has nil for each that has left. Those before first all have.
+	calls        []*Call
+	first, count int
+	newestStamp  uint64
+	isUnsorted   bool
+	// passes is how many more times the newest call goes first.
+	passes int
 }
 
-func (h *heldCalls) oldest() *Call { return h.calls[0] }
-
-func (h *heldCalls) Len() int { return len(h.calls) }
-
-func (h *heldCalls) Less(i, j int) bool {
-	a, b := h.calls[i], h.calls[j]
-	return cmp.Or(cmp.Compare(a.origin.Stamp, b.origin.Stamp), cmp.Compare(a.id, b.id)) < 0
+func (h *heldCalls) add(call *Call) {
+	if len(h.calls) > 2*h.count {
+		h.pack()
+	}
+	h.isUnsorted, h.newestStamp = h.isUnsorted || call.origin.Stamp < h.newestStamp, max(h.newestStamp, call.origin.Stamp)
+	call.heldIn, call.heldAt = h, len(h.calls)
+	h.calls = append(h.calls, call)
+	h.count++
 }
 
-func (h *heldCalls) Swap(i, j int) {
-	h.calls[i], h.calls[j] = h.calls[j], h.calls[i]
-	h.calls[i].heldAt, h.calls[j].heldAt = i, j
+func (h *heldCalls) remove(call *Call) {
+	h.calls[call.heldAt], call.heldIn = nil, nil
+	h.count--
 }
 
-func (h *heldCalls) Push(item any) {
-	call := item.(*Call)
-	call.heldIn, call.heldAt, h.calls = h, len(h.calls), append(h.calls, call)
+func (h *heldCalls) oldest() *Call {
+	if h.isUnsorted {
+		h.pack()
+	}
+	for h.calls[h.first] == nil {
+		h.first++
+	}
+	return h.calls[h.first]
 }
 
-func (h *heldCalls) Pop() any {
-	last := len(h.calls) - 1
-	call := h.calls[last]
-	call.heldIn, h.calls[last], h.calls = nil, nil, h.calls[:last]
-	return call
+// noteGivenUp lets new calls pass if the oldest has waited too long for its caller. Otherwise each call
+// would go just before its time-out, and win in vain. A patient call at the front ends that.
+func (h *heldCalls) noteGivenUp(call *Call) {
+	const passesEach = 4
+	if call == h.oldest() {
+		h.passes = min(h.passes+passesEach, h.count)
+	}
+}
+
+func (h *heldCalls) next() *Call {
+	oldest := h.oldest()
+	if h.passes == 0 {
+		return oldest
+	}
+	h.passes--
+	for h.calls[len(h.calls)-1] == nil {
+		h.calls = h.calls[:len(h.calls)-1]
+	}
+	return h.calls[len(h.calls)-1]
+}
+
+func (h *heldCalls) pack() {
+	h.calls = slices.DeleteFunc(h.calls, func(call *Call) bool { return call == nil })
+	if h.isUnsorted {
+		slices.SortFunc(h.calls, func(a, b *Call) int {
+			return cmp.Or(cmp.Compare(a.origin.Stamp, b.origin.Stamp), cmp.Compare(a.id, b.id))
+		})
+	}
+	for i, call := range h.calls {
+		call.heldAt, h.newestStamp = i, call.origin.Stamp
+	}
+	h.first, h.isUnsorted = 0, false
 }

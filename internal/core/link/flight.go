@@ -24,9 +24,9 @@ type flight struct {
 
 	isInRound bool
 	began     time.Duration
-	// fence is nil once it has been answered, with longestTurn.
-	fence       *Call
-	longestTurn time.Duration
+	// fence is nil once it has been answered, with load.
+	fence *Call
+	load  command.NodeLoad
 }
 
 // roundCalls is what a round waits for.
@@ -95,7 +95,7 @@ func (l *Links) beginRounds() {
 		f.fence = l.Call(s.shard, command.NewFence(), func(a *command.Answer) {
 			f.used.add(f.current.mayPark, -1)
 			s.window.used.add(f.current.mayPark, -1)
-			f.fence, f.longestTurn = nil, command.LongestTurn(a)
+			f.fence, f.load = nil, command.NodeLoadOf(a)
 			l.endRoundIfOver(s)
 		})
 	}
@@ -106,7 +106,7 @@ func (l *Links) endRoundIfOver(s *stream) {
 	if !f.isInRound || f.fence != nil || f.current.others > 0 {
 		return
 	}
-	s.window.resize(f.began, l.env.Now(), f.longestTurn)
+	s.window.resize(f.began, l.env.Now(), f.load)
 	if s.window.isPrivate && !l.isLate(s) {
 		l.setWindow(s, l.windowOf(s.leader.node))
 	}

@@ -137,6 +137,8 @@ type node struct {
 
 	server *Server
 	fences []Ticket // unanswered
+	// hasSmallCalls is what it tells them.
+	hasSmallCalls bool
 	// served and withdrawn name the calls that came and that were given up, in order.
 	served, withdrawn []string
 	tickets           map[string]Ticket
@@ -209,7 +211,7 @@ func (n *node) answer(name, tuple string) {
 // answerFences says that the node has logged all that it must, in turns of this length.
 func (n *node) answerFences(longestTurn time.Duration) {
 	for _, ticket := range n.fences {
-		ticket.Answer(command.FenceAnswer(longestTurn))
+		ticket.Answer(command.NodeLoad{LongestTurn: longestTurn, HasSmallCalls: n.hasSmallCalls}.Answer())
 	}
 	n.fences = nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
 )
@@ -40,6 +41,8 @@ type window struct {
 	clearAt time.Duration
 	// isNodeBusy says that the node's turns explained the last delay.
 	isNodeBusy bool
+	// bulkYields keeps that class to its floor, since the node serves small requests, perhaps from other gateways.
+	bulkYields bool
 	// isPrivate is set on the window of a late stream.
 	isPrivate bool
 }
@@ -89,23 +92,25 @@ func (l *Links) setWindow(s *stream, to *window) {
 	}
 }
 
-func (w *window) holdsCalls() bool {
-	return w.held[Ending].size+w.held[Plain].size+w.held[Bulk].size > 0
+func (w *window) holdsCalls() bool { return w.holdsCallsUpTo(Bulk) }
+
+func (w *window) holdsCallsUpTo(class Class) bool {
+	return slices.ContainsFunc(w.held[:class+1], func(q *fairQueue) bool { return q.size > 0 })
 }
 
 func (w *window) hasRoomFor(class Class) bool {
-	return w.used.total() < w.size || w.used[class]*floorShare < w.size
+	return w.used[class]*floorShare < w.size || w.used.total() < w.size && (class != Bulk || !w.bulkYields)
 }
 
 // isInDemand reports whether the window needs to know how its calls fare.
-func (w *window) isInDemand() bool { return 2*w.used.total() >= w.size }
+func (w *window) isInDemand() bool { return 2*w.used.total() >= w.size || w.held[Bulk].size > 0 }
 
 // offer sends a call, or holds it back.
 func (l *Links) offer(s *stream, call *Call) {
 	switch w := s.window; {
 	case call.cost == 0:
 		l.write(s, call)
-	case w.holdsCalls() || !w.hasRoomFor(call.class):
+	case w.holdsCallsUpTo(call.class) || !w.hasRoomFor(call.class):
 		w.held[call.class].push(call)
 		l.countHeld(call, 1)
 	default:
@@ -138,18 +143,20 @@ func (l *Links) openWindows() {
 	}
 }
 
-// resize takes in a round that began at that time, and the longest of the node's turns meanwhile. The constant term
+// resize takes in a round that began at that time, and the node's load meanwhile. The constant term
 // brings the windows that different gateways have for one node to the same size.
-func (w *window) resize(began, now, longestTurn time.Duration) {
+func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
 	const turnsPerCall = 8
 	if began < w.resizedAt {
 		return
 	}
 	delay, step := now-began, max(leastWindow/4, 1)
-	w.isNodeBusy = turnsPerCall*longestTurn >= delay
+	w.isNodeBusy, w.bulkYields = turnsPerCall*load.LongestTurn >= delay, load.HasSmallCalls
 	switch {
 	case delay > targetDelay && w.isNodeBusy:
 		w.size = min(w.size, max(int(time.Duration(w.size)*targetDelay/delay), w.size/2)+step)
+	case w.wasFull && delay < targetDelay/2:
+		w.size += w.size / 2
 	case w.wasFull:
 		w.size += w.size/8 + step
 	}

@@ -100,6 +100,18 @@ func TestAClientsOldestRequestGoesFirst(t *testing.T) {
 	require.Equal(t, []string{"1", "2", "3"}, n.b.served)
 }
 
+func TestNewCallsPassOnlyAfterTheOldestHasTimedOut(t *testing.T) {
+	n := newFullNetwork(t)
+	var calls []*caller
+	for i := range 8 {
+		calls = append(calls, n.a.call(fmt.Sprint(i)))
+	}
+	n.a.Withdraw(calls[0].Call, nil)
+	n.a.Withdraw(calls[2].Call, nil)
+	n.makeRoom(6)
+	require.Equal(t, []string{"7", "6", "5", "4", "1", "3"}, n.b.served)
+}
+
 func TestAnEndingOutlivesItsCaller(t *testing.T) {
 	n := newFullNetwork(t)
 	n.a.Withdraw(n.a.call("read").Call, nil)
@@ -134,6 +146,21 @@ func TestAWindowShrinksOnlyIfItsNodeIsBusy(t *testing.T) {
 	}
 	require.Less(t, admittedAfter(delay/2), usualWindow)
 	require.Greater(t, admittedAfter(time.Millisecond), usualWindow, "the node is only far away")
+}
+
+func TestLoadsYieldToTheSmallRequestsOfOtherGateways(t *testing.T) {
+	inFlight := func(hasSmallCalls bool) int {
+		n := newFullNetwork(t)
+		for range 100 {
+			n.a.out("load", bulkBytes)
+		}
+		n.b.hasSmallCalls = hasSmallCalls
+		n.b.answerFences(0)
+		n.run()
+		return len(n.b.served)
+	}
+	require.Positive(t, inFlight(true))
+	require.Less(t, 4*inFlight(true), inFlight(false))
 }
 
 func TestALateShardDoesNotHoldUpItsNodesOthers(t *testing.T) {

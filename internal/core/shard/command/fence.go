@@ -14,10 +14,19 @@ func NewFence() Command { return &Standby{Request: Request{Slot: fenceSlot}} }
 // IsFence reports whether the standby is a fence.
 func (s *Standby) IsFence() bool { return s.Request.Slot == fenceSlot }
 
-// FenceAnswer returns the answer to a fence.
-func FenceAnswer(longestTurn time.Duration) *Answer {
-	return &Answer{Outcome: Outcome{Count: uint64(longestTurn / time.Microsecond)}}
+// NodeLoad is what a fence's answer says of the leader's node.
+type NodeLoad struct {
+	LongestTurn time.Duration
+	// HasSmallCalls is set if it has just served small requests.
+	HasSmallCalls bool
 }
 
-// LongestTurn reads a FenceAnswer.
-func LongestTurn(a *Answer) time.Duration { return time.Duration(a.Outcome.Count) * time.Microsecond }
+// Answer returns the answer to a fence.
+func (n NodeLoad) Answer() *Answer {
+	return &Answer{Outcome: Outcome{Count: uint64(n.LongestTurn / time.Microsecond), Changed: n.HasSmallCalls}}
+}
+
+// NodeLoadOf reads the answer to a fence.
+func NodeLoadOf(a *Answer) NodeLoad {
+	return NodeLoad{time.Duration(a.Outcome.Count) * time.Microsecond, a.Outcome.Changed}
+}

@@ -46,8 +46,9 @@ type budget struct {
 	// turnAt is when the last turn began, and wasBehind says that it left steps over.
 	turnAt    time.Duration
 	wasBehind bool
-	// longestTurn fades within a few ticks.
-	longestTurn time.Duration
+	// These fade within a few ticks. See fences.go.
+	longestTurn    time.Duration
+	smallCallTicks int
 	// The steps that copy many tuples wait apart from the others. The two queues take turns.
 	searches, copies []step
 	copiesAreNext    bool
@@ -151,7 +152,7 @@ func (b *budget) runSteps(now time.Duration) {
 }
 
 func (b *budget) tick(now time.Duration, inserts uint64) {
-	b.longestTurn -= b.longestTurn / 4
+	b.longestTurn, b.smallCallTicks = b.longestTurn-b.longestTurn/4, max(b.smallCallTicks-1, 0)
 	if elapsed := now - b.since; elapsed >= pacePeriod {
 		b.rate = 0
 		if inserts-b.inserts >= busyInserts {

@@ -27,6 +27,15 @@ func (h *Host) NoteTurn(took time.Duration) {
 	h.budget.longestTurn = max(h.budget.longestTurn, took)
 }
 
+// noteWork has gateways keep their loads to a trickle while this node has small requests, even as a follower.
+// Those would wait behind large entries in its connections and its log.
+func (h *Host) noteWork(bytes int) {
+	const smallBytes, lastsTicks = 16 << 10, 5
+	if bytes < smallBytes {
+		h.budget.smallCallTicks = lastsTicks
+	}
+}
+
 func (l *leader) flushFences() {
 	f := &l.fences
 	for _, ticket := range f.arrived {
@@ -34,7 +43,7 @@ func (l *leader) flushFences() {
 	}
 	f.arrived = nil
 	for len(f.waiting) > 0 && f.waiting[0].entries <= f.applied {
-		f.waiting[0].ticket.Answer(command.FenceAnswer(l.host.budget.longestTurn))
+		f.waiting[0].ticket.Answer(command.NodeLoad{LongestTurn: l.host.budget.longestTurn, HasSmallCalls: l.host.budget.smallCallTicks > 0}.Answer())
 		f.waiting = dropFirst(f.waiting)
 	}
 }
