@@ -1,6 +1,7 @@
 """TLS and tokens, for the library and for HTTP."""
 
 import json
+import socket
 import ssl
 import subprocess
 import sys
@@ -50,6 +51,8 @@ def test_a_later_connection_resumes_the_handshake(secured):
     for is_later in False, True, True:
         with dialer.open(address, {"version": 1, "client": 1})[0] as sock:
             assert sock.session_reused == is_later
+            socket.socket.shutdown(sock, socket.SHUT_RD)  # as if the node had died
+            assert not sock.recv(1)
 
 
 def test_load_and_table_use_the_connections_credentials(secured):

@@ -12,7 +12,6 @@ package session
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -97,7 +96,7 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 	}
 	if config.TLS != nil && config.TLS.ClientSessionCache == nil {
 		config.TLS = config.TLS.Clone()
-		config.TLS.ClientSessionCache = tls.NewLRUClientSessionCache(1) // Any node resumes another's handshake.
+		config.TLS.ClientSessionCache = new(lastTicket)
 	}
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails
