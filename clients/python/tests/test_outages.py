@@ -56,10 +56,10 @@ def test_a_finish_that_may_not_have_run_is_no_success(space, proxy, behind_proxy
 def test_on_finish_is_not_told_that_stored_results_were_lost(space, proxy, behind_proxy, op):
     def note_request(request):
         if request.get("op") == op and request.get("tuples"):
-            finishes.append((request["slot"], request["seq"]))
+            finishes.append((request.get("slot", 0), request["seq"]))
 
     def hide_first_outcome(reply):
-        if (reply.get("slot"), reply.get("seq")) in finishes[:1]:
+        if (reply.get("slot", 0), reply.get("seq")) in finishes[:1]:
             reply["code"] = "outcome_unknown"
         return True
 

@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 import pytest
 
 import shardline
+from shardline._requests.schedule import tuples_of
 from shardline._transport import wire
 from shardline._transport.call import Call, ignore
 from support import eventually
@@ -86,6 +87,22 @@ def test_ahead_limits_the_unstarted_jobs(behind_proxy, proxy, space):
     load(space, 500)
     behind_proxy.work(note, *JOB, until_done=True, ahead=3)
     assert max(request.get("max", 1) for request in settles(proxy)) <= 3
+
+
+def test_ahead_covers_the_jobs_that_a_child_has_queued(behind_proxy, proxy, space):
+    def dock(job):
+        time.sleep(600 if job.tuple[1] == 2000 else 0.0002)
+
+    def note_grant(reply):
+        if reply.get("claims"):
+            claimed.extend(number for _, number in tuples_of(reply["tuples"]))
+        return True
+
+    load(space, 3000)
+    claimed, proxy.on_reply = [], note_grant
+    with working(behind_proxy, dock, ahead=32):
+        eventually(lambda: space.count(*JOB) == (999, 1, 0))
+    assert 2000 <= max(claimed) <= 2032
 
 
 def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space):
@@ -219,7 +236,7 @@ def test_results_that_are_not_stored_stay_bounded(behind_proxy, proxy, space, tm
     with working(behind_proxy, dock, until_done=True) as loop:
         eventually(lambda: held)
         proxy.await_pings(3)
-        assert len(os.listdir(tmp_path)) <= 20 + 16  # The child may have had a full queue.
+        assert len(os.listdir(tmp_path)) <= 20
         is_mended.set()
         proxy.cut()
         loop.result()
@@ -331,7 +348,7 @@ def test_on_finish_hears_of_a_refusal_inside_a_batch(behind_proxy, proxy, space)
     def take_one_back(request):
         for group in request.get("groups", ()):
             if group["end"] == wire.END_FINISH and not lost:
-                claim = request["shard"], group["claims"][0]
+                claim = request.get("shard", 0), group["claims"][0]
                 ending = {"op": wire.RELEASE, "space": request["space"], "claim": claim}
                 lost.append(space._run(Call(ending, ignore), None))
 

@@ -214,7 +214,7 @@ func (p *pipeline) advance(now time.Duration) {
 }
 
 func (p *pipeline) state(now time.Duration) depth.State {
-	state := depth.State{Stock: len(p.stock), Asked: p.asked, SlotWaits: p.waiting > 0, LastStart: p.lastStart, MayAsk: p.asked == 0 && p.mayAsk(now)}
+	state := depth.State{Stock: len(p.stock) + p.queuedOverLimit(), Asked: p.asked, SlotWaits: p.waiting > 0, LastStart: p.lastStart, MayAsk: p.asked == 0 && p.mayAsk(now)}
 	if s := p.open; s != nil {
 		state.Gathered, state.GatheredAt, state.Urgent = len(s.endings), s.opened, s.urgent
 	}

@@ -65,6 +65,10 @@ type Slot struct {
 	loop  *loop
 	// queue has the jobs that follow the running one; see queue.go.
 	queue []*claimed.Job
+	// meanLength is that of the jobs which have run with others queued behind them.
+	meanLength time.Duration
+	// queuedAt is when the queue last grew.
+	queuedAt time.Duration
 	// defers is set by Defer, and deferrals has a key for each of the slot's deferred endings; see grace.go.
 	defers    bool
 	deferrals sync.Map

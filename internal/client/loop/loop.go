@@ -382,7 +382,7 @@ func (l *loop) runWithReads(claim *claimed.Job, slot *Slot) (*claimed.Job, healt
 func (l *loop) runJob(claim *claimed.Job, slot *Slot, started time.Duration) (next *claimed.Job, verdict health.Verdict, err error) {
 	slot.defers = false
 	results, err := l.callWithinLimit(claim, slot)
-	run := jobRun{started: started, took: clock() - started}
+	run := jobRun{started: started, took: slot.lengthOf(clock() - started)}
 	if slot.defers {
 		run.deferring = slot
 	}

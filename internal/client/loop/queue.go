@@ -19,8 +19,8 @@ import (
 const (
 	// QueueWait is how long after it was queued a job may still start.
 	QueueWait = 100 * time.Millisecond
-	// Jobs are queued while they take less than shortJob, and a slot has at most mostQueued.
-	shortJob, mostQueued = time.Millisecond, 16
+	// Jobs are queued while they take less than shortJob, and a slot has at most mostQueued, or enough for queuedWork.
+	shortJob, mostQueued, queuedWork = time.Millisecond, 256, 16 * time.Millisecond
 )
 
 // ErrNotStarted is the error of a handler that has not run its job. The job goes back to the front of its bag, and is not reported.
@@ -38,11 +38,15 @@ func (s *Slot) Queue() []*claimed.Job {
 	if p.gauge.Mean() >= shortJob || p.failing || p.halted(now) || p.backlog >= backlogBytes {
 		return nil
 	}
-	for range min(mostQueued-before, len(p.stock)/s.loop.Slots) {
+	full := min(mostQueued, int(queuedWork/(p.gauge.Mean()+1)))
+	if before > full/2 {
+		return nil
+	}
+	for range min(full-before, len(p.stock)/s.loop.Slots) {
 		if !s.mayStartUnchecked(p.stock[0], now+QueueWait) {
 			break
 		}
-		s.queue, p.lastStart = append(s.queue, p.pop()), now
+		s.queue, s.queuedAt, p.lastStart = append(s.queue, p.pop()), now, now
 	}
 	p.queued.Add(int64(len(s.queue) - before))
 	p.advance(now)
@@ -52,6 +56,17 @@ func (s *Slot) Queue() []*claimed.Job {
 // mayStartUnchecked reports whether a job needs no request before it starts at this time.
 func (s *Slot) mayStartUnchecked(job *claimed.Job, at time.Duration) bool {
 	return job.Losses < losses.Suspect && at-job.Arrived < s.loop.startLimit && s.missingReads(job, at) == 0
+}
+
+// lengthOf returns how long the job took whose handler has just returned. The answers to queued jobs come in
+// bursts, so their handlers' times say something only in the mean.
+func (s *Slot) lengthOf(inHandler time.Duration) time.Duration {
+	if len(s.queue) == 0 {
+		s.meanLength = inHandler
+	} else {
+		s.meanLength += (inHandler - s.meanLength) / time.Duration(len(s.queue))
+	}
+	return s.meanLength
 }
 
 // Unqueue hands back the jobs that were to follow the running one.
@@ -86,11 +101,30 @@ func (l *loop) nextInSlot(slot *Slot) *claimed.Job {
 	switch {
 	case l.ahead == nil:
 	case len(slot.queue) > 0:
-		l.ahead.update(func(time.Duration) {})
+		slot.awaitRoom()
 	default:
 		return l.ahead.next()
 	}
 	return nil
+}
+
+// awaitRoom takes in no answer while the backlog is full, until the queued jobs have expired. That holds up the
+// process which runs them, so that a deep queue cannot add results without bound.
+func (s *Slot) awaitRoom() {
+	for p, mustWait := s.loop.ahead, false; ; {
+		p.update(func(now time.Duration) { mustWait = p.backlog >= backlogBytes && now < s.queuedAt+QueueWait })
+		if !mustWait || !pace.Sleep(s.loop.working, shortJob) {
+			return
+		}
+	}
+}
+
+// queuedOverLimit counts the queued jobs for which the limit on unstarted jobs has no room beside a full stock.
+func (p *pipeline) queuedOverLimit() int {
+	if queued := int(p.queued.Load()); queued > 0 {
+		return max(queued+p.gauge.Depth()-p.loop.aheadLimit(), 0)
+	}
+	return 0
 }
 
 // handBack returns jobs that have left the stock, and were never started.

@@ -23,14 +23,16 @@ var (
 	errUnread = fmt.Errorf("%w, without reading its input", errGone)
 )
 
+// Waking the worker for each answer would cost a child a third of a very short job. So while the child
+// has deepQueue jobs to go on with, its socket is not watched, and is read every pollEvery.
+const deepQueue, pollEvery = 32, time.Millisecond
+
 // child is a persistent program and its socket. Only its slot uses it, except for awaitAnswersRead.
 //
 // The slot reads the socket itself, which saves a hand-off for each job. Whatever else the slot must
 // notice meanwhile changes its own state first, and then wakes the slot by the socket's deadline.
 type child struct {
-	socket *os.File
-	// atOnce is the socket's descriptor, for calls that must not wait.
-	atOnce descriptor
+	socket *socket
 	reader workmsg.Reader
 	writer workmsg.Writer
 	// writing is closed once the socket has taken all that was sent. It is nil if that happened at once.
@@ -58,30 +60,6 @@ type child struct {
 	listeners []chan struct{}
 }
 
-type descriptor int
-
-func (d descriptor) Read(b []byte) (int, error) {
-	n, err := syscall.Read(int(d), b)
-	if n == 0 && err == nil {
-		return 0, io.EOF
-	}
-	return max(n, 0), err
-}
-
-// socketPair returns the worker's end, which does not block, and the child's.
-func socketPair() (own descriptor, other *os.File, err error) {
-	syscall.ForkLock.RLock() // no other child may inherit them
-	defer syscall.ForkLock.RUnlock()
-	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
-	if err != nil {
-		return 0, nil, os.NewSyscallError("socketpair", err)
-	}
-	syscall.CloseOnExec(pair[0])
-	syscall.CloseOnExec(pair[1])
-	_ = syscall.SetNonblock(pair[0], true) // it fails only for a descriptor that is not open
-	return descriptor(pair[0]), os.NewFile(uintptr(pair[1]), "worker"), nil
-}
-
 func (w *worker) startChild(slot int) (*child, error) {
 	own, other, err := socketPair()
 	if err != nil {
@@ -89,7 +67,7 @@ func (w *worker) startChild(slot int) (*child, error) {
 	}
 	defer other.Close()
 	life, terminate := context.WithCancel(context.Background())
-	c := &child{socket: os.NewFile(uintptr(own), "child"), atOnce: own, terminate: terminate, exited: make(chan struct{}), gone: make(chan struct{})}
+	c := &child{socket: own, terminate: terminate, exited: make(chan struct{}), gone: make(chan struct{})}
 	cmd, log := w.command(life, slot, nil), w.Log
 	if w.Launcher != nil {
 		log = io.Discard
@@ -104,21 +82,19 @@ func (w *worker) startChild(slot int) (*child, error) {
 	}
 	if err != nil {
 		terminate()
-		_ = c.socket.Close()
+		c.socket.close()
 		return nil, err
 	}
 	go func() {
 		_ = cmd.Wait() // its state says it all
 		c.state = cmd.ProcessState
 		close(c.exited)
-		c.wake()
+		c.socket.wake()
 		started.End(life.Err() != nil || !c.state.Success())
 		close(c.gone)
 	}()
 	return c, nil
 }
-
-func (c *child) wake() { _ = c.socket.SetReadDeadline(time.Unix(0, 1)) } // it may have been closed
 
 func isClosed(channel <-chan struct{}) bool {
 	select {
@@ -155,21 +131,21 @@ func (c *child) flush() {
 		return
 	}
 	if !c.isWriting() {
-		n, err := syscall.Write(int(c.atOnce), unsent)
+		n, err := syscall.Write(int(c.socket.atOnce), unsent)
 		c.writing, c.wasRefused = nil, errors.Is(err, syscall.EPIPE)
 		if unsent = unsent[max(n, 0):]; len(unsent) == 0 || c.wasRefused {
 			c.writer.Bytes = c.writer.Bytes[:0]
 			return
 		}
 	}
-	earlier, written := c.writing, make(chan struct{})
+	file, earlier, written := c.socket.watch(), c.writing, make(chan struct{})
 	c.writer.Bytes, c.writing = nil, written
 	go func() {
 		defer close(written)
 		if earlier != nil {
 			<-earlier
 		}
-		_, _ = c.socket.Write(unsent) // receive notices a child that is gone
+		_, _ = file.Write(unsent) // receive notices a child that is gone
 	}()
 }
 
@@ -179,7 +155,7 @@ func (c *child) receive(ctx context.Context, deadline time.Time) (*workmsg.Messa
 	if m, err := c.reader.Next(); m != nil || err != nil {
 		return m, err
 	}
-	defer context.AfterFunc(ctx, c.wake)()
+	defer context.AfterFunc(ctx, c.socket.wake)()
 	for {
 		if err := c.fill(ctx, deadline); err != nil {
 			return nil, err
@@ -192,7 +168,11 @@ func (c *child) receive(ctx context.Context, deadline time.Time) (*workmsg.Messa
 
 // fill waits until there may be more to read.
 func (c *child) fill(ctx context.Context, deadline time.Time) (ending error) {
-	_ = c.socket.SetReadDeadline(deadline) // the socket is open
+	if c.queued >= deepQueue && ctx.Err() == nil && c.poll() {
+		return nil
+	}
+	file := c.socket.watch()
+	_ = file.SetReadDeadline(deadline) // it is open
 	switch {
 	case ctx.Err() != nil:
 		ending = context.Cause(ctx)
@@ -201,12 +181,10 @@ func (c *child) fill(ctx context.Context, deadline time.Time) (ending error) {
 	case !deadline.IsZero() && !time.Now().Before(deadline):
 		ending = errLate
 	}
-	c.mu.Lock()
-	listeners := len(c.listeners)
-	c.mu.Unlock()
-	from := io.Reader(c.socket)
+	listeners := c.countListeners()
+	from := io.Reader(file)
 	if ending != nil || listeners > 0 {
-		from = c.atOnce
+		from = c.socket.atOnce
 	}
 	switch err := c.reader.Fill(from); {
 	case err == nil || errors.Is(err, os.ErrDeadlineExceeded):
@@ -223,6 +201,25 @@ func (c *child) fill(ctx context.Context, deadline time.Time) (ending error) {
 	}
 }
 
+// poll reports whether the child has written more, by now or after pollEvery. Fill meets any error again.
+func (c *child) poll() bool {
+	if c.countListeners() > 0 || c.isWriting() {
+		return false
+	}
+	c.socket.unwatch()
+	if c.reader.Fill(c.socket.atOnce) == nil {
+		return true
+	}
+	time.Sleep(pollEvery)
+	return c.reader.Fill(c.socket.atOnce) == nil
+}
+
+func (c *child) countListeners() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.listeners)
+}
+
 // awaitAnswersRead waits until the loop knows of every job that the child has answered so far.
 func (c *child) awaitAnswersRead() {
 	c.mu.Lock()
@@ -233,7 +230,7 @@ func (c *child) awaitAnswersRead() {
 	read := make(chan struct{})
 	c.listeners = append(c.listeners, read)
 	c.mu.Unlock()
-	c.wake()
+	c.socket.wake()
 	<-read
 }
 
@@ -257,10 +254,10 @@ func (c *child) tellListeners(count int) {
 func (c *child) dismiss(patience time.Duration) {
 	c.setQueued(0)
 	if patience > 0 {
-		_ = syscall.Shutdown(int(c.atOnce), syscall.SHUT_WR) // it may have exited
+		_ = syscall.Shutdown(int(c.socket.atOnce), syscall.SHUT_WR) // it may have exited
 	}
 	defer time.AfterFunc(patience, c.terminate).Stop()
 	<-c.gone
 	c.terminate()
-	_ = c.socket.Close()
+	c.socket.close()
 }
