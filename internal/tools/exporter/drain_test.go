@@ -184,3 +184,20 @@ func TestADrainTakesAWholeNumberThatArrivesMeanwhile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"r,egfr,-7.5\nr,egfr,-11\nr,egfr,-8.5\n"}, contents(t, path))
 }
+
+func TestADrainOfRelease01IsCompleted(t *testing.T) {
+	b := newBench(t)
+	b.out("r", 1, -7.5)
+	b.out("r", 2, -11)
+	e := b.export("r", tuple.Int, tuple.Float)
+	b.leave(e, func(d *drain) {
+		_, err := b.space.Call(t.Context(), d.request(wire.OpInp, 0))
+		require.NoError(t, err)
+		d.state.Bag, d.state.Fingerprint = nil, ""
+	})
+	_, err := e.Drain(t.Context(), b.path, "cluster")
+	require.NoError(t, err)
+	rows, err := os.ReadFile(b.path)
+	require.NoError(t, err)
+	require.Equal(t, "r,1,-7.5\nr,2,-11\n", string(rows))
+}

@@ -118,6 +118,9 @@ func (d *drain) loadState() error {
 	if err := json.Unmarshal(saved, &d.state); err != nil {
 		return fmt.Errorf("%s is damaged: %w", statePath, err)
 	}
+	if d.state.Bag == nil { // Release 0.1 took only the pattern's own matches, and saved no bag.
+		d.state.Bag = wanted.Bag
+	}
 	switch s := d.state; {
 	case s.Pattern != wanted.Pattern || s.Layout != wanted.Layout:
 		return fmt.Errorf("%s holds an unfinished drain of %s; finish it with the same pattern and options", d.path, s.Pattern)
