@@ -15,10 +15,13 @@ import (
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
+const pandasColumns = `"columns":[{"name":"pdb","pandas_type":"unicode","numpy_type":"object"},` +
+	`{"name":"plate","pandas_type":"object","numpy_type":"str"},{"name":"run","pandas_type":"int64","numpy_type":"int64"}]`
+
 // fromPandas returns a Parquet file with the metadata that pandas writes for an index.
 func fromPandas[Row any](t *testing.T, index string, rows ...Row) string {
 	var file bytes.Buffer
-	require.NoError(t, parquet.Write(&file, rows, parquet.KeyValueMetadata("pandas", `{"index_columns":[`+index+`]}`)))
+	require.NoError(t, parquet.Write(&file, rows, parquet.KeyValueMetadata("pandas", `{"index_columns":[`+index+`],`+pandasColumns+`}`)))
 	return file.String()
 }
 
@@ -54,6 +57,8 @@ func TestColumnsOutsideTheRows(t *testing.T) {
 		Options
 	}{
 		{content: fromPandas(t, "", molecule{"CCO"}), paths: targets, rows: both},
+		{content: fromPandas(t, "", molecule{"CCO"}), paths: []string{"pdb=1e66/plate=7/run=1/part", "pdb=2e50/plate=7/run=1/part"},
+			rows: `("job", "CCO", "1e66", "7", 1)("job", "CCO", "2e50", "7", 1)`},
 		{content: table, paths: targets, rows: both},
 		{content: "CCO\n", paths: targets, rows: both},
 		{content: `{"smiles":"CCO"}`, paths: targets, rows: both},

@@ -1,6 +1,10 @@
 package tabular
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
 
 // Partition is a column that a file's path holds, in a folder named key=value.
 type Partition struct{ Key, Value string }
@@ -8,6 +12,8 @@ type Partition struct{ Key, Value string }
 // outsideColumn is a column of a table that is stored outside its rows.
 type outsideColumn struct {
 	name string
+	// kind is Any unless the file declares it.
+	kind tuple.Kind
 	// text gives the cell of a row, counted from 0. It is valid until the next call.
 	text func(row int64) []byte
 }
@@ -29,7 +35,11 @@ func (t *Table) addOutsideColumns() {
 	}
 	for _, p := range t.options.Partitions {
 		if value := []byte(p.Value); !containsFold(t.rows.names(), p.Key) {
-			columns = append(columns, outsideColumn{p.Key, func(int64) []byte { return value }})
+			column := outsideColumn{p.Key, tuple.Any, func(int64) []byte { return value }}
+			if t.parquet != nil && t.parquet.declaresText(p.Key) {
+				column.kind = tuple.String
+			}
+			columns = append(columns, column)
 			t.Partitions = append(t.Partitions, p)
 		}
 	}
@@ -59,7 +69,7 @@ func (w *widenedRows) next() ([]cell, error) {
 func (w *widenedRows) widen(row []cell) []cell {
 	w.cells = append(append(w.cells[:0], row...), make([]cell, max(0, w.place-len(row)))...)
 	for i, column := range w.columns {
-		w.cells = slices.Insert(w.cells, w.place+i, cell{text: column.text(w.count), outside: true})
+		w.cells = slices.Insert(w.cells, w.place+i, cell{text: column.text(w.count), kind: column.kind, outside: true})
 	}
 	w.count++
 	return w.cells

@@ -30,6 +30,20 @@ func (r rangeIndex) length() int64 {
 	return length
 }
 
+// pandasColumn is a column of the frame that was saved, even if a partition's folder holds it.
+type pandasColumn struct {
+	Name       any
+	PandasType any `json:"pandas_type"`
+	NumpyType  any `json:"numpy_type"`
+}
+
+// declaresText reports whether a column was text in its frame. A folder's name cannot show that of a PDB code such as 1e66.
+func (p *parquetRows) declaresText(name string) bool {
+	return slices.ContainsFunc(p.declared, func(c pandasColumn) bool {
+		return c.Name == name && (c.PandasType == "unicode" || c.NumpyType == "str" || c.NumpyType == "string")
+	})
+}
+
 // readPandasIndex finds the index of a file that pandas wrote. One with a name is a column, wherever it is stored.
 // Ints without a name are only the places that the rows had in a larger frame.
 func (p *parquetRows) readPandasIndex(file *parquet.File, wanted []string) error {
@@ -39,11 +53,13 @@ func (p *parquetRows) readPandasIndex(file *parquet.File, wanted []string) error
 	}
 	var metadata struct {
 		Indexes []json.RawMessage `json:"index_columns"`
+		Columns []pandasColumn    `json:"columns"`
 	}
 	// Metadata that cannot be read, as when it holds NaN, is a fault only if it may hide a column.
 	if err := json.Unmarshal([]byte(text), &metadata); err != nil && wanted == nil && strings.Contains(text, `"range"`) {
 		return fmt.Errorf("cannot read which index pandas gave the file (%w); name the columns to load with --columns", err)
 	}
+	p.declared = metadata.Columns
 	if len(metadata.Indexes) != 1 {
 		return nil
 	}
@@ -64,7 +80,7 @@ func (p *parquetRows) readPandasIndex(file *parquet.File, wanted []string) error
 	case index.Kind != "range" || index.Name == nil || slices.Contains(p.header, name):
 	case index.length() == p.total:
 		var text []byte
-		p.indexes = []outsideColumn{{name, func(row int64) []byte {
+		p.indexes = []outsideColumn{{name, tuple.Any, func(row int64) []byte {
 			text = strconv.AppendInt(text[:0], index.Start+row*index.Step, 10)
 			return text
 		}}}

@@ -32,6 +32,7 @@ type parquetRows struct {
 	// indexes are the columns that only the metadata of pandas holds. unnamedIndex is a stored column that is no part of the table.
 	indexes      []outsideColumn
 	unnamedIndex string
+	declared     []pandasColumn
 }
 
 type parquetColumn struct {
