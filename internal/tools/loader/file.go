@@ -191,8 +191,9 @@ func (l *load) compare(ctx context.Context, f *file) error {
 	}
 	past := l.ledger.history(f.baseName(), pattern, f.schema.Rows, l.Again)
 	past.continues = func(cut *unendedRow) bool { return f.source.tail(cut.Size) == cut.Tail }
+	past.columns = len(f.places)
 	past.respellable = !slices.IsSorted(f.places) ||
-		slices.ContainsFunc(l.shape.Fields, func(f field) bool { return f.Kind == tuple.Float || f.Kind == tuple.Bool })
+		slices.ContainsFunc(l.shape.Fields, func(f field) bool { return f.Kind != tuple.String })
 	err := l.eachTuple(ctx, f, "comparing", func(r row, fields []tuple.Field) error {
 		if past.see(r); past.trail.rows == past.rows && f.unended && !f.growing {
 			text := fmt.Sprintf("%.200s", notation.Text(tuple.AppendFields(nil, fields[len(fields)-len(f.places):])))

@@ -32,6 +32,7 @@ type history struct {
 	continues func(*unendedRow) bool
 	// respellable is set if the same values may have been saved as other text.
 	respellable bool
+	columns     int
 
 	compared []*plan           // as the ledger sorts them
 	ahead    []*plan           // by Rows; those that the file has not passed

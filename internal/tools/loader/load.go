@@ -318,7 +318,10 @@ func (l *load) precedents() []*plan {
 	}
 	slices.Reverse(same)
 	slices.Reverse(own)
-	return slices.DeleteFunc(slices.Concat(same, own, others), func(p *plan) bool {
+	// A plan of release 0.1 has no names for its columns, so it would accept them in any order.
+	unnamed := slices.DeleteFunc(slices.Clone(others), func(p *plan) bool { return p.Shape != nil })
+	others = slices.DeleteFunc(others, func(p *plan) bool { return p.Shape == nil })
+	return slices.DeleteFunc(slices.Concat(same, own, others, unnamed), func(p *plan) bool {
 		return replaced[p.ID] || l.Again && files[p.File] && !l.ledger.interrupted(p)
 	})
 }

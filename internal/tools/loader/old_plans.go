@@ -9,9 +9,6 @@ import (
 // checkOldPlans refuses a file that may have, after its first known rows, those of a plan of a release before 0.3.
 // Such a plan has only hashes of its rows' text, which cannot show that other text has other values.
 func (h *history) checkOldPlans(known uint64) error {
-	if !h.respellable {
-		return nil
-	}
 	learned := map[string]bool{}
 	for _, p := range h.sorted {
 		if p.isAlias() && p.Values != nil {
@@ -22,7 +19,7 @@ func (h *history) checkOldPlans(known uint64) error {
 	}
 	var files []string
 	for _, p := range h.sorted {
-		if p.Values == nil && !learned[p.ID] && known < p.Rows && p.Rows <= h.rows && bytes.Equal(p.Pattern, h.pattern) {
+		if p.Values == nil && !learned[p.ID] && known < p.Rows && h.mayRespell(p) {
 			files = append(files, p.File)
 		}
 	}
@@ -36,4 +33,10 @@ func (h *history) checkOldPlans(known uint64) error {
 	}
 	return fmt.Errorf("a release before 0.3 loaded %s, and its record cannot tell whether this file has those rows in another spelling; "+
 		"first load the same again, which writes nothing, or give --again if all the rows are new", named)
+}
+
+// mayRespell reports whether the file may have all the rows of an old plan as other text, or be an edited version of its file.
+// A plan of release 0.1 has no shape, so the order of its columns is unknown.
+func (h *history) mayRespell(p *plan) bool {
+	return (h.respellable || p.Shape == nil && h.columns > 1) && (p.Rows <= h.rows || p.File == h.file) && bytes.Equal(p.Pattern, h.pattern)
 }
