@@ -68,3 +68,19 @@ The first 300 rows of the 67 CSV files in causaldata, great-tables, ISLP and pvl
 | Pairs of names that start with `innosoft,42-group` | Newly refused | It stays so, since nothing shows that this is no header. |
 
 So this set was used for tuning too. The first two were not measured again after these changes.
+
+## A fourth set
+
+A tester who had not written the rule read the first 220 rows of the 768 tables of up to 30 columns in pydataset (which holds Rdatasets), linearmodels, airportsdata and country-converter.
+All have a header. Each was saved without row names or needless quotes, with its header and without, and the 746 from R were also read as they are. A reading is right if it has the right number of rows.
+
+| Fourth set | 0.3 | The rule, untuned | After [524](bugs/524-first-rows-of-r-tables.md) |
+|---|---|---|---|
+| With header | 684 / 73 / 11 | 682 / 79 / 7 | 698 / 63 / 7 |
+| Without | 761 / 7 / 0 | 765 / 3 / 0 | 765 / 3 / 0 |
+| As R saved them | 663 / 72 / 11 | 705 / 36 / 5 | 721 / 24 / 1 |
+| Refused, though 0.3 read them rightly | | 22 | 7 |
+
+Of those seven, five are like `count,spray`, the twin of `aspirin,time`. The other two, such as `Sex,Bwt,Hwt`, have two unlisted words above numbers, as `aspirin,oops,untested` has.
+Six of the eight wrong readings have a header of only numbers. The other two are one table whose header was made from a row of data.
+The last column is tuned on this set. Files that were saved in other ways showed one more needless refusal, of a row with a number and then a broken molecule. That is data again.

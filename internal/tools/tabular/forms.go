@@ -68,3 +68,17 @@ func isCensored(text string) bool {
 	number := strings.TrimLeft(text, "<>=~≤≥ ")
 	return number != text && isValue(number)
 }
+
+func countCells(rows []sampled, column int) map[string]int {
+	counts := map[string]int{}
+	for _, row := range rows {
+		counts[row.cell(column)]++
+	}
+	return counts
+}
+
+// isStranger reports whether nearly every cell of a column occurs at least three times, as categories do, and text is none of them.
+func isStranger(text string, rows []sampled, column int) bool {
+	counts := countCells(rows, column)
+	return counts[text] == 0 && share(rows, column, func(cell string) bool { return counts[cell] >= 3 }) >= 0.9
+}

@@ -21,6 +21,9 @@ const (
 // provingWords is how many different odd cells or phrases make a header of any width.
 const provingWords = 3
 
+// provingStrangers is how many odd cells and strangers do so together. A stranger counts for less, since a control may have a row of its own.
+const provingStrangers = 5
+
 // evidence sorts the cells of a row by how they compare with the cells below them.
 type evidence struct {
 	// fitting cells have a form that occurs below them. Of those, values are numbers, bools or dates,
@@ -31,6 +34,10 @@ type evidence struct {
 	odd, names map[string]bool
 	// phrases are the different names above text that end in a sure word, as country_name does.
 	phrases map[string]bool
+	// strangers are the different words above categories that are none of those.
+	strangers map[string]bool
+	// hasUsualWord is set if a cell is just a usual name, wherever it stands.
+	hasUsualWord bool
 	// sure and usual count the names that have those ranks in their places.
 	sure, usual int
 	// against is the first cell that a row of data would hardly have, in words for the user.
@@ -38,12 +45,14 @@ type evidence struct {
 }
 
 func weigh(row sampled, body []sampled) evidence {
-	seen := evidence{odd: map[string]bool{}, names: map[string]bool{}, phrases: map[string]bool{}}
+	seen := evidence{odd: map[string]bool{}, names: map[string]bool{}, phrases: map[string]bool{}, strangers: map[string]bool{}}
 	for i := range row.cells {
 		text := row.cell(i)
 		switch {
 		case i == 0 && text == "" && countsRows(body):
 			seen.odd[text], seen.against = true, "the cell above the row numbers is empty"
+		case i == 0 && text == "" && labelsRows(body):
+			seen.against = "the cell above the rows' labels is empty"
 		case isMissing([]byte(text)):
 		case i == 0 && len(body) == 0 && tupleWords[text]:
 		case seen.fits(text, body, i):
@@ -58,6 +67,12 @@ func weigh(row sampled, body []sampled) evidence {
 // countsRows reports whether the first column starts as the row numbers of pandas or R do.
 func countsRows(body []sampled) bool {
 	return len(body) > 1 && slices.Contains([]string{"0 1", "1 2"}, body[0].cell(0)+" "+body[1].cell(0))
+}
+
+// labelsRows reports whether the first column could be an index of pandas or R, which their header leaves without a name.
+func labelsRows(body []sampled) bool {
+	counts := countCells(body, 0)
+	return len(body) > 1 && len(counts) == len(body) && counts[""] == 0
 }
 
 // fits reports whether text has a form that occurs in its column, and counts the values and the certain cells.
@@ -86,14 +101,18 @@ func (seen *evidence) fits(text string, body []sampled, column int) bool {
 func hasDigitOrIsCode(text string) bool { return !isValue(text) && (hasDigit(text) || isCode(text)) }
 
 func (seen *evidence) addMisfit(text string, body []sampled, column int) {
-	odd := holdsValues(body, column) || showsMolecules(body, column)
+	// After a number that fits, unlisted text above molecules is a broken molecule.
+	odd := holdsValues(body, column) || showsMolecules(body, column) && (seen.values == 0 || rankOf(text) != noName)
 	if odd {
 		seen.against = cmp.Or(seen.against, fmt.Sprintf("%.30q is not", text))
 		if isValue(text) || isFailure(text) || isMolecule(text) && !holdsValues(body, column) {
 			return
 		}
 		seen.odd[strings.ToLower(text)] = true
+	} else if isStranger(text, body, column) && !isFailure(text) {
+		seen.strangers[strings.ToLower(text)] = true
 	}
+	seen.hasUsualWord = seen.hasUsualWord || usualWords[strings.ToLower(text)]
 	rank := rankInPlace(text, body, column, odd)
 	switch rank {
 	case noName:
@@ -149,6 +168,9 @@ func (seen *evidence) provesHeader(row sampled) bool {
 	}
 	if len(seen.fitting) > 0 {
 		return seen.sure > 0 && odd > 0
+	}
+	if unlike := odd + len(seen.strangers); odd > 0 && (unlike >= provingStrangers || unlike >= provingWords && seen.hasUsualWord) {
+		return true
 	}
 	return seen.sure > 0 || seen.usual > 1 && names > 1 || odd > 0 && (seen.usual > 0 || names > 1 || row.hashed()) ||
 		odd >= provingWords || odd >= filled && odd+names > 1

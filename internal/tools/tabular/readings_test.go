@@ -195,6 +195,13 @@ func TestARowOfWordsThatCouldNameColumnsIsNotDropped(t *testing.T) {
 		"MP2,cc-pVDZ\nHF,sto-3g\n",
 		"kinase,JAK2\nreceptor,EGFR\n",
 		"zinc,7440-66-6\niron,7439-89-6\n",
+		"zinc,ZN1\niron,ZN2\n",
+		"JAK2\nCDK2\nCDK4\n",
+		"H2S\nmethane\n",
+		"HF,sto-3g\nMP2,cc-pVDZ\n",
+		"aspirin,COX1\nimatinib,ABL\n",
+		"aspirin,max_time,oops\n" + strings.Repeat("caffeine,60,1\n", 3),
+		"blank,water,oops,untested\n" + strings.Repeat("caffeine,ethanol,60,1\n", 3),
 	} {
 		checkReadOrRefused(t, file, false)
 	}
@@ -205,6 +212,13 @@ func TestThreeNamesAboveTextAreAHeader(t *testing.T) {
 		{file: "country_code_2,country_code_3,country_name\nAD,AND,Andorra\nAE,ARE,Emirates\n", rows: `("AD", "AND", "Andorra")("AE", "ARE", "Emirates")`},
 		{file: "aspirin,missing_file,missing_name,missing_id\ncaffeine,ok,ok,ok\n", refusal: askHeader},
 		{file: "Z1,old_file,long_name,duplicate_id\nZ2,ok,ok,ok\n", rows: `("Z1", "old_file", "long_name", "duplicate_id")("Z2", "ok", "ok", "ok")`},
+	})
+}
+
+func TestWordsAboveNumbersAndCategoriesAreAHeader(t *testing.T) {
+	checkOutcomes(t, []outcome{
+		{file: "age,fat,sex\n" + strings.Repeat("24,15.5,male\n", 3), rows: strings.Repeat(`(24, 15.5, "male")`, 3)},
+		{file: "judge,nation,rater,decision,success\n" + strings.Repeat("Lee,Peru,no,no,1.5\n", 3), rows: strings.Repeat(`("Lee", "Peru", "no", "no", 1.5)`, 3)},
 	})
 }
 
@@ -233,6 +247,10 @@ func TestAnAbbreviationDoesNotMakeAHeaderData(t *testing.T) {
 		"gene,SNP\nTP53,A\nEGFR,G\nKRAS,C\n",
 		"BB1,BB2\nEN1001,EN2001\nEN1002,EN2002\n",
 		"BB101,R1_C2\nEN1001,EN2001\nEN1002,EN2002\n",
+		"GENE1\nEGFR\nBRAF\n",
+		"V1\nEGFR\nBRAF\n",
+		"fruit,unit_price\npear,60\nplum,80\n",
+		",1940,1945\nfood,22.2,44.5\nhealth,3.5,5.8\n",
 		"XYZ1\nEN1001\nEN1002\n",
 		"country,2019,2020\nPeru,1.5,2.5\nChad,3.5,4.5\n",
 		",0,1\n0,1.5,2.5\n1,3.5,4.5\n",
@@ -250,6 +268,7 @@ func TestARowWithOneReadingNeedsNoFlag(t *testing.T) {
 	for _, file := range []string{
 		"amine,CCN\nethanol,CCO\n",
 		"1,zinc\n2,iron\n",
+		"1,see vendor,46.07\n2,CCN,45.08\n3,c1ccccc1,78.11\n",
 		"param,temperature,300\nparam,pressure,1\n",
 		"job,1,name\njob,2,other\n",
 		"receptor,a.pdb\ndecoy,b.pdb\n",
