@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,8 +26,11 @@ func (f *clientFlags) confirmDeletion(cmd *cobra.Command, name string) error {
 		contents, err = describeContents(ctx, space, name)
 		return err
 	})
-	if err != nil || contents == "" {
-		return err
+	if err != nil {
+		return fmt.Errorf("nothing was deleted, since the tuples could not be counted: %w", err)
+	}
+	if contents == "" {
+		return nil
 	}
 	cmd.PrintErrf("Delete %s in the space %q? [y/N] ", contents, name)
 	answer := make(chan string, 1)
