@@ -13,12 +13,7 @@ import (
 func TestFoldersOnWhichTheLastReleaseAcceptedALossOpenWhole(t *testing.T) {
 	released, present := build(t, lastRelease.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
-	run := func(program string, args ...string) string {
-		output, err := f.run(program, args...)
-		require.NoError(t, err, output)
-		return output
-	}
-	run(released, "out", `("before", 1)`)
+	f.mustRun(released, "out", `("before", 1)`)
 	var rollBacks []func()
 	for node := range 2 {
 		f.Kill(node)
@@ -26,7 +21,7 @@ func TestFoldersOnWhichTheLastReleaseAcceptedALossOpenWhole(t *testing.T) {
 		require.NoError(t, f.Restart(t.Context(), node))
 	}
 	f.Kill(2)
-	run(released, "out", `("lost", 1)`)
+	f.mustRun(released, "out", `("lost", 1)`)
 	f.Kill(0)
 	f.Kill(1)
 	for node, rollBack := range rollBacks {
@@ -34,17 +29,17 @@ func TestFoldersOnWhichTheLastReleaseAcceptedALossOpenWhole(t *testing.T) {
 		require.NoError(t, f.Restart(t.Context(), node))
 	}
 	for _, addr := range f.Addrs()[:2] {
-		run(released, "node", "vouch", addr, "--accept-loss")
+		f.mustRun(released, "node", "vouch", addr, "--accept-loss")
 	}
-	run(released, "space", "create", "later")
-	run(released, "out", `("after", 1)`)
+	f.mustRun(released, "space", "create", "later")
+	f.mustRun(released, "out", `("after", 1)`)
 
 	require.NoError(t, f.replace(0, present))
 	require.NoError(t, f.replace(1, present))
-	run(present, "out", `("upgraded", 1)`)
-	require.Equal(t, "3\n", run(present, "count", `(?string, 1)`))
-	run(present, "space", "empty", "later")
-	require.Contains(t, run(present, "recover", "--timeout", "1s"), "nothing to recover")
+	f.mustRun(present, "out", `("upgraded", 1)`)
+	require.Equal(t, "3\n", f.mustRun(present, "count", `(?string, 1)`))
+	f.mustRun(present, "space", "empty", "later")
+	require.Contains(t, f.mustRun(present, "recover", "--timeout", "1s"), "nothing to recover")
 }
 
 // snapshot returns a function that takes a stopped node's data back to what it is now, in the same place.

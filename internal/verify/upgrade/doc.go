@@ -1,3 +1,3 @@
-// Package upgrade tests a rolling upgrade from each release, with that release's own
+// Package upgrade tests the upgrade from each release, with that release's own
 // program and libraries.
 package upgrade

@@ -28,9 +28,14 @@ type fleet struct {
 	installed string
 }
 
-func startFleet(t *testing.T, program string) *fleet {
+func newFleet(t *testing.T, program string) *fleet {
 	f := &fleet{t: t, installed: filepath.Join(t.TempDir(), "shardline")}
 	require.NoError(t, os.Symlink(program, f.installed))
+	return f
+}
+
+func startFleet(t *testing.T, program string) *fleet {
+	f := newFleet(t, program)
 	f.Cluster = clustertest.Start(t, localcluster.Options{Binary: f.installed, Shards: 8})
 	return f
 }
@@ -61,6 +66,12 @@ func (f *fleet) run(program string, args ...string) (string, error) {
 	command.Env = append(os.Environ(), "SHARDLINE_ADDR="+f.Addrs()[0])
 	output, err := command.CombinedOutput()
 	return string(output), err
+}
+
+func (f *fleet) mustRun(program string, args ...string) string {
+	output, err := f.run(program, args...)
+	require.NoError(f.t, err, output)
+	return output
 }
 
 func (f *fleet) requireRefusal(says, program string, args ...string) {

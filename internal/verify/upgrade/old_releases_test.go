@@ -26,19 +26,19 @@ func upgradeStopped(t *testing.T, from release) {
 	source := from.source(t)
 	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
 	oldWorker := build(t, source, absolute(t, "testdata/worker.go"))
+	t.Run("flags and tokens", func(t *testing.T) { upgradeFlagsAndTokens(t, from, released, present) })
 	f := startFleet(t, released)
 	out := []string{"out"}
 	for job := range jobs {
 		out = append(out, fmt.Sprintf(`("job", %d)`, job))
 	}
-	output, err := f.run(released, out...)
-	require.NoError(t, err, output)
+	f.mustRun(released, out...)
 
 	require.ErrorContains(t, f.replace(0, present), "stop every node")
 	f.install(released)
 	require.NoError(t, f.Restart(t.Context(), 0), "the refusal has left the folder to its release")
 
-	worker := (&campaign{t: t, addrs: f.Addrs()}).startWorker("old", source, oldWorker)
+	worker := (&campaign{t: t, addrs: f.Addrs()}).startWorker("doomed", source, oldWorker)
 	require.Eventually(t, func() bool {
 		output, _ := f.run(released, "count", `("result", ?int, ?string)`) // A failure shows no results.
 		results, _ := strconv.Atoi(strings.TrimSpace(output))
@@ -55,6 +55,8 @@ func upgradeStopped(t *testing.T, from release) {
 	f.install(present)
 	require.NoError(t, f.Restart(t.Context(), 0))
 	require.NoError(t, f.Restart(t.Context(), 1))
+	f.mustRun(present, "out", `("later", 1)`, "--delay", "1h")
+	require.Contains(t, f.mustRun(present, "cancel", `("later", ?int)`, "--json"), `"removed":1`, "delays work from the first request on")
 	c := startCampaign(t, f.Addrs()[:2], jobs, map[string]string{"present": absolute(t, checkout)})
 	c.awaitProgress("while the third node is down")
 
