@@ -11,8 +11,23 @@ What is left is a row of data that has all that proves a header:
 | A usual name above text, and a remark above numbers | `protein,oops` | `protein,Emax` |
 | Three different remarks for its numbers, or two and no other cell | `aspirin,oops,untested,lost` | `species,sepal,petal,stem` |
 | Three remarks above text that end in words such as `name` or `file` | `aspirin,old_file,long_name,duplicate_id` | `herb,image_file,latin_name,vendor_id` |
+| A remark above numbers, and words that none of the other rows' categories has | `blank,water,time` | `litter,mother,weight` |
 | A word that is nearly always a name | `ligand` above `receptor` | `ligand` above `aspirin` |
 
 Two users can hold the same bytes, `sugar,rt` above `caffeine,60`, and mean two jobs and one job. A rule that sees only the file gives both the same answer, so it is wrong for one of them or refuses both.
 Every header is also a possible row of text, so the only rule that is never wrong refuses every file that has a header and no flag. That would end `load jobs.csv --as job`.
 A header is far the likelier, since the row needs a table with no header, and just those words in its first row.
+
+## An attempt to refute this
+
+A tester who had not written the argument looked for an input other than the file's bytes, or an answer other than the three.
+
+| Idea | Why it is no fix |
+|---|---|
+| Refuse `sugar,rt`, and accept only headers with a word such as `id` or `name` | The case would pass, but `ligand` above `receptor` would still be dropped. Built as a trial, it refused 672 of 768 public tables, where the rule refuses 63. |
+| Go by the other files of the command, or by the name's earlier loads | The first file has none. Parts from `split` have a header in only one. |
+| Go by `--types` or `--columns` | The command in question gives neither. |
+| Load the row, and let its job fail | A header then makes its number columns text, so no worker's pattern matches any row. |
+| Park the row, or ask on a terminal | Every file with a header would end its campaign with exit code 5, and a script has no terminal. |
+
+So the argument stands for the kind, though any one row could be moved to the refusals. The row does not vanish unseen, since `load` prints it as the columns' names.

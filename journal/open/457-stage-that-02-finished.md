@@ -13,3 +13,17 @@ Once its log is cut, both leave the same state. The worker for `"dock"` should s
 | Read the values from the log of 0.2 | It has only the latest finishes, and each replica has cut it at another place. |
 
 These were argued, and not built. The changelog has the upgrade step: start no more workers for such a stage, or accept that error from them.
+
+## An attempt to refute this
+
+A tester who had not written the argument played both pasts with release 0.2, each followed by three jobs of a stage `"next"`, and compared the backups.
+They are not quite the same: the record of the worker's last claim still held one job, with its `"dock"` or `"DOCK"`. But the word `"next"` was in neither, though its jobs had finished too.
+So such records could prove a stage only by luck, and only until they are forgotten. The argument holds for `"next"`.
+
+| Other source | Why it is no fix |
+|---|---|
+| The plans of loads | They hold types and hashes of whole rows, and jobs from `out` or `finish` have none. |
+| Results | They need not repeat the job's values, and may have been drained. |
+| Succeeding when the bag has had jobs, as `wait` does | That is the first option above. |
+
+`shardline wait` did exit with 0 for the stage after both restores, so a script that only needs to know that nothing is left can use it.
