@@ -27,8 +27,9 @@ type call struct {
 	onCutOff func()
 	// busy is set until the call ends, and sent once a node may have seen it.
 	busy, sent bool
-	// sentOn is the first connection that carried it.
-	sentOn *connection
+	// sentOn is the first connection that carried it, and sentVersion the cluster's version then.
+	sentOn      *connection
+	sentVersion uint32
 	// orphan is set when nobody waits for the reply.
 	orphan bool
 	// delivers is set on a call of Take, and undelivered once that has won tuples which it may have to undo.
@@ -229,7 +230,7 @@ func (s *Session) send(c *call) {
 	}
 	at := now()
 	if !c.sent {
-		c.sent, c.sentOn = true, s.conn
+		c.sent, c.sentOn, c.sentVersion = true, s.conn, s.version
 		s.bound = s.bound || c.request.Op.Writes() || c.request.Op == wire.OpAdmin
 		c.request.Stamp = s.stamps.next(at)
 		if c.request.Attempt == nil {

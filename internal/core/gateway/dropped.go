@@ -17,11 +17,12 @@ func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handle
 		return
 	}
 	var call *link.Call
+	version := r.gateway.clusterVersion()
 	r.call(shard, c, func(a *command.Answer) {
 		switch {
 		case a.Outcome.Code != string(errcode.NoSpace) || !call.Repeated() && !r.Cancel:
 			handler(a)
-		case r.canInquire():
+		case r.canInquire(version) && (r.Name == "" || !r.Cancel): // What a cancel ends may be of any age.
 			r.call(shard, &command.Inquire{Request: r.identity()}, func(a *command.Answer) {
 				if a.Outcome.Status == command.None {
 					a.Outcome = command.SpaceDropped()
@@ -36,9 +37,9 @@ func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handle
 	call = r.calls[len(r.calls)-1]
 }
 
-// canInquire is false for a named request, whose record goes with its space.
-func (r *Request) canInquire() bool {
-	return r.Name == "" && r.gateway.clusterVersion() >= wire.Version4
+// canInquire is for a request that was first sent at this cluster version.
+func (r *Request) canInquire(version uint32) bool {
+	return r.LeavesTrace(version) && r.gateway.clusterVersion() >= wire.Version4
 }
 
 // inquiry is a client's question about a write that it has sent on several connections. It succeeds if no copy has run.
@@ -46,7 +47,7 @@ func (r *Request) canInquire() bool {
 type inquiry struct{ readOnly }
 
 func (o *inquiry) start() {
-	if o.Cancel || !o.canInquire() {
+	if o.Cancel || !o.canInquire(wire.Version4) {
 		o.fail(wire.ErrDroppedMeanwhile)
 		return
 	}

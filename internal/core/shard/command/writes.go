@@ -19,7 +19,7 @@ type Update struct {
 	Update wire.Update
 }
 
-// Inquire asks whether an unnamed request ran before its space was dropped. The answer is None if it did not.
+// Inquire asks whether a request ran before its space was dropped. The answer is None if it did not.
 type Inquire struct{ Request }
 
 //revive:disable:exported

@@ -21,7 +21,7 @@ func (l *leader) serveConfirmed(c *call) {
 		fallthrough
 	case c.withdrawn:
 		c.answer(command.Outcome{Status: command.Cancelled})
-	case l.machine.Dropped(c.Space):
+	case l.machine.Dropped(c.Space) && c.Kind != command.KindInquire:
 		c.answer(command.SpaceDropped())
 	default:
 		l.run(handlers[c.Kind].confirmed, c)

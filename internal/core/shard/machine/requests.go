@@ -65,10 +65,10 @@ func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 	return record.Outcome, record
 }
 
-// MissedItsSpace reports whether an unnamed request has not run here, and never will, because its space is gone.
-// A slot's record outlives its space.
+// MissedItsSpace reports whether a request has not run here, and never will, because its space is gone.
+// A slot's record outlives its space. A named request must be one that leavesTrace.
 func (m *Machine) MissedItsSpace(c *command.Request) bool {
-	if !m.Dropped(c.Space) || c.Name != "" {
+	if !m.Dropped(c.Space) {
 		return false
 	}
 	if record := m.slotRecordOf(c); record != nil {
@@ -96,9 +96,16 @@ func (m *Machine) runOnce(logged *command.Logged) command.Outcome {
 	if m.hauls.current != nil {
 		m.recordHaul(c, record, &outcome)
 	} else if outcome.Status != command.Undecided || logged.Command.Kind() == command.KindKeep {
-		m.record(c, record, &outcome)
+		if m.record(c, record, &outcome) == nil && c.Client != 0 && m.leavesTrace(logged.Command.Kind()) {
+			m.recordSlot(c, record, &command.Outcome{})
+		}
 	}
 	return outcome
+}
+
+// leavesTrace reports whether a named request of this kind also gets a record without an outcome in its slot, since its name goes with its space.
+func (m *Machine) leavesTrace(kind command.Kind) bool {
+	return (kind == command.KindOut || kind == command.KindUpdate) && m.Version() >= wire.Version4
 }
 
 // record keeps an outcome for retries. slot is the record that decided returned. It returns the

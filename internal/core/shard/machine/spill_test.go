@@ -102,8 +102,9 @@ func TestOnlyARequestWithoutARecordHasMissedItsSpace(t *testing.T) {
 	r.stamp = 1000
 	ran := command.Request{Space: 1, Client: 3, Seq: 1, Stamp: r.stamp}
 	next, named := ran, ran
-	next.Seq, next.Stamp, named.Seq, named.Name = 2, r.stamp+1, 2, "name"
+	next.Seq, next.Stamp, named.Slot, named.Name = 2, r.stamp+1, 1, "name"
 	r.Execute(&command.Logged{Command: &command.Out{Request: ran}})
+	r.Execute(&command.Logged{Command: &command.Out{Request: named}})
 	require.False(t, r.MissedItsSpace(&next), "a copy may still run")
 
 	r.drop(1)

@@ -47,6 +47,8 @@ class Call(Generic[T]):
     deadline = math.inf
     sent = False
     resent = False
+    # The cluster's version when the call got its slot.
+    sent_version = 0
     given_up = False
     # It has been cancelled only so that another blocked call can have its slot for a while.
     yields_slot = False

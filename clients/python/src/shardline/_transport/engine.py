@@ -339,6 +339,7 @@ class Engine:
             self._large_answers.pop(slot, None)
             self._seq += 1
             request["slot"], request["seq"], request["stamp"] = slot, self._seq, self._stamp()
+            call.sent_version = self.cluster_version
             if self._hints and request["op"] in wire.TAKES and "name" not in request:
                 hint, expiry = self._hints.pop(_hint_key(request), (None, 0.0))
                 if hint is not None and request["op"] == wire.CLAIM:  # the node judges its age
@@ -438,7 +439,8 @@ class Engine:
 
     def _inquire(self, call: Call[Any]) -> None:
         """Asks whether a copy on an earlier connection ran before its space was dropped."""
-        if self.cluster_version >= wire.INQUIRY_CLUSTER_VERSION:
+        version = call.sent_version if "name" in call.request else self.cluster_version
+        if version >= wire.INQUIRY_CLUSTER_VERSION:
             call.request["check"] = True
             self._send(call)
         else:
