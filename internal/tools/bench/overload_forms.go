@@ -54,7 +54,9 @@ func (r *overloadRun) claimAndFinish(ctx context.Context, client *shardline.Clie
 	if r.Form == "timeouts" {
 		claiming, cancel = context.WithTimeout(ctx, claimTimeout)
 	}
+	began := time.Now()
 	claim, err := client.Claim(claiming, overloadJob)
+	claimed := time.Now()
 	cancel()
 	switch {
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, shardline.ErrOverloaded): // The library releases a claim that comes too late.
@@ -66,7 +68,10 @@ func (r *overloadRun) claimAndFinish(ctx context.Context, client *shardline.Clie
 	if _, err := client.Rd(ctx, shardline.Pattern{"param", id % overloadParams}); err != nil {
 		return fmt.Errorf("rd: %w", err)
 	}
-	return claim.Finish(ctx, shardline.Effects{Batch: overloadResults(id)})
+	if err := claim.Finish(ctx, shardline.Effects{Batch: overloadResults(id)}); err != nil {
+		return fmt.Errorf("finishing %v after a claim that took %v: %w", time.Since(claimed), claimed.Sub(began), err)
+	}
+	return nil
 }
 
 // startLoops runs the library's loop on every connection until stop is called.
