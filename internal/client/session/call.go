@@ -27,6 +27,8 @@ type call struct {
 	onCutOff func()
 	// busy is set until the call ends, and sent once a node may have seen it.
 	busy, sent bool
+	// serial orders a session's calls by their start.
+	serial uint64
 	// sentOn is the first connection that carried it, and sentVersion the cluster's version then.
 	sentOn      *connection
 	sentVersion uint32
@@ -219,6 +221,8 @@ func (s *Session) startIn(c *call, request *wire.Request, orphan bool) *call {
 	c.busy, c.sent, c.orphan, c.cause = true, false, orphan, nil
 	c.delivers, c.undelivered, c.haulSpace = false, false, 0
 	s.outstanding++
+	s.serials++
+	c.serial = s.serials
 	s.send(c)
 	return c
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,7 +164,8 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 		conn.queue(&wire.Request{Op: wire.OpPing, Slot: roundTripSlot, Seq: pingSeq})
 	}
 	s.listClaims(laterClaims, false)
-	for _, c := range s.slots {
+	// The oldest go first, since they may have won claims whose leases are running.
+	for _, c := range slices.SortedFunc(slices.Values(s.slots), func(a, b *call) int { return cmp.Compare(a.serial, b.serial) }) {
 		if c.busy {
 			s.send(c)
 		}

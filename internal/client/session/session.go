@@ -61,6 +61,7 @@ type Session struct {
 	free    []*call
 	// outstanding counts the slots that await a final reply, or the end of a Delivery.
 	outstanding int
+	serials     uint64
 	claims      map[wire.ClaimID]heldClaim
 	// unreleased are the releases that wait for a slot.
 	unreleased []release

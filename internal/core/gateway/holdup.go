@@ -1,6 +1,11 @@
 package gateway
 
-import "github.com/shardline/shardline/internal/core/link"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
 
 // Holdup is the calls that the gateway holds back.
 func (g *Gateway) Holdup() link.Holdup { return g.links.Holdup() }
@@ -15,4 +20,13 @@ func (g *Gateway) BacklogLimit() int64 { return g.backlogLimit }
 func (g *Gateway) IsShortOfMemory() bool {
 	// Refusals keep the requests just about at their limit.
 	return g.Backlog() > g.backlogLimit || g.requests.used >= g.requests.limit-g.requests.limit/32 || g.stuckShareIsFull()
+}
+
+// excuseIfKeptWaiting counts the hang-up of a heavy user whose calls are held back as a move, and not as its death.
+// It may have won claims that it has not heard of, and its next node may keep their retries waiting for longer than a lease.
+func (c *Client) excuseIfKeptWaiting() {
+	isHeldBack := func(r *Request) bool { return r != nil && slices.ContainsFunc(r.calls, (*link.Call).HeldBack) }
+	if c.charged > limits.ClientMemoryBytes && slices.ContainsFunc(c.running, isHeldBack) {
+		c.mayLeaveUntil = max(c.mayLeaveUntil, c.gateway.env.Now()+leavesWithin)
+	}
 }
