@@ -94,7 +94,7 @@ func (r *Request) lackOfRoom() error {
 		return nil
 	case g.requests.used-r.charge >= g.requests.limit && !r.client.isWithinItsPart():
 		// In an overload the share is full of new takes, which must not cost the jobs that have begun their reads.
-		isLikelyBrief := r.probes() || r.Op == wire.OpRd && g.links.HoldsCalls()
+		isLikelyBrief := r.probes() || r.Op == wire.OpRd && g.links.HeldCalls() > 0
 		if isBrief := r.span.IsDirected() && isLikelyBrief && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
 			return errCrowded
 		}

@@ -13,7 +13,7 @@ import (
 // fillWindow has the gateway hold plain calls back until makeRoom is called.
 func (r *rig) fillWindow() (makeRoom func()) {
 	r.isBusy = true
-	for !r.links.HoldsCalls() {
+	for r.links.HeldCalls() == 0 {
 		r.links.Call(0, &command.Out{}, nil)
 		r.endTurn()
 	}
@@ -68,7 +68,7 @@ func TestOnlyTheLogGivesUpATakeThatAnotherGatewayMayHave(t *testing.T) {
 }
 
 func TestAWorkerThatHangsUpWithManyCallsHeldBackIsNotCalledDead(t *testing.T) {
-	for held, isDead := range map[uint32]bool{1: true, 100: false} {
+	for held, isDead := range map[uint32]bool{1: true, 1000: false} {
 		r := newRig(t, wire.Version3)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})

@@ -1,11 +1,6 @@
 package gateway
 
-import (
-	"slices"
-
-	"github.com/shardline/shardline/internal/core/link"
-	"github.com/shardline/shardline/internal/protocol/limits"
-)
+import "github.com/shardline/shardline/internal/core/link"
 
 // Holdup is the calls that the gateway holds back.
 func (g *Gateway) Holdup() link.Holdup { return g.links.Holdup() }
@@ -22,11 +17,11 @@ func (g *Gateway) IsShortOfMemory() bool {
 	return g.Backlog() > g.backlogLimit || g.requests.used >= g.requests.limit-g.requests.limit/32 || g.stuckShareIsFull()
 }
 
-// excuseIfKeptWaiting counts the hang-up of a heavy user whose calls are held back as a move, and not as its death.
+// excuseIfKeptWaiting counts a hang-up in an overload as a move, and not as a death, if the client has takes open.
 // It may have won claims that it has not heard of, and its next node may keep their retries waiting for longer than a lease.
 func (c *Client) excuseIfKeptWaiting() {
-	isHeldBack := func(r *Request) bool { return r != nil && slices.ContainsFunc(r.calls, (*link.Call).HeldBack) }
-	if c.charged > limits.ClientMemoryBytes && slices.ContainsFunc(c.running, isHeldBack) {
+	const overloadCalls = 1000
+	if c.charged > 0 && c.gateway.links.HeldCalls() >= overloadCalls {
 		c.mayLeaveUntil = max(c.mayLeaveUntil, c.gateway.env.Now()+leavesWithin)
 	}
 }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/topology"
@@ -18,11 +17,14 @@ type Holdup struct {
 	IsNodeBusy bool
 }
 
-// HoldsCalls reports whether any call is held back.
-func (l *Links) HoldsCalls() bool { return slices.ContainsFunc(l.windows, (*window).holdsCalls) }
+// HeldCalls is how many calls are held back.
+func (l *Links) HeldCalls() int { return l.heldCalls }
 
 // Holdup returns what is held back now.
 func (l *Links) Holdup() (h Holdup) {
+	if l.heldCalls == 0 {
+		return h
+	}
 	most := 0
 	for _, w := range l.windows {
 		calls := 0

@@ -36,6 +36,7 @@ type callers struct {
 	// windows are those of the leading nodes and of late streams, and nodeWindows the first kind again.
 	windows     []*window
 	nodeWindows map[topology.NodeID]*window
+	heldCalls   int
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
 	backlog    atomic.Int64
 	stuckBytes int

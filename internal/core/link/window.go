@@ -18,7 +18,7 @@ import (
 // sync, which a smaller window would not mend, costs no throughput.
 
 // The sizes of a window. The largest also bounds what is sent again at once when a leader changes.
-var leastWindow, usualWindow, mostWindow = threshold.Of(128, 2), threshold.Of(1024, 4), threshold.Of(8192, 16)
+var leastWindow, usualWindow, mostWindow = threshold.Of(128, 32), threshold.Of(1024, 32), threshold.Of(8192, 1024)
 
 const (
 	// targetDelay is how long a busy node may take over the calls of a window.
@@ -118,8 +118,9 @@ func (l *Links) offer(s *stream, call *Call) {
 	}
 }
 
-// countHeld leaves out the calls that may park, which their gateway counts for as long as they wait.
+// countHeld leaves out of the backlog the calls that may park, which their gateway counts for as long as they wait.
 func (l *Links) countHeld(call *Call, sign int) {
+	l.heldCalls += sign
 	if !call.mayPark {
 		l.account(call.stream, sign*heldCallBytes, 0)
 	}
