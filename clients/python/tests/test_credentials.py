@@ -45,14 +45,16 @@ def test_large_and_concurrent_requests_cross_tls(secured):
             space.drop_space("default")
 
 
-def test_a_later_connection_resumes_the_handshake(secured):
+def test_a_later_connection_resumes_the_handshake_whatever_came_between(secured):
     address, folder = secured
     dialer = dial.Dialer(dial.find_target(address, None, folder / "worker.json"))
-    for is_later in False, True, True:
+    for is_later in False, True:
         with dialer.open(address, {"version": 1, "client": 1})[0] as sock:
             assert sock.session_reused == is_later
             socket.socket.shutdown(sock, socket.SHUT_RD)  # as if the node had died
             assert not sock.recv(1)
+        with socket.create_server(("127.0.0.1", 0)) as silent, pytest.raises(TimeoutError):
+            dialer.open(f"127.0.0.1:{silent.getsockname()[1]}", {})
 
 
 def test_load_and_table_use_the_connections_credentials(secured):

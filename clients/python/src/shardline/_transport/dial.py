@@ -102,6 +102,8 @@ def _tls_context(ca: str) -> ssl.SSLContext:
 
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # This lets OpenSSL 3 resume the session of a node that died. Frames show a cut anyway.
+    context.options |= getattr(ssl, "OP_IGNORE_UNEXPECTED_EOF", 0)
     try:
         context.load_verify_locations(cadata=ca)
     except (ssl.SSLError, TypeError) as error:
