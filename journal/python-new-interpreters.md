@@ -23,6 +23,10 @@ Only the last was built in full.
 
 A generator is a placeholder too, since a copy repeats numbers and a new seed changes results. A `ctypes` library is one because loading it again would lose whatever its own set-up call had stored.
 
+The first version waited for every placeholder's use. A trial of 34 small programs on real libraries showed the hole: RDKit checks an argument's type without touching it, and
+`try: EmbedMolecule(m, options) except Exception: …` stored its fallback as the result. Python reports caught exceptions cheaply only from 3.12 on. So an installed library's uncopied object is refused once `setup` has run,
+if it is still there and some code names it. The same trial found that variables named only in a query's text or an annotation, and patches to a library's classes, were not sent.
+
 What stays unseen is private or native state of a library that `by_value/settings.py` does not know. Nothing tells a setting there from a cache, and refusing every unknown library would refuse every program.
 
 ## Tests

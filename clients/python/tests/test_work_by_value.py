@@ -85,6 +85,28 @@ SAME = {
         RECEPTOR = "6LU7"
         compute = lambda n: (globals().get("RECEPTOR"), eval("RECEPTOR"))
     """,
+    "variables that a query names": """
+        import duckdb, pandas
+        library, other, cutoff = pandas.DataFrame({"a": [1, 5]}), pandas.DataFrame({"b": [7]}), 2
+        QUERY = "select sum(b) from other"
+        compute = lambda n: (len(library.query("a > @cutoff")), duckdb.sql(QUERY).fetchall())
+    """,
+    "variables that an annotation names": """
+        import typing
+        from pathlib import Path
+        class Box:
+            file: "Path"
+        compute = lambda n: typing.get_type_hints(Box)
+    """,
+    "native objects that setup replaces, or that no code names": """
+        import helper
+        from rdkit.Chem import AllChem
+        def setup():
+            global options
+            options = AllChem.ETKDGv3()
+        setup(), setattr(helper, "SPARE", AllChem.ETKDGv3())
+        compute = lambda n: (options.randomSeed, helper.FACTOR)
+    """,
     "closures": """
         def make():
             total = 0
@@ -159,9 +181,14 @@ SAME = {
                 return decimal.Decimal(1) / n, sys.getrecursionlimit(), open("log").readline()
     """,
     "variables of libraries": """
-        import math, PIL.Image
-        PIL.Image.MAX_IMAGE_PIXELS, math.erf = None, lambda n: -n
-        compute = lambda n: (PIL.Image.MAX_IMAGE_PIXELS, math.erf(n))
+        import math, PIL.Image, tempfile
+        PIL.Image.MAX_IMAGE_PIXELS, math.erf, tempfile.tempdir = None, lambda n: -n, "."
+        compute = lambda n: (PIL.Image.MAX_IMAGE_PIXELS, math.erf(n), tempfile.gettempdir())
+    """,
+    "classes of libraries": """
+        import csv, fractions
+        fractions.Fraction.__str__, csv.excel.delimiter = lambda _: "a fraction", ";"
+        compute = lambda n: (str(fractions.Fraction(n)), next(csv.reader(["a;b"], csv.excel)))
     """,
     "molecules and RDKit's settings": """
         from rdkit import Chem, RDLogger, rdBase
@@ -241,6 +268,20 @@ REFUSED = {
         backup = sqlite3.connect(":memory:")
         compute = lambda n: sqlite3.connect(":memory:").backup(backup)
         """,
+    ),
+    "an argument of native code, in a function that catches its error": (
+        "'options'",
+        """
+        from rdkit.Chem import AllChem
+        options = {"embedding": AllChem.ETKDGv3()}
+        def compute(n):
+            try: return AllChem.EmbedMolecule(AllChem.MolFromSmiles("CCO"), options["embedding"])
+            except Exception: return -1
+        """,
+    ),
+    "a native library": (
+        "'libc'",
+        "import ctypes; libc = ctypes.CDLL(None); compute = lambda n: libc.abs(n)",
     ),
     "a connection beside a thread's setting": (
         "'own'",
@@ -360,6 +401,25 @@ def test_an_rdkit_screen_equals_a_plain_loop(space):
         until_done=True,
     )
     assert sorted(space.scan("result", int, float, float, float)) == sorted(expected)
+
+
+def test_children_look_molecules_up_in_a_file_of_their_own(space, tmp_path):
+    def weigh(job, library):
+        molecule = library[job.tuple[1]]
+        job.out("result", job.tuple[1], molecule.GetProp("_Name"), molecule.GetNumAtoms())
+
+    path, count = str(tmp_path / "library.sdf"), 10_000
+    blocks = [Chem.MolToMolBlock(MolFromSmiles("C" * (4 + n))) for n in range(17)]
+    Path(path).write_text("".join(f"mol{n}{blocks[n % 17]}$$$$\n" for n in range(count)))
+    space.out_many(("job", n) for n in range(count))
+    shared, options = Chem.SDMolSupplier(path), {"processes": 4, "until_done": True}
+    with pytest.raises(shardline.Invalid, match=r"'shared'.*setup="):
+        space.work(lambda job: weigh(job, shared), *JOB, **options)
+    space.work(
+        lambda job: weigh(job, job.state), *JOB, setup=lambda: Chem.SDMolSupplier(path), **options
+    )
+    expected = [("result", n, f"mol{n}", 4 + n % 17) for n in range(count)]
+    assert sorted(space.scan("result", int, str, int)) == expected
 
 
 def embed():

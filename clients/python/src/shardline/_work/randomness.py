@@ -71,9 +71,9 @@ class LostSeeds(dict[str, object]):
                 continue
             if not is_seeded(sys.modules[name]):
                 unsent.refuse(
-                    f"the program has seeded {name} and a job draws from it, but children cannot "
-                    f"share one sequence of numbers; call {name}.{seed} in the job with a number "
-                    f"of the job's own, or pass setup={name}.seed for unseeded numbers"
+                    f"the program has seeded {name} and a job or setup= draws from it, but "
+                    f"children cannot share one sequence of numbers; call {name}.{seed} there "
+                    f"first, with a number of the job's own, or {name}.seed() for unseeded numbers"
                 )
             del self[name]
 

@@ -31,7 +31,7 @@ import cloudpickle
 
 from ...errors import Invalid
 from . import rebuild, settings, unsent
-from .bytecode import uses_of
+from .bytecode import uses_of, words_in
 from .modules import Modules, Namespace
 from .objects import Objects, Reduced, Unsendable, cannot_copy, whole_molecules
 
@@ -43,6 +43,8 @@ _FUNCTION_ATTRIBUTES = (
 )
 # Code that uses one of these may read any variable of its module.
 _REFLECTION = {"globals", "eval", "exec"}
+# Through these, pandas and DuckDB read the variables that a text names.
+_QUERIES = {"query", "eval", "evaluate", "sql", "execute"}
 _CACHED = type(functools.cache(int))
 # RDKit's options and cloudpickle's list of copied modules are global.
 _lock = threading.RLock()
@@ -65,6 +67,7 @@ def dump(function: object, setup: object, file: IO[bytes]) -> None:
                 carried += settings.variables(modules, pickler.names | _names_in_callers(modules))
             pickler.dump(carried)
             pickler.dump((pickler.libraries(), pickler.sources, list(pickler.finalized)))
+            pickler.dump(pickler.reachable_natives())
     except (MemoryError, OSError):
         raise
     except Exception as error:
@@ -133,6 +136,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._namespaces: dict[int, _Call] = {}
         self._sent: set[tuple[int, str]] = set()
         self._path: list[_Variable] = []
+        self._natives: list[tuple[set[str], str]] = []
 
     def describe(self, value: object, trouble: str) -> str:
         """Name a value by the variable that is being copied."""
@@ -269,6 +273,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.sources[code.co_filename] = linecache.cache[code.co_filename]
         names = _names(namespace) if _REFLECTION & uses.variables.keys() else uses.variables
         needed: list[object] = [*self._variables(namespace, names)]
+        if _QUERIES & uses.names:
+            texts = *uses.constants, *map(namespace.get, uses.variables)
+            needed += self._variables(namespace, words_in(texts))
         is_salted = os.environ.get("PYTHONHASHSEED", "random") in ("", "random")
         if is_salted and "hash" in uses.variables and "hash" not in namespace:
             needed.append(_Variable(namespace, "hash", unsent.checked_hash))
@@ -295,7 +302,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         hooks += [(meta, name) for meta in type(kind).__mro__ for name in ("__new__", "__init__")]
         hooks = [(owner, name) for owner, name in hooks if owner.__module__ in own]
         # Pickle finds a class through its module, as when a job passes an instance to a pool.
-        state = state, fill, self._variables(own[kind.__module__], [kind.__qualname__])
+        names = [kind.__qualname__]
+        if type(annotations := vars(kind).get("__annotations__")) is dict:
+            names += words_in(annotations.values())
+        state = state, fill, self._variables(own[kind.__module__], names)
         return rebuild.empty_class, (make, arguments, hooks), state, None, None, rebuild.fill_class
 
     # All other objects.
@@ -314,6 +324,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         except Exception:
             if found := self._reduce_librarys(value):
                 return found
+            self._note_native(value)
             raise cannot_copy(value) from None
         if isinstance(reduced, str) and self._is_own(value):
             raise cannot_copy(value)
@@ -322,6 +333,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if _is_marker(reduced):
             return self._reduce_librarys(value) or reduced
         return reduced
+
+    def _note_native(self, value: object) -> None:
+        if type(value).__module__.partition(".")[0] not in sys.stdlib_module_names:
+            namespace, _, held = self._path[-1] if self._path else _Variable({}, "", None)
+            names = {name for name, each in namespace.copy().items() if each is held}
+            self._natives.append((names, self.describe(value, str(cannot_copy(value)))))
+
+    def reachable_natives(self) -> set[str]:
+        """Return the refusals of the libraries' uncopied objects, unless no code names them."""
+        return {message for names, message in self._natives if not names or names & self.names}
 
     def _is_own(self, value: object) -> bool:
         return getattr(value, "__module__", None) in self._modules.own

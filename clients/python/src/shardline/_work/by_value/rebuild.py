@@ -29,6 +29,7 @@ def load(file: Any) -> tuple[Any, Any]:
     function, setup, _ = unpickler.load()
     settings = unpickler.load()
     imports, sources, finalized = unpickler.load()
+    unsent.must_be_replaced.update(unpickler.load())
     for name in imports:
         with suppress(ImportError):  # The function meets this itself, if it gets that far.
             import_module(name)

@@ -52,25 +52,32 @@ def of_libraries() -> Iterator[Setting]:
 def variables(modules: Modules, mentioned: set[str]) -> Iterator[Setting]:
     """Yield the variables of libraries that the program may have set.
 
-    Those are functions that it has put there, and public numbers and texts. A container or a
-    private variable is sent only if the program names it. Otherwise it is likely a cache or a
+    Those are functions that it has put in a module or a class, and public numbers and texts. Any
+    other plain value is sent only if the program names it. Otherwise it is likely a cache or a
     record of some set-up, which would be wrong without the rest of the library's state.
     """
     own = {id(namespace) for namespace in modules.own.values()}
+
+    def is_programs(name: str, value: Any, owner: str) -> bool:
+        if type(value) is FunctionType:
+            return id(value.__globals__) in own
+        return name in mentioned and owner in mentioned and name[:2] != "__" and _is_plain(value)
+
     for module, namespace in modules.libraries.items():
-        package = module.partition(".")[0]
+        package, short_name = module.partition(".")[0], module.rpartition(".")[2]
+        if package in ("sys", "shardline"):
+            continue
         has_settings = package not in sys.stdlib_module_names and "._" not in f".{module}"
         chosen = {}
         for name, value in namespace.copy().items():
-            kind = type(value)
-            if kind is FunctionType:
-                if id(value.__globals__) in own:
-                    chosen[name] = value
-            elif has_settings and name[:2] != "__":
-                is_named = name in mentioned and module.rpartition(".")[2] in mentioned
-                if _is_plain(value) if is_named else kind in _SCALARS and name[:1] != "_":
-                    chosen[name] = value
-        if chosen and package not in ("sys", "shardline"):
+            is_setting = has_settings and type(value) in _SCALARS and name[:1] != "_"
+            if is_setting or is_programs(name, value, short_name):
+                chosen[name] = value
+            elif issubclass(type(value), type) and vars(value).get("__module__") == module:
+                for attribute, each in vars(value).copy().items():
+                    if is_programs(attribute, each, name):
+                        yield module, _set_in_class, (name, attribute, each)
+        if chosen:
             yield module, _set_variables, chosen
 
 
@@ -92,6 +99,12 @@ def _set_variables(module: Any, value: dict[str, object]) -> None:
         # A None does not undo what the library has set up in this process.
         if each is not None or type(namespace.get(name)) in _SCALARS:
             namespace[name] = each
+
+
+def _set_in_class(module: Any, value: tuple[str, str, object]) -> None:
+    name, attribute, wanted = value
+    if (kind := vars(module).get(name)) is not None and vars(kind).get(attribute) != wanted:
+        setattr(kind, attribute, wanted)
 
 
 def _set_numpy(numpy: Any, value: Any) -> None:
@@ -133,7 +146,9 @@ def _set_mpmath(mpmath: Any, value: Any) -> None:
 def _get_matplotlib(matplotlib: Any) -> dict[str, object]:
     """A notebook's backend would not work in a child."""
     chosen = dict(dict.items(matplotlib.rcParams))
-    return {name: value for name, value in chosen.items() if name not in ("backend", "interactive")}
+    if str(chosen["backend"]).lower() not in ("agg", "cairo", "pdf", "pgf", "ps", "svg"):
+        del chosen["backend"]
+    return chosen | {"interactive": False}
 
 
 def _set_matplotlib(matplotlib: Any, value: Any) -> None:

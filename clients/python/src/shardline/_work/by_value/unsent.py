@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import gc
 import sys
+import weakref
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -17,9 +19,12 @@ _OPERATORS = "add sub mul matmul truediv floordiv mod pow and or xor lshift rshi
 _SPECIAL_METHODS = (
     "getattribute setattr delattr call repr str format bytes bool int float index fspath len iter "
     "next reversed contains getitem setitem delitem enter exit aenter aexit aiter anext await "
-    f"lt le gt ge neg abs {_OPERATORS} r{_OPERATORS.replace(' ', ' r')}"
+    f"eq ne lt le gt ge neg abs {_OPERATORS} r{_OPERATORS.replace(' ', ' r')}"
 )
 _messages: dict[str, str] = {}
+_placeholders: weakref.WeakValueDictionary[str, object] = weakref.WeakValueDictionary()
+# The messages of the placeholders that `check_replaced` looks for.
+must_be_replaced: set[str] = set()
 
 
 def _raise(message: str) -> NoReturn:
@@ -36,11 +41,26 @@ def placeholder(message: str) -> object:
 
     name = f"Unsent{len(_messages)}_"
     _messages[name] = message
-    return type(name, (), {f"__{method}__": use for method in _SPECIAL_METHODS.split()})()
+    methods = {f"__{method}__": use for method in _SPECIAL_METHODS.split()}
+    made = _placeholders[name] = type(name, (), {**methods, "__hash__": object.__hash__})()
+    return made
+
+
+def check_replaced() -> None:
+    """Refuse a library's native object that `setup` has not replaced, without waiting for its use.
+
+    Native code turns a placeholder down without touching it. A function that catches errors, as
+    many do around RDKit, would then store a wrong result.
+    """
+    if must_be_replaced:
+        gc.collect()
+        for name in list(_placeholders):
+            if _messages[name] in must_be_replaced:
+                refuse(_messages[name])
 
 
 def refuse_if_cause_of(error: BaseException) -> None:
-    """Native code turns a placeholder down without touching it, and names its type."""
+    """The error of native code that has turned a placeholder down names its type."""
     text = " ".join(each for each in error.args if type(each) is str)
     for name, message in _messages.items():
         if name in text:
