@@ -78,7 +78,8 @@ class Modules:
         root = location.removesuffix("c").removesuffix("/__init__.py")
         for _ in name.split("."):
             root = os.path.dirname(root)
-        if root == _STANDARD_FOLDER:
+        is_standard = package in sys.stdlib_module_names and location.startswith(_STANDARD_FOLDER)
+        if is_standard or root == _STANDARD_FOLDER:
             return False
         installed = self._installed_in(root)
         if package in installed:

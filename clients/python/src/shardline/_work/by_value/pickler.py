@@ -301,11 +301,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
         hooks += [(meta, name) for meta in type(kind).__mro__ for name in ("__new__", "__init__")]
         hooks = [(owner, name) for owner, name in hooks if owner.__module__ in own]
+        annotations = {}
+        with suppress(NameError, ValueError):  # They may not be defined, or be a descriptor.
+            annotations = inspect.get_annotations(kind)
         # Pickle finds a class through its module, as when a job passes an instance to a pool.
-        names = [kind.__qualname__]
-        if type(annotations := vars(kind).get("__annotations__")) is dict:
-            names += words_in(annotations.values())
-        state = state, fill, self._variables(own[kind.__module__], names)
+        names = kind.__qualname__, *words_in(annotations.values())
+        state = state, fill, annotations, self._variables(own[kind.__module__], names)
         return rebuild.empty_class, (make, arguments, hooks), state, None, None, rebuild.fill_class
 
     # All other objects.
@@ -335,7 +336,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return reduced
 
     def _note_native(self, value: object) -> None:
-        if type(value).__module__.partition(".")[0] not in sys.stdlib_module_names:
+        if str(type(value).__module__).partition(".")[0] not in sys.stdlib_module_names:
             namespace, _, held = self._path[-1] if self._path else _Variable({}, "", None)
             names = {name for name, each in namespace.copy().items() if each is held}
             self._natives.append((names, self.describe(value, str(cannot_copy(value)))))

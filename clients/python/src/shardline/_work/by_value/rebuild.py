@@ -129,8 +129,10 @@ def empty_class(
 
 
 def fill_class(target: type, state: tuple[Any, ...]) -> None:
-    class_state, fill, _ = state
+    class_state, fill, annotations, _ = state
     fill(target, class_state)
+    if annotations:  # From Python 3.14 on, cloudpickle leaves them out.
+        type.__setattr__(target, "__annotations__", annotations)
 
 
 def fill_enum(target: Any, state: tuple[Any, ...]) -> None:

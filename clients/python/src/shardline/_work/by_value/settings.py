@@ -86,7 +86,7 @@ def _is_plain(value: Any, depth: int = 8) -> bool:
         value = list(value.items())
     if type(value) in (list, tuple, set, frozenset):
         return depth > 0 and all(_is_plain(each, depth - 1) for each in value)
-    return type(value) in _SCALARS or type(value).__module__.startswith("pathlib")
+    return type(value) in _SCALARS or str(type(value).__module__).startswith("pathlib")
 
 
 def _call(module: Any, value: tuple[str, object]) -> None:
