@@ -27,8 +27,12 @@ var (
 // write is on one of the others, so a recovery from the best logs must pass the usual audits.
 func TestARecoveryFromTheBestLogsLosesNothing(t *testing.T) {
 	fault := mishap{"recovery", func(s *simulation, t *world.Task, _ *server) {
-		absent := s.holders(0)[:1]
+		holders := s.holders(0)
+		absent, behind := holders[:1], holders[1]
+		heal := s.Net.Isolate(behind.Machine)
+		t.Sleep(0, 2*time.Second)
 		s.cutPowerAndLose(absent)
+		heal()
 		s.recoverWithout(t, absent)
 	}}
 	for seed := range *recoveries {
