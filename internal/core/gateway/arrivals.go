@@ -28,22 +28,27 @@ type arrival struct {
 
 type arrivals struct {
 	// queues has the shards that have a call, with what waits for the next.
-	queues  map[uint32][]arrival
+	queues map[uint32][]arrival
+	// waiting counts those claims, and the ones that holdings have listed.
 	waiting int
 }
 
 var errManyArrivals = errcode.New(errcode.Overloaded, "this node is still taking in the claims of other clients")
 
-func (a *arrivals) isFull() bool {
+func (g *Gateway) hasMostArrivals() bool {
+	a := &g.holds.arrivals
 	if a.waiting >= mostArrivals {
 		a.dropClosed()
+		for _, s := range g.holdings {
+			s.dropListsOfClosed()
+		}
 	}
 	return a.waiting >= mostArrivals
 }
 
-// refusal is nil if there is room for a Hello's list.
-func (a *arrivals) refusal(claims []wire.ClaimID) *errcode.Error {
-	if a.isFull() && len(claims) > arrivalsPerCall {
+// listRefusal is nil if there is room for a Hello's list.
+func (g *Gateway) listRefusal(claims []wire.ClaimID) *errcode.Error {
+	if g.hasMostArrivals() && len(claims) > arrivalsPerCall {
 		return errManyArrivals
 	}
 	return nil
@@ -56,8 +61,8 @@ func (c *Client) ListClaims(r *wire.Request) {
 	case !c.isOpen():
 		return
 	case r.Check:
-		reply.Claims = slices.DeleteFunc(r.Claims, g.holds.mayBeInForce)
-	case g.holds.arrivals.isFull():
+		reply.Claims = slices.DeleteFunc(r.Claims, c.mayHold)
+	case g.hasMostArrivals():
 		reply = errorReply(errManyArrivals)
 	default:
 		g.resumeClaims(c, r.Claims)
@@ -68,7 +73,7 @@ func (c *Client) ListClaims(r *wire.Request) {
 // mayBeInForce is for a claim that a connected client has won or listed here. Such a claim is let go only once it has ended.
 func (h *holds) mayBeInForce(claim wire.ClaimID) bool {
 	if _, isArriving := h.arrivals.queues[claim.Shard]; isArriving || int(claim.Shard) >= len(h.byShard) {
-		return true
+		return isArriving
 	}
 	_, isHeld := h.byShard[claim.Shard].claims[claim.Secret]
 	return isHeld
@@ -102,7 +107,11 @@ func (g *Gateway) resumeClaims(c *Client, claims []wire.ClaimID) {
 	}
 	var idle []uint32
 	for i, secrets := range byShard {
-		if shard := uint32(i); len(secrets) > 0 {
+		switch shard := uint32(i); {
+		case len(secrets) == 0:
+		case g.hasHoldings():
+			g.holdingsOn(shard).addListed(c, secrets)
+		default:
 			queue, hasCall := a.queues[shard]
 			a.queues[shard], a.waiting = append(queue, arrival{c, secrets}), a.waiting+len(secrets)
 			if !hasCall {

@@ -21,7 +21,7 @@ func (r *rig) connectWith(id, firstSecret uint64, count int) wire.Welcome {
 
 func TestALongListOfClaimsIsTakenInByPartsAndPassedByShortOnes(t *testing.T) {
 	const listed, honest = 100_000, 1 << 40
-	r := newRig(t, wire.LatestVersion)
+	r := newRig(t, wire.Version3)
 	r.connectWith(1, 1, listed)
 	r.connectWith(2, honest, 1)
 	require.Len(t, r.gateway.holds.on(0), arrivalsPerCall)

@@ -65,6 +65,9 @@ type Gateway struct {
 	prechecks      precheckRate
 	holds          holds
 	shares         [costlyKinds]share
+	// holdings are by shard, and lastConnection is the latest ID that one of their clients got.
+	holdings       []*holdings
+	lastConnection uint64
 	// topMerges are the answers to large tops that are yet to be merged.
 	topMerges    []topMerge
 	directory    directory
@@ -162,6 +165,7 @@ func (g *Gateway) Tick() {
 	g.reads.tick()
 	g.prechecks.tick()
 	g.renewHolds()
+	g.tickHoldings()
 	g.resumeDrops()
 	g.keepAttempts()
 	g.moveStuckClients()

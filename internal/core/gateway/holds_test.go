@@ -12,7 +12,7 @@ import (
 )
 
 func TestACrowdedGatewayStillReportsShortLeasesAndDeadWorkersPromptly(t *testing.T) {
-	r := newRig(t, wire.LatestVersion)
+	r := newRig(t, wire.Version3)
 	claim := func(secret, count, leaseMillis uint64) *worker {
 		w := r.connect(secret)
 		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Lease: &wire.Lease{Millis: leaseMillis}})
@@ -40,7 +40,7 @@ func TestACrowdedGatewayStillReportsShortLeasesAndDeadWorkersPromptly(t *testing
 
 func TestAWorkerThatSpeaksAfterASupposedTakeoverIsCalledDeadWhenItDies(t *testing.T) {
 	for _, speaks := range []bool{true, false} {
-		r := newRig(t, wire.LatestVersion)
+		r := newRig(t, wire.Version3)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
 		_, call := expectCall[*command.Take](r)

@@ -52,7 +52,7 @@ func TestALargeTopIsMergedALittleInEachTurn(t *testing.T) {
 
 func TestTheClaimsOfADeadBulkWorkerAreReportedALittleInEachTick(t *testing.T) {
 	const claims = 100_000
-	r := newRig(t, wire.LatestVersion)
+	r := newRig(t, wire.Version3)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
 	_, call := expectCall[*command.Take](r)

@@ -93,7 +93,7 @@ func TestAClaimIsHeldWhileItsReadIsSlowAndThenComesWithoutIt(t *testing.T) {
 	claimJob7(r, w, nil)
 	read, call := expectCall[*command.Read](r)
 	require.Equal(t, param7, read.Pattern)
-	require.Len(t, r.gateway.holds.on(r.shardOf(anyJob)), 1, "the claim is not held")
+	require.True(t, w.client.HoldsClaims(), "the claim is not held")
 	w.expectNoReply()
 
 	r.pass(readTimeout)

@@ -71,8 +71,14 @@ func (r *Request) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
 	claims, now, lease := make([]wire.ClaimID, outcome.Count), r.gateway.env.Now(), r.lease()
 	for i := range claims {
 		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}
-		if !lease.Detached {
-			r.gateway.holds.add(claims[i], r.client, now, lease.Millis)
+	}
+	switch {
+	case lease.Detached:
+	case r.gateway.hasHoldings():
+		r.gateway.holdingsOn(shard).addWon(r.client, outcome.Secret, outcome.Count, r.isFirstCopy)
+	default:
+		for _, claim := range claims {
+			r.gateway.holds.add(claim, r.client, now, lease.Millis)
 		}
 	}
 	return claims

@@ -39,6 +39,8 @@ type rig struct {
 	holdCalls []*leaderCall
 	// isBusy keeps the leaders from answering fences.
 	isBusy bool
+	// reports and heartbeats are kept apart too.
+	reports, heartbeats []*leaderCall
 	// syncErr is how a read of the catalog ends.
 	syncErr error
 	// catalog, if it is set, answers administrative commands.
@@ -92,7 +94,11 @@ func (l rigLeader) Serve(ticket link.Ticket, _ consensus.TermAttestation, encode
 	c, rest, err := command.Decode(encoded)
 	call := &leaderCall{command: c, shard: l.shard, ticket: ticket}
 	ticket.Await(call)
-	if hold, ok := c.(*command.Hold); ok {
+	if c.Kind() == command.KindReport {
+		l.rig.reports = append(l.rig.reports, call)
+	} else if c.Kind() == command.KindHeartbeat {
+		l.rig.heartbeats = append(l.rig.heartbeats, call)
+	} else if hold, ok := c.(*command.Hold); ok {
 		l.rig.holds, l.rig.lastHold = append(l.rig.holds, hold), call
 		l.rig.holdCalls = append(l.rig.holdCalls, l.rig.lastHold)
 	} else if standby, ok := c.(*command.Standby); ok && standby.IsFence() && !l.rig.isBusy {

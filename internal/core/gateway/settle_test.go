@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,6 +73,7 @@ func TestGroupsAreRefusedOneByOne(t *testing.T) {
 		hello.Claims = append(hello.Claims, wire.ClaimID{Shard: shard, Secret: secret})
 	}
 	w.client, _ = r.gateway.Connect(w, &hello)
+	r.lead(7, time.Second)
 	w.send(wire.Request{Op: wire.OpSettle, Shard: shard, Tuples: slices.Concat(wildcard, result, result), Groups: []wire.Group{
 		{Ending: wire.EndFinish, Claims: []uint64{0}, TupleBytes: uint32(len(wildcard))},
 		{Ending: wire.EndFinish, Claims: []uint64{1, 2}, TupleBytes: uint32(len(result))},
@@ -92,7 +94,7 @@ func TestGroupsAreRefusedOneByOne(t *testing.T) {
 	require.Equal(t, []string{"invalid", "claim_lost", "invalid"}, codes)
 	require.Equal(t, []uint32{3}, reply.ParkedGroups)
 	for secret, held := range []bool{true, true, true, true, false, false} {
-		_, isHeld := r.gateway.holds.on(shard)[uint64(secret)]
+		isHeld := w.client.mayHold(wire.ClaimID{Shard: shard, Secret: uint64(secret)})
 		require.Equal(t, held, isHeld, "the hold of claim %d", secret)
 	}
 }
@@ -149,8 +151,10 @@ func TestAWorkerThatDiesInAMergedCommandLosesItsNextJob(t *testing.T) {
 
 	merged.answer(command.Answer{Outcome: granted(70, encode("job", 7)), Others: []command.Outcome{granted(80, encode("job", 8))}})
 	workers[1].expectNoReply()
-	orphan := r.gateway.holds.on(call.shard)[70]
-	require.True(t, orphan.client != nil && !orphan.connected())
+	told := r.lead(7, 100*time.Millisecond)
+	require.Len(t, told, 1)
+	require.Equal(t, command.ConnectionClosed, told[0].State)
+	require.Equal(t, []uint64{70}, told[0].Claims)
 	call.answer(command.Answer{Outcome: granted(80, encode("job", 8))})
 	require.Len(t, workers[1].expectReply().Claims, 1)
 }

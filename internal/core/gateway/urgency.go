@@ -95,7 +95,7 @@ func (s *stockTable) stopWatching() {
 
 // isAwaited reports whether an unused table is still worth its calls, because a worker may come back from a long job.
 func (s *stockTable) isAwaited() bool {
-	return s.watching && s.gateway.env.Now()-s.usedAt < watchLinger && (s.anyAbove(0) || s.gateway.holds.any())
+	return s.watching && s.gateway.env.Now()-s.usedAt < watchLinger && (s.anyAbove(0) || s.gateway.holdsClaims())
 }
 
 func (s *stockTable) anyAbove(priority uint8) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ import (
 
 const testLease = time.Second
 
+var leaseSeeds = flag.Uint64("leases", 3, "how many seeds of each story about leases to run")
+
 // leaseScript is three nodes with replicas and two gateways without, and a bag of two jobs.
 type leaseScript struct {
 	*simulation
@@ -22,26 +25,34 @@ type leaseScript struct {
 	first, other *server
 	observer     *client
 	worker       *client
+	upgrade      *upgrade
 }
 
 var anyJob = encode("job", tuple.Int)
 
 func playLeaseScript(t *testing.T, replicas int, script func(*leaseScript)) {
 	t.Helper()
-	for seed := range uint64(3) {
+	playLeaseScriptFrom(t, wire.LatestVersion, replicas, script)
+	playLeaseScriptFrom(t, wire.Version3, replicas, script)
+}
+
+func playLeaseScriptFrom(t *testing.T, version uint32, replicas int, script func(*leaseScript)) {
+	t.Helper()
+	for seed := range *leaseSeeds {
 		_, err := perform(seed+1, nil, func(s *simulation, task *world.Task) {
+			upgrade := newUpgrade(s, version)
 			s.shape = shape{nodes: 3, gateways: 2, replicas: replicas, shards: 4, logBytes: 1 << 20, rebuildAfter: time.Hour}
 			s.startServers()
 			s.mend(task)
 			task.Sleep(5*time.Second, 5*time.Second) // the leaders spread
 			s.space = 1
-			l := &leaseScript{simulation: s, task: task, first: s.servers[3], other: s.servers[4]}
+			l := &leaseScript{simulation: s, task: task, first: s.servers[3], other: s.servers[4], upgrade: upgrade}
 			l.observer, l.worker = s.newClient(), s.newClientAt(l.first)
 			l.observer.moveTo(s.servers[0])
 			l.observer.must(task, wire.Request{Op: wire.OpOut, Tuples: append(encode("job", 1), encode("job", 2)...)})
 			script(l)
 		})
-		require.NoError(t, err, "seed %d", seed+1)
+		require.NoError(t, err, "seed %d at version %d", seed+1, version)
 	}
 }
 
@@ -262,4 +273,44 @@ func TestAWorkerThatKeepsMovingKeepsItsJob(t *testing.T) {
 		}
 		l.worker.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
 	})
+}
+
+// Only a replica's node restarts for the upgrade, so the worker's gateway still reports the claim in the old way.
+func TestAClaimFromBeforeAnUpgradeKeepsItsLeases(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*leaseScript){
+		"the worker dies": func(l *leaseScript) { l.worker.die(); l.expectOneLease() },
+		"the worker moves and dies": func(l *leaseScript) {
+			l.worker.moveTo(l.other)
+			l.pass(10 * testLease)
+			l.worker.die()
+			l.expectOneLease()
+		},
+		"its new gateway dies before the old one sees it go": func(l *leaseScript) {
+			l.worker.conn.up = l.Now() + 3*testLease
+			l.worker.moveTo(l.other)
+			l.pass(2 * testLease)
+			l.other.Kill()
+			l.expectSixLeases()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playLeaseScriptFrom(t, wire.Version3, 3, func(l *leaseScript) {
+				last := l.servers[1]
+				for _, v := range l.servers {
+					if v != last {
+						l.upgrade.install(v, wire.LatestVersion)
+						l.mend(l.task)
+					}
+				}
+				l.claim(wire.Lease{Millis: uint64(testLease.Milliseconds())})
+				l.upgrade.install(last, wire.LatestVersion)
+				l.pass(time.Minute)
+				if version := l.first.node.Cluster().View().ClusterVersion; version != wire.LatestVersion {
+					l.Failf("the cluster is still at version %d", version)
+				}
+				end(l)
+			})
+		})
+	}
 }

@@ -33,6 +33,7 @@ const (
 	KindUndo        Kind = 33
 	KindOpenView    Kind = 34
 	KindDropView    Kind = 35
+	KindAssign      Kind = 36
 	KindAbandon     Kind = 40
 	KindRenumber    Kind = 50
 
@@ -50,6 +51,8 @@ const (
 	KindTop         Kind = 75
 	KindHeld        Kind = 76
 	KindInquire     Kind = 77
+	KindHeartbeat   Kind = 78
+	KindReport      Kind = 79
 	KindUrgency     Kind = 80
 	KindShip        Kind = 90
 	KindArrivals    Kind = 91
@@ -92,6 +95,7 @@ var kinds = [Kinds]struct {
 	KindUndo:        {empty[Undo], wire.Version3},
 	KindOpenView:    {empty[OpenView], wire.Version4},
 	KindDropView:    {empty[DropView], wire.Version4},
+	KindAssign:      {empty[Assign], wire.Version4},
 	KindAbandon:     {empty[Abandon], wire.Version3},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 
@@ -109,6 +113,8 @@ var kinds = [Kinds]struct {
 	KindTop:         {empty[Top], wire.Version2},
 	KindHeld:        {empty[Held], wire.Version2},
 	KindInquire:     {empty[Inquire], wire.Version4},
+	KindHeartbeat:   {empty[Heartbeat], wire.Version4},
+	KindReport:      {empty[Report], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindShip:        {empty[Ship], wire.Version3},
 	KindArrivals:    {empty[Arrivals], wire.Version3},

@@ -12,7 +12,7 @@ type Renew struct {
 }
 
 // Hold says that the workers of Claims are connected and those of Orphans are gone. It
-// answers with the claims that have ended.
+// answers with the claims that have ended. From cluster version 4 on, new claims are in a Report instead.
 type Hold struct {
 	Claims, Orphans []uint64
 	// Moved says that the Orphans' workers left for another gateway, and so may be alive.

@@ -29,16 +29,25 @@ func (t *timer) maxAge() time.Duration {
 
 // nextNote is when the timer should be looked at again, if it does not end before.
 func (t *timer) nextNote(now time.Duration) time.Duration {
-	if t.maxAge() > 0 {
+	switch {
+	case t.awaitsHeartbeat():
+		return now + leaseCheckEvery
+	case t.isKept() && t.maxAge() == 0:
+		return never
+	case t.isKept():
+		return now + noteEvery(t.maxAge())
+	case t.maxAge() > 0:
 		return now + noteEvery(min(t.lease(), t.maxAge()))
+	default:
+		return now + noteEvery(t.lease())
 	}
-	return now + noteEvery(t.lease())
 }
 
 func (t *timer) usageAt(now time.Duration) (u command.Usage) {
-	if t.inherited || t.orphaned || now-t.renewedAt >= max(noteEvery(t.lease()), limits.MinLease) {
+	isRunningDown := t.inherited || t.orphaned || len(t.attachments) > 0 || now-t.renewedAt >= max(noteEvery(t.lease()), limits.MinLease)
+	if isRunningDown && !t.isKept() {
 		const most = limits.LostGatewayLeases * command.UsageSteps
-		u.LeaseLeft = uint8(min(max(t.deadline-now, 0)/(t.lease()/command.UsageSteps)+1, most))
+		u.LeaseLeft = uint8(min(max(t.leaseEnd()-now, 0)/(t.lease()/command.UsageSteps)+1, most))
 	}
 	if t.maxAge() > 0 {
 		u.Aged = uint8(min(max(now-t.started, 0)/(t.maxAge()/command.UsageSteps+1), command.UsageSteps))

@@ -73,10 +73,13 @@ func init() {
 		command.KindCarry:   {serve: typed(l.serveCarry)},
 
 		// Leases
-		command.KindRenew:  {serve: typed(l.serveRenew), confirmed: typed(l.answerRenew)},
-		command.KindHold:   {serve: typed(l.serveHold), confirmed: typed(l.answerHold)},
-		command.KindExpire: {applied: l.leaseCommandApplied},
-		command.KindElapse: {applied: l.leaseCommandApplied},
+		command.KindRenew:     {serve: typed(l.serveRenew), confirmed: typed(l.answerRenew)},
+		command.KindHold:      {serve: typed(l.serveHold), confirmed: typed(l.answerHold)},
+		command.KindHeartbeat: {serve: typed(l.serveHeartbeat)},
+		command.KindReport:    {serve: typed(l.serveReport), confirmed: l.answerReport},
+		command.KindAssign:    {applied: l.assignApplied},
+		command.KindExpire:    {applied: l.leaseCommandApplied},
+		command.KindElapse:    {applied: l.leaseCommandApplied},
 
 		// Priorities, delays and moves
 		command.KindUrgency:  {serve: l.serveUrgency},

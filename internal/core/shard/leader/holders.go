@@ -9,6 +9,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
+// This file serves the claims that gateways took on before cluster version 4, which they report again and again
+// without naming connections. A finish that waits holds its claims in the same way. connections.go serves all others.
+//
 // A worker that reconnects is known to several gateways for a while, and each can speak only
 // of its own connection. So a gateway's word that the worker is connected stands until that
 // gateway takes it back, and a claim is an orphan only when no such word stands.
@@ -50,8 +53,13 @@ func (l *leader) serveHold(c *call, report *command.Hold) {
 		if t == nil {
 			continue
 		}
-		l.noteGone(t, gateway, !report.Moved)
-		if !t.orphaned {
+		hasMovedOn := t.latest != command.FirstConnection
+		if hasMovedOn {
+			l.noteClosed(t, gateway, &command.Holding{State: command.ConnectionClosed})
+		} else {
+			l.noteGone(t, gateway, !report.Moved)
+		}
+		if hasMovedOn || !t.orphaned {
 			c.moved = append(c.moved, secret)
 		}
 	}

@@ -42,6 +42,8 @@ type leases struct {
 	// timers are listed by the secrets of their claims.
 	timers map[uint64]*timer
 	queue  timerQueue
+	// reporters are in the order of their first calls.
+	reporters []*reporter
 
 	lastCheck, nextCheck time.Duration
 	// Only claims whose time was over at the horizon may end. It is the last check, unless a round of pauses is behind.
@@ -61,7 +63,8 @@ type startedSecrets struct {
 
 // timer is the leader's view of when a claim ends.
 type timer struct {
-	claim                        *machine.Claim
+	claim *machine.Claim
+	// deadline is when the lease ends if no attachment keeps it longer.
 	started, renewedAt, deadline time.Duration
 	// graceUntil is the earliest end of a claim whose time began under an earlier leader.
 	graceUntil time.Duration
@@ -71,7 +74,11 @@ type timer struct {
 	place int
 	// A timer that is not running starts again at the next check.
 	running, orphaned, expiring bool
-	worker                      whereabouts
+	// attachments, latest and supersededAt are explained in connections.go, and worker in holders.go.
+	attachments  []attachment
+	latest       uint64
+	supersededAt time.Duration
+	worker       whereabouts
 	// noted is the latest usage that was proposed, and everNoted is set once any had a LeaseLeft.
 	// The deadline is inherited while it is the one that an earlier leader left.
 	noted                command.Usage
@@ -165,6 +172,7 @@ func (s *leases) dropTimer(secret uint64) {
 func (s *leases) isOfDroppedSpace(t *timer) bool { return s.machine.Dropped(t.claim.Bag().Space()) }
 
 func (s *leases) removeTimer(t *timer) {
+	t.detachEnded()
 	delete(s.timers, t.claim.Secret())
 	if !t.expiring {
 		heap.Remove(&s.queue, t.place)
@@ -180,7 +188,7 @@ func (l *leader) timerOf(secret uint64) *timer {
 	if claim == nil {
 		return nil
 	}
-	t := &timer{claim: claim, due: l.leases.nextCheck}
+	t := &timer{claim: claim, due: l.leases.nextCheck, latest: claim.Connection(), orphaned: claim.Connection() == command.NoConnection}
 	l.leases.timers[secret] = t
 	claim.MarkTimed()
 	heap.Push(&l.leases.queue, t)
@@ -204,9 +212,9 @@ func (t *timer) tooOldAt() (at time.Duration, ok bool) {
 
 func (t *timer) end() time.Duration {
 	if at, ok := t.tooOldAt(); ok {
-		return max(min(at, t.deadline), t.graceUntil)
+		return max(min(at, t.leaseEnd()), t.graceUntil)
 	}
-	return max(t.deadline, t.graceUntil)
+	return max(t.leaseEnd(), t.graceUntil)
 }
 
 // restartTimer gives a claim its whole time from a moment on. A connected worker's gateway
@@ -274,7 +282,9 @@ func (l *leader) checkLeases() {
 	defer l.endSearch(&budget)
 	l.startTimers(&budget)
 	// After a pause of its own, the leader cannot know who tried to renew meanwhile.
+	var paused time.Duration
 	if late := now - s.nextCheck; late > limits.MinLease/2 {
+		paused = late
 		for _, t := range s.queue {
 			t.deadline += late
 		}
@@ -282,6 +292,7 @@ func (l *leader) checkLeases() {
 			s.untimed[i].at += late
 		}
 	}
+	s.checkReporters(now, paused)
 	s.lastCheck, s.nextCheck = now, now+leaseCheckEvery
 	s.advanceHorizon()
 	l.expireClaims(&budget)
@@ -292,13 +303,13 @@ func (l *leader) checkLeases() {
 // queueLeaseWork has what the last check left over done in steps.
 func (l *leader) queueLeaseWork() {
 	s := &l.leases
-	if s.isQueued || s.inherited == nil && len(s.untimed) == 0 && !s.round.isUnderWay() && !s.mayLookAtTimer() {
+	if s.isQueued || s.inherited == nil && len(s.untimed) == 0 && !s.round.isUnderWay() && !s.mayLookAtTimer() && !s.hasUnwoken() {
 		return
 	}
 	s.isQueued = true
 	l.queueSearch(func() {
 		// Each kind gets a part, so that no flood of new claims keeps old ones from ending.
-		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.expireClaims, l.continuePauses} {
+		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.wakeTimers, l.expireClaims, l.continuePauses} {
 			budget := stepBudget
 			work(&budget)
 			l.spend(stepBudget - budget)

@@ -77,5 +77,6 @@ func (l *leader) refuseWaiters(space uint64) {
 
 func (l *leader) dropApplied(c *call, r result) {
 	l.refuseWaiters(c.Space)
+	l.leases.wakeAll() // See dropTimer.
 	c.answer(r.outcome)
 }

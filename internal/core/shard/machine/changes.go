@@ -35,11 +35,14 @@ type batch struct {
 	messages []numberedMessage
 }
 
-// capturedClaim has a copy of the one thing that may change in a claim's record.
+// capturedClaim has a copy of what may change in a claim's record.
 type capturedClaim struct {
-	claim *Claim
-	alone bool
+	claim      *Claim
+	alone      bool
+	connection uint64
 }
+
+func (c *Claim) capture() capturedClaim { return capturedClaim{c, c.alone, c.connection} }
 
 type numberedMessage struct {
 	postedMessage
@@ -129,7 +132,7 @@ func (m *Machine) collectBatch(whole bool) *batch {
 	for claim := range m.claims.values() {
 		if whole || !claim.saved {
 			claim.saved = true
-			b.claims = append(b.claims, capturedClaim{claim, claim.alone})
+			b.claims = append(b.claims, claim.capture())
 		}
 	}
 	for _, box := range m.outboxes {
@@ -163,6 +166,7 @@ func (c capturedClaim) record() claimRecord {
 	return claimRecord{
 		Secret: claim.Secret(), Space: claim.Bag().Space(), Tuple: claim.Tuple,
 		Lease: claim.run.leaseOf(c.alone), Note: claim.Note(), Comebacks: claim.comebacks, Priority: claim.Bag().Priority(),
+		Connection: c.connection,
 	}
 }
 
@@ -170,5 +174,5 @@ func (c capturedClaim) record() claimRecord {
 func (c capturedClaim) follows(previous capturedClaim) bool {
 	x, y := previous.claim, c.claim
 	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && x.Note() == y.Note() && x.comebacks == y.comebacks &&
-		x.client == y.client
+		x.client == y.client && previous.connection == c.connection
 }

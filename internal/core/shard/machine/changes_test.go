@@ -123,6 +123,8 @@ func (r *savingRig) change(random *rand.Rand) {
 		r.trimOutbox(shard, delivered+random.Uint64N(posted-delivered+1))
 	case choice < 40 || claim == nil:
 		r.claim(1+random.Uint64N(40), 1+random.Uint64N(6), random.IntN(20_000)*(random.IntN(10)/9))
+	case choice < 44:
+		r.assign(&command.Assign{Assignments: []command.Assignment{{Connection: random.Uint64N(4), Claims: []uint64{claim.Secret()}}}})
 	case choice < 50:
 		r.renew(&command.Renew{Request: command.Request{Space: 1}, Claim: claim.Secret(), Alone: true})
 	case choice < 55:
@@ -142,7 +144,7 @@ func (r *savingRig) state() (lines []string) {
 		lines = append(lines, string(wire.Append(nil, record)))
 	}
 	for claim := range r.Claims() {
-		lines = append(lines, string(wire.Append(nil, new(capturedClaim{claim, claim.alone}.record()))))
+		lines = append(lines, string(wire.Append(nil, new(claim.capture().record()))))
 	}
 	for shard, box := range r.outboxes {
 		for i := range box.messages {

@@ -127,6 +127,17 @@ func (m *Machine) elapse(c *command.Elapse) {
 	}
 }
 
+func (m *Machine) assign(c *command.Assign) {
+	for _, assigned := range c.Assignments {
+		for _, secret := range assigned.Claims {
+			if claim := m.claims.get(secret); claim != nil {
+				claim.connection = assigned.Connection
+				m.unsave(claim)
+			}
+		}
+	}
+}
+
 func (m *Machine) unshare(claim *Claim) {
 	claim.alone = true
 	m.unsave(claim)

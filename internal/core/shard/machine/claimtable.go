@@ -18,11 +18,13 @@ import (
 const runBits = 10
 
 // Claim is a tuple that was removed under a lease. Once the command that made it has run, only
-// alone, ended, saved and usage may change, because checkpoints read the rest off the loop.
+// alone, ended, saved, usage and connection may change, because checkpoints read the rest off the loop.
 type Claim struct {
 	Tuple  []byte
 	run    *claimRun
 	client uint64
+	// connection is the latest one of its worker.
+	connection uint64
 	// note is nil for a job that has never failed or been lost.
 	note  *wire.Note
 	index uint16
@@ -58,6 +60,9 @@ func (c *Claim) MarkTimed() { c.run.timed = true }
 
 // Usage is what the log last said of the claim's time.
 func (c *Claim) Usage() command.Usage { return c.usage }
+
+// Connection is the latest that the log knows of the claim's worker.
+func (c *Claim) Connection() uint64 { return c.connection }
 
 // Note is what has gone wrong with the job so far.
 func (c *Claim) Note() wire.Note {

@@ -37,6 +37,7 @@ func init() {
 		command.KindAbandon:   plain(m.abandon),
 		command.KindExpire:    plain(func(m m, c *command.Expire) { m.expire(c.Charged, c.Orphans) }),
 		command.KindElapse:    plain(m.elapse),
+		command.KindAssign:    plain(m.assign),
 		command.KindPromote:   plain(m.promote),
 		command.KindMark:      plain(m.addMark),
 		command.KindOpenView:  plain(func(m m, c *command.OpenView) { m.OpenView(c.Name, true) }),

@@ -138,6 +138,7 @@ func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 			m.claims.setNote(claim, record.Note)
 		}
 		claim.comebacks, claim.saved, claim.usage = record.Comebacks, true, unknownUsage
+		claim.connection = record.Connection
 		weight += claim.weight()
 	}
 	return weight

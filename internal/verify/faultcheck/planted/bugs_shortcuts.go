@@ -35,6 +35,16 @@ var shortcutBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway", "the claim lasted"},
 	},
 	{
+		Name:  "any-connections-end-counts",
+		edits: []edit{{"internal/core/shard/leader/connections.go", "isLatest := t.latest == h.Connection ||", "isLatest := true ||"}},
+		test:  goTest{"./internal/core/shard/leader", "TestOnlyTheEndOfTheLatestConnectionMeansThatTheWorkerIsGone", "the claim ended early"},
+	},
+	{
+		Name:  "new-leader-is-not-told-the-claims",
+		edits: []edit{{"internal/core/gateway/reports.go", "\t\ts.retellAll()\n", ""}},
+		test:  goTest{"./internal/core/gateway", "TestAClaimIsReportedOnceToEachLeaderAndOnceAtItsConnectionsEnd", "were not reported"},
+	},
+	{
 		Name:  "command-outgrows-its-entry",
 		edits: []edit{{"internal/core/shard/leader/log.go", "const commandBytes = ", "const commandBytes = 1<<30 + "}},
 		test:  goTest{"./internal/verify/sim", "TestTheLargestFinishFitsTheLog", "larger than MaxEntryBytes"},

@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A claim lasts while its worker is connected, so a worker that is too busy to speak keeps its job, and a dead one loses
+// it after one lease. From cluster version 4 on, the gateway keeps each connection's claims here, and reports.go tells
+// their shards what changes.
+
+// holding is the claims of one connection on one shard.
+type holding struct {
+	client *Client
+	claims map[uint64]command.ClaimSource
+	// untold are claims that must be reported, in order. With isUntold, all must.
+	untold   []uint64
+	isUntold bool
+	// listed are claims that the client has brought, of which none need exist. They join the others as they are reported.
+	listed   []uint64
+	isQueued bool
+}
+
+// freshClaims are those that one request has won.
+type freshClaims struct {
+	holding      *holding
+	first, count uint64
+	at           time.Duration
+}
+
+// holdings are those of one shard.
+type holdings struct {
+	gateway      *Gateway
+	shard        uint32
+	byConnection map[uint64]*holding
+	// fresh wait for a while, since most jobs of a fast campaign end before they need a report.
+	fresh []freshClaims
+	// open and closed are the holdings that have something to report. They take turns.
+	open, closed []*holding
+	reporter
+}
+
+func (g *Gateway) hasHoldings() bool { return g.clusterVersion() >= wire.Version4 }
+
+func (g *Gateway) holdingsOn(shard uint32) *holdings {
+	for next := uint32(len(g.holdings)); next <= shard; next++ {
+		g.holdings = append(g.holdings, &holdings{gateway: g, shard: next, byConnection: map[uint64]*holding{}})
+	}
+	return g.holdings[shard]
+}
+
+// of returns a client's holding, which it may have to make.
+func (s *holdings) of(c *Client) *holding {
+	if c.connection == 0 {
+		c.connection = s.gateway.newConnectionID()
+	}
+	h := s.byConnection[c.connection]
+	if h == nil {
+		h = &holding{client: c, claims: map[uint64]command.ClaimSource{}}
+		s.byConnection[c.connection] = h
+		c.holdings++
+	}
+	return h
+}
+
+// newConnectionID counts up from a random start, so that no other gateway has the same IDs.
+func (g *Gateway) newConnectionID() uint64 {
+	if g.lastConnection == 0 {
+		g.lastConnection = g.env.Random()>>1 | command.NoConnection
+	}
+	g.lastConnection++
+	return g.lastConnection
+}
+
+// addWon holds the claims of one outcome. The client may have gone.
+func (s *holdings) addWon(c *Client, first, count uint64, isFirstCopy bool) {
+	h, source := s.of(c), command.ClaimRetried
+	if isFirstCopy {
+		source = command.ClaimKnown
+	}
+	for i := range count {
+		if _, isHeld := h.claims[first+i]; !isHeld {
+			h.claims[first+i] = source
+		}
+		if !c.isOpen() {
+			h.untold = append(h.untold, first+i)
+		}
+	}
+	if c.isOpen() {
+		s.fresh = append(s.fresh, freshClaims{h, first, count, s.gateway.env.Now()})
+	} else {
+		s.enqueue(h)
+	}
+}
+
+func (s *holdings) addListed(c *Client, secrets []uint64) {
+	h := s.of(c)
+	h.listed = append(h.listed, secrets...)
+	s.gateway.holds.arrivals.waiting += len(secrets)
+	s.enqueue(h)
+}
+
+func (s *holdings) enqueue(h *holding) {
+	switch {
+	case h.isQueued:
+	case h.client.isOpen():
+		s.open = append(s.open, h)
+	default:
+		s.closed = append(s.closed, h)
+	}
+	h.isQueued = true
+}
+
+// retell has all of a holding's claims reported again.
+func (s *holdings) retell(h *holding) {
+	h.isUntold = true
+	s.enqueue(h)
+}
+
+func (s *holdings) retellAll() {
+	for _, connection := range slices.Sorted(maps.Keys(s.byConnection)) {
+		s.retell(s.byConnection[connection])
+	}
+}
+
+// drop forgets some claims of a connection.
+func (s *holdings) drop(connection uint64, secrets ...uint64) {
+	h := s.byConnection[connection]
+	if h == nil {
+		return
+	}
+	for _, secret := range secrets {
+		delete(h.claims, secret)
+	}
+	if len(h.claims)+len(h.listed) == 0 {
+		delete(s.byConnection, connection)
+		h.client.holdings--
+	}
+}
+
+// dropListsOfClosed leaves the claims that departed clients have brought to the gateways that had them before.
+func (s *holdings) dropListsOfClosed() {
+	for _, h := range slices.Concat(s.open, s.closed) {
+		if len(h.listed) > 0 && !h.client.isOpen() {
+			s.gateway.holds.arrivals.waiting -= len(h.listed)
+			h.listed = nil
+			s.drop(h.client.connection)
+		}
+	}
+}
+
+// closeHoldings has the end of the connection reported.
+func (c *Client) closeHoldings() {
+	if c.holdings == 0 {
+		return
+	}
+	for _, s := range c.gateway.holdings {
+		if h := s.byConnection[c.connection]; h != nil {
+			s.retell(h)
+		}
+	}
+}
+
+func (c *Client) state() command.ConnectionState {
+	switch {
+	case c.isOpen():
+		return command.ConnectionOpen
+	case c.closedAt < c.mayLeaveUntil:
+		return command.ConnectionSentAway
+	default:
+		return command.ConnectionClosed
+	}
+}
+
+// HoldsClaims reports whether the client has a claim that is not known to have ended.
+func (c *Client) HoldsClaims() bool { return c.holdings > 0 || c.wasLatelyReported() }
+
+// mayHold is for a claim that the client has won or listed on this connection. It is false only once that has ended.
+func (c *Client) mayHold(claim wire.ClaimID) bool {
+	if all := c.gateway.holdings; int(claim.Shard) < len(all) {
+		if h := all[claim.Shard].byConnection[c.connection]; h != nil {
+			if _, isHeld := h.claims[claim.Secret]; isHeld || len(h.listed) > 0 {
+				return true
+			}
+		}
+	}
+	return c.gateway.holds.mayBeInForce(claim)
+}
+
+func (g *Gateway) holdsClaims() bool {
+	return g.holds.any() || slices.ContainsFunc(g.holdings, func(s *holdings) bool { return len(s.byConnection) > 0 })
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// win has the worker claim count jobs, with the secrets from first on.
+func (w *worker) win(first, count uint64) []wire.ClaimID {
+	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Fresh: true})
+	_, call := expectCall[*command.Take](w.rig)
+	call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Secret: first, Count: count, Tuples: encode("job", 1)}})
+	return w.expectReply().Claims
+}
+
+// lead plays a leader with this token for a while, and returns what it has accepted.
+func (r *rig) lead(token uint64, d time.Duration) (told []command.Holding) {
+	for range d / env.TickInterval {
+		r.pass(env.TickInterval)
+		for _, call := range append(r.reports, r.heartbeats...) {
+			if report, ok := call.command.(*command.Report); ok && report.Token == token {
+				told = append(told, report.Holdings...)
+			}
+			call.answer(command.Answer{Outcome: doneOutcome, Token: token})
+		}
+		r.reports, r.heartbeats = nil, nil
+	}
+	return told
+}
+
+func requireTold(t *testing.T, told []command.Holding, count int, state command.ConnectionState, source command.ClaimSource) {
+	t.Helper()
+	for _, h := range told {
+		require.Equal(t, state, h.State)
+		require.Equal(t, source, h.Source)
+		count -= len(h.Claims)
+	}
+	require.Zero(t, count, "so many claims were not reported")
+}
+
+func TestAClaimIsReportedOnceToEachLeaderAndOnceAtItsConnectionsEnd(t *testing.T) {
+	const count = 20_000
+	r := newRig(t, wire.Version4)
+	w := r.connect(1)
+	w.win(1, count)
+	requireTold(t, r.lead(7, 5*time.Second), count, command.ConnectionOpen, command.ClaimKnown)
+	requireTold(t, r.lead(9, 5*time.Second), count, command.ConnectionOpen, command.ClaimKnown)
+	require.True(t, w.client.HoldsClaims())
+
+	w.client.Close()
+	requireTold(t, r.lead(9, 5*time.Second), count, command.ConnectionClosed, command.ClaimKnown)
+	r.pass(time.Second)
+	require.Empty(t, r.heartbeats)
+	require.False(t, r.gateway.holdsClaims())
+}
+
+func TestASlowLeaderGetsNoFurtherReportsAndADeafGatewayStopsItsHeartbeats(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	w := r.connect(1)
+	w.win(1, 20_000)
+	r.lead(7, time.Second)
+	w.client.Close()
+	r.pass(10 * time.Second)
+	require.Len(t, r.reports, 1)
+	requireTold(t, r.reports[0].command.(*command.Report).Holdings, queuedPerTick, command.ConnectionClosed, command.ClaimKnown)
+	require.Len(t, r.heartbeats, mostHeartbeats)
+}
+
+func TestAJobThatEndsSoonIsNeverReported(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpFinish, Claim: &w.win(1, 1)[0]})
+	_, call := expectCall[*command.Settle](r)
+	call.answer(status(command.Done))
+	r.pass(time.Second)
+	require.Empty(t, r.reports)
+	require.False(t, w.client.HoldsClaims())
+}
+
+func TestAHangUpAfterAMoveIsReportedAsThat(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	w := r.connect(1)
+	w.win(1, 1)
+	r.lead(7, time.Second)
+	w.client.mayLeaveUntil = r.now + leavesWithin
+	w.client.Close()
+	requireTold(t, r.lead(7, time.Second), 1, command.ConnectionSentAway, command.ClaimKnown)
+}
+
+func TestAHeartbeatTellsOfClaimsThatOthersHaveEnded(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	w := r.connect(1)
+	claims := w.win(1, 2)
+	r.lead(7, time.Second)
+	r.pass(2 * heartbeatEvery)
+	r.heartbeats[0].answer(command.Answer{Outcome: doneOutcome, Token: 7, Claims: []uint64{w.client.connection, 2}})
+	r.pass(2 * heartbeatEvery)
+	require.Equal(t, &command.Heartbeat{Token: 7, Heard: 1}, r.heartbeats[len(r.heartbeats)-1].command)
+	require.True(t, w.client.mayHold(claims[0]))
+	require.False(t, w.client.mayHold(claims[1]))
+}
+
+func TestALongListOfClaimsIsReportedByPartsAndPassedByShortOnes(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	long := make([]wire.ClaimID, 5*queuedPerTick)
+	for i := range long {
+		long[i].Secret = uint64(i + 2)
+	}
+	heavy, _ := r.gateway.Connect(&worker{}, &wire.Hello{Version: wire.Version, Client: 1, Claims: long})
+	light, _ := r.gateway.Connect(&worker{}, &wire.Hello{Version: wire.Version, Client: 3, Claims: []wire.ClaimID{{Secret: 1}}})
+	r.pass(time.Second)
+	require.LessOrEqual(t, len(r.gateway.holdings[0].of(heavy).claims), queuedPerTick)
+	require.Equal(t, light.connection, r.reports[0].command.(*command.Report).Holdings[1].Connection)
+	require.True(t, heavy.mayHold(long[len(long)-1]))
+
+	requireTold(t, r.lead(7, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimListed)
+	requireTold(t, r.lead(9, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimKnown)
+	require.Zero(t, r.gateway.holds.arrivals.waiting)
+}

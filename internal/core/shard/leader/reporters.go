@@ -1,0 +1,140 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// A gateway's report that a connection is open stands for as long as the gateway's heartbeats come. Meanwhile
+// nobody looks at the timers of that connection's claims, so a claim costs only when something changes.
+
+const (
+	// silentAfter is the time without a heartbeat after which leases are timed and logged.
+	silentAfter = limits.MinLease
+	// A token without claims lasts for tokenLife, which is longer than any round trip.
+	tokenLife = time.Minute
+)
+
+// endedPerAnswer bounds the claims in the answer to a heartbeat.
+var endedPerAnswer = threshold.Of(1<<15, 2)
+
+// reporter is one gateway, from its first call in this term until it has long been silent and has no claims.
+type reporter struct {
+	token, serial uint64
+	// excused is how long the leader itself has been paused since heardAt.
+	heardAt, excused time.Duration
+	isSilent         bool
+	// timers has one entry for each attachment. The first unwoken have yet to be looked at again.
+	timers  []*timer
+	unwoken int
+	// ended are pairs of a connection and a claim. The gateway has heard of endedBefore earlier ones.
+	ended       []uint64
+	endedBefore uint64
+}
+
+// attachment is a standing report that a claim's worker has an open connection.
+type attachment struct {
+	reporter   *reporter
+	connection uint64
+	since      time.Duration
+	// place is the index in the reporter's timers.
+	place int
+}
+
+func (t *timer) attach(r *reporter, connection uint64, now time.Duration) {
+	t.attachments = append(t.attachments, attachment{r, connection, now, len(r.timers)})
+	r.timers = append(r.timers, t)
+}
+
+func (t *timer) detach(i int) {
+	r, place := t.attachments[i].reporter, t.attachments[i].place
+	last := len(r.timers) - 1
+	moved := r.timers[last]
+	for j := range moved.attachments {
+		if a := &moved.attachments[j]; a.reporter == r && a.place == last {
+			a.place = place
+		}
+	}
+	r.timers[place], r.timers[last] = moved, nil
+	r.timers, r.unwoken = r.timers[:last], min(r.unwoken, last)
+	t.attachments = slices.Delete(t.attachments, i, i+1)
+}
+
+// detachEnded has the gateways told that the claim has ended.
+func (t *timer) detachEnded() {
+	for len(t.attachments) > 0 {
+		a := t.attachments[0]
+		a.reporter.ended = append(a.reporter.ended, a.connection, t.claim.Secret())
+		t.detach(0)
+	}
+}
+
+// hearReporter returns the reporter of a token. If there is none, it answers the call with a new token and returns nil.
+func (l *leader) hearReporter(c *call, token uint64) *reporter {
+	s := &l.leases
+	i := slices.IndexFunc(s.reporters, func(r *reporter) bool { return r.token == token })
+	if i < 0 {
+		r := &reporter{token: l.host.env.Random() | 1, heardAt: l.now()}
+		s.reporters = append(s.reporters, r)
+		c.answerGateway(r.token, nil)
+		return nil
+	}
+	r := s.reporters[i]
+	r.heardAt, r.excused = l.now(), 0
+	if r.isSilent {
+		r.isSilent, r.unwoken = false, len(r.timers)
+		l.queueLeaseWork()
+	}
+	return r
+}
+
+func (c *call) answerGateway(token uint64, ended []uint64) {
+	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: token, Claims: ended})
+}
+
+// serveHeartbeat needs no barrier, since a deposed leader's answer is as true.
+func (l *leader) serveHeartbeat(c *call, beat *command.Heartbeat) {
+	r := l.hearReporter(c, beat.Token)
+	if r == nil {
+		return
+	}
+	if beat.Heard > r.endedBefore {
+		r.ended, r.endedBefore = r.ended[min(2*(beat.Heard-r.endedBefore), uint64(len(r.ended))):], beat.Heard
+	}
+	c.answerGateway(r.token, r.ended[:min(len(r.ended), 2*endedPerAnswer)])
+}
+
+// checkReporters finds the gateways that have fallen silent. paused is for how long the leader could not listen.
+func (s *leases) checkReporters(now, paused time.Duration) {
+	s.reporters = slices.DeleteFunc(s.reporters, func(r *reporter) bool {
+		r.excused = min(r.excused+paused, now-r.heardAt)
+		if !r.isSilent && now-r.heardAt-r.excused >= silentAfter {
+			r.isSilent, r.unwoken = true, len(r.timers)
+		}
+		return len(r.timers) == 0 && now-r.heardAt > tokenLife
+	})
+}
+
+// wakeAll has every attached timer looked at again.
+func (s *leases) wakeAll() {
+	for _, r := range s.reporters {
+		r.unwoken = len(r.timers)
+	}
+}
+
+func (s *leases) hasUnwoken() bool {
+	return slices.ContainsFunc(s.reporters, func(r *reporter) bool { return r.unwoken > 0 })
+}
+
+func (l *leader) wakeTimers(budget *int) {
+	for _, r := range l.leases.reporters {
+		for ; r.unwoken > 0 && *budget > 0; *budget -= timerCost {
+			r.unwoken--
+			l.lookAgainBy(r.timers[r.unwoken], l.leases.horizon)
+		}
+	}
+}
