@@ -54,7 +54,6 @@ func (b *batch) deleteEnded(put putFunc) {
 }
 
 func (m *Machine) loadSingles() {
-	m.changes.singles = m.Version() < wire.Version2
 	each := func(prefix string, load func(key string, value []byte)) {
 		m.store.Records(noSpace, prefix, func(key string, value []byte) {
 			m.changes.singles = true
