@@ -90,7 +90,7 @@ func idle(c *cluster) {
 		})
 	}
 	claiming.Wait()
-	time.Sleep(period / 2)
+	time.Sleep(period) // A checkpoint saves the claims.
 	cpu, log := c.processorSeconds(), c.logBytes()
 	time.Sleep(period)
 	cpu, log = c.processorSeconds()-cpu, c.logBytes()-log

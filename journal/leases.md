@@ -1,0 +1,52 @@
+# Leases whose cost follows changes
+
+## The problem
+
+A gateway reported every claim to its leader four times a second, and the leader looked at every claim's timer twice a second.
+
+- Each round withdrew the last report, and only an answer let a gateway forget a departed worker's claims. Once a leader needed over 250 ms, they were reported for ever ([507](bugs/507-moving-workers-swamp-a-leader.md)).
+- A crowded gateway spaced its reports over a second apart. The leader then logged each lease as ageing, and as renewed ([514](bugs/514-idle-claims-write-to-the-log.md)).
+
+## Options
+
+| Option | Result |
+|---|---|
+| One report at a time | It proved the cause: nine servers went from 3,900 to 44,000 jobs/s. Workers beside 300,000 claims regained only a third of their rate. |
+| Log a lease only after half of it | No log for a million idle claims, but still 1.4 cores, and each election adds more time. |
+| Log every connection with its claims, and one lease clock | Drafted in Spin, and not built. A silence or a death would cost one entry. But every lasting claim would cost an entry too, and every replica would keep and checkpoint the connections. |
+| Number each Hello, and let the highest win | Not built. Libraries of 0.3 send no number, so the rule without numbers is needed anyway. A client also tries an advised node while it keeps its connection, so the highest need not be the live one. |
+| A report stands until it is taken back, and only moves and ends are logged | Chosen. |
+
+## The design
+
+A gateway reports each claim of a connection once to each leader, and once more when the connection ends. It has one report under way for a shard, and sends four heartbeats a second.
+A leader gives each gateway a token. An unknown token makes the gateway report everything again, which covers elections and restarts alike.
+
+While heartbeats come, a claim's timer is never due. After a second of silence the gateway's timers are woken in steps, and run down and are logged as before.
+So a claim still has its own timer, which renewals, maximum ages and waiting finishes need.
+
+The old protocol told a gateway that another had taken its worker over, and guessed when to take that back ([199](bugs/199-old-move-delays-dead-workers-job.md), [315](bugs/315-silent-worker-six-leases.md)).
+Now the log names each moved claim's latest connection, and only that one's end means that the worker is gone. An end is answered once it is logged, so the gateway forgets it at once.
+A claim that a request's first copy has won needs no entry.
+
+A longer wait for a worker whose link was cut would be one more `ConnectionState`, and one more deadline in `noteClosed`.
+
+## What the model and the tests showed
+
+`models/leases.pml` holds in 2,391,115 states with two connections and two elections, and in 22,444,957 with three and one. Seven broken variants fail.
+
+`STALE_HELLO` fails too, and that is a limit, which the old protocol has by reading. Without numbers, the latest connection is the one that the shard heard of last.
+A gateway may report an abandoned connection as open for the first time after the worker's real gateway has died. A worker that cannot reconnect then has one lease from that connection's end, and not six.
+
+The simulation's stories corrected the end of a connection that is not the latest twice. One lease was shorter than the old protocol gave under a leader that had never heard from the latest.
+Six leases were too long under one that had. It is now six in the first case and one in the second.
+
+Two mistakes were found by reading. A token that died after a second of silence could never be used over a slower round trip. And with one heartbeat under way, slow answers looked like silence.
+
+A million idle claims first still cost 0.35 to 0.91 cores. A new shard's first checkpoint deleted a record of version 1's layout for each claim, for 3 to 4 s on each node.
+On one core that made a node hand its clients over, and each move of a third of the claims logged 4.5 MB on each node. It now deletes such records only if it has loaded or written some.
+
+## What is left
+
+- A dead worker's claims are still logged twice a second while their lease runs down, and so are those of a gateway that is silent for over a second. A claim with a maximum age is logged 40 times in that age.
+- Claims from before cluster version 4 keep the old protocol, and its cost, until they end or move.
