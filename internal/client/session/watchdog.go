@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/tcpio"
 )
 
 const (
@@ -138,6 +139,8 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	case conn.lastChances == 0 || late > lastChance && conn.lastChances < maxLastChances:
 		conn.lastChances++
 		conn.wakeAt(at+min(lastChance+2*late, maxSlack), at)
+	case tcpio.HasInput(conn.raw) || time.Duration(conn.heardAt.Load()) != heardAt:
+		conn.wakeAt(at+pongWait, at)
 	default:
 		s.slack.set(2*s.slack.at(at)+pongWait, at)
 		return false

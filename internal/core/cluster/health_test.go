@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -108,6 +109,20 @@ func TestANodeWithASmallConstantDelayLeadsNothingWithinASecond(t *testing.T) {
 	r.work(800 * time.Millisecond)
 	require.Contains(t, slow.Peers().Sickness(), "its network")
 	require.Zero(t, slow.Stats().Leaders)
+}
+
+func TestANodeThatUsesAllItsProcessorsIsNotSick(t *testing.T) {
+	for processors, isSick := range map[int]bool{1: false, 2: true} {
+		t.Run(strconv.Itoa(processors), func(t *testing.T) {
+			r := busyCluster(t, 3)
+			slow := r.leader(0)
+			slow.Peers().SetProcessors(processors, r.Now)
+			r.work(time.Second)
+			r.delay(slow, 60*time.Millisecond)
+			r.work(3 * time.Second)
+			require.Equal(t, isSick, slow.Peers().Sickness() != "")
+		})
+	}
 }
 
 func TestASteadyDistanceIsNoSickness(t *testing.T) {

@@ -74,3 +74,14 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (int, error) { return c.writing.run("write", c.raw.Write, p) }
+
+// HasInput reports whether bytes wait to be read from a connection that Wrap has returned. It may overlap a Read.
+func HasInput(c net.Conn) (has bool) {
+	if wrapped, ok := c.(*conn); ok {
+		_ = wrapped.raw.Control(func(fd uintptr) { // A closed connection has none.
+			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+			has = n > 0
+		})
+	}
+	return has
+}

@@ -23,6 +23,7 @@ const (
 
 	// A node is busy, and not sick, while it logs busyLogRate bytes a second, which fills a link, or
 	// while its loop is behind although it gets busyCores of processor time, or its share of that on a machine with several nodes.
+	// So is one that uses busyCores of each of its processors, since its sockets then wait for them too.
 	busyLogRate, busyCores = 40 << 20, 0.8
 	// workSampleGap is the time over which those rates are taken. One whole sample fits into sickAfter.
 	workSampleGap = sickAfter / 2
@@ -30,6 +31,7 @@ const (
 
 type health struct {
 	processorTime func() time.Duration
+	processors    int
 	rounds        int
 	// loopDelays are how long this node's own loop took to get to an event.
 	loopDelays delays
@@ -56,8 +58,10 @@ type workSample struct {
 	cores, logRate float64
 }
 
-// SetProcessorClock gives the time for which the process has run. Without it, a loop that is behind counts as starved.
-func (ps *Peers) SetProcessorClock(clock func() time.Duration) { ps.health.processorTime = clock }
+// SetProcessors gives how many the process may use, and the time for which it has run. Without that, a loop that is behind counts as starved.
+func (ps *Peers) SetProcessors(count int, clock func() time.Duration) {
+	ps.health.processors, ps.health.processorTime = count, clock
+}
 
 // Sickness says why the node is giving up its leaderships and clients, or is empty if it is not.
 func (ps *Peers) Sickness() string { return ps.health.cause }
@@ -125,8 +129,9 @@ func (ps *Peers) excuseIfBusy(verdict *Slowness) {
 	if isBehind && (ps.hasResigningPeer() || awake < h.heirUntil) {
 		h.heirUntil = awake + leastProbation
 	}
-	fillsLoop := isBehind && (awake < h.heirUntil || h.work.cores*float64(ps.nodesOnThisMachine()) >= busyCores)
-	if fillsLoop || h.work.logRate >= busyLogRate {
+	cores := h.work.cores * float64(ps.nodesOnThisMachine())
+	fillsLoop := isBehind && (awake < h.heirUntil || cores >= busyCores)
+	if fillsLoop || cores > busyCores*float64(h.processors) || h.work.logRate >= busyLogRate {
 		// The figures remember the delay for as long again.
 		h.excusedUntil = awake + workSampleGap + timedTrips*ps.heartbeatGap()
 	}
