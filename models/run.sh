@@ -7,7 +7,7 @@ model=$1
 shift
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-cp "$(dirname "$0")/$model.pml" "$work"
+cp "$(dirname "$0")/$model.pml" "$(dirname "$0")"/*.h "$work"
 model=$(basename "$model")
 cd "$work"
 spin "$@" -a "$model.pml" || exit 2
