@@ -33,9 +33,11 @@ type catalogLeadership struct {
 	// queued wait for proposed, the one entry in flight.
 	queued, proposed []pendingChange
 	joining          map[uint64]bool
-	reads            []read
-	ticket           uint64
-	unconfirmed      bool // some read has no ticket yet
+	// spentTickets has the last one that each address can have got before a node there was let in.
+	spentTickets map[string]time.Duration
+	reads        []read
+	ticket       uint64
+	unconfirmed  bool // some read has no ticket yet
 
 	members map[NodeID]*reportingMember
 	groups  []groupReport
@@ -103,7 +105,7 @@ type groupReport struct {
 
 func newCatalogLeadership(k *catalogReplica, term uint64) *catalogLeadership {
 	return &catalogLeadership{
-		c: k.c, catalogReplica: k, term: term, since: k.c.awake, joining: map[uint64]bool{},
+		c: k.c, catalogReplica: k, term: term, since: k.c.awake, joining: map[uint64]bool{}, spentTickets: map[string]time.Duration{},
 		members: map[NodeID]*reportingMember{}, groups: make([]groupReport, len(k.c.state.Groups)),
 	}
 }
@@ -121,7 +123,7 @@ func (o *catalogLeadership) enqueue(p pendingChange) bool {
 // living member.
 func (o *catalogLeadership) admit(fromAddr string, m *hello) {
 	c, issued := o.c, time.Duration(m.Ticket)
-	valid := issued > o.since && issued <= c.awake+1 && c.awake-issued < ticketLife && m.Member.Addr == fromAddr
+	valid := issued > max(o.since, o.spentTickets[fromAddr]) && issued <= c.awake+1 && c.awake-issued < ticketLife && m.Member.Addr == fromAddr
 	old := c.state.MemberAt(fromAddr)
 	if old != nil && (NodeID(old.ID) == c.me.ID || c.peers.Get(NodeID(old.ID)).Addr == fromAddr && c.peers.Get(NodeID(old.ID)).Heard >= issued) {
 		valid = false
@@ -134,6 +136,7 @@ func (o *catalogLeadership) admit(fromAddr string, m *hello) {
 	case !valid:
 		c.gate.PostAt(fromAddr, envelope.Referral, &referral{Leader: c.me.Addr, Ticket: uint64(c.awake + 1)})
 	case !o.joining[m.Member.ID]:
+		o.spentTickets[fromAddr] = c.awake + 1
 		o.joining[m.Member.ID] = o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Join, Member: &m.Member}})
 	}
 }

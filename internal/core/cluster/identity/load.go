@@ -80,7 +80,8 @@ func (l *Loader) Load(damage error) (me folder.Identity, state *catalog.State, e
 			damage = err // Opening the log would leave an empty folder, which passes for a missing disk.
 		}
 	}
-	if state != nil && (me.Joined || damage != nil) {
+	// A node that never joined may have the catalog of a founding that it did not finish.
+	if state != nil && (me.Joined || me.Fresh && damage != nil) {
 		me.Remember(state)
 	}
 	formerAddr := me.Addr
