@@ -10,6 +10,8 @@ type Origin struct {
 	Space, Client uint64
 	// Stamp is when the client first sent its request.
 	Stamp uint64
+	// MayBeRetry is set unless the request is known to be a first copy.
+	MayBeRetry bool
 }
 
 // fairQueue is held calls, in deficit round robin between spaces, between a space's clients, and between a client's
@@ -147,7 +149,7 @@ func (h *heldCalls) oldest() *Call {
 }
 
 // noteGivenUp lets new calls pass if the oldest has waited too long for its caller. Otherwise each call
-// would go just before its time-out, and win in vain. A patient call at the front ends that.
+// would go just before its time-out, and win in vain. A patient call at the front ends that, and none passes a retry.
 func (h *heldCalls) noteGivenUp(call *Call) {
 	const passesEach = 4
 	if call == h.oldest() {
@@ -157,7 +159,7 @@ func (h *heldCalls) noteGivenUp(call *Call) {
 
 func (h *heldCalls) next() *Call {
 	oldest := h.oldest()
-	if h.passes == 0 {
+	if h.passes == 0 || oldest.repeated || oldest.origin.MayBeRetry {
 		return oldest
 	}
 	h.passes--

@@ -112,6 +112,16 @@ func TestNewCallsPassOnlyAfterTheOldestHasTimedOut(t *testing.T) {
 	require.Equal(t, []string{"7", "6", "5", "4", "1", "3"}, n.b.served)
 }
 
+func TestNoCallPassesARetry(t *testing.T) {
+	n := newFullNetwork(t)
+	old := n.a.call("on the old connection")
+	n.a.callFor(Origin{MayBeRetry: true}, shard, "retry")
+	n.a.call("new")
+	n.a.Withdraw(old.Call, nil)
+	n.makeRoom(2)
+	require.Equal(t, []string{"retry", "new"}, n.b.served)
+}
+
 func TestAnEndingOutlivesItsCaller(t *testing.T) {
 	n := newFullNetwork(t)
 	n.a.Withdraw(n.a.call("read").Call, nil)
