@@ -27,7 +27,7 @@ The first version waited for every placeholder's use. A trial of 34 small progra
 `try: EmbedMolecule(m, options) except Exception: …` stored its fallback as the result. Python reports caught exceptions cheaply only from 3.12 on. So an installed library's uncopied object is refused once `setup` has run,
 if it is still there and some code names it. The same trial found that variables named only in a query's text or an annotation, and patches to a library's classes, were not sent.
 
-What stays unseen is private or native state of a library that `by_value/settings.py` does not know. Nothing tells a setting there from a cache, and refusing every unknown library would refuse every program.
+A second trial found [more that a copy must keep](bugs/530-copied-function-gives-another-result.md). What [stays unseen](open/531-state-that-a-copy-cannot-see.md) is mostly private or native state of a library.
 
 ## Tests
 

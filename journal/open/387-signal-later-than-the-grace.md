@@ -25,4 +25,21 @@ That holds for every W, also one that depends on the job or on earlier jobs. So 
 | Store results only when the worker ends | That is W again. Campaigns whose jobs write jobs, and workers that never end, would store nothing. |
 | Have the program declare success | It does: that is exit code 0. A trap that returns goes on to print any closing line too. |
 
+## An independent attempt at refutation
+
+It failed. Its aim was to find something that differs between runs A and B. Only the first idea was run.
+
+| Idea | Result |
+|---|---|
+| The kernel keeps a trace of a handled signal | A script with a trap was run both ways on Linux, and inspected before it was collected. Its `waitid` status, the signal masks in `/proc/PID/status` and `ru_nsignals` were the same. A count of signals would also include the `SIGCHLD` of every sound script. |
+| Have seccomp report each return from a handler | It cannot tell SIGTERM from `SIGCHLD` without tracing, and misses a handler that exits. It also forbids setuid programs, which some container runtimes are. |
+| Ask the scheduler before storing | That covers one scheduler, and not `pkill`. |
+| Run each job twice and compare | It doubles the cost, and sound programs with random results would never finish. |
+| Suspect programs that end together or early | Sound ones do so too, and one slot has nothing to compare with. |
+
+Within the grace the hold worked. SIGTERM went to the worker's group, to scripts or their groups 0.7 s before the worker, to the worker first, and to every process in random order. In 27 such stops of `work` and `space.work`, no interrupted job was stored.
+
+SIGUSR1 and Python's `stop_event` do not count as the worker's signal, since they ask for running jobs to be stored. So a program whose SIGTERM handler only sets `stop_event` is protected only if the `shardline` process
+gets the signal too, as it does from a scheduler. When only the scripts and that program got it, one stop stored four interrupted jobs, and another counted three tries.
+
 The case is `bugs/cases/387_signal_later_than_the_grace.py`. With the worker's signal 2 s late, it stored 24 interrupted jobs in three stops. With a grace of 5 s it stored none.

@@ -231,6 +231,85 @@ SAME = {
             own = numpy.random.default_rng(seeds[n]) if n else unused
             return random.random(), numpy.random.rand(), own.random()
     """,
+    "the order of sets": """
+        FEATURES, numbers = {f"feature{n}" for n in range(20)}, set(range(0, 800, 8))
+        model = {"columns": frozenset(FEATURES), "same": FEATURES}
+        numbers -= set(range(80, 760))
+        class Atom: pass
+        ring = {Atom(), Atom()}
+        for atom in ring: atom.ring = ring
+        def compute(n):
+            orders = list(FEATURES), list(numbers), str(model["columns"])
+            ring.add(n), ring.remove(atom)
+            return orders, model["same"] is FEATURES, atom.ring is ring, len(list(ring))
+    """,
+    "caches with arguments": """
+        import functools, os
+        draw = lambda *args, **keys: {"drawn": os.urandom(8)}
+        caches = [functools.lru_cache(size, typed)(draw) for size in (9, None) for typed in (0, 1)]
+        calls = [((), {}), ((1,), {}), (((1, 2),), {}), ((), {"a": 1}), ((1, 2), {"a": 1, "b": 2})]
+        compute = lambda n: [each(*args, **keys) for each in caches for args, keys in calls]
+        compute(0)
+    """,
+    "views of an array": """
+        import numpy
+        flat = numpy.zeros(6)
+        points, last = flat.reshape(2, 3).T, flat[::-1][:1]
+        def compute(n):
+            flat[3:] = n
+            return points.tolist(), last.tolist()
+    """,
+    "attributes that a library would not pickle": """
+        import collections, numpy, pandas
+        class Energies(numpy.ndarray): unit = "kcal"
+        class Formula(collections.Counter): charge = 0
+        energies, formula, frame = numpy.ones(2).view(Energies), Formula("CO"), pandas.DataFrame()
+        energies.unit, formula.charge, frame.target = "kJ", -1, "EGFR"
+        compute = lambda n: (energies.unit, formula.charge, getattr(frame, "target", None))
+    """,
+    "identities": """
+        import numpy
+        from rdkit import Chem
+        names, SP3 = {numpy.nan: "missing"}, Chem.HybridizationType.SP3
+        class Filter: pass
+        class Pains(Filter): pass
+        compute = lambda n: (names.get(numpy.nan), str(SP3), Filter.__subclasses__())
+    """,
+    "assignments to libraries": """
+        import builtins, csv, fractions, functools, logging, tempfile
+        from rdkit import Chem
+        from rdkit.Chem import Descriptors, rdDepictor
+        def configure():
+            del Descriptors._descList[3:]
+        configure(), rdDepictor.SetPreferCoordGen(True)
+        logging.root.handlers = [logging.FileHandler("log")]
+        builtins.SCALE, csv.excel.delimiter, tempfile.tempdir = 3, ";", "."
+        fractions.Fraction.__str__ = lambda self: "a part"
+        Chem.MolToSmiles = functools.partial(Chem.MolToSmiles, isomericSmiles=False)
+        def compute(n):
+            logging.warning(molecule := Chem.MolFromSmiles("C[C@H](N)O"))
+            found = Descriptors.CalcMolDescriptors(molecule), Chem.MolToSmiles(molecule)
+            chosen = SCALE, csv.excel.delimiter, tempfile.gettempdir()
+            return found, chosen, str(fractions.Fraction(n, 7)), rdDepictor.GetPreferCoordGen()
+    """,
+    "setters that are repeated, unused or yet to come": """
+        import calendar, duckdb, polars
+        class Options(dict): __getattr__ = dict.__getitem__
+        options = Options()
+        options.radius = 2
+        calendar.setfirstweekday(6)
+        polars.Config.set_float_precision(1)
+        duckdb.execute("copy (select 1) to 'one.csv'")
+        setup = lambda: calendar.setfirstweekday(6)
+        compute = lambda n: (calendar.firstweekday(), duckdb.sql("from 'one.csv'").fetchall())
+        # WORK
+        duckdb.execute("create table report (score float)")
+    """,
+    "a log that the job reads": """
+        import io, logging
+        logging.getLogger("dock").addHandler(logging.StreamHandler(log := io.StringIO()))
+        compute = lambda n: logging.getLogger("dock").warning("odd valence") or log.getvalue()
+    """,
 }
 # Each has the words that the refusal must contain, and the script.
 REFUSED = {
@@ -307,6 +386,65 @@ REFUSED = {
         compute = lambda n: getattr(sys.modules["helper"], "FACTOR", 0)
         """,
     ),
+    "a search of a module's variables": (
+        "__main__.rule_a",
+        """
+        import sys
+        rule_a = abs
+        compute = lambda n: [f(n) for k, f in vars(sys.modules[__name__]).items() if "rule" in k]
+        """,
+    ),
+    "an enum that makes its own members": (
+        "'Mass'",
+        """
+        import enum
+        class Mass(float, enum.Enum):
+            def __new__(cls, number, mass):
+                member = float.__new__(cls, mass)
+                member._value_ = number
+                return member
+            C = 6, 12.011
+        compute = lambda n: Mass.C * n
+        """,
+    ),
+    "cached settings with a connection": (
+        "sqlite3.Connection",
+        """
+        import functools, sqlite3
+        config = functools.cache(lambda: {"radius": 2, "database": sqlite3.connect(":memory:")})
+        config()["radius"] = 3
+        compute = lambda n: config()["database"].execute("select 1") and config()["radius"]
+        """,
+    ),
+    "DuckDB's default connection": (
+        "duckdb.execute()",
+        """
+        import duckdb
+        duckdb.execute("set integer_division = true")
+        compute = lambda n: duckdb.execute("select ? / 2", [n]).fetchall()
+        """,
+    ),
+    "another library's setter": (
+        "polars.Config.set_float_precision()",
+        """
+        import polars
+        polars.Config.set_float_precision(1)
+        compute = lambda n: polars.Series([1 / n])
+        """,
+    ),
+    "a seed from before the import": (
+        "has seeded random",
+        """
+        import importlib, random
+        random.seed(1)
+        importlib.reload(shardline._random_origin)
+        compute = lambda n: random.random()
+        """,
+    ),
+    "a seed of hashes that comes too late": (
+        "zlib.crc32",
+        "import os; os.environ['PYTHONHASHSEED'] = '0'; compute = lambda n: hash('CCO')",
+    ),
     "a hash of text": ("zlib.crc32", "compute = lambda n: hash(('CCO', n)) % 10"),
     **{
         f"a generator: {use}": (
@@ -336,7 +474,12 @@ def compare(run, tmp_path, monkeypatch):
     """Run `compute` in a job, and return the program's own result or the refusal."""
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     (tmp_path / "helper.py").write_text(HELPER)
-    return lambda code: run(dedent(code) + WORK).strip()
+
+    def compare(code):
+        before, _, after = dedent(code).partition("# WORK")
+        return run(before + WORK + after).strip()
+
+    return compare
 
 
 @pytest.mark.parametrize("code", SAME.values(), ids=SAME)
@@ -452,7 +595,7 @@ def test_a_notebook_s_function_has_its_latest_variables_and_its_text(space, tmp_
     cells = (
         "import shardline",
         f"space = shardline.connect({space._client.target.addresses}, space={space.name!r})",
-        "TOTAL = 1\ndef share(job):\n    job.out('result', TOTAL // job.tuple[1])",
+        "TOTAL = 1\ndef share(job):\n    job.out('result', TOTAL // job.tuple[1]); display(1)",
         "TOTAL = 10",
         "space.work(share, 'job', int, tries=1, until_done=True, allow_parked=True)",
     )

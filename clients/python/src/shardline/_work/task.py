@@ -5,6 +5,7 @@ from __future__ import annotations
 import mmap
 import os
 import pickle
+import random
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator
@@ -49,13 +50,16 @@ def pack(function: Function, setup: Setup, replaced: Iterable[str]) -> Iterator[
     multiprocessing = sys.modules.get("multiprocessing")
     authkey = multiprocessing and bytes(multiprocessing.current_process().authkey)
     with _nameless_file() as file:
-        pickle.dump((sys.argv, variables, seeded, authkey, is_copied), file)
+        pickle.dump((sys.argv, variables, authkey, is_copied), file)
         if is_copied:
             from .by_value.pickler import dump
 
-            dump(function, setup, file)
+            # This finds a seed from before this package was imported.
+            if dump(function, setup, file).calls(random.seed) and callable(function):
+                seeded.append("random")
         else:
             pickle.dump((function, setup), file)
+        pickle.dump(seeded, file)
         file.flush()
         yield file
 
@@ -64,7 +68,7 @@ def unpack(descriptor: int) -> Task:
     # All children share the file's position, and each map has its own.
     with mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ) as file:
         os.close(descriptor)
-        sys.argv[:], variables, seeded, authkey, is_copied = pickle.load(file)
+        sys.argv[:], variables, authkey, is_copied = pickle.load(file)
         for name, value in variables.items():
             if value is None:
                 os.environ.pop(name, None)
@@ -87,6 +91,7 @@ def unpack(descriptor: int) -> Task:
                 ) from None
         else:
             function, setup = pickle.load(file)
+        seeded = pickle.load(file)
     function, setup = _resolve(function), (lambda: None) if setup is None else _resolve(setup)
     return Task(function, setup, randomness.LostSeeds(seeded))
 

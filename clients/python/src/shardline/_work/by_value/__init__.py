@@ -12,6 +12,9 @@ first use stops the worker.
 | `bytecode` | Finds what a function refers to. |
 | `objects` | Copies the objects that plain pickling would get wrong. |
 | `rebuild` | Puts all of these together again in a child. |
+| `caches` | Reads the values of cached functions. |
+| `sets` | Keeps the order of a set. |
+| `changes` | Finds the program's statements that change a library. |
 | `settings` | Carries the settings of libraries. |
 | `unsent` | The placeholder. |
 """

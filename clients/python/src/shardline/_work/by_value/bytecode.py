@@ -17,13 +17,16 @@ class Uses(NamedTuple):
     imports: list[tuple[str, tuple[str, ...]]]
     """For each import statement, the module with any leading dots, and what is taken from it."""
     constants: list[object]
+    functions: set[str]
+    """Its own name, and those of the functions inside it."""
 
 
 def uses_of(code: CodeType) -> Uses:
-    uses, unread = Uses({}, set(), [], []), [code]
+    uses, unread = Uses({}, set(), [], [], set()), [code]
     while unread:
         code = unread.pop()
         unread += [each for each in code.co_consts if isinstance(each, CodeType)]
+        uses.functions.add(code.co_name)
         uses.names.update(code.co_names)
         uses.constants.extend(code.co_consts)
         steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]

@@ -57,10 +57,10 @@ class Modules:
         is_named = isinstance(home, str) and isinstance(name, str)
         if is_named and self.libraries.get(str(home), {}).get(str(name)) is value:
             return str(home), str(name)
-        return self._library_variables.get(id(value))
+        return self.library_variables.get(id(value))
 
     @cached_property
-    def _library_variables(self) -> dict[int, tuple[str, str]]:
+    def library_variables(self) -> dict[int, tuple[str, str]]:
         """Modules are listed as their imports end, so the one that made a value wins."""
         return {
             id(value): (module, name)

@@ -12,6 +12,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from itertools import pairwise
 from operator import attrgetter
 from typing import Any
 
@@ -52,9 +53,13 @@ def cannot_copy(value: object) -> Unsendable:
 
 
 class Objects:
-    def __init__(self, describe: Callable[[object, str], str]) -> None:
-        """describe makes a whole message of an object and the text of its `Unsendable`."""
-        self._describe = describe
+    def __init__(self, describe: Callable[[object, str], str], shared: dict[int, object]) -> None:
+        """describe makes a whole message of an object and the text of its `Unsendable`.
+
+        Views of the shared arrays stay views. Any other is copied without the rest of its array.
+        """
+        self._describe, self._shared = describe, shared
+        self._views: dict[int, list[Any]] = {}
         self._per_process = {
             id(value): (module, name)
             for module, names in _PER_PROCESS.items()
@@ -83,7 +88,9 @@ class Objects:
         if kind in self._seeds:
             return rebuild.seed_sequence, (value.state, self._describe(value, _GENERATOR))
         if issubclass(kind, self._arrays):
-            return _reduce_array(value)
+            return _reduce_array(value) or self._reduce_view(value)
+        if kind.__base__ is not None and kind.__base__.__module__ == "Boost.Python":
+            return _reduce_native_enum(value)
         if kind in _LOCKS:
             return getattr(threading, _LOCKS[kind]), ()
         if kind in _WEAK_MAPS:
@@ -95,6 +102,48 @@ class Objects:
         if issubclass(kind, self._uncopyable) or _is_open_file(kind) or _is_shared_memory(value):
             raise cannot_copy(value)
         return None
+
+    def _reduce_view(self, array: Any) -> Reduced | None:
+        root = _root(array)
+        if array.dtype.hasobject or not (root.flags.forc and root.flags.writeable and array.size):
+            return None
+        if id(root) not in self._shared:
+            self._views.setdefault(id(root), []).append(array)
+        elif array is not root and type(array).__reduce__ is self._arrays[0].__reduce__:
+            offset = array.ctypes.data - root.ctypes.data
+            return rebuild.view, (type(array), root, offset, _layout(array), array.flags.writeable)
+        return None
+
+    def separated(self) -> dict[int, object]:
+        """Return the arrays, by ID, of which overlapping parts have been copied separately."""
+        return {key: _root(views[0]) for key, views in self._views.items() if _overlap(views)}
+
+
+def _overlap(views: list[Any]) -> bool:
+    def bounds(view: Any) -> tuple[int, int]:
+        spans = [(length - 1) * step for length, step in zip(view.shape, view.strides, strict=True)]
+        start = view.ctypes.data + sum(each for each in spans if each < 0)
+        return start, start + sum(map(abs, spans)) + view.itemsize
+
+    return len(views) > 1 and any(a[1] > b[0] for a, b in pairwise(sorted(map(bounds, views))))
+
+
+def _root(array: Any) -> Any:
+    while isinstance(array.base, sys.modules["numpy"].ndarray):
+        array = array.base
+    return array
+
+
+def _layout(array: Any) -> dict[str, object]:
+    return {"shape": array.shape, "dtype": array.dtype, "strides": array.strides}
+
+
+def _reduce_native_enum(value: Any) -> Reduced | None:
+    """A pickled member of one of RDKit's enums loses its name and its identity."""
+    kind: Any = type(value)
+    if issubclass(kind, int) and kind.values.get(int(value)) is value:
+        return getattr, (kind, value.name)
+    return None
 
 
 def _loaded(module: str, *names: str) -> tuple[Any, ...]:
@@ -120,15 +169,12 @@ def _is_shared_memory(value: object) -> bool:
 
 def _reduce_array(array: Any) -> Reduced | None:
     """Have a child map the same file as the program, so that they share its memory."""
-    numpy, root = sys.modules["numpy"], array
-    while isinstance(root.base, numpy.ndarray):
-        root = root.base
+    numpy, root = sys.modules["numpy"], _root(array)
     mode, path = getattr(root, "mode", None), getattr(root, "filename", None)
     is_mapped = type(root) is numpy.memmap and type(array) in (numpy.ndarray, numpy.memmap)
     if is_mapped and mode != "c" and path and os.path.exists(path) and array.size:
         offset = root.offset + array.ctypes.data - root.ctypes.data
-        layout = {"shape": array.shape, "dtype": array.dtype, "strides": array.strides}
-        return rebuild.mapped_array, (path, "r" if mode == "r" else "r+", offset, layout)
+        return rebuild.mapped_array, (path, "r" if mode == "r" else "r+", offset, _layout(array))
     if array.flags.writeable and mode != "c" and _is_shared_memory(root.base):
         raise Unsendable(f"is an array in shared memory, which a copy would not share; {REMEDY}")
     return None

@@ -6,6 +6,7 @@ closure. Here each module and the globals of its functions stay one namespace.
 
 from __future__ import annotations
 
+import builtins
 import copyreg
 import enum
 import functools
@@ -13,6 +14,7 @@ import inspect
 import io
 import linecache
 import marshal
+import math
 import operator
 import os
 import pickle
@@ -30,8 +32,10 @@ from typing import IO, Any, NamedTuple
 import cloudpickle
 
 from ...errors import Invalid
-from . import rebuild, settings, unsent
+from . import rebuild, sets, settings, unsent
 from .bytecode import uses_of, words_in
+from .caches import entries_of
+from .changes import Changes
 from .modules import Modules, Namespace
 from .objects import Objects, Reduced, Unsendable, cannot_copy, whole_molecules
 
@@ -45,27 +49,46 @@ _FUNCTION_ATTRIBUTES = (
 _REFLECTION = {"globals", "eval", "exec"}
 # Through these, pandas and DuckDB read the variables that a text names.
 _QUERIES = {"query", "eval", "evaluate", "sql", "execute"}
+_PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__"}
 _CACHED = type(functools.cache(int))
 # RDKit's options and cloudpickle's list of copied modules are global.
 _lock = threading.RLock()
 
 
-def dump(function: object, setup: object, file: IO[bytes]) -> None:
+def dump(function: object, setup: object, file: IO[bytes]) -> Changes:
     """Write what `rebuild.load` reads. Either function may be a name, which a child imports."""
     modules = Modules(_packages_of(function), copies_only_main=not callable(function))
-    pickler = _Pickler(file, modules)
+    changes, start = Changes(modules), file.tell()
+    pickler = _Pickler(file, modules, {})
+    _dump(pickler, function, setup, changes)
+    # Only now is it known which views must bring their whole array along.
+    if shared := pickler.objects.separated():
+        file.truncate(file.seek(start))
+        _dump(_Pickler(file, modules, shared), function, setup, changes)
+    return changes
+
+
+def _dump(pickler: _Pickler, function: object, setup: object, changes: Changes) -> None:
+    modules = pickler.modules
     with _lock:
         carried = list(settings.of_libraries()) if callable(function) else []
     try:
         with _lock, whole_molecules():
-            pickler.dump([(_facts(each), set(_names(each))) for each in modules.own.values()])
-            by_name = (
-                pickler.imported(setup.partition(":")[0], ()) if isinstance(setup, str) else []
-            )
-            pickler.dump((function, setup, by_name))
+            pickler.dump([(_facts(each), _names(each)) for each in modules.own.values()])
+            is_named = isinstance(setup, str)
+            by_name = pickler.imported(str(setup).partition(":")[0], ()) if is_named else []
+            pickler.dump((setup, by_name))
+            in_setup = {*pickler.names, getattr(_unwrapped(setup), "__name__", "")}
+            pickler.dump(function)
             if callable(function):
+                carried += [*changes.copied(), *settings.handlers_among(pickler.copied)]
                 carried += settings.variables(modules, pickler.names | _names_in_callers(modules))
-            pickler.dump(carried)
+                if not is_named:  # That setup's code may be unknown here.
+                    carried += changes.lost(pickler.functions, in_setup, pickler.names)
+            pickler.dump_settings(carried)
+            while later := pickler.take_later():
+                pickler.dump(later)
+            pickler.dump(None)
             pickler.dump((pickler.libraries(), pickler.sources, list(pickler.finalized)))
             pickler.dump(pickler.reachable_natives())
     except (MemoryError, OSError):
@@ -75,10 +98,12 @@ def dump(function: object, setup: object, file: IO[bytes]) -> None:
         raise Invalid(f"{subject}; {unsent.REMEDY}") from error
 
 
+def _unwrapped(function: object) -> object:
+    return _unwrapped(function.func) if isinstance(function, functools.partial) else function
+
+
 def _packages_of(function: object) -> list[str]:
-    while isinstance(function, functools.partial):
-        function = function.func
-    return [str(getattr(function, "__module__", "")).partition(".")[0]]
+    return [str(getattr(_unwrapped(function), "__module__", "")).partition(".")[0]]
 
 
 def _names_in_callers(modules: Modules) -> set[str]:
@@ -108,6 +133,12 @@ class _Call(NamedTuple):
     arguments: tuple[object, ...]
 
 
+class _Recipe(NamedTuple):
+    """Is pickled as an object whose `__reduce__` returns this."""
+
+    reduced: Reduced
+
+
 class _Variable(NamedTuple):
     """Is unpickled by setting this variable in the child's copy of the namespace."""
 
@@ -124,15 +155,26 @@ class _Enclosed(NamedTuple):
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: IO[bytes], modules: Modules) -> None:
+    def __init__(self, file: IO[bytes], modules: Modules, shared: dict[int, object]) -> None:
         super().__init__(file)
+        # A NaN equals nothing, so `in` and dicts find it by its identity alone.
+        self._recipes: dict[int, tuple[object, _Recipe]] = {
+            id(module.nan): (module.nan, _Recipe((getattr, (module, "nan"))))
+            for module in (math, sys.modules.get("numpy", math))
+        }
+        # What is sent once the objects that it belongs to are whole.
+        self._later: list[object] = []
+        self._classes: list[type] = []
+        # The names of the copied functions, and the IDs of the copied objects of other kinds.
+        self.functions: set[str] = set()
+        self.copied: set[int] = set()
         # Every name in the copied code, and the packages of libraries that it has or imports.
         self.names: set[str] = set()
         self._packages: set[str] = set()
         # The text of a notebook's cells, for tracebacks.
         self.sources: dict[str, object] = {}
         self.finalized: list[object] = []
-        self._modules, self._objects = modules, Objects(self.describe)
+        self.modules, self.objects = modules, Objects(self.describe, shared)
         self._namespaces: dict[int, _Call] = {}
         self._sent: set[tuple[int, str]] = set()
         self._path: list[_Variable] = []
@@ -146,11 +188,35 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         where = f"{namespace.get('__name__', '__main__')}.{name}".removeprefix("__main__.")
         return f"the variable {where!r} {'' if held is value else 'holds something that '}{trouble}"
 
+    def dump_settings(self, carried: object) -> None:
+        """A library may hold a native object that no job needs, so only its use is refused."""
+        count = len(self._natives)
+        self.dump(carried)
+        self._natives[count:] = [each for each in self._natives[count:] if each[0]]
+
+    def take_later(self) -> list[object]:
+        later, self._later = self._later, []
+        while "__subclasses__" in self.names and self._classes:
+            later += type.__subclasses__(self._classes.pop())
+        return later
+
+    def persistent_id(self, value: Any) -> _Recipe | None:
+        """This is the only way to change how pickle treats its own types."""
+        kind = type(value)
+        if (kind is set or kind is frozenset) and len(value) > 1:
+            if id(value) not in self._recipes:
+                self._recipes[id(value)] = value, _Recipe(sets.reduce(value))
+        elif kind is not float or id(value) not in self._recipes:
+            return None
+        return self._recipes[id(value)][1]
+
     def reducer_override(self, value: Any) -> Any:
         """Pickle calls this for all but its own few types, such as int, str, list and dict."""
         kind = type(value)
         if kind is _Call:
             return tuple(value)
+        if kind is _Recipe:
+            return value.reduced
         if kind is _Variable:
             return self._reduce_variable(value)
         if kind is _Enclosed:
@@ -167,7 +233,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(kind, ModuleType):
             return self._reduce_module(value)
         try:
-            return self._objects.reduce(value) or self._reduce_object(value)
+            return self.objects.reduce(value) or self._reduce_object(value)
         except Unsendable as trouble:
             return self._reduce_unsendable(value, str(trouble))
 
@@ -179,7 +245,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reduce_module(self, module: ModuleType) -> Any:
         namespace = vars(module)
         name = namespace.get("__name__", "")
-        if self._modules.own.get(name) is namespace:
+        if self.modules.own.get(name) is namespace:
             made: Reduced = rebuild.module, (name,)
         elif name in sys.modules and (namespace.get("__spec__") or "." in name):
             self._note_library(name)
@@ -191,14 +257,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _namespace(self, namespace: Namespace) -> _Call:
         if id(namespace) not in self._namespaces:
             name = namespace.get("__name__", "")
-            if self._is_librarys(namespace) or self._modules.own.get(name) is namespace:
+            if self._is_librarys(namespace) or self.modules.own.get(name) is namespace:
                 self._namespaces[id(namespace)] = _Call(rebuild.namespace, (name,))
             else:
                 self._namespaces[id(namespace)] = _Call(rebuild.new_namespace, (_facts(namespace),))
         return self._namespaces[id(namespace)]
 
     def _is_librarys(self, namespace: Namespace) -> bool:
-        return self._modules.libraries.get(namespace.get("__name__", "")) is namespace
+        return self.modules.libraries.get(namespace.get("__name__", "")) is namespace
 
     def _variables(self, namespace: Namespace, names: Iterable[str]) -> list[_Variable]:
         return [_Variable(namespace, name, namespace[name]) for name in names if name in namespace]
@@ -222,13 +288,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def imported(self, name: str, attributes: Iterable[str]) -> list[ModuleType]:
         """Return the program's modules that an import statement gives access to."""
-        own = self._modules.own
-        if name in self._modules.libraries:
+        own = self.modules.own
+        if name in self.modules.libraries:
             self._note_library(name)
             return []
         if name in own and all(each in own[name] for each in attributes):
             return [sys.modules[each] for each in own if f"{name}.".startswith(f"{each}.")]
-        if self._modules.would_be_own(name):  # It may import any of the others.
+        if self.modules.would_be_own(name):  # It may import any of the others.
             return [sys.modules[each] for each in own if each != "__main__"]
         return []
 
@@ -240,7 +306,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Return the modules that copied code may reach as attributes, such as `PIL.Image`."""
         return [
             name
-            for name in self._modules.libraries
+            for name in self.modules.libraries
             if name.partition(".")[0] in self._packages and self.names.issuperset(name.split("."))
         ]
 
@@ -250,12 +316,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         namespace, code = function.__globals__, function.__code__
         is_librarys = self._is_librarys(namespace)
         is_own = (
-            function.__module__ in self._modules.own
-            or namespace.get("__name__") in self._modules.own
+            function.__module__ in self.modules.own or namespace.get("__name__") in self.modules.own
         )
         if not is_own and super().reducer_override(function) is NotImplemented:
             return NotImplemented  # A child finds it by name.
-        needed: list[object] = [] if is_librarys else self._needed_by(code, namespace)
+        needed: list[object] = [] if is_librarys else self._needed_by(function)
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             with suppress(ValueError):  # The cell is empty.
                 needed.append(_Enclosed(cell, _Variable({}, name, cell.cell_contents)))
@@ -265,9 +330,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         arguments = code, self._namespace(namespace), function.__closure__
         return rebuild.function, arguments, (attributes, needed), None, None, rebuild.fill_function
 
-    def _needed_by(self, code: CodeType, namespace: Namespace) -> list[object]:
-        """Return the variables and the modules that code may use."""
+    def _needed_by(self, function: FunctionType) -> list[object]:
+        """Return the variables and the modules that a function may use."""
+        namespace, code = function.__globals__, function.__code__
         uses = uses_of(code)
+        self.functions |= uses.functions
         self.names |= uses.names
         if not os.path.exists(code.co_filename) and linecache.getlines(code.co_filename):
             self.sources[code.co_filename] = linecache.cache[code.co_filename]
@@ -276,9 +343,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if _QUERIES & uses.names:
             texts = *uses.constants, *map(namespace.get, uses.variables)
             needed += self._variables(namespace, words_in(texts))
-        is_salted = os.environ.get("PYTHONHASHSEED", "random") in ("", "random")
-        if is_salted and "hash" in uses.variables and "hash" not in namespace:
-            needed.append(_Variable(namespace, "hash", unsent.checked_hash))
+        # A notebook adds functions such as `display` to the built-in ones.
+        added = [name for name in uses.variables if type(vars(builtins).get(name)) is FunctionType]
+        needed += self._variables(vars(builtins), added)
+        if "hash" in uses.variables and "hash" not in namespace:
+            chosen = _Call(unsent.choose_hash, (__name__, hash(__name__)))
+            needed.append(_Variable(namespace, "hash", chosen))
         for name, attributes in uses.imports:
             with suppress(ImportError):  # The function meets this itself, if it gets that far.
                 needed += self.imported(
@@ -287,9 +357,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return needed
 
     def _reduce_class(self, kind: type) -> Any:
-        own = self._modules.own
+        own = self.modules.own
         if kind.__module__ not in own:
             return super().reducer_override(kind)
+        if _has_hidden_values(kind):
+            return self._reduce_unsendable(kind, f"is an enum with a __new__; {unsent.REMEDY}")
+        self._classes.append(kind)
         with _copying(sys.modules[kind.__module__]):
             make, arguments, state, _, _, fill = super().reducer_override(kind)
         if issubclass(kind, enum.Enum):
@@ -329,6 +402,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             raise cannot_copy(value) from None
         if isinstance(reduced, str) and self._is_own(value):
             raise cannot_copy(value)
+        self.copied.add(id(value))
+        if left_out := self._left_out(value, reduced):
+            self._later.append(_Call(rebuild.add_attributes, (value, left_out)))
         if hasattr(kind, "__del__"):
             self.finalized.append(value)
         if _is_marker(reduced):
@@ -345,11 +421,23 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Return the refusals of the libraries' uncopied objects, unless no code names them."""
         return {message for names, message in self._natives if not names or names & self.names}
 
+    def _left_out(self, value: object, reduced: Any) -> dict[str, object]:
+        """Return the program's attributes that a library's way of pickling knows nothing of."""
+        kind = type(value)
+        if not self._is_own(kind) and str(kind.__module__).partition(".")[0] != "pandas":
+            return {}
+        picklers = [base for base in kind.__mro__[:-1] if not _PICKLING.isdisjoint(vars(base))]
+        if not picklers or any(map(self._is_own, picklers)):
+            return {}
+        state = reduced[2] if len(reduced) > 2 and type(reduced[2]) is dict else {}
+        attributes = getattr(value, "__dict__", {}).items()
+        return {name: each for name, each in attributes if name[0] != "_" and name not in state}
+
     def _is_own(self, value: object) -> bool:
-        return getattr(value, "__module__", None) in self._modules.own
+        return getattr(value, "__module__", None) in self.modules.own
 
     def _reduce_librarys(self, value: object) -> Reduced | None:
-        place = self._modules.find_in_libraries(value)
+        place = self.modules.find_in_libraries(value)
         message = self.describe(value, str(cannot_copy(value)))
         return place and (rebuild.library_variable, (*place, type(value).__name__, message))
 
@@ -360,17 +448,27 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(value) is typing.TypeVar:
             with _copying(sys.modules[value.__module__]):
                 return self.dispatch_table[typing.TypeVar](value)
-        # A cached function without arguments holds one object, which the program may have changed.
-        holds_one = value.cache_info().currsize and not inspect.signature(value).parameters
-        known = [value()] if holds_one and self._is_sendable(value()) else []
+        # The program may have changed a cached value, or it may have been drawn at random.
+        entries = entries_of(value)
+        if self._first_unsendable(entries) is not None:
+            entries = [each for each in entries if not self._is_made_again(*each)]
+        known: list[object] = []
+        self._later.append(_Call(rebuild.fill_cache, (value, known, entries)))
         return rebuild.cached, (value.__wrapped__, value.cache_parameters(), known), vars(value)
 
-    def _is_sendable(self, value: object) -> bool:
+    def _is_made_again(self, args: object, keys: object, value: object) -> bool:
+        """A child makes its own cached connection, but not a dict of settings that holds one."""
+        if self._first_unsendable((args, keys)) is not None:
+            return True
+        part = self._first_unsendable(value)
+        return part is not None and (part is value or type(value) is tuple)
+
+    def _first_unsendable(self, value: object) -> object:
         try:
-            _Trial(io.BytesIO(), self._modules).dump(value)
-        except Unsendable:
-            return False
-        return True
+            _Trial(io.BytesIO(), self.modules, {}).dump(value)
+        except Unsendable as trouble:
+            return trouble.args[1]
+        return None
 
 
 class _Trial(_Pickler):
@@ -382,7 +480,13 @@ class _Trial(_Pickler):
         return super().reducer_override(value)
 
     def _reduce_unsendable(self, value: object, trouble: str) -> Reduced:
-        raise Unsendable(trouble)
+        raise Unsendable(trouble, value)
+
+
+def _has_hidden_values(kind: Any) -> bool:
+    """Return whether an enum's members are numbers or texts that differ from their `value`."""
+    members = kind.__members__.values() if issubclass(kind, enum.Enum) else ()
+    return any(issubclass(kind, (int, float, str)) and each != each.value for each in members)
 
 
 def _is_marker(reduced: Any) -> bool:

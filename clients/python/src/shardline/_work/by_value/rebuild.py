@@ -19,15 +19,26 @@ from ..imports import after_import
 from . import unsent
 
 _modules_by_namespace: dict[int, ModuleType] = {}
+# Only weak references lead to some copies, such as subclasses.
+_kept: list[object] = []
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, value: object) -> object:
+        """The pickler has put a recipe in the place of an ID."""
+        return value
 
 
 def load(file: Any) -> tuple[Any, Any]:
     """Read what `pickler.dump` has written, and return the function and its setup."""
-    unpickler = pickle.Unpickler(file)
+    unpickler = _Unpickler(file)
     for facts, names in unpickler.load():
         sys.modules[facts["__name__"]] = _empty_module(facts, names)
-    function, setup, _ = unpickler.load()
+    setup, _ = unpickler.load()
+    function = unpickler.load()
     settings = unpickler.load()
+    while later := unpickler.load():
+        _kept.append(later)
     imports, sources, finalized = unpickler.load()
     unsent.must_be_replaced.update(unpickler.load())
     for name in imports:
@@ -44,20 +55,16 @@ def load(file: Any) -> tuple[Any, Any]:
     return function, setup
 
 
-def _empty_module(facts: dict[str, Any], names: set[str]) -> ModuleType:
-    """Return a module that refuses to lack one of the program's variables in silence."""
-
-    class Module(ModuleType):
-        def __getattr__(self, name: str) -> object:
-            if name in names:
-                unsent.refuse(
-                    f"{self.__name__}.{name} was not sent to the children, because no code names "
-                    "it; mention it in the function or in setup=, or have each child import the "
-                    'function with work("module:function")'
-                )
-            raise AttributeError(f"module {self.__name__!r} has no attribute {name!r}")
-
-    empty = Module(facts["__name__"])
+def _empty_module(facts: dict[str, Any], names: list[str]) -> ModuleType:
+    """Return a module with a placeholder for each variable, so that none is missing in silence."""
+    empty = ModuleType(facts["__name__"])
+    for name in names:
+        if not name.startswith("__"):  # Python itself looks at those.
+            vars(empty)[name] = unsent.placeholder(
+                f"{empty.__name__}.{name} was not sent to the children, because no code names "
+                "it; mention it in the function or in setup=, or have each child import the "
+                'function with work("module:function")'
+            )
     vars(empty).update(facts)
     if facts["__name__"] != "__main__" and facts.get("__file__"):
         empty.__spec__ = spec = spec_from_file_location(
@@ -111,6 +118,10 @@ def set_attributes(target: object, attributes: dict[str, object]) -> None:
         setattr(target, name, value)
 
 
+def add_attributes(target: object, attributes: dict[str, object]) -> None:
+    vars(target).update(attributes)
+
+
 def fill_function(target: FunctionType, state: tuple[dict[str, object], object]) -> None:
     set_attributes(target, state[0])
 
@@ -146,10 +157,26 @@ def fill_enum(target: Any, state: tuple[Any, ...]) -> None:
 
 
 def cached(wrapped: Callable[..., object], parameters: dict[str, Any], known: list[object]) -> Any:
-    """Return a cached function. If it has no arguments, known may hold its one value."""
-    if not known:
-        return functools.lru_cache(**parameters)(wrapped)
-    return functools.lru_cache(**parameters)(lambda: known.pop() if known else wrapped())
+    """Return a cached function, which takes its next value from known while that has one."""
+    return functools.lru_cache(**parameters)(
+        lambda *args, **keys: known.pop() if known else wrapped(*args, **keys)
+    )
+
+
+def fill_cache(function: Any, known: list[object], entries: list[tuple[Any, Any, object]]) -> None:
+    function.cache_clear()
+    for args, keys, value in entries:
+        known.append(value)
+        function(*args, **keys)
+    known.clear()
+
+
+def view(kind: type, whole: Any, offset: int, layout: dict[str, Any], is_writable: bool) -> object:
+    import numpy
+
+    made: Any = numpy.ndarray.__new__(kind, buffer=whole.ravel("K"), offset=offset, **layout)
+    made.flags.writeable &= is_writable
+    return made
 
 
 def context_variable(name: str, default: dict[str, Any], value: list[object]) -> object:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
@@ -28,6 +28,7 @@ _PAIRS = {
         ("GetAllowNontetrahedralChirality", "SetAllowNontetrahedralChirality"),
         ("GetDefaultPickleProperties", "SetDefaultPickleProperties"),
     ],
+    "rdkit.Chem.rdDepictor": [("GetPreferCoordGen", "SetPreferCoordGen")],
     "torch": [
         ("is_grad_enabled", "set_grad_enabled"),
         ("get_num_threads", "set_num_threads"),
@@ -217,6 +218,20 @@ def _get_logging(logging: Any) -> object:
         if type(logger) in (logging.Logger, logging.RootLogger)
         and (logger.level or logger.handlers or logger.disabled)
     }
+
+
+def handlers_among(copied: Container[int]) -> Iterator[Setting]:
+    """Yield the log handlers that a job can read, because they or their streams were copied."""
+    if logging := sys.modules.get("logging"):
+        for logger in logging.root, *logging.root.manager.loggerDict.values():
+            for each in getattr(logger, "handlers", ()):
+                is_stream = isinstance(each, logging.StreamHandler)
+                if id(each.stream if is_stream else each) in copied:
+                    yield "logging", _add_handler, (logger, each)
+
+
+def _add_handler(_: object, value: Any) -> None:
+    value[0].addHandler(value[1])
 
 
 def _set_logging(logging: Any, value: Any) -> None:

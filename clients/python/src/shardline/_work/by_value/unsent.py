@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import gc
+import re
 import sys
 import weakref
 from collections.abc import Callable
@@ -35,14 +36,18 @@ def _raise(message: str) -> NoReturn:
 refuse: Callable[[str], NoReturn] = _raise
 
 
-def placeholder(message: str) -> object:
-    def use(*_: object, **__: object) -> NoReturn:
-        refuse(message)
+def _use(self: object, /, *_: object, **__: object) -> NoReturn:
+    refuse(_messages[type(self).__name__])
 
+
+_METHODS = {f"__{method}__": _use for method in _SPECIAL_METHODS.split()}
+_Unsent = type("_Unsent", (), {**_METHODS, "__hash__": object.__hash__})
+
+
+def placeholder(message: str) -> object:
     name = f"Unsent{len(_messages)}_"
     _messages[name] = message
-    methods = {f"__{method}__": use for method in _SPECIAL_METHODS.split()}
-    made = _placeholders[name] = type(name, (), {**methods, "__hash__": object.__hash__})()
+    made = _placeholders[name] = type(name, (_Unsent,), {})()
     return made
 
 
@@ -62,12 +67,17 @@ def check_replaced() -> None:
 def refuse_if_cause_of(error: BaseException) -> None:
     """The error of native code that has turned a placeholder down names its type."""
     text = " ".join(each for each in error.args if type(each) is str)
-    for name, message in _messages.items():
-        if name in text:
-            refuse(message)
+    for name in re.findall(r"Unsent\d+_", text):
+        if name in _messages:
+            refuse(_messages[name])
 
 
-def checked_hash(value: object) -> int:
+def choose_hash(sample: str, expected: int) -> Callable[[object], int]:
+    """Return the real `hash` only if it gives the program's number."""
+    return hash if hash(sample) == expected else _checked_hash
+
+
+def _checked_hash(value: object) -> int:
     """Replaces `hash` in the program's code, since each interpreter hashes text differently."""
     if _has_text(value) and sys._getframe(1).f_code.co_name != "__hash__":
         refuse(
