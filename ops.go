@@ -130,13 +130,9 @@ func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
 	counting := wire.Request{Op: wire.OpCount}
 	counts, err := c.match(ctx, &counting, p, nil)
 	moved, reply := 0, wire.Reply{}
-	// Below cluster version 3 there is no cursor, and only the count can end the loop.
-	for err == nil && (len(reply.Cursor) > 0 || moved < int(counts.Parked)) {
+	for err == nil && counts.Parked > 0 && !reply.Walked {
 		reply, err = c.match(ctx, &wire.Request{Op: wire.OpRequeue, Space: counting.Space, Max: limits.BatchClaims, Walk: true, Cursor: reply.Cursor}, p, nil)
 		moved += int(reply.Count)
-		if reply.Walked || reply.Count == 0 && len(reply.Cursor) == 0 {
-			break
-		}
 	}
 	if err != nil && moved > 0 {
 		// The error's own code could promise that nothing changed.

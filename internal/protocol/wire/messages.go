@@ -151,7 +151,7 @@ type Request struct {
 	// Shard holds all the claims of an OpSettle, and Groups say how they end.
 	Shard  uint32  `msg:"shard,omitempty"`
 	Groups []Group `msg:"groups,omitempty,limit=1024"`
-	// After, in an OpWait, are further patterns that must have no work at the same instant. Version 1 ignores them.
+	// After, in an OpWait, are further patterns that must have no work at the same instant.
 	After Templates `msg:"after,omitempty,omitzero"`
 	// Field is the number that an OpTop ranks by. The highest is best, unless Lowest is set.
 	Field  uint32 `msg:"field,omitempty"`
@@ -159,9 +159,9 @@ type Request struct {
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`
 	// Walk makes an OpRequeue go on from Cursor, and pass over the jobs that are parked again behind it. The reply
-	// has the next Cursor, or Walked. Below cluster version 3 it is ignored, and the reply has neither.
+	// has the next Cursor, or Walked.
 	Walk bool `msg:"walk,omitempty"`
-	// Alone, in an OpRenew, clears the claim's Lease.Shared. Version 1 ignores it.
+	// Alone, in an OpRenew, clears the claim's Lease.Shared.
 	Alone bool `msg:"alone,omitempty"`
 	// ToSpace and ToPriority are where an OpMove puts its matches. One that is absent stays as it is.
 	ToSpace    uint64 `msg:"to_space,omitempty"`
@@ -169,11 +169,11 @@ type Request struct {
 	// StopAtLoads has an OpMove to another space answered with FromLoad, in place of a batch that may hold
 	// a load's numbered jobs. It is no argument of a named request. Versions below 3 ignore it.
 	StopAtLoads bool `msg:"stop_at_loads,omitempty"`
-	// Interrupted makes an OpRelease an EndInterrupt, with Error. Version 1 ignores it.
+	// Interrupted makes an OpRelease an EndInterrupt, with Error.
 	Interrupted bool `msg:"interrupted,omitempty"`
 	// Streak makes an OpRelease an EndPassOver, unless it is Interrupted. Versions below 3 ignore it.
 	Streak uint64 `msg:"streak,omitempty"`
-	// DelayMillis, in an OpRelease or OpFail, is as in a Group. Version 1 ignores it.
+	// DelayMillis, in an OpRelease or OpFail, is as in a Group.
 	DelayMillis uint64 `msg:"delay_ms,omitempty"`
 	// Attempt is the last Reply.Offer that the client accepted.
 	Attempt *Attempt `msg:"attempt,omitempty"`
@@ -266,7 +266,7 @@ type Lease struct {
 	// Detached makes Millis count from the claim or its last OpRenew instead.
 	Detached bool `msg:"detached,omitempty"`
 	// Shared says that the worker may hold other jobs too. If it dies or is cut off, the
-	// job is then charged a loss in place of a try. Version 1 ignores it.
+	// job is then charged a loss in place of a try.
 	Shared bool `msg:"shared,omitempty"`
 	// Ahead, in an OpSettle, asks for jobs that the worker cannot start yet. They are granted
 	// only while no taker waits and free jobs outnumber claimed ones.
@@ -294,7 +294,7 @@ const (
 	// Expected. With no match it does the same to Initial, and stores the result.
 	Swap
 	// Set replaces the match with the tuple Operand, which must match the pattern too.
-	// With no match it stores Operand, if there is an Initial. It needs Version2.
+	// With no match it stores Operand, if there is an Initial.
 	Set
 )
 
@@ -375,7 +375,7 @@ type Reply struct {
 	Receipt bool `msg:"receipt,omitempty"`
 }
 
-// ListedClaims is the most claims in a ping. From Version3 on, the libraries put no more in a Hello.
+// ListedClaims is the most claims in a ping. The libraries put no more in a Hello.
 const ListedClaims = 4096
 
 // HintMillis is how long a Reply.Hint may be used.

@@ -1,10 +1,7 @@
 package wire
 
 import (
-	"slices"
-
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // A cluster version says what all of a cluster's nodes can follow, and so what requests,
@@ -31,23 +28,8 @@ func OrVersion1(version uint32) uint32 { return max(version, Version1) }
 // Those of 0.1 say no more than any small client of the protocol does, and are served as such.
 func (h *Hello) CheckRelease() error {
 	if h.Machine != "" && h.Process != 0 && !h.Resends && !h.Receipts {
-		return errcode.New(errcode.Version, "this cluster no longer serves the libraries and commands of release 0.2; upgrade them")
-	}
-	return nil
-}
-
-// CheckVersion refuses a request that has a range or a Set, or is an OpTop, unless the cluster's version has those.
-func (r *Request) CheckVersion(version uint32) error {
-	if version >= Version2 {
-		return nil
-	}
-	if slices.ContainsFunc(r.Updates, func(u Update) bool { return u.Kind == Set }) {
-		return errcode.New(errcode.Version, "a set needs cluster version %d, and the cluster has %d; upgrade every node", Version2, Version1)
-	}
-	inUpdate := func(u Update) bool { return tuple.HasRange(u.Pattern) }
-	if r.Op == OpTop || tuple.HasRange(r.Pattern) || slices.ContainsFunc(r.Updates, inUpdate) ||
-		slices.ContainsFunc(r.Reads, tuple.HasRange) || slices.ContainsFunc(r.After, tuple.HasRange) {
-		return errcode.New(errcode.Version, "ranges and top need cluster version %d, and the cluster has %d; upgrade every node", Version2, Version1)
+		return errcode.New(errcode.Version, "this cluster no longer serves the libraries and commands of release 0.2; upgrade them. "+
+			"A client of your own must set resends or receipts in its hello, or leave out machine")
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/notation"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // tableRows is how much of each list fits a terminal. --json has all of it.
@@ -51,7 +50,6 @@ func (r *statusReport) nodesText() string {
 		}
 	}
 	var up, down []string
-	var caveat string
 	for _, node := range r.Nodes {
 		state, rows := "up", &up
 		if !node.Up {
@@ -60,11 +58,8 @@ func (r *statusReport) nodesText() string {
 		if node.State != "active" {
 			state += ", " + node.State
 		}
-		if node.Supports > wire.OrVersion1(r.ClusterVersion) {
+		if node.Supports > r.ClusterVersion {
 			state += ", upgraded"
-		}
-		if node.Up && node.Supports == 0 {
-			caveat = "\nThe node that answered runs release 0.1, and cannot tell which nodes are upgraded. Ask another with --addr."
 		}
 		if node.DiskFull {
 			state += ", disk full"
@@ -72,8 +67,8 @@ func (r *statusReport) nodesText() string {
 		*rows = append(*rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%.0f",
 			node.Addr, state, cmp.Or(indent(node.Zone), "-"), leads[node.Name()], holds[node.Name()], load[node.Name()]))
 	}
-	return fmt.Sprintf("%d of %d nodes are up, and %d of %d shards have a leader. The cluster version is %d.%s\n\n%s",
-		len(up), len(r.Nodes), len(r.Shards)-leads[""], len(r.Shards), wire.OrVersion1(r.ClusterVersion), caveat,
+	return fmt.Sprintf("%d of %d nodes are up, and %d of %d shards have a leader. The cluster version is %d.\n\n%s",
+		len(up), len(r.Nodes), len(r.Shards)-leads[""], len(r.Shards), r.ClusterVersion,
 		table("NODE\tSTATE\tZONE\tLEADS\tREPLICAS\tCOMMANDS/S", append(down, up...)))
 }
 

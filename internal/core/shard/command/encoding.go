@@ -40,7 +40,7 @@ func VersionOf(call []byte) uint32 {
 }
 
 // AppendLogged encodes c for a log. call is the bytes that c.Command was decoded from, or nil.
-func AppendLogged(dst []byte, c *Logged, call []byte, _ uint32) []byte {
+func AppendLogged(dst []byte, c *Logged, call []byte) []byte {
 	if _, encoded := untag(call); len(encoded) > 0 {
 		dst = append(dst, encoded...)
 	} else {

@@ -53,7 +53,7 @@ func TestALoggedCommandMeansTheSameInVersion1(t *testing.T) {
 	for i, c := range commands {
 		old, err := hex.DecodeString(lines[i])
 		require.NoError(t, err)
-		for _, entry := range [][]byte{old, AppendLogged(nil, &Logged{c, decision}, Append(nil, c, wire.Version3), wire.Version2)} {
+		for _, entry := range [][]byte{old, AppendLogged(nil, &Logged{c, decision}, Append(nil, c, wire.Version3))} {
 			var logged Logged
 			rest, err := new(Decoder).Next(&logged, entry)
 			require.NoError(t, err)
@@ -78,9 +78,9 @@ func TestADecoderKeepsNothingOfTheCommandBefore(t *testing.T) {
 		{Command: &Settle{Lease: lease}}, {Command: &Settle{}},
 		{Command: &Out{Parcel: Parcel{Updates: []wire.Update{swap}}}}, {Command: &Out{Parcel: Parcel{Updates: []wire.Update{add}}}},
 	} {
-		entry := AppendLogged(nil, &c, nil, wire.Version2)
+		entry := AppendLogged(nil, &c, nil)
 		_, err := decoder.Next(&decoded, entry)
 		require.NoError(t, err)
-		require.Equal(t, entry, AppendLogged(nil, &decoded, nil, wire.Version2))
+		require.Equal(t, entry, AppendLogged(nil, &decoded, nil))
 	}
 }

@@ -1,7 +1,5 @@
 package command
 
-import "github.com/shardline/shardline/internal/protocol/wire"
-
 // A gateway sends only what the cluster version that it knows allows, and tags each call with that version.
 // So a call proves to its leader that the cluster has that version, and the leader logs
 // Version ahead of it, even if its own copy of the catalog is behind.
@@ -9,6 +7,3 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 // Needs returns the lowest version of a shard's log that may hold a command. Version is the one
 // command that a log takes before it has the version.
 func Needs(command Command) uint32 { return kinds[command.Kind()].since }
-
-// Needs returns the lowest version of a log that may hold d.
-func (*Decision) Needs() uint32 { return wire.Version1 }

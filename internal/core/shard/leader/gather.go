@@ -3,7 +3,6 @@ package leader
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // If tuples begin with an ID, each has a bag of its own. A batched take that empties its bag therefore
@@ -13,7 +12,7 @@ import (
 func (l *leader) gather(c *call) (count, bytes int) {
 	first, g := c.held, c.held.group
 	count, bytes = first.count, first.bytes
-	if g.bag != "" || first.count == 0 || l.logVersion() < wire.Version2 {
+	if g.bag != "" || first.count == 0 {
 		return count, bytes
 	}
 	allowed := turnBudget - l.host.budget.bulk

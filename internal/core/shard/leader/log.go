@@ -70,18 +70,18 @@ func (l *leader) propose(c *call) {
 	if l.host.diskFull(l.shard) {
 		l.run(handlers[c.Kind].diskFull, c)
 	}
-	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command), c.Needs()))
-	g, version := &l.log, l.logVersion()
+	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command)))
+	g := &l.log
 	if n := len(g.unsent); n == 0 || g.unsent[n-1].isFull() {
 		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})
 	}
 	last := &g.unsent[len(g.unsent)-1]
 	start := len(last.data)
-	last.data = command.AppendLogged(last.data, &c.Logged, c.encoded, version)
+	last.data = command.AppendLogged(last.data, &c.Logged, c.encoded)
 	// Search hints only shorten the replicas' searches, so a command can do without them.
 	for len(last.data)-start > commandBytes && len(c.SearchHints) > 0 {
 		c.SearchHints = c.SearchHints[:len(c.SearchHints)/2]
-		last.data = command.AppendLogged(last.data[:start], &c.Logged, c.encoded, version)
+		last.data = command.AppendLogged(last.data[:start], &c.Logged, c.encoded)
 	}
 	if size := len(last.data) - start; size > commandBytes {
 		last.data = last.data[:start]

@@ -123,7 +123,7 @@ func (r *rig) open() {
 func (r *rig) reach(version uint32) {
 	r.settle()
 	raise := &command.Logged{Command: &command.Version{Number: version}}
-	r.log, r.applied = append(r.log, command.AppendLogged(machine.BeginEntry(nil, 0), raise, nil, version)), r.applied+1
+	r.log, r.applied = append(r.log, command.AppendLogged(machine.BeginEntry(nil, 0), raise, nil)), r.applied+1
 	r.restart()
 }
 

@@ -51,7 +51,7 @@ func (l *leader) watchForStall(c *sender) {
 }
 
 func (l *leader) tellOfStall(finish *pendingFinish, c *sender) {
-	if c.stall.on && l.logVersion() >= wire.Version3 {
+	if c.stall.on {
 		finish.call.ticket.AnswerStalled(c.shard)
 	}
 }
@@ -90,7 +90,7 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 			stalled = append(stalled, s.shard)
 		}
 	}
-	if len(stalled) == 0 || l.logVersion() < wire.Version3 || !l.host.stalledOutboxesAreFull() {
+	if len(stalled) == 0 || !l.host.stalledOutboxesAreFull() {
 		l.proposeEffects(c)
 		return
 	}

@@ -14,7 +14,7 @@ import (
 // restartFromVersion makes the log so far one that an earlier release has left.
 func (r *rig) restartFromVersion(version uint32) {
 	logged := func(number uint32) []byte {
-		return command.AppendLogged(nil, &command.Logged{Command: &command.Version{Number: number}}, nil, wire.Version2)
+		return command.AppendLogged(nil, &command.Logged{Command: &command.Version{Number: number}}, nil)
 	}
 	r.close()
 	require.True(r.t, bytes.Contains(r.log[0], logged(wire.OldestVersion)))

@@ -31,5 +31,5 @@ func TestNoCommandRunsAfterAFailedRead(t *testing.T) {
 
 	// The leader delivered a message which this replica, on that false answer, never posted.
 	delivered := command.Logged{Command: &command.Delivered{To: 1, Through: 1}}
-	require.NotPanics(t, func() { r.Apply(command.AppendLogged(BeginEntry(nil, 1), &delivered, nil, wire.Version2)) })
+	require.NotPanics(t, func() { r.Apply(command.AppendLogged(BeginEntry(nil, 1), &delivered, nil)) })
 }

@@ -67,7 +67,7 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 				outcome, _ := r.Execute(&logged)
 				require.True(t, bytes.Equal(batch, outcome.Tuples))
 			} else {
-				r.Apply(command.AppendLogged(BeginEntry(nil, r.stamp), &logged, nil, wire.Version2))
+				r.Apply(command.AppendLogged(BeginEntry(nil, r.stamp), &logged, nil))
 			}
 		}
 		mostUnjoinedSeen = max(mostUnjoinedSeen, r.hauls.unjoined)

@@ -44,7 +44,7 @@ func randomEntry(t *testing.T, random *rand.Rand, m *Machine, index uint64) []by
 	}
 	entry := BeginEntry(nil, index)
 	for range 1 + random.IntN(2) {
-		entry = command.AppendLogged(entry, &logged, nil, wire.Version2)
+		entry = command.AppendLogged(entry, &logged, nil)
 	}
 	return entry
 }

@@ -13,7 +13,7 @@ var versionBugs = []Bug{
 	},
 	{
 		Name:  "command-logged-ahead-of-its-version",
-		edits: []edit{{"internal/core/shard/leader/log.go", "l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command), c.Needs()))", ""}},
+		edits: []edit{{"internal/core/shard/leader/log.go", "l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command)))", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestVersionIsLoggedOnceAndAheadOfTheFirstCommandThatNeedsIt", "ahead of its version"},
 	},
 }
