@@ -22,6 +22,7 @@ No cleverer variant will do. Take two runs. In one the finish is checked and ack
 finish commits, and the gateway dies before its check. If the check leaves nothing on a disk, the disks are the same after both, but the update must lose in the first and win in the
 second. So a write must follow the check or be the check. The fifth design makes the check a commit on the best's shard: a call, and a round to that shard's followers. That is as long as a check
 and a near commit in series, so it was not built. Leases and lent floors would make a take of the best tuple wait for other nodes.
+[A later design](one-round-finish.md) shortens the fifth on nodes that hold a replica of the best's shard.
 
 In a plain space the finish can go whole, since its results need a second commit anyway. It does so below 10,000 finishes a second on a gateway. At 175,000 jobs/s on
 one machine, going whole changed neither rate nor latency and cost 2.3% more processor time, so the rule stays.

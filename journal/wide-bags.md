@@ -45,7 +45,7 @@ A drop of the space deletes all of these. Emptying it keeps the owner's choices 
 | `ClosePart{Space, Signature}` | Part | Yes | Closes a draining part that holds and owes nothing, as judged when the entry is applied. |
 | `Unlist{Space, Signature, Shard, Epoch}` | Home | Yes | Removes the shard and raises the epoch, if that was the epoch of its last order [`STALE_CLOSED`]. |
 | `Respan{Recoveries, Bags}` | Home | Yes | See [recovery](#backups-recovery-and-upgrades). |
-| `Resolve{Numbers, Shard}` | Home | Yes | Runs pending updates at the home, or sends them to a part. |
+| `Resolve{Numbers, Shard, FoundNone}` | Home | Yes | Runs pending updates at the home, or sends them to a part. |
 | `Spans{Space, Epoch, Wait}` | Home | No | Answers with the epoch and spans, behind a read barrier. With `Wait` it does so only once the epoch differs. |
 | `PartReport{Space, Signature, Shard, …}` | Home | No | Gives a part's size and load, or asks for a part for results or for an undo. |
 
