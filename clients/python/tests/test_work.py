@@ -150,6 +150,24 @@ def test_a_broken_machine_stops_and_spares_the_jobs(space, fault):
     assert sum(job.failures for job in space.claim_many("job", int, limit=20)) == 3
 
 
+@pytest.mark.parametrize(
+    ("bad", "processes"), [(range(20), 3), (range(0, 40, 2), 3), (range(20, 40), 1)]
+)
+def test_bad_jobs_are_parked_and_do_not_stop_a_healthy_worker(space, bad, processes):
+    def dock(job):
+        return raises() if job.tuple[1] in bad else double(job)
+
+    def check(tries):
+        load(own := space.create_space(f"{space.name}-{tries}"), 40)
+        with pytest.raises(shardline.Parked):
+            own.work(dock, "job", int, processes=processes, tries=tries, until_done=True)
+        assert sorted(job.tuple[1] for job in own.parked("job", int)) == list(bad)
+        assert len(results(own)) == 20
+
+    with ThreadPoolExecutor() as threads:  # Each mostly waits out the loop's pauses.
+        list(threads.map(check, [1, 3]))
+
+
 def test_results_that_the_cluster_refuses_fail_only_their_job(space):
     def dock(job):
         double(job)
@@ -443,6 +461,18 @@ def test_a_cluster_with_no_room_is_waited_out(behind_proxy, proxy, space, code):
     behind_proxy.work(double, "job", int, until_done=True)
     assert {wire.CLAIM, wire.SETTLE} <= refused
     assert results(space) == list(range(0, 600, 2))
+
+
+def test_a_loop_that_ends_with_an_error_holds_nothing_for_ever(behind_proxy, proxy, space):
+    def forbid_finishes(request):
+        if request.get("op") == wire.FINISH:
+            return {"code": "forbidden", "message": "not allowed"}
+
+    space.out("job", 1)
+    proxy.answer = forbid_finishes
+    with pytest.raises(shardline.Forbidden):
+        behind_proxy.work(double, "job", int, lease=1)
+    assert space.claim("job", int, timeout=30).tuple == ("job", 1)
 
 
 def test_parked_jobs_are_an_error_unless_they_are_allowed(either_api):

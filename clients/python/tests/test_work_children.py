@@ -1,6 +1,7 @@
 """The children of `space.work` as processes: how they start, what they run, and how they end."""
 
 import asyncio
+import decimal
 import os
 import resource
 import shutil
@@ -13,6 +14,7 @@ import threading
 import time
 from functools import partial
 
+import numpy
 import pytest
 
 import shardline
@@ -34,6 +36,35 @@ def compile_library(tmp_path, source):
     if not shutil.which("cc") or subprocess.run(command, input=source, text=True).returncode:
         pytest.skip("it needs a C compiler")
     return tmp_path / "native.so"
+
+
+def test_children_and_their_replacements_have_the_caller_s_settings(either_api):
+    def compute():
+        return f"{decimal.Decimal(1) / 3} {own.receptor} {numpy.geterr()}"
+
+    def dock(job):
+        if job.tuple[1] == 1 and not job.failures:
+            os._exit(1)
+        job.out("result", job.tuple[1], compute())
+
+    own = threading.local()
+    own.receptor = "6LU7"
+    load(either_api, 2)
+    with decimal.localcontext(decimal.Context(prec=50)), numpy.errstate(all="raise"):
+        either_api.work(dock, *JOB, tries=2, until_done=True)
+        assert results(either_api) == [compute()] * 2
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_lines_that_jobs_write_are_neither_lost_nor_doubled(space, tmp_path, crashes):
+    def dock(job):
+        if crashes and job.tuple[1] == 2 and not job.failures:
+            os._exit(1)
+        job.state.write(f"{job.tuple[1]}\n")
+
+    load(space, 4)
+    space.work(dock, *JOB, setup=partial(open, tmp_path / "log", "a"), until_done=True)
+    assert sorted((tmp_path / "log").read_text().split()) == ["0", "1", "2", "3"]
 
 
 def test_children_have_the_program_s_stack(space, run, tmp_path):

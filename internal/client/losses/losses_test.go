@@ -79,6 +79,11 @@ func TestPreemptionIdlesNoMachineAndOnlyKillersAreParked(t *testing.T) {
 			}
 			require.Empty(t, f.ordinary(f.parked), s.name)
 			require.LessOrEqual(t, len(f.ordinary(f.ranAlone)), len(killers), "%s: fewer healthy jobs than killers should cost a whole machine", s.name)
+			alone := map[*job]bool{}
+			for _, healthy := range f.ranAlone {
+				alone[healthy] = true
+			}
+			require.LessOrEqual(t, len(alone), len(killers), "%s: that holds with the long jobs too, if each counts once", s.name)
 			if killers == nil {
 				require.Less(t, f.idlePercent(), 0.01, s.name)
 			}
