@@ -39,7 +39,8 @@ const bytesPerCost, claimsPerCost, tuplesPerCost = 1 << 10, 4, 64
 // bulkBytes is the size from which an out counts as a load.
 var bulkBytes = threshold.Of(64<<10, 2<<10)
 
-// demandOf gives no cost to the calls that keep leases, reservations and outboxes going. Their senders bound them.
+// demandOf gives no cost to the calls that keep leases, reservations, probes and outboxes going. Their senders bound them.
+// A probe starts again if it is slow, and is shared by clients, so it must not wait for any one turn.
 func demandOf(c command.Command, bytes int) demand {
 	cost := 1 + bytes/bytesPerCost
 	switch c := c.(type) {
@@ -62,7 +63,7 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Plain}
 	case *command.Take:
 		return demandOfTake(c)
-	case *command.Update, *command.Renew, *command.Read, *command.Watch, *command.Reserve, *command.Queue, *command.Count, *command.Home:
+	case *command.Update, *command.Renew, *command.Read, *command.Count, *command.Home:
 		return demand{cost: cost, class: Plain, mayPark: true}
 	case *command.Scan, *command.Top, *command.Held, *command.Ship, *command.Requeue:
 		return demand{cost: cost, class: Bulk, mayPark: true}

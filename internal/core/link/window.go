@@ -20,6 +20,9 @@ import (
 // The sizes of a window. The largest also bounds what is sent again at once when a leader changes.
 var leastWindow, usualWindow, mostWindow = threshold.Of(128, 32), threshold.Of(1024, 32), threshold.Of(8192, 1024)
 
+// leastAtNode is what all gateways together may always send a node, so that it has batches worth a turn.
+var leastAtNode = threshold.Of(1536, 0)
+
 const (
 	// targetDelay is how long a busy node may take over the calls of a window.
 	targetDelay = 40 * time.Millisecond
@@ -146,7 +149,7 @@ func (l *Links) openWindows() {
 
 // resize takes in a round that began at that time, and the node's load meanwhile. The constant term
 // brings the windows that different gateways have for one node to the same size.
-func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
+func (w *window) resize(began, now time.Duration, load command.NodeLoad, gateways int) {
 	const turnsPerCall = 8
 	if began < w.resizedAt {
 		return
@@ -161,7 +164,7 @@ func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
 	case w.wasFull:
 		w.size += w.size/8 + step
 	}
-	w.size, w.resizedAt, w.wasFull = min(max(w.size, leastWindow), mostWindow), now, false
+	w.size, w.resizedAt, w.wasFull = min(max(w.size, leastWindow, leastAtNode/max(gateways, 3)), mostWindow), now, false
 }
 
 // tick lets a size that is not being used lapse, since the next calls may be costlier ones.

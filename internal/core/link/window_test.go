@@ -122,6 +122,13 @@ func TestNoCallPassesARetry(t *testing.T) {
 	require.Equal(t, []string{"retry", "new"}, n.b.served)
 }
 
+func TestTheCallsOfOpenPatternsNeverWait(t *testing.T) {
+	n := newFullNetwork(t)
+	for _, shared := range []command.Command{&command.Watch{}, &command.Recheck{}, &command.Reserve{}} {
+		require.False(t, n.a.send(shared).HeldBack(), "%T", shared)
+	}
+}
+
 func TestAnEndingOutlivesItsCaller(t *testing.T) {
 	n := newFullNetwork(t)
 	n.a.Withdraw(n.a.call("read").Call, nil)
