@@ -46,6 +46,12 @@ Two mistakes were found by reading. A token that died after a second of silence 
 A million idle claims first still cost 0.35 to 0.91 cores. A new shard's first checkpoint deleted a record of version 1's layout for each claim, for 3 to 4 s on each node.
 On one core that made a node hand its clients over, and each move of a third of the claims logged 4.5 MB on each node. It now deletes such records only if it has loaded or written some.
 
+## Claims that their worker has not heard of
+
+`bench overload --factor 10` lost a claim in one run of five, a lease after its request began. A client that changes nodes cannot list a claim whose answer it never read, and its retry waited 10.8 s at the next node.
+The old node takes a hang-up for a move if it holds back 1,000 calls. A trace showed many hang-ups with claims just as the overload began, when it held back none, or had answered all that client's requests.
+So the old node cannot know. The next one does: its heartbeats name the clients whose retries it holds back, and their claims last a lease from the last such heartbeat.
+
 ## What is left
 
 - A dead worker's claims are still logged twice a second while their lease runs down, and so are those of a gateway that is silent for over a second. A claim with a maximum age is logged 40 times in that age.

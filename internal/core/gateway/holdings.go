@@ -41,6 +41,7 @@ type holdings struct {
 	fresh []freshClaims
 	// open and closed are the holdings that have something to report. They take turns.
 	open, closed []*holding
+	retries      []retry
 	reporter
 }
 

@@ -179,6 +179,7 @@ func (r *Request) call(shard uint32, c command.Command, handler link.Handler) {
 		r.calls = slices.DeleteFunc(r.calls, func(call *link.Call) bool { return !call.Waiting() })
 	}
 	r.calls = append(r.calls, r.gateway.links.CallFor(r.origin(), shard, c, handler))
+	r.noteIfRetry(r.calls[len(r.calls)-1])
 }
 
 // withdrawCalls gives up the request's calls.

@@ -53,7 +53,7 @@ func (g *Gateway) tickHoldings() {
 		if !s.isReporting {
 			s.report(max(queuedPerTick/max(queues, 1), 4*queuedPerTurn))
 		}
-		if s.heartbeats < mostHeartbeats && s.token != 0 && len(s.byConnection) > 0 && g.env.Now() >= s.beatAt {
+		if s.heartbeats < mostHeartbeats && g.env.Now() >= s.beatAt {
 			s.beatAt = g.env.Now() - g.env.Now()%beatGap + beatGap // All shards' heartbeats share a turn.
 			s.beat()
 		}
@@ -61,7 +61,10 @@ func (g *Gateway) tickHoldings() {
 }
 
 func (s *holdings) beat() {
-	beat := &command.Heartbeat{Token: s.token, Heard: s.heard}
+	beat := &command.Heartbeat{Token: s.token, Heard: s.heard, Retrying: s.retryingClients()}
+	if hasReported := s.token != 0 && len(s.byConnection) > 0; !hasReported && len(beat.Retrying) == 0 {
+		return
+	}
 	s.heartbeats++
 	s.gateway.call(s.shard, beat, func(a *command.Answer) {
 		if s.heartbeats--; s.wasAccepted(beat.Token, a) && beat.Token == s.token {

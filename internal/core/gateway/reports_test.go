@@ -123,3 +123,22 @@ func TestALongListOfClaimsIsReportedByPartsAndPassedByShortOnes(t *testing.T) {
 	requireTold(t, r.lead(9, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimKnown)
 	require.Zero(t, r.gateway.holds.arrivals.waiting)
 }
+
+func TestHeartbeatsNameAClientWhoseRetriedClaimIsHeldBack(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	r.isBusy = true
+	var last *worker
+	for id := uint64(1); r.links.HeldCalls() == 0; id++ {
+		last = r.connect(id)
+		last.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
+		r.endTurn()
+	}
+	r.pass(2 * heartbeatEvery)
+	require.Equal(t, []uint64{last.client.id}, r.heartbeats[0].command.(*command.Heartbeat).Retrying)
+
+	last.client.Close()
+	r.endTurn()
+	r.heartbeats = nil
+	r.pass(2 * heartbeatEvery)
+	require.Empty(t, r.heartbeats)
+}

@@ -9,7 +9,11 @@ package command
 //
 // A leader that does not know the token of a Heartbeat or Report answers only with a new Token, under which
 // the gateway reports all its claims again.
-type Heartbeat struct{ Token, Heard uint64 }
+type Heartbeat struct {
+	Token, Heard uint64
+	// Retrying are the clients for which the gateway holds back a claim request that another may have served already.
+	Retrying []uint64
+}
 
 // Report tells a leader what has changed at a gateway. A gateway has one under way for each shard, and raises Serial
 // with each. The answer's Claims are pairs of a connection and a claim that is not in force, or is detached.

@@ -210,12 +210,16 @@ func (z ConnectionState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Token)
 	o = msgp.AppendUint64(o, z.Heard)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Retrying)))
+	for za0001 := range z.Retrying {
+		o = msgp.AppendUint64(o, z.Retrying[za0001])
+	}
 	return
 }
 
@@ -227,8 +231,8 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Token, bts, err = msgp.ReadUint64Bytes(bts)
@@ -241,13 +245,31 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Heard")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Retrying")
+		return
+	}
+	if cap(z.Retrying) >= int(zb0002) {
+		z.Retrying = (z.Retrying)[:zb0002]
+	} else {
+		z.Retrying = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Retrying {
+		z.Retrying[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retrying", za0001)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+func (z *Heartbeat) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Retrying) * (msgp.Uint64Size))
 	return
 }
 

@@ -103,6 +103,14 @@ func TestOnlyTheEndOfTheLatestConnectionMeansThatTheWorkerIsGone(t *testing.T) {
 			a.restart()
 			b.report(closed, listed, claim)
 		}, six},
+		"its retry waits at the next gateway": {func(a, _ *gatewayRig, claim uint64) {
+			client := a.seq // The claim was the rig's last request.
+			a.report(closed, known, claim)
+			for range 3 * one / time.Second {
+				a.pass(time.Second, beatGap)
+				a.do(&command.Heartbeat{Retrying: []uint64{client}})
+			}
+		}, one},
 		"the network repeats an old report": {func(a, _ *gatewayRig, claim uint64) {
 			old := a.report(open, known, claim)
 			a.report(closed, known, claim)

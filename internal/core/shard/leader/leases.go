@@ -44,6 +44,8 @@ type leases struct {
 	queue  timerQueue
 	// reporters are in the order of their first calls.
 	reporters []*reporter
+	// retrying has the time at which a heartbeat last named each client.
+	retrying map[uint64]time.Duration
 
 	lastCheck, nextCheck time.Duration
 	// Only claims whose time was over at the horizon may end. It is the last check, unless a round of pauses is behind.
@@ -109,7 +111,7 @@ func (q *timerQueue) Pop() any {
 
 // startLeases times the claims that a new leader finds.
 func (l *leader) startLeases() {
-	l.leases = leases{machine: l.machine, timers: map[uint64]*timer{}, lastCheck: -1, horizon: -1, nextCheck: l.now()}
+	l.leases = leases{machine: l.machine, timers: map[uint64]*timer{}, retrying: map[uint64]time.Duration{}, lastCheck: -1, horizon: -1, nextCheck: l.now()}
 	l.leases.inherited = l.machine.WalkClaims(func(store.BagKey) bool { return true }, func(claim *machine.Claim) {
 		fresh := l.leases.fresh
 		switch last := len(fresh) - 1; {
@@ -367,6 +369,7 @@ func (l *leader) expireClaims(budget *int) {
 		if !t.running {
 			l.restartTimer(t, now)
 		}
+		l.leases.awaitRetry(t)
 		if t.end() > l.leases.horizon {
 			l.noteUsage(t, &used)
 			t.due = min(t.end(), t.nextNote(now))

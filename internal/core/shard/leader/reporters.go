@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -98,6 +99,9 @@ func (c *call) answerGateway(token uint64, ended []uint64) {
 
 // serveHeartbeat needs no barrier, since a deposed leader's answer is as true.
 func (l *leader) serveHeartbeat(c *call, beat *command.Heartbeat) {
+	for _, client := range beat.Retrying {
+		l.leases.retrying[client] = l.now()
+	}
 	r := l.hearReporter(c, beat.Token)
 	if r == nil {
 		return
@@ -108,8 +112,16 @@ func (l *leader) serveHeartbeat(c *call, beat *command.Heartbeat) {
 	c.answerGateway(r.token, r.ended[:min(len(r.ended), 2*endedPerAnswer)])
 }
 
+// awaitRetry gives a claim a lease from when its client was last known to wait for the answer that may tell of it.
+func (s *leases) awaitRetry(t *timer) {
+	if at, isRetrying := s.retrying[t.claim.Client()]; isRetrying && !t.claim.Lease().Detached {
+		t.deadline = max(t.deadline, at+t.lease())
+	}
+}
+
 // checkReporters finds the gateways that have fallen silent. paused is for how long the leader could not listen.
 func (s *leases) checkReporters(now, paused time.Duration) {
+	maps.DeleteFunc(s.retrying, func(_ uint64, at time.Duration) bool { return now-at > tokenLife })
 	s.reporters = slices.DeleteFunc(s.reporters, func(r *reporter) bool {
 		r.excused = min(r.excused+paused, now-r.heardAt)
 		if !r.isSilent && now-r.heardAt-r.excused >= silentAfter {

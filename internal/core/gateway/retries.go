@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A client that changes nodes may have won claims of which it has not heard, and so cannot list. Only its retry
+// finds them, and in an overload that may wait here for longer than a lease. Heartbeats name such clients meanwhile.
+
+// retry is the call of a claim request that may not be its first copy.
+type retry struct {
+	client uint64
+	call   *link.Call
+}
+
+func (r *Request) noteIfRetry(call *link.Call) {
+	if r.Op == wire.OpClaim && !r.isFirstCopy && call.Unsent() && r.gateway.hasHoldings() {
+		s := r.gateway.holdingsOn(call.Shard())
+		s.retries = append(s.retries, retry{r.client.id, call})
+	}
+}
+
+// retryingClients returns, in order, those whose retries still wait.
+func (s *holdings) retryingClients() []uint64 {
+	if s.retries = slices.DeleteFunc(s.retries, func(r retry) bool { return !r.call.Unsent() }); len(s.retries) == 0 {
+		s.retries = nil
+		return nil
+	}
+	clients := map[uint64]bool{}
+	for _, r := range s.retries {
+		clients[r.client] = true
+	}
+	return slices.Sorted(maps.Keys(clients))
+}
