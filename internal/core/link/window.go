@@ -18,7 +18,7 @@ import (
 // sync, which a smaller window would not mend, costs no throughput.
 
 // The sizes of a window. The largest also bounds what is sent again at once when a leader changes.
-var leastWindow, usualWindow, mostWindow = threshold.Of(128, 32), threshold.Of(1024, 32), threshold.Of(8192, 1024)
+var leastWindow, usualWindow, mostWindow = threshold.Of(128, 2), threshold.Of(1024, 4), threshold.Of(8192, 16)
 
 // leastAtNode is what all gateways together may always send a node, so that it has batches worth a turn.
 var leastAtNode = threshold.Of(1536, 0)

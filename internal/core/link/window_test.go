@@ -129,6 +129,25 @@ func TestTheCallsOfOpenPatternsNeverWait(t *testing.T) {
 	}
 }
 
+func TestASmallCallPassesHeldLoadsAndAWithdrawnOneKeepsNoRoom(t *testing.T) {
+	n := newNetwork(t)
+	n.connect()
+	n.a.out("fills", usualWindow*bytesPerCost)
+	n.a.out("waits", bulkBytes)
+	n.a.Withdraw(n.a.out("withdrawn", bulkBytes).Call, nil)
+	n.a.call("passes")
+	n.run()
+	require.Equal(t, []string{"fills", "passes"}, n.b.served)
+	require.EqualValues(t, usualWindow*bytesPerCost+bulkBytes+heldCallBytes, n.a.Backlog())
+
+	n.b.answer("fills", "")
+	n.b.answer("passes", "")
+	n.run()
+	require.Equal(t, []string{"fills", "passes", "waits"}, n.b.served)
+	require.EqualValues(t, bulkBytes, n.a.Backlog())
+	require.Equal(t, costs{Bulk: 1 + bulkBytes/bytesPerCost}, n.a.stream(shard).window.used)
+}
+
 func TestAnEndingOutlivesItsCaller(t *testing.T) {
 	n := newFullNetwork(t)
 	n.a.Withdraw(n.a.call("read").Call, nil)

@@ -32,7 +32,7 @@ func (s *simulation) overload(t *world.Task, v *server) {
 	if f.client == nil {
 		f.client = s.newClient()
 	}
-	for range threshold.Of(1200, 200) {
+	for range threshold.Of(1200, 60) {
 		s.addToFlood()
 	}
 	for range 20 {
