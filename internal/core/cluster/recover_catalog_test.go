@@ -231,3 +231,79 @@ func TestACatalogThatWasOnlyCutOffNeverMixesWithTheRecoveredOne(t *testing.T) {
 	r.kill(r.keepers...)
 	r.requireOneCatalog("new")
 }
+
+func TestEachRecoveryPassesTheTermsOfThoseBefore(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 1})
+	left, lost := r.nodes[:2], r.nodes[2]
+	rebootAndRecover := func() uint64 {
+		lost.PowerOff()
+		for _, n := range left {
+			n.PowerOff()
+		}
+		r.start(left...)
+		r.Run(2 * time.Second)
+		require.NotEmpty(t, r.recover(left[0]).Losses)
+		lost.startEmpty(left[0]) // Two voters alone would vouch for each other.
+		r.whole(20 * time.Second)
+		r.count(0)
+		status, _ := r.leader(0).Replica(0)
+		r.Run(2 * time.Second)
+		return status.Term
+	}
+	rebootAndRecover()
+	first, second := left[0].Disk.Backup(), left[1].Disk.Backup()
+	rebootAndRecover()
+	for range 3 { // The lost time has elections.
+		r.kill(left...)
+		r.start(left...)
+		r.Run(time.Second)
+	}
+	before, _ := r.leader(0).Replica(0)
+	r.kill(left...)
+	left[0].Disk.Restore(first)
+	left[1].Disk.Restore(second)
+	assert.Greater(t, rebootAndRecover(), before.Term)
+}
+
+// missTheMove leaves one node running. It has missed the move of the only shard to later nodes.
+func missTheMove(t *testing.T) (r *rig, behind *testNode, later []*testNode) {
+	r = found(t, 4, cluster.Config{Shards: 1, RebuildAfter: 10 * time.Second})
+	r.count(0)
+	first, behind := slices.Clone(r.nodes[:3]), r.nodes[3]
+	r.Run(3 * time.Second)
+	r.kill(behind)
+	later = []*testNode{r.add(nil), r.add(nil), r.add(nil)}
+	r.whole(time.Minute)
+	for _, n := range first {
+		require.NoError(t, r.admin(n, admin.DrainNode, admin.NodeRef{Addr: n.Addr()}, nil))
+	}
+	r.within(time.Minute, "the later nodes have the shard", func() bool {
+		_, most := spread(first, replicas)
+		return most == 0
+	})
+	r.whole(10 * time.Second)
+	r.kill(slices.Concat(first, later)...)
+	behind.Start()
+	r.Run(3 * time.Second)
+	return r, behind, later
+}
+
+func TestARecoveryThroughAnOldCopyFindsTheNodesThatItLacks(t *testing.T) {
+	r, behind, later := missTheMove(t)
+	later[0].Start()
+	r.Run(3 * time.Second)
+	require.Contains(t, r.recover(behind).Nodes, later[0].Addr())
+	r.requireCounts(2)
+}
+
+func TestNodesThatARecoveryNeverKnewOfKeepTheirData(t *testing.T) {
+	r, behind, later := missTheMove(t)
+	require.True(t, r.recover(behind).Losses[0].Empty)
+	r.start(later...)
+	r.Run(20 * time.Second)
+	require.Nil(t, r.leader(0))
+
+	r.kill(r.running()...)
+	r.start(later...)
+	r.requireCounts(2)
+}
