@@ -42,8 +42,20 @@ def test_a_job_whose_finish_is_too_large_is_parked_and_its_loop_goes_on(space):
     assert space.count("result", int).waiting == 4
 
 
+def test_work_parks_a_job_whose_finish_is_too_large(space):
+    space.out_many(("job", n) for n in range(5))
+    with pytest.raises(shardline.Parked):
+        space.work(add_models_to_job_0, "job", int, tries=2, until_done=True)
+    assert [job.tuple for job in space.parked("job", int)] == [("job", 0)]
+    assert space.count("result", int).waiting == 4
+
+
 def write_models_for_job_0(job):
     with job:
-        for part in range(0 if job.tuple[1] else 8):
-            job.update(shardline.set(("model", part, bytes), ("model", part, bytes(400_000))))
-        job.out("result", job.tuple[1])
+        add_models_to_job_0(job)
+
+
+def add_models_to_job_0(job):
+    for part in range(0 if job.tuple[1] else 8):
+        job.update(shardline.set(("model", part, bytes), ("model", part, bytes(400_000))))
+    job.out("result", job.tuple[1])

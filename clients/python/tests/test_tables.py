@@ -13,6 +13,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from textwrap import dedent
 
+import duckdb
 import numpy
 import pandas
 import polars
@@ -500,3 +501,10 @@ class FullFile(io.FileIO):
 
     def read(self, size=-1):
         return b""
+
+
+def test_a_duckdb_relation_loads_and_leaves_no_file(space, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    space.load(duckdb.sql("select 1 as id, 'CCO' as smiles"), "job")
+    assert list(space.scan("job", int, str)) == [("job", 1, "CCO")]
+    assert not list(tmp_path.iterdir())

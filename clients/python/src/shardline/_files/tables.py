@@ -7,6 +7,7 @@ import io
 import json
 import os
 import re
+import sys
 import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -170,7 +171,7 @@ def _import_parquet() -> Any:
 
 def _write_frame(frame: Any, sink: IO[bytes]) -> None:
     """Write Parquet, which the program refuses if it is cut short."""
-    if hasattr(frame, "write_parquet"):  # Polars has types that pyarrow cannot write
+    if _is_frame_of("polars", frame):  # Polars has types that pyarrow cannot write
         whole = io.BytesIO()
         frame.write_parquet(whole)
         sink.write(whole.getbuffer())
@@ -179,11 +180,15 @@ def _write_frame(frame: Any, sink: IO[bytes]) -> None:
     import pyarrow
 
     try:
-        if hasattr(frame, "to_parquet"):  # a pandas index is a column only if it has a name
+        if _is_frame_of("pandas", frame):  # a pandas index is a column only if it has a name
             frame = frame.reset_index(drop=all(name is None for name in frame.index.names))
         parquet.write_table(pyarrow.table(frame), sink)
     except pyarrow.ArrowException as error:
         raise Invalid(f"this {type(frame).__name__} is not a table of fields: {error}") from None
+
+
+def _is_frame_of(library: str, frame: object) -> bool:
+    return library in sys.modules and isinstance(frame, sys.modules[library].DataFrame)
 
 
 def _write_rows(rows: Iterable[Any], sink: IO[bytes]) -> None:
