@@ -19,8 +19,8 @@ import (
 const (
 	// QueueWait is how long after it was queued a job may still start.
 	QueueWait = 100 * time.Millisecond
-	// Jobs are queued while they take less than shortJob, and a slot has at most mostQueued, or enough for queuedWork.
-	shortJob, mostQueued, queuedWork = time.Millisecond, 256, 16 * time.Millisecond
+	// A slot queues as many jobs as fit in queuedWork, up to mostQueued.
+	queuedWork, mostQueued = 16 * time.Millisecond, 256
 )
 
 // ErrNotStarted is the error of a handler that has not run its job. The job goes back to the front of its bag, and is not reported.
@@ -35,7 +35,7 @@ func (s *Slot) Queue() []*claimed.Job {
 	p.mu.Lock()
 	defer p.unlockAndFlush()
 	now := clock()
-	if p.gauge.Mean() >= shortJob || p.failing || p.halted(now) || p.backlog >= backlogBytes {
+	if p.gauge.Mean() == 0 || p.failing || p.halted(now) || p.backlog >= backlogBytes {
 		return nil
 	}
 	full := min(mostQueued, int(queuedWork/(p.gauge.Mean()+1)))
@@ -113,7 +113,7 @@ func (l *loop) nextInSlot(slot *Slot) *claimed.Job {
 func (s *Slot) awaitRoom() {
 	for p, mustWait := s.loop.ahead, false; ; {
 		p.update(func(now time.Duration) { mustWait = p.backlog >= backlogBytes && now < s.queuedAt+QueueWait })
-		if !mustWait || !pace.Sleep(s.loop.working, shortJob) {
+		if !mustWait || !pace.Sleep(s.loop.working, time.Millisecond) {
 			return
 		}
 	}
