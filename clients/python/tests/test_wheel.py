@@ -2,8 +2,10 @@
 
 import os
 import platform
+import runpy
 import subprocess
 import sys
+from zipfile import ZipFile
 
 import pytest
 
@@ -52,6 +54,16 @@ def test_an_install_from_a_git_url_runs_a_cluster_and_a_worker(tmp_path):
     url = f"git+{ROOT.as_uri()}#subdirectory=clients/python"
     pip("install", "--ignore-installed", "--prefix", tmp_path, url, GOFLAGS="-pgo=off")
     assert_works_with_nothing_on_the_path(tmp_path)
+
+
+def test_an_install_without_go_runs_no_toolchain_with_a_wrong_checksum(tmp_path, capfd):
+    hook = runpy.run_path(str(ROOT / "clients/python/hatch_build.py"))
+    (versions := tmp_path / "golang.org/toolchain/@v").mkdir(parents=True)
+    for system in hook["TOOLCHAIN_SUMS"]:
+        ZipFile(versions / f"{hook['TOOLCHAIN']}.{system}.zip", "w").close()
+    with pytest.raises(subprocess.CalledProcessError):
+        pip("wheel", "-w", tmp_path, ROOT / "clients/python", PATH="", GOPROXY=tmp_path.as_uri())
+    assert "checksum is wrong" in capfd.readouterr().err
 
 
 @pytest.mark.usefixtures("program")
