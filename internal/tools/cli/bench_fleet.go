@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -93,15 +93,5 @@ func (f *benchFlags) runFleet(cmd *cobra.Command, config fleet.Config, nodeCores
 		config.Cluster.Wrap = append(config.Cluster.Wrap, "env", fmt.Sprint("GOMAXPROCS=", nodeCores))
 	}
 	report, err := fleet.Run(cmd.Context(), config)
-	if report == nil {
-		return err
-	}
-	if err != nil {
-		err = exitError{exitFailed, err}
-	}
-	report["workload"] = cmd.Name()
-	if f.client.json {
-		return afterChange(cmp.Or(printJSON(cmd, report), err))
-	}
-	return afterChange(cmp.Or(fleet.Print(cmd.OutOrStdout(), report), err))
+	return f.conclude(cmd, report, err, func(w io.Writer) error { return fleet.Print(w, report) })
 }
