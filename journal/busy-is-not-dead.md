@@ -37,7 +37,16 @@ The load of bug 506 is 10,000 clients with 25 slots each and jobs of 3 s, agains
 
 ## What it costs a failover
 
-These are the longest waits in ms of `bench/failover --workers 200 --rate 800`, on four cores of a busy machine. The builds of the nodes took turns, and both had today's library.
+On an idle 32-core machine, it costs nothing that shows. These are the longest waits in ms of `bench/failover`, in three alternating trials:
+
+| The leader is | Release 0.3 | Now |
+|---|---|---|
+| Killed | 115 | 106 to 125 |
+| Frozen | 688 to 696 | 692 to 705 |
+| Cut off | 786 to 848 | 770 to 795 |
+| Cut from its peers | 385 to 434 | 352 to 434 |
+
+Earlier runs were less even. They are of `bench/failover --workers 200 --rate 800`, on four cores of a busy machine. The builds of the nodes took turns, and both had today's library.
 
 | The leader is | Release 0.3, six trials | Now, six trials | Now, further trials |
 |---|---|---|---|
