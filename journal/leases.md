@@ -52,7 +52,19 @@ On one core that made a node hand its clients over, and each move of a third of 
 The old node takes a hang-up for a move if it holds back 1,000 calls. A trace showed many hang-ups with claims just as the overload began, when it held back none, or had answered all that client's requests.
 So the old node cannot know. The next one does: its heartbeats name the clients whose retries it holds back, and their claims last a lease from the last such heartbeat.
 
+## Results
+
+[The manual](../docs/performance.md#many-claims) has the runs. A million idle claims meet their target of 0.2 cores and no log. Release 0.3 also lost 8,274 of them in one run.
+When the holders of 300,000 claims reconnected, other workers fell from 2,296 jobs/s to about 30 before this change. After it they had 4,849, at worst 3,295 in 5 s, and then over 4,900.
+
+**A join misses its target of 90%.** The worst 2 s are no better than 0.3's. They now come in the first 6 s, and the rate then recovers, while 0.3's stays low.
+The runs were noisy: the same figure was 43, 92 and 82% before the join, and the host was short of processors in the third. The dip was not profiled. Its time suggests the move of the bag's replicas and leader, or of the clients.
+
+The fault check with small thresholds failed its 5 s bound three times with this change. A retried claim was then reported at once, which cost entries, so it now waits like any other. That was not the cause:
+the build without this change failed too, and the test passed once that mode's admission windows were wider than 2 to 16 calls.
+
 ## What is left
 
+- At cluster version 3, seed 23 of `TestAWorkerThatKeepsMovingKeepsItsJob` ends a claim early, with or without this change. Its cause is not known. At version 4, 100 seeds pass.
 - A dead worker's claims are still logged twice a second while their lease runs down, and so are those of a gateway that is silent for over a second. A claim with a maximum age is logged 40 times in that age.
 - Claims from before cluster version 4 keep the old protocol, and its cost, until they end or move.
