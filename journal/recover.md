@@ -23,7 +23,7 @@ and [492](bugs/492-returning-voter-spoils-an-accepted-loss.md). Neither command 
 | A recovered shard serves only with a majority of its usual replicas | Otherwise the next confirmed write would rest on one disk. |
 | The other replicas keep their data until a copy replaces it | A second recovery needs them if the source is lost too. |
 | A sole voter of a recovered group never trusts a rebooted disk | That disk may be from before the group had its other voters. |
-| A node that was left out stops serving when it meets the new branch | Two such nodes of three are a majority, and clients know their addresses. Nothing of this is saved, since the branch may be a rehearsal's. |
+| A node that was left out stops serving when it meets the new branch | Two such nodes of three are a majority, and clients know their addresses. Nothing of this is saved, since the branch may be a rehearsal's. It knows that branch by [its catalog's generation](bugs/570-left-out-nodes-serve-beside-a-successor.md), and release 0.3 is [superseded](bugs/572-left-out-nodes-of-03-serve.md) instead. |
 
 `models/recover.pml` has two operators who may stop at any step, a restart, and a disk that goes back in time. It holds in 14.7 million states, and each of its eleven broken variants fails. It does not model the last row above.
 
@@ -41,4 +41,4 @@ and [492](bugs/492-returning-voter-spoils-an-accepted-loss.md). Neither command 
 All shards pause for two synced writes on each node. A recovered shard waits for one whole copy. Every absent node must be emptied, even one whose shards lost nothing.
 `consensus/lost_time.go` and the entry that ends a catalog's log stay, for folders on which 0.3 accepted a loss.
 
-**A limit.** Nodes that were left out, and that reach each other but no recovered node, go on as a partition's majority does. No message can tell them otherwise, so the manual says to empty them before they start.
+**A limit.** Nodes that were left out, and that reach each other but no recovered node at a member's address, go on as a partition's majority does. No message can tell them otherwise, so the manual says to empty them before they start.

@@ -32,3 +32,15 @@ The product gives up earlier than it must. These would each narrow the bug, and 
 | They are over four times the log's bound, or writes use up the log before one is whole | Slow the writes | One dead node would then slow the campaign, for the sake of two further faults. |
 
 The case shows the first two rows. With `LATE=1` it stores its tuples after C has left, so that no difference would help.
+
+## An independent try at refuting the argument
+
+It stands for stores that are destroyed whole, with new tuples over two thirds of a disk. The case has about a third, so it stands on cost and not on that proof.
+
+| Try | Outcome |
+|---|---|
+| Parity in the two logs | Step 3 already counts their sum, and random tuples do not compress. |
+| Room on other nodes | That is `--rebuild-after`. The argument needs a cluster with no spare node. |
+| Merge two stores that are damaged in different places | The argument does not cover this likelier fault, and it needs no room beforehand. Both stores would be brought to one index from the logs, and then supply the key ranges that they can read. But a store with a hole cannot apply its log, so the replicas would first have to take their checkpoints at the same indexes. Not built. |
+
+The line on what to avoid has some slack: the case passes on disks of 650 MiB, where the store takes 18%, and the store and the log 34%.

@@ -79,3 +79,20 @@ All of these need clones that look like their originals, or a rehearsal that fou
 
 Found as 442, by the tester of this fix. A node believes the clone's word that it has been superseded before it has any proof against the clone. So two running originals restart, and wait for the third's own disk.
 `status` first advised an empty disk too, which cannot join then. If that disk is gone, `shardline recover` goes on from the originals' logs once the clone has stopped.
+
+## An independent try at refuting the argument
+
+It stands. Story 1 has one bad disk, so the promises demand that it mends by itself, and nothing on a disk, a machine or a client differs in story 2.
+A machine's ID, a disk's serial number and a second file outside the folder all fail for that reason. Two ideas would narrow the bug, and neither is built.
+
+**Refuse when most of a group's disks are proved older.** The bug's case is not quite story 2, since its rehearsal runs on all three clones. So C has seen starts of both A and B that their disks do not descend from.
+That is two disks gone back, which no promise covers, and so the nodes may refuse.
+
+1. An ask to be vouched for names the last start that was vouched for on that disk. Each node also keeps each peer's last start that it has heard as vouched.
+2. If the peer's is later, the disk is proved older. An ordinary reboot never gives that proof.
+3. If that holds for a majority of a group, nobody is vouched for. `status` names both remedies: start the third node on its own disk, or run `recover` to go on from it.
+
+It needs a new record and message, and a model beside `twins.pml`. It also stops two restored disks beside a sound one, which mend by themselves today. A rehearsal that leaves a node out still passes.
+
+**Keep a checkpoint of a disk that is proved older.** The table above says that a node cannot tell these replacements from ordinary ones. With the same proof it can, even in story 2, where B is proved older.
+B would link its store and copy its log to `other-branch-*` before it is vouched for. The answers would still be wrong, but the original's tuples could be had back. Every restored disk would then hold its old data until someone deleted it.

@@ -76,8 +76,11 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 			"Stop that one, and start it on its own disk. If that is gone, vouch for the others once the clone has stopped, or run `shardline recover` if they refuse.", members[i].Addr, members[i].Forked)
 	}
 	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
-	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+
-		"if it is gone for good, add another node and run `shardline node remove ADDR`.")
+	restart := "Start it again with `shardline serve --data DIR`"
+	if catalog.Base(state.Version) != 0 {
+		restart += ", or from an empty folder if a recovery went on without it"
+	}
+	each(down, "Not answering: %s. "+restart+"; if it is gone for good, add another node and run `shardline node remove ADDR`.")
 	lastMajorities := inLastMajorities(groups, members)
 	each(func(m surveyed) bool { return m.condition != nil && lastMajorities[m.Addr] },
 		"Do not reboot %s until the missing nodes are back or rebuilt, since shards would then stop until those return. "+

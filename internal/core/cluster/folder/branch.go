@@ -18,8 +18,6 @@ type Branch struct {
 	Version uint64 `json:"version,omitempty"`
 	// Founders are the copies that it began with.
 	Founders []Founder `json:"founders,omitempty"`
-	// Recovered is set if a recovery began it or one of its ancestors.
-	Recovered bool `json:"recovered,omitempty" msg:",omitempty"`
 }
 
 // Founder is one copy of one node.
@@ -39,5 +37,5 @@ const keptAncestors = 256
 // Child returns a branch that goes on from b. Its ID comes from a random number.
 func (b *Branch) Child(chance uint64, founders []Founder) *Branch {
 	ancestors := append([]uint64{b.ID}, b.Ancestors[:min(len(b.Ancestors), keptAncestors-1)]...)
-	return &Branch{ID: max(chance, 1), Ancestors: ancestors, Founders: founders, Recovered: b.Recovered}
+	return &Branch{ID: max(chance, 1), Ancestors: ancestors, Founders: founders}
 }

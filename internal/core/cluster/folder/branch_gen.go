@@ -9,48 +9,30 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Branch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
-	_ = zb0001Mask
-	if z.Recovered == false {
-		zb0001Len--
-		zb0001Mask |= 0x10
+	// map header, size 4
+	// string "ID"
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "Ancestors"
+	o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
+	for za0001 := range z.Ancestors {
+		o = msgp.AppendUint64(o, z.Ancestors[za0001])
 	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "ID"
-		o = append(o, 0xa2, 0x49, 0x44)
-		o = msgp.AppendUint64(o, z.ID)
-		// string "Ancestors"
-		o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
-		for za0001 := range z.Ancestors {
-			o = msgp.AppendUint64(o, z.Ancestors[za0001])
-		}
-		// string "Version"
-		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendUint64(o, z.Version)
-		// string "Founders"
-		o = append(o, 0xa8, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x72, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Founders)))
-		for za0002 := range z.Founders {
-			// map header, size 2
-			// string "Node"
-			o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-			o = msgp.AppendUint64(o, z.Founders[za0002].Node)
-			// string "Nonce"
-			o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
-			o = msgp.AppendUint64(o, z.Founders[za0002].Nonce)
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "Recovered"
-			o = append(o, 0xa9, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.Recovered)
-		}
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "Founders"
+	o = append(o, 0xa8, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Founders)))
+	for za0002 := range z.Founders {
+		// map header, size 2
+		// string "Node"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = msgp.AppendUint64(o, z.Founders[za0002].Node)
+		// string "Nonce"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+		o = msgp.AppendUint64(o, z.Founders[za0002].Nonce)
 	}
 	return
 }
@@ -152,12 +134,6 @@ func (z *Branch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Recovered":
-			z.Recovered, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Recovered")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -172,7 +148,7 @@ func (z *Branch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Branch) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint64Size)) + 8 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize + (len(z.Founders) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.BoolSize
+	s = 1 + 3 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint64Size)) + 8 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize + (len(z.Founders) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

@@ -42,7 +42,7 @@ func (g *Gate) receiveBranching(addr string, e envelope.Header, body []byte) boo
 	case g.settler != nil:
 		g.settler.noteCaller(addr)
 	default:
-		if e.Kind != envelope.Hello && e.Branch != 0 && e.Branch != g.me.BranchID() && (g.mayFollow(addr) || g.listsAt(e.From, addr)) {
+		if e.Kind != envelope.Hello && e.Branch != 0 && e.Branch != g.me.BranchID() && (g.mayFollow(addr) || g.peerAt(addr) != 0) {
 			g.askForBranch(addr)
 		}
 		return false
@@ -75,7 +75,7 @@ func (g *Gate) onInquiry(addr string, e envelope.Header, m *inquiry) {
 		}
 		return
 	case e.Branch != g.me.BranchID():
-		answer.Branch = g.me.OwnBranch()
+		answer.Branch, answer.Version = g.me.OwnBranch(), g.node.Catalog().Version
 		// A node that was left behind itself must not draw others away.
 		answer.InTouch = g.node.InTouch()
 		if answer.InTouch && (!m.Holds || !answer.Branch.HasFounder(e.From) && m.Version <= answer.Branch.Version) {
@@ -112,8 +112,10 @@ func (g *Gate) onTestimony(addr string, e envelope.Header, m *testimony) {
 	case g.settler != nil || m.Nonce != 0 || b == nil || b.ID == g.me.BranchID():
 	case g.mayFollow(addr) && g.hasNoHistoryBeside(b):
 		g.follow(m)
+	case m.Version == 0:
+		g.supersedeOldCaller(addr, e)
 	default:
-		g.noteLaterBranch(addr, e.From, m)
+		g.noteLaterBranch(addr, m)
 	}
 }
 

@@ -36,4 +36,6 @@ type testimony struct {
 	Branch *folder.Branch
 	// InTouch is set if the sender hears its catalog's leader.
 	InTouch bool
+	// Version is that of the sender's catalog. Release 0.3 leaves it out.
+	Version uint64
 }

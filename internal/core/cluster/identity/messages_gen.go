@@ -143,9 +143,9 @@ func (z *inquiry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Nonce"
-	o = append(o, 0x87, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+	o = append(o, 0x88, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
 	o = msgp.AppendUint64(o, z.Nonce)
 	// string "Dialed"
 	o = append(o, 0xa6, 0x44, 0x69, 0x61, 0x6c, 0x65, 0x64)
@@ -173,6 +173,9 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "InTouch"
 	o = append(o, 0xa7, 0x49, 0x6e, 0x54, 0x6f, 0x75, 0x63, 0x68)
 	o = msgp.AppendBool(o, z.InTouch)
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -247,6 +250,12 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InTouch")
 				return
 			}
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -267,6 +276,6 @@ func (z *testimony) Msgsize() (s int) {
 	} else {
 		s += z.Branch.Msgsize()
 	}
-	s += 8 + msgp.BoolSize
+	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size
 	return
 }

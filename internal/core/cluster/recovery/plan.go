@@ -27,7 +27,6 @@ func (s *Survey) Orders(now time.Time, random func() uint64, amend func(admin.Se
 	}
 	s.refoundShards(first, now)
 	common := EntryOrder{Ballot: s.Ballot(), Branch: *s.branch.Child(random(), founders), Catalog: wire.Append(nil, first)}
-	common.Branch.Recovered = true
 	orders := make([]EntryOrder, len(s.Nodes))
 	for i, r := range s.Nodes {
 		orders[i] = common
