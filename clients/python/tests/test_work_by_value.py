@@ -210,6 +210,7 @@ SAME = {
             part[0, 0] = -1
             return part.tolist(), numpy.load("grid.npy").tolist()
     """,
+    "a layout": "import struct; row = struct.Struct('<i'); compute = lambda n: row.pack(n)",
     "a manager": """
         import multiprocessing
         shared = multiprocessing.get_context("fork").Manager().dict(a=1)

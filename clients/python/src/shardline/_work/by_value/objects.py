@@ -7,6 +7,7 @@ import io
 import mmap
 import os
 import random
+import struct
 import sys
 import threading
 import weakref
@@ -93,6 +94,8 @@ class Objects:
             return _reduce_native_enum(value)
         if kind in _LOCKS:
             return getattr(threading, _LOCKS[kind]), ()
+        if kind is struct.Struct:
+            return kind, (value.format,)
         if kind in _WEAK_MAPS:
             return kind, (), None, None, iter(list(value.items()))
         if kind is contextvars.ContextVar:
