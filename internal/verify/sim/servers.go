@@ -56,6 +56,8 @@ type server struct {
 	// checkedNode and checkedChanges say how far checkCopies has followed its memberships.
 	checkedNode    *node.Node
 	checkedChanges uint64
+
+	probation probation
 }
 
 // found starts the cluster, in some runs under faults.
@@ -211,7 +213,7 @@ func (v *server) ask(t *world.Task, command string, request, reply any) bool {
 	return v.admin(t, command, request, reply) == nil
 }
 
-// whole reports whether every member is ready and the status has nothing to remark on.
+// whole reports whether every member is ready and the status has nothing to remark on but slow nodes.
 func (s *simulation) whole(t *world.Task, status *admin.Status) bool {
 	members := s.members()
 	*status = (admin.Status{})
@@ -223,18 +225,21 @@ func (s *simulation) whole(t *world.Task, status *admin.Status) bool {
 	partial := func(shard admin.ShardStatus) bool {
 		return len(shard.Replicas) != s.shape.replicas || len(shard.Learners) > 0
 	}
-	return len(status.Advice) == 0 && len(status.Nodes) == len(members) && !slices.ContainsFunc(s.servers, unready) &&
+	return remarksOnlyOnSlowNodes(status) && len(status.Nodes) == len(members) && !slices.ContainsFunc(s.servers, unready) &&
 		!slices.ContainsFunc(status.Nodes, unsound) && !slices.ContainsFunc(status.Shards, partial)
 }
 
-// mend waits until the cluster has been whole for a moment.
+// mend waits until the cluster has been whole for a moment, with no slow node. Only a probation may outlast mendTime.
 func (s *simulation) mend(t *world.Task) {
 	s.Logf("healed")
 	const operatorsDelay, steadyTime = 4 * time.Second, 500 * time.Millisecond
 	var status admin.Status
-	nextVisit, troubledAt := s.Now()+operatorsDelay, s.Now()
-	mended := t.Await(mendTime, func() bool {
-		if s.whole(t, &status) {
+	healedAt := s.Now()
+	nextVisit, troubledAt, brokenAt := healedAt+operatorsDelay, healedAt, healedAt
+	isMended := func() bool {
+		if !s.whole(t, &status) {
+			brokenAt = s.Now()
+		} else if len(status.Advice) == 0 {
 			return s.Now()-troubledAt >= steadyTime
 		}
 		if len(s.nemesis.lost) > 0 && s.Now() >= nextVisit {
@@ -243,7 +248,11 @@ func (s *simulation) mend(t *world.Task) {
 		}
 		troubledAt = s.Now()
 		return false
-	})
+	}
+	mended := t.Await(mendTime, isMended)
+	if left := healedAt + s.longestProbation() + progressTime - s.Now(); !mended && left > 0 {
+		mended = t.Await(left, isMended) && brokenAt+steadyTime <= healedAt+mendTime
+	}
 	s.require(mended, "the cluster did not mend", func() string { return fmt.Sprintf("%+v", status) })
 	s.nemesis = nemesis{}
 }

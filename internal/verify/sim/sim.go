@@ -93,7 +93,7 @@ func perform(seed uint64, log io.Writer, script func(*simulation, *world.Task)) 
 		script(s, t)
 		done = true
 	})
-	if !s.RunUntil(forever, func() bool { s.checkCopies(); return done }) {
+	if !s.RunUntil(forever, func() bool { s.checkCopies(); s.followProbations(); return done }) {
 		s.Failf("the run did not end: %s", s.openCalls())
 	}
 	return report, err
