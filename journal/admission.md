@@ -33,9 +33,9 @@ No model was written: a window only delays and reorders calls, as a lost connect
 ## What went wrong
 
 - **Claims were lost.** A client that changed nodes had won claims whose answers it never read. Its old node called it dead, and its retries waited at the new one for longer than a lease. Release 0.3 had no such queue.
-  Ordering a client's calls by their stamps was not enough, nor was excusing only heavy users. Now retries go oldest first and nothing passes them, and a hang-up at an overloaded node counts as a move. So a worker that really dies then, with a take open, keeps its jobs for six leases.
+  Sending retries oldest first was not enough. Counting a hang-up at an overloaded node as a move worked, but kept a dead worker's jobs for six leases, and was undone. Now the new node's heartbeats name the clients whose retries it holds back.
 - **Open probes took 6 to 10 s.** A gateway's shared calls all had one turn, and a probe that is slow meets a moving leader and starts again. They now pass the windows, since their places bound them. With a larger least window as well, the longest stall of one seed fell from 6.5 to 2.8 s.
-- **Windows of two calls,** as a small threshold, made a request to all shards take many rounds. 150 seeds of the simulation passed with them, but the fault check broke its bound.
+- **I first blamed the tests' windows of two calls** for those stalls, and widened them. That only hid the bug, so they are tiny again.
 - **A heap for each client's calls** took 6% of the nodes' time, in cache misses. A slice that is sorted only after a reconnection replaced it.
 - **A full share of memory refused clients that had little in it.** The simulation's flood found that. A client under half of an equal part is now let in.
 
@@ -48,7 +48,7 @@ The rows with a comparison are three alternating runs of 20 s at ten times the c
 | 90% of the peak, with single calls | **Missed:** 84 to 88%. Release 0.3 had 81%, a hang and 13% there, and 56 to 88% in three earlier runs. Plain `in` and `out` at twice the capacity had 83%. |
 | No election or lost claim | Met in those runs. Release 0.3 had 163 and 1,057 elections. |
 | 90% with time-outs of 1 s | **Missed:** 28 to 61% at twice the capacity |
-| 90% through `Work` | **Missed:** 39 and 44% at ten times the slots |
+| 90% through `Work` | **Missed:** 39, 44 and 60% at ten times the slots. In the last, it did 83,000 jobs/s where 0.3 did 61,000. |
 | 90% from Python; over HTTP | **Missed:** 71%. Met: 108%. |
 | A third of the nodes die | Every job counted once, at 65% of what all three nodes could do on their one shared core. That does not measure the target. |
 | The usual tails 2 s after the backlog | Light users had a p99 of 7 to 43 ms then, against 5 to 22 ms before. |
@@ -61,7 +61,8 @@ The light users share a process with those 300,000 goroutines, which probably ad
 **Time-outs.** A request that is read, cancelled and answered costs a gateway several microseconds, on the cores that the leader needs too. At twice the capacity, 47,000 of those came each second. Only the library can hold them back for nothing.
 
 **`Work`.** Once replies take over 100 ms, the loop shrinks its stock, and slots then claim and finish alone. In 4 s there were 89,000 single claims, 178,000 single finishes and 11,000 batches.
-The cluster did about as many jobs as it does for single calls. The remedy is a loop whose slots never make a request of their own.
+The cluster did about as many jobs as it does for single calls. Letting the loop ask while slots wait alone gave 61% against 60, and [a stock as deep as its slots](admission-deeper-loop.patch) on top of that 38%.
+The likely remedy is a loop whose slots never make a request of their own.
 
 ## Not done
 

@@ -66,21 +66,3 @@ func TestOnlyTheLogGivesUpATakeThatAnotherGatewayMayHave(t *testing.T) {
 		})
 	}
 }
-
-func TestAWorkerThatHangsUpWithManyCallsHeldBackIsNotCalledDead(t *testing.T) {
-	for held, isDead := range map[uint32]bool{1: true, 1000: false} {
-		r := newRig(t, wire.Version3)
-		w := r.connect(1)
-		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
-		_, call := expectCall[*command.Take](r)
-		call.answer(command.Answer{Outcome: granted(5, encode("job", 1))})
-		w.expectReply()
-		r.fillWindow()
-		for slot := range held {
-			w.send(wire.Request{Op: wire.OpClaim, Slot: slot, Pattern: anyJob})
-		}
-		w.client.Close()
-		r.pass(3 * holdEvery)
-		require.Equal(t, isDead, len(r.holds) > 0)
-	}
-}

@@ -16,12 +16,3 @@ func (g *Gateway) IsShortOfMemory() bool {
 	// Refusals keep the requests just about at their limit.
 	return g.Backlog() > g.backlogLimit || g.requests.used >= g.requests.limit-g.requests.limit/32 || g.stuckShareIsFull()
 }
-
-// excuseIfKeptWaiting counts a hang-up in an overload as a move, and not as a death, if the client has takes open.
-// It may have won claims that it has not heard of, and its next node may keep their retries waiting for longer than a lease.
-func (c *Client) excuseIfKeptWaiting() {
-	const overloadCalls = 1000
-	if c.charged > 0 && c.gateway.links.HeldCalls() >= overloadCalls {
-		c.mayLeaveUntil = max(c.mayLeaveUntil, c.gateway.env.Now()+leavesWithin)
-	}
-}

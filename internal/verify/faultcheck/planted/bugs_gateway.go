@@ -36,6 +36,11 @@ var gatewayBugs = []Bug{
 		faults: "delay,late-requests", breaks: lost,
 	},
 	{
+		Name:  "retry-given-up-without-the-log",
+		edits: []edit{{"internal/core/gateway/firstcopy.go", "(r.Fresh || last != 0)", "true"}},
+		test:  goTest{"./internal/core/gateway", "TestOnlyTheLogGivesUpATakeThatAnotherGatewayMayHave", "the reply came too early"},
+	},
+	{
 		Name: "read-joins-an-earlier-one",
 		edits: []edit{
 			{"internal/core/gateway/reads.go", "if f == nil {", "if f == nil || f.waiting == 0 {"},
