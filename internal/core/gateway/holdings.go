@@ -42,6 +42,7 @@ type holdings struct {
 	// open and closed are the holdings that have something to report. They take turns.
 	open, closed []*holding
 	retries      []retry
+	ended        recentEnds
 	reporter
 }
 
@@ -143,6 +144,38 @@ func (s *holdings) drop(connection uint64, secrets ...uint64) {
 	}
 }
 
+// recentEnds are claims that a connection here has ended without holding them. They are
+// remembered in two generations, for longer than their leader takes to tell the holders.
+type recentEnds struct {
+	newer, older map[uint64]bool
+	agedAt       time.Duration
+}
+
+func (e *recentEnds) has(secret uint64) bool { return e.newer[secret] || e.older[secret] }
+
+func (e *recentEnds) tick(now time.Duration) {
+	if now-e.agedAt >= mostHeartbeats*heartbeatEvery {
+		*e = recentEnds{older: e.newer, agedAt: now}
+	}
+}
+
+// noteEnded takes the claims that a client's request has ended.
+func (s *holdings) noteEnded(c *Client, secrets []uint64) {
+	var own map[uint64]command.ClaimSource
+	if h := s.byConnection[c.connection]; h != nil {
+		own = h.claims
+	}
+	for _, secret := range secrets {
+		if _, isOwn := own[secret]; !isOwn {
+			if s.ended.newer == nil {
+				s.ended.newer = map[uint64]bool{}
+			}
+			s.ended.newer[secret] = true
+		}
+	}
+	s.drop(c.connection, secrets...)
+}
+
 // dropListsOfClosed leaves the claims that departed clients have brought to the gateways that had them before.
 func (s *holdings) dropListsOfClosed() {
 	for _, h := range slices.Concat(s.open, s.closed) {
@@ -185,7 +218,7 @@ func (c *Client) mayHold(claim wire.ClaimID) bool {
 	if all := c.gateway.holdings; int(claim.Shard) < len(all) {
 		if h := all[claim.Shard].byConnection[c.connection]; h != nil {
 			if _, isHeld := h.claims[claim.Secret]; isHeld || len(h.listed) > 0 {
-				return true
+				return !all[claim.Shard].ended.has(claim.Secret)
 			}
 		}
 	}

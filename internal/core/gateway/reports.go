@@ -50,6 +50,7 @@ func (g *Gateway) tickHoldings() {
 		beatGap *= 2
 	}
 	for _, s := range g.holdings {
+		s.ended.tick(g.env.Now())
 		if !s.isReporting {
 			s.report(max(queuedPerTick/max(queues, 1), 4*queuedPerTurn))
 		}

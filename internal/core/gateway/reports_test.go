@@ -142,3 +142,15 @@ func TestHeartbeatsNameAClientWhoseRetriedClaimIsHeldBack(t *testing.T) {
 	r.pass(2 * heartbeatEvery)
 	require.Empty(t, r.heartbeats)
 }
+
+func TestAClaimThatAnotherConnectionHasEndedIsKnownAsThatAtOnce(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	w, other := r.connect(1), r.connect(3)
+	claims := w.win(1, 2)
+	other.send(wire.Request{Op: wire.OpFinish, Claim: &claims[0]})
+	_, call := expectCall[*command.Settle](r)
+	call.answer(status(command.Done))
+	other.expectReply()
+	require.False(t, w.client.mayHold(claims[0]))
+	require.True(t, w.client.mayHold(claims[1]))
+}
