@@ -23,6 +23,7 @@
  *   VOLATILE_BALLOT  a restart forgets the ballot
  *   ANY_BRANCH       a node obeys a pause that was meant for the branch that it has left
  *   NO_STRAGGLERS    a repeat leaves out the nodes that an interrupted run had only paused
+ *   ONE_LOOK         a node is left out for a report that may be older than the latest branch
  *   IN_PLACE         nodes still hear those of other branches
  *   TRUST_DOUBTFUL   a possibly old disk counts towards a majority that loses nothing
  *   ANY_SOURCE       the shard goes on from any replica
@@ -141,11 +142,11 @@ proctype cluster() {
 }
 
 proctype operator(byte me) {
-  byte nodes, tip, i, sound, source, newest, best, heard;
+  byte nodes, tip, i, sound, source, newest, best, heard, known, stopped, outside;
   byte seen[N], eras[N], logs[N];
   bool alone, listed;
 
-  /* The first look finds the latest branch. Its nodes take part, and so do its founders that are still paused. */
+  /* A look asks one node after another, and finds the latest branch. Its nodes take part, and so do its founders that were paused. */
   atomic {
 #ifdef SAME
     nodes = reach;
@@ -153,19 +154,35 @@ proctype operator(byte me) {
     pickSet(nodes);
 #endif
   }
-  for (i : 0 .. N - 1) { seen[i] = (HAS(nodes, i) -> branch[i] : 0) }
+look:
+  do
+  :: atomic {
+      i < N ->
+      seen[i] = (HAS(nodes, i) -> branch[i] : 0);
+      stopped = stopped | (HAS(nodes, i) && paused[i] -> BIT(i) : 0);
+      i++
+    }
+  :: i == N -> break
+  od;
   atomic {
     for (i : 0 .. N - 1) { if :: HAS(nodes, i) && HAS(ancestors[seen[i]], tip) -> tip = seen[i] :: else fi }
     for (i : 0 .. N - 1) {
       if
       :: seen[i] == tip
 #ifndef NO_STRAGGLERS
-      :: seen[i] != tip && HAS(founders[tip], i) && HAS(ancestors[tip], seen[i])
+      :: seen[i] != tip && HAS(stopped, i) && HAS(founders[tip], i) && HAS(ancestors[tip], seen[i])
 #endif
-      :: else -> nodes = nodes & ~BIT(i)
+      :: else -> outside = outside | HAS(nodes, i)
       fi
     }
-    i = 0
+    i = 0; stopped = 0;
+    if
+#ifndef ONE_LOOK
+    /* A node is left out only by a look that began after the branch had been seen. */
+    :: outside && !HAS(known, tip) -> known = known | BIT(tip); tip = 0; outside = 0; goto look
+#endif
+    :: else -> nodes = nodes & ~outside; known = 0; outside = 0
+    fi
   }
 
   /* Each node pauses, and reports. A refusal ends this run. */

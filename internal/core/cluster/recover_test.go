@@ -307,6 +307,44 @@ func TestTwoRecoveriesAtOnceEndInOneBranch(t *testing.T) {
 	}
 }
 
+func TestARecoveryKeepsANodeThatItInspectedJustBeforeAnotherRecovery(t *testing.T) {
+	for answers := 1; answers <= 4; answers++ { // Two looks ask two nodes each.
+		t.Run(fmt.Sprint("after ", answers, " answers"), func(t *testing.T) {
+			r := found(t, 3, cluster.Config{Shards: 2})
+			best, behind := r.nodes[0], r.nodes[1]
+			r.requireCounts(1)
+			r.Run(time.Second)
+			behind.PowerOff()
+			r.Run(2 * time.Second)
+			r.requireCounts(2)
+			best.PowerOff()
+			r.nodes[2].PowerOff()
+			r.start(best, behind)
+			r.Run(time.Second)
+
+			command := r.recovery(best)
+			ask, left := command.Ask, answers
+			command.Ask = func(addr, name string, request, reply any) error {
+				if err := ask(addr, name, request, reply); err != nil {
+					return err
+				}
+				if left--; left == 0 {
+					heal := r.Net.Isolate(behind.Machine) // It gets no copy until the other run has ended.
+					r.recover(best)
+					heal()
+				}
+				return nil
+			}
+			found, err := command.Run()
+			require.NoError(t, err)
+			assert.ElementsMatch(t, []string{best.Addr(), behind.Addr()}, found.Nodes)
+			r.nodes[2].startEmpty(behind)
+			r.Run(5 * time.Second)
+			r.requireCounts(3)
+		})
+	}
+}
+
 func TestNodesThatReturnBeforeAnInterruptedRecoveryIsRepeatedSaveTheirWrites(t *testing.T) {
 	r, left, gone := loseSecondCount(t, 2)
 	_, err := beforeOrder(r.recovery(left[0]), 2, func() error { return errInterrupted }).Run()

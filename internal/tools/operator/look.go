@@ -22,7 +22,11 @@ type look struct {
 }
 
 // steadyLook looks until no replica is being founded, and looks once more before it says that a recovery is needed or impossible.
+//
+// The nodes answer at different times. One that answers just before another run pauses it would seem to be outside that
+// run's branch. So a node counts as an outsider only in a look that began after the branch had been seen.
 func (r Recovery) steadyLook() (*look, error) {
+	seen := map[uint64]bool{}
 	for settled, polls := false, 0; ; {
 		l, err := r.look()
 		wait := settleTime
@@ -32,10 +36,15 @@ func (r Recovery) steadyLook() (*look, error) {
 			if polls++; polls == changePolls {
 				return nil, err
 			}
+		case err == nil && len(l.Outsiders) > 0 && !seen[l.BranchID()]:
+			settled = true
 		case err == nil && !l.Needed(), settled:
 			return l, err
 		default:
 			settled = true
+		}
+		if l != nil {
+			seen[l.BranchID()] = true
 		}
 		if cause := r.Wait(wait); cause != nil {
 			return nil, errors.Join(err, cause)

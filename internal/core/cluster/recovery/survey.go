@@ -100,6 +100,9 @@ func (s *Survey) continues(r *Report) bool {
 	return r.Branch.ID == s.branch.ID || r.Pause != nil && slices.Contains(s.branch.Founders, folder.Founder{Node: r.Member.ID, Nonce: r.Pause.Nonce})
 }
 
+// BranchID names the latest branch that one of the Nodes is in.
+func (s *Survey) BranchID() uint64 { return s.branch.ID }
+
 // Node returns the report of a member that takes part, or nil.
 func (s *Survey) Node(id uint64) *Report {
 	if i := slices.IndexFunc(s.Nodes, func(r *Report) bool { return r.Member.ID == id }); i >= 0 {
