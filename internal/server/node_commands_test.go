@@ -72,3 +72,23 @@ func TestRecoverNeedsConsentAndKeepsWhatTheLastNodeHas(t *testing.T) {
 	})
 	require.Contains(t, f.mustRun("rd", "--space", "before", `("kept", ?int)`), "1")
 }
+
+func TestANodeThatARecoveryLeftOutGreetsOnlyOperators(t *testing.T) {
+	t.Parallel()
+	f := start(t, 3)
+	f.Kill(1)
+	f.Kill(2)
+	f.eventually(func() bool { return strings.Contains(f.mustRun("status"), "shardline recover") })
+	f.mustRun("recover", "--accept-loss")
+	require.NoError(t, f.Restart(f.ctx, 2))
+	const why = "went on without this node"
+	f.eventually(func() bool {
+		_, answer := f.request(f.Addrs()[2], "/readyz", "")
+		return strings.Contains(answer, why)
+	})
+
+	welcome := f.dial(2, nil).greet(hello("", 1)).welcome
+	require.EqualValues(t, errcode.Unavailable, welcome.Code)
+	require.Contains(t, welcome.Message, why)
+	require.Contains(t, f.mustRun("status", "--addr", f.Addrs()[2]), why)
+}

@@ -15,10 +15,15 @@ var errOtherRecovery = errcode.New(errcode.Exists, "another recovery has taken t
 
 // halted says why a recovery keeps this node from hearing any other, if one does.
 func (c *Cluster) halted() *errcode.Error {
-	switch by := c.gate.LeftOutBy(); {
-	case c.gate.Paused():
+	if c.gate.Paused() {
 		return errcode.New(errcode.Unavailable, "a recovery has paused this node; if that was interrupted, run `shardline recover` again")
-	case by != "":
+	}
+	return c.LeftOut()
+}
+
+// LeftOut returns the refusal of a node that a recovery has gone on without, or nil.
+func (c *Cluster) LeftOut() *errcode.Error {
+	if by := c.gate.LeftOutBy(); by != "" {
 		return errcode.New(errcode.Unavailable, "a recovery on %s went on without this node; start this one from an empty folder, "+
 			"or if that was a rehearsal, start %[1]s on its own disk", by)
 	}

@@ -28,6 +28,7 @@ type Hello struct {
 	Host    string `msg:"host,omitempty"`
 	Process uint32 `msg:"process,omitempty"`
 	// Operator gets in even while the cluster is being restored. Until that ends, all but admin.IsNodeCommand is refused.
+	// It also gets into a node that a recovery has left out.
 	Operator bool `msg:"operator,omitempty"`
 	// Resends says that the client follows Reply.Again.
 	Resends bool `msg:"resends,omitempty"`
