@@ -18,6 +18,7 @@ and [492](bugs/492-returning-voter-spoils-an-accepted-loss.md). Neither command 
 |---|---|
 | The pause is on disk, and has a ballot | A node that restarts or obeys a second operator would make its report untrue. |
 | The command keeps no state | A repeat finds the nodes on both sides of an interrupted run, and makes a further branch of them all. |
+| A node is outside a branch only by a report that is newer than that branch | Otherwise [a second run shuts out a node of the first](bugs/556-two-recoveries-shut-a-node-out.md). |
 | Only groups that cannot go on are founded again | The others need no copying, and Raft and vouching still guard them. |
 | The source has every entry that any replica has committed | Raft's order of logs is not enough without a majority: a later term may lack a committed entry. |
 | A recovered shard serves only with a majority of its usual replicas | Otherwise the next confirmed write would rest on one disk. |
@@ -25,7 +26,7 @@ and [492](bugs/492-returning-voter-spoils-an-accepted-loss.md). Neither command 
 | A sole voter of a recovered group never trusts a rebooted disk | That disk may be from before the group had its other voters. |
 | A node that was left out stops serving when it meets the new branch | Two such nodes of three are a majority, and clients know their addresses. Nothing of this is saved, since the branch may be a rehearsal's. It knows that branch by [its catalog's generation](bugs/570-left-out-nodes-serve-beside-a-successor.md), and release 0.3 is [superseded](bugs/572-left-out-nodes-of-03-serve.md) instead. |
 
-`models/recover.pml` has two operators who may stop at any step, a restart, and a disk that goes back in time. It holds in 14.7 million states, and each of its eleven broken variants fails. It does not model the last row above.
+`models/recover.pml` has two operators who may stop at any step, a restart, and a disk that goes back in time. It holds in 14.3 million states, and each of its twelve broken variants fails. It does not model the last row above.
 
 ## What testing found
 
