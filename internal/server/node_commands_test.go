@@ -78,7 +78,7 @@ func TestANodeThatARecoveryLeftOutGreetsOnlyOperators(t *testing.T) {
 	f := start(t, 3)
 	f.Kill(1)
 	f.Kill(2)
-	f.eventually(func() bool { return strings.Contains(f.mustRun("status"), "shardline recover") })
+	require.NoError(t, f.Restart(f.ctx, 0)) // It forgets that it has just heard the others.
 	f.mustRun("recover", "--accept-loss")
 	require.NoError(t, f.Restart(f.ctx, 2))
 	const why = "went on without this node"
