@@ -36,6 +36,7 @@ No model was written: a window only delays and reorders calls, as a lost connect
   Sending retries oldest first was not enough. Counting a hang-up at an overloaded node as a move worked, but kept a dead worker's jobs for six leases, and was undone. Now the new node's heartbeats name the clients whose retries it holds back.
 - **Open probes took 6 to 10 s.** A gateway's shared calls all had one turn, and a probe that is slow meets a moving leader and starts again. They now pass the windows, since their places bound them. With a larger least window as well, the longest stall of one seed fell from 6.5 to 2.8 s.
 - **I first blamed the tests' windows of two calls** for those stalls, and widened them. That only hid the bug, so they are tiny again.
+- **Windows shrank for long turns that calls had not caused,** as when other programs starve a node. A leader now reports only 100 µs of a turn for each call in it. With the tiny windows, one seed's longest stall fell from 4.1 to 1.9 s, in runs side by side.
 - **A heap for each client's calls** took 6% of the nodes' time, in cache misses. A slice that is sorted only after a reconnection replaced it.
 - **A full share of memory refused clients that had little in it.** The simulation's flood found that. A client under half of an equal part is now let in.
 

@@ -49,6 +49,8 @@ type budget struct {
 	// These fade within a few ticks. See fences.go.
 	longestTurn    time.Duration
 	smallCallTicks int
+	// load is that of this turn's calls, and mostLoad that of a recent turn's.
+	load, mostLoad uint64
 	// The steps that copy many tuples wait apart from the others. The two queues take turns.
 	searches, copies []step
 	copiesAreNext    bool
@@ -153,6 +155,7 @@ func (b *budget) runSteps(now time.Duration) {
 
 func (b *budget) tick(now time.Duration, inserts uint64) {
 	b.longestTurn, b.smallCallTicks = b.longestTurn-b.longestTurn/4, max(b.smallCallTicks-1, 0)
+	b.mostLoad -= b.mostLoad / 4
 	if elapsed := now - b.since; elapsed >= pacePeriod {
 		b.rate = 0
 		if inserts-b.inserts >= busyInserts {

@@ -24,7 +24,15 @@ type fence struct {
 
 // NoteTurn tells the leaders how long a turn of their node has taken.
 func (h *Host) NoteTurn(took time.Duration) {
-	h.budget.longestTurn = max(h.budget.longestTurn, took)
+	b := &h.budget
+	b.longestTurn, b.mostLoad, b.load = max(b.longestTurn, took), max(b.mostLoad, b.load), 0
+}
+
+// nodeLoad counts only as much of a turn as calls can explain. Smaller windows would not help a node that is
+// busy with copies or starved by other programs, and would leave it a few calls for each slow turn.
+func (b *budget) nodeLoad() command.NodeLoad {
+	const slowestCall = 100 * time.Microsecond
+	return command.NodeLoad{LongestTurn: min(b.longestTurn, time.Duration(b.mostLoad)*slowestCall), HasSmallCalls: b.smallCallTicks > 0}
 }
 
 // noteWork has gateways keep their loads to a trickle while this node has small requests, even as a follower.
@@ -43,7 +51,7 @@ func (l *leader) flushFences() {
 	}
 	f.arrived = nil
 	for len(f.waiting) > 0 && f.waiting[0].entries <= f.applied {
-		f.waiting[0].ticket.Answer(command.NodeLoad{LongestTurn: l.host.budget.longestTurn, HasSmallCalls: l.host.budget.smallCallTicks > 0}.Answer())
+		f.waiting[0].ticket.Answer(l.host.budget.nodeLoad().Answer())
 		f.waiting = dropFirst(f.waiting)
 	}
 }

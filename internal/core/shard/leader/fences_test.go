@@ -1,0 +1,19 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestALongTurnIsBlamedOnCallsOnlyIfItHadMany(t *testing.T) {
+	const turn = 100 * time.Millisecond
+	reported := func(calls uint64) time.Duration {
+		h := &Host{budget: budget{load: calls}}
+		h.NoteTurn(turn)
+		return h.budget.nodeLoad().LongestTurn
+	}
+	require.Equal(t, turn, reported(5000))
+	require.Less(t, reported(10), turn/10)
+}
