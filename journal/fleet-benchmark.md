@@ -89,11 +89,4 @@ With these flags, a collapsed run may go on for 160 s after the jobs are loaded,
 
 ### Building release 0.3
 
-At 4a433707, `bench/build-fleet.sh` fails with `f.conclude undefined`: 087054cd moved that code to a file that the script does not copy. The function only prints the report. For these runs it was first added to the release's checkout, `$old`:
-
-```sh
-b=internal/tools/cli/bench.go
-sed -i 's/^import (/&\n"io"/' "$old/$b"
-sed -n '/^func (f \*benchFlags) conclude/,/^}/p' $b >>"$old/$b"
-bench/build-fleet.sh fleet "$old"
-```
+At 4a433707, `bench/build-fleet.sh` fails with `f.conclude undefined`: 087054cd moved that code to a file that the script does not copy. The function only prints the report. For these runs it was added to the release's checkout by hand, and the script now copies it.

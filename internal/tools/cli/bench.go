@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"errors"
-	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -190,19 +189,4 @@ func (f *benchFlags) run(cmd *cobra.Command, workload bench.Workload) error {
 	defer runtime.KeepAlive(make([]byte, min(max(config.Workers, 0)*ballastPerWorker, mostBallast)))
 	report, err := bench.Run(cmd.Context(), config, workload)
 	return f.conclude(cmd, report, err, report.Print)
-}
-
-// conclude prints the report of a run that got far enough to have one, even if it failed.
-func (f *benchFlags) conclude(cmd *cobra.Command, report bench.Report, err error, printText func(io.Writer) error) error {
-	if report == nil {
-		return err
-	}
-	if err != nil {
-		err = exitError{exitFailed, err}
-	}
-	report["workload"] = cmd.Name()
-	if f.client.json {
-		return afterChange(cmp.Or(printJSON(cmd, report), err))
-	}
-	return afterChange(cmp.Or(printText(cmd.OutOrStdout()), err))
 }
