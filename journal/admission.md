@@ -42,19 +42,28 @@ No model was written: a window only delays and reorders calls, as a lost connect
 
 ## The targets
 
-The rows with a comparison are three alternating runs of 20 s at ten times the capacity, with the nodes on three cores of a 32-core machine and the load on 24. Its host was contended in two of them.
+[The manual](../docs/performance.md#overload) has the figures of a minute's overload, on a machine of 32 cores that ran nothing else.
 
 | Target | Result |
 |---|---|
-| 90% of the peak, with single calls | **Missed:** 84 to 88%. Release 0.3 had 81%, a hang and 13% there, and 56 to 88% in three earlier runs. Plain `in` and `out` at twice the capacity had 83%. |
-| No election or lost claim | Met in those runs. Release 0.3 had 163 and 1,057 elections. |
-| 90% with time-outs of 1 s | **Missed:** 28 to 61% at twice the capacity |
-| 90% through `Work` | **Missed:** 39, 44 and 60% at ten times the slots. In the last, it did 83,000 jobs/s where 0.3 did 61,000. |
-| 90% from Python; over HTTP | **Missed:** 71%. Met: 108%. |
-| A third of the nodes die | Every job counted once, at 65% of what all three nodes could do on their one shared core. That does not measure the target. |
-| The usual tails 2 s after the backlog | Light users had a p99 of 7 to 43 ms then, against 5 to 22 ms before. |
-| A light user's p99 within 250 ms | **Missed** beside 300,000 open calls: 420 to 745 ms in the same space, and 272 to 356 ms in another. Release 0.3 had 2.9 to 34 s, and 0.9 to 2.9 s. Beside `Work`, Python and HTTP it was 100 to 253 ms. |
-| Small requests beside large tuples | Met, as above |
+| 90% of the peak | Met from Python, over HTTP, and through `Work` at twice the slots. **Missed** through `Work` at ten times, with single calls, and with time-outs. |
+| No election or lost claim | Met |
+| 90% of what the rest can do after a node dies | **Missed:** 77%. The two nodes that were left could do as much as the three, since they had the same cores. |
+| The usual tails 2 s after the backlog | Met in four runs of nine. The others had 1.5 to 2.6 times their earlier p99, which was not traced. |
+| A light user's p99 within 250 ms | Met beside `Work`, Python and HTTP. **Missed** beside single calls in the same space, and beside time-outs. |
+| Small requests within 10 times their own p99 beside large tuples | Met in two runs of three: 8.3, 9.3 and 10.7 times, where 0.3 had 38 to 116. **The writer lost about 40%:** 144 to 190 MiB/s, against 259 to 356. |
+
+A run of `--form plain` at twice the capacity had 65%, but ended unverified. An `in` got `overloaded`, as the manual allows, and the benchmark accepts that only from a claim.
+
+Three earlier runs of single calls, for 20 s at ten times the capacity, alternated with release 0.3 on a contended host. They had 84 to 88% and no election.
+Release 0.3 had 81% with 163 elections, a hang, and 13% with 1,057, and its light user's p99 was 2.9 to 34 s. In three others it had 56, 82 and 88%. So in a short overload 0.3 may do as many jobs.
+
+| Without overload; three alternating runs, jobs/s | 0.3 | Now |
+|---|---|---|
+| 6,000 workers with jobs of 34 ms | 112,950; 132,157; 123,345 | 127,705; 130,580; 128,123 |
+| 64 loops, flat out | 395,710; 550,425; 476,813 | 513,696; 543,445; 470,896 |
+
+The traces below are from the busy machine.
 
 **Single calls.** Taking in 300,000 requests uses the nodes' processors for the first seconds, and their heaps then cost more to collect. Each open call also has a slot of its own, whose record every replica keeps, so look-ups miss the cache.
 The light users share a process with those 300,000 goroutines, which probably adds to their times.
@@ -62,7 +71,7 @@ The light users share a process with those 300,000 goroutines, which probably ad
 **Time-outs.** A request that is read, cancelled and answered costs a gateway several microseconds, on the cores that the leader needs too. At twice the capacity, 47,000 of those came each second. Only the library can hold them back for nothing.
 
 **`Work`.** Once replies take over 100 ms, the loop shrinks its stock, and slots then claim and finish alone. In 4 s there were 89,000 single claims, 178,000 single finishes and 11,000 batches.
-The cluster did about as many jobs as it does for single calls. Letting the loop ask while slots wait alone gave 61% against 60, and [a stock as deep as its slots](admission-deeper-loop.patch) on top of that 38%.
+One run did 83,000 jobs/s where 0.3 did 61,000. Letting the loop ask while slots wait alone gave 61% against 60, and [a stock as deep as its slots](admission-deeper-loop.patch) on top of that 38%.
 The likely remedy is a loop whose slots never make a request of their own.
 
 ## Not done
