@@ -43,7 +43,10 @@ var errShed = errors.New("the job was not taken")
 
 func takeAndWrite(ctx context.Context, client *shardline.Client) error {
 	job, err := client.In(ctx, overloadJob)
-	if err != nil {
+	switch {
+	case errors.Is(err, shardline.ErrOverloaded):
+		return errShed
+	case err != nil:
 		return fmt.Errorf("in: %w", err)
 	}
 	return client.OutBatch(ctx, overloadResults(job.Int(1)))
