@@ -178,6 +178,8 @@ type Request struct {
 	DelayMillis uint64 `msg:"delay_ms,omitempty"`
 	// Attempt is the last Reply.Offer that the client accepted.
 	Attempt *Attempt `msg:"attempt,omitempty"`
+	// Token is the last Reply.Token of the space that the client had when it first sent this request.
+	Token uint64 `msg:"token,omitempty"`
 	// Fresh is set only on the first copy of a claim whose Attempt is a Reply.Hint, of
 	// any age. The node may make an Offer instead of that attempt. On the first copy of a
 	// named take, it spares the node from ending copies elsewhere before a time-out.
@@ -332,7 +334,10 @@ type Reply struct {
 	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
 	// Hint may be the first Attempt of an unnamed take with the same space and
 	// pattern that is sent within HintMillis. It saves a round trip. See also Request.Fresh.
-	Hint    *Attempt  `msg:"hint,omitempty"`
+	// In the reply to an OpOut, it may be that of the next unnamed OpOut whose tuples all have the same signature.
+	Hint *Attempt `msg:"hint,omitempty"`
+	// Token names the latest wide bag of the request's space, and comes if the request had another. See Request.Token.
+	Token   uint64    `msg:"token,omitempty"`
 	Stamp   uint64    `msg:"stamp,omitempty"`
 	Space   uint64    `msg:"space,omitempty"`
 	Tuples  []byte    `msg:"tuples,omitempty,zerocopy"`

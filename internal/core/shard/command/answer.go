@@ -32,6 +32,8 @@ const (
 	TargetFull
 	// FromLoad ends a Ship that StopsAtLoads, and leaves its name open.
 	FromLoad
+	// Wide says that the call is for a narrow bag, and that this one is wide for good. Nothing was recorded.
+	Wide
 )
 
 // Outcome is the part of an answer that a shard records for retries.
@@ -39,6 +41,8 @@ type Outcome struct {
 	Status Status `msg:"s,omitempty"`
 	// Changed, in a refusal, says that the claim was taken back. A leader adds that, and it is not recorded.
 	Changed bool `msg:"c,omitempty"`
+	// Directed marks an answer to Home or Advance that is the outcome of attempt 0, and not an attempt in force. It is not recorded.
+	Directed bool `msg:"d,omitempty"`
 	// Priority is that of the tuples that were taken.
 	Priority uint8       `msg:"p,omitempty"`
 	Count    uint64      `msg:"n,omitempty"`
@@ -97,6 +101,10 @@ type Answer struct {
 	Others []Outcome `msg:"others,omitempty"`
 	// Versions answer a BagVersions, or a Read that has WantVersion.
 	Versions []BagVersion `msg:"v,omitempty"`
+	// Epoch is the shard's epoch in the call's space, which is 0 unless it is the home of a wide bag there.
+	Epoch uint64 `msg:"epoch,omitempty"`
+	// Wide answers a Spans, and may come with the answer to a Deliver.
+	Wide *WideAnswer `msg:"wide,omitempty"`
 	// Shown answers a Held, and comes with the answer to an Inspect. It is one pointer, since every job pays for an Answer's size.
 	Shown *Shown `msg:"shown,omitempty"`
 }

@@ -11,8 +11,8 @@ import (
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -86,9 +86,17 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Shown == nil {
+	if z.Epoch == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Wide == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.Shown == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -218,6 +226,24 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "epoch"
+			o = append(o, 0xa5, 0x65, 0x70, 0x6f, 0x63, 0x68)
+			o = msgp.AppendUint64(o, z.Epoch)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "wide"
+			o = append(o, 0xa4, 0x77, 0x69, 0x64, 0x65)
+			if z.Wide == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Wide.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Wide")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "shown"
 			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
 			if z.Shown == nil {
@@ -459,6 +485,29 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "epoch":
+			z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "wide":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Wide = nil
+			} else {
+				if z.Wide == nil {
+					z.Wide = new(WideAnswer)
+				}
+				bts, err = z.Wide.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Wide")
+					return
+				}
+			}
 		case "shown":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -498,7 +547,13 @@ func (z *Answer) Msgsize() (s int) {
 	for za0005 := range z.Others {
 		s += z.Others[za0005].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Versions) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 6
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Versions) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + msgp.Uint64Size + 5
+	if z.Wide == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Wide.Msgsize()
+	}
+	s += 6
 	if z.Shown == nil {
 		s += msgp.NilSize
 	} else {
@@ -553,8 +608,8 @@ func (z BagVersion) Msgsize() (s int) {
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -564,53 +619,57 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Priority == 0 {
+	if z.Directed == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Count == 0 {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Tuples == nil {
+	if z.Count == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Secret == 0 {
+	if z.Tuples == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Notes == nil {
+	if z.Secret == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Code == "" {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Message == "" {
+	if z.Code == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Receipts == nil {
+	if z.Message == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Attempt == 0 {
+	if z.Receipts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Shard == 0 {
+	if z.Attempt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.LostGroups == nil {
+	if z.Shard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.ParkedGroups == nil {
+	if z.LostGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.ParkedGroups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -628,26 +687,31 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Changed)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			o = msgp.AppendBool(o, z.Directed)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendUint8(o, z.Priority)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendUint64(o, z.Count)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "t"
 			o = append(o, 0xa1, 0x74)
 			o = msgp.AppendBytes(o, z.Tuples)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendUint64(o, z.Secret)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "o"
 			o = append(o, 0xa1, 0x6f)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
@@ -659,17 +723,17 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendString(o, z.Code)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendString(o, z.Message)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
@@ -680,17 +744,17 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Receipts[za0002].Position)
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendUint32(o, z.Attempt)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			o = msgp.AppendUint32(o, z.Shard)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "lost"
 			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LostGroups)))
@@ -698,7 +762,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.LostGroups[za0003])
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "parked"
 			o = append(o, 0xa6, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -742,6 +806,12 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Changed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changed")
+				return
+			}
+		case "d":
+			z.Directed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Directed")
 				return
 			}
 		case "p":
@@ -897,7 +967,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuples) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuples) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Notes {
 		s += z.Notes[za0001].Msgsize()
 	}

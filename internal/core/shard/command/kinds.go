@@ -35,6 +35,14 @@ const (
 	KindDropView    Kind = 35
 	KindAssign      Kind = 36
 	KindAbandon     Kind = 40
+	KindWiden       Kind = 41
+	KindEnlist      Kind = 42
+	KindObey        Kind = 43
+	KindClosePart   Kind = 44
+	KindUnlist      Kind = 45
+	KindRespan      Kind = 46
+	KindResolve     Kind = 47
+	KindArrived     Kind = 48
 	KindRenumber    Kind = 50
 
 	KindRead        Kind = 64
@@ -61,6 +69,8 @@ const (
 	KindReaders     Kind = 96
 	KindStandby     Kind = 100
 	KindCarry       Kind = 101
+	KindSpans       Kind = 102
+	KindPartReport  Kind = 103
 	KindQueue       Kind = 110
 )
 
@@ -97,6 +107,14 @@ var kinds = [Kinds]struct {
 	KindDropView:    {empty[DropView], wire.Version4},
 	KindAssign:      {empty[Assign], wire.Version4},
 	KindAbandon:     {empty[Abandon], wire.Version3},
+	KindWiden:       {empty[Widen], wire.Version4},
+	KindEnlist:      {empty[Enlist], wire.Version4},
+	KindObey:        {empty[Obey], wire.Version4},
+	KindClosePart:   {empty[ClosePart], wire.Version4},
+	KindUnlist:      {empty[Unlist], wire.Version4},
+	KindRespan:      {empty[Respan], wire.Version4},
+	KindResolve:     {empty[Resolve], wire.Version4},
+	KindArrived:     {empty[Arrived], wire.Version4},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 
 	KindRead:        {empty[Read], wire.Version1},
@@ -123,6 +141,8 @@ var kinds = [Kinds]struct {
 	KindReaders:     {empty[Readers], wire.Version3},
 	KindStandby:     {empty[Standby], wire.Version3},
 	KindCarry:       {empty[Carry], wire.Version3},
+	KindSpans:       {empty[Spans], wire.Version4},
+	KindPartReport:  {empty[PartReport], wire.Version4},
 	KindQueue:       {empty[Queue], wire.Version3},
 }
 

@@ -1,0 +1,126 @@
+package command
+
+// These need cluster version 4. See journal/wide-bags.md.
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple Bag Widen Enlist Obey ClosePart Unlist Respan Spans WideBag Listed
+
+// Bag names the tuples of one signature in one space, in all areas and at all priorities.
+type Bag struct {
+	Space     uint64
+	Signature []byte `msg:",zerocopy"`
+}
+
+func (b *Bag) space() uint64 { return b.Space }
+
+// Order is what a wide bag's home wants of a part. The values are stored.
+type Order uint8
+
+// The orders.
+const (
+	// Open lets a part store new tuples.
+	Open Order = iota + 1
+	// Drain has it store none, and close once it holds and owes nothing.
+	Drain
+)
+
+// Widen makes a bag wide for good, with a span of its home alone.
+type Widen struct{ Bag }
+
+// Enlist has a wide bag's home list shards in its span, with an order for them. An order to drain passes over shards that are not listed.
+type Enlist struct {
+	Bag
+	Shards []uint32
+	Order  Order
+}
+
+// Obey brings a part the order that its home gave at Epoch. An order to drain is answered once the part has closed.
+type Obey struct {
+	Bag
+	Order Order
+	Epoch uint64
+}
+
+// ClosePart closes a draining part, if it holds and owes nothing when the entry is applied.
+type ClosePart struct{ Bag }
+
+// Unlist takes a shard whose part has closed out of the span, if Epoch is that of its last order.
+type Unlist struct {
+	Bag
+	Shard uint32
+	Epoch uint64
+}
+
+// Respan is the first command after a recovery. It makes the Bags wide, and lists every shard in their spans.
+type Respan struct {
+	Recoveries uint64
+	// Shards is how many the cluster has.
+	Shards uint32
+	// Bags have this shard as their home.
+	Bags []Bag
+	// Lost are the shards that have lost writes.
+	Lost []uint32
+}
+
+// Spans is answered with a home's Epoch and Wide.Bags in one space. With Wait, the answer comes only once the epoch is not this one.
+type Spans struct {
+	Space uint64
+	Epoch uint64
+	Wait  bool
+}
+
+// WideBag is a bag's span, as its home's log has it.
+type WideBag struct {
+	Signature []byte
+	// Parts are in rising order of shard, and leave out the home.
+	Parts []Listed
+	// HasShrunk says that a part has closed at some time.
+	HasShrunk bool
+}
+
+// Listed is a shard of a span, with its last order.
+type Listed struct {
+	Shard uint32
+	Order Order
+	Epoch uint64
+}
+
+// PartReport tells a bag's home about Shard. It is not logged, and no answer to a client depends on it.
+type PartReport struct {
+	Bag   Bag    `msg:"b"`
+	Shard uint32 `msg:"h"`
+	// Tuples is how many the shard holds, and PerSecond how many it has lately stored and given out.
+	Tuples    uint64 `msg:"n,omitempty"`
+	PerSecond uint64 `msg:"r,omitempty"`
+	// Wants, unless 0, asks for that order: Open for results, and Drain for an undo on a closed part.
+	Wants Order `msg:"w,omitempty"`
+}
+
+// WideAnswer is the part of an Answer that only wide bags need.
+type WideAnswer struct {
+	// Bags answer a Spans, in rising order of signature.
+	Bags []WideBag `msg:"b,omitempty"`
+	// Pending answer a Deliver. They are the numbers of the sender's messages that have arrived, but whose updates are pending.
+	Pending []uint64 `msg:"p,omitempty"`
+}
+
+// An epoch's high bits count recoveries, so that no epoch is used twice.
+const epochBits = 40
+
+// FirstEpoch is where epochs, and the numbers of pending updates, start after that many recoveries.
+func FirstEpoch(recoveries uint64) uint64 { return recoveries << epochBits }
+
+func (c *Spans) space() uint64      { return c.Space }
+func (c *PartReport) space() uint64 { return c.Bag.Space }
+
+//revive:disable:exported
+
+func (*Widen) Kind() Kind      { return KindWiden }
+func (*Enlist) Kind() Kind     { return KindEnlist }
+func (*Obey) Kind() Kind       { return KindObey }
+func (*ClosePart) Kind() Kind  { return KindClosePart }
+func (*Unlist) Kind() Kind     { return KindUnlist }
+func (*Respan) Kind() Kind     { return KindRespan }
+func (*Spans) Kind() Kind      { return KindSpans }
+func (*PartReport) Kind() Kind { return KindPartReport }
