@@ -95,8 +95,8 @@ func (f *fanOut) widen() {
 	}
 }
 
-// advance is for when a shard has answered.
-func (f *fanOut) advance() {
+// Advance is for when a shard has answered.
+func (f *fanOut) Advance() {
 	more := 0
 	if fanned := &f.gateway.fanned; fanned.used < fanned.limit {
 		more = min(f.spare, fanGrowth)
@@ -115,4 +115,5 @@ func (f *fanOut) askNext() {
 	}
 }
 
-func (f *fanOut) stop() { f.left = 0 }
+// Stop asks no more shards.
+func (f *fanOut) Stop() { f.left = 0 }

@@ -81,7 +81,7 @@ func (s *moveSteps) awaitArrivals() {
 		if pending--; pending == 0 || a.Outcome.Status != command.Done {
 			r.conclude(0, &a.Outcome)
 		} else {
-			fan.advance()
+			fan.Advance()
 		}
 	}
 	fan = r.gateway.fanOut(r.span.Len(), func(i int) {

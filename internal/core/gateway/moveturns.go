@@ -132,7 +132,7 @@ func (s *moveSteps) awaitOwnTurns(round *turnRound) {
 	var fan *fanOut
 	pending, isDecided := len(shards), false
 	decide := func(next func()) {
-		if fan.stop(); !isDecided && s.isWaiting() {
+		if fan.Stop(); !isDecided && s.isWaiting() {
 			isDecided = true
 			next()
 		}
@@ -145,7 +145,7 @@ func (s *moveSteps) awaitOwnTurns(round *turnRound) {
 		case pending == 0:
 			decide(conclude)
 		default:
-			fan.advance()
+			fan.Advance()
 		}
 	}
 	fan = r.gateway.fanOut(len(shards), func(i int) {

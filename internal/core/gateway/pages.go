@@ -45,7 +45,7 @@ func (o *count) askShards() {
 				o.reply(&total)
 			default:
 				pending--
-				shards.advance()
+				shards.Advance()
 			}
 		})
 	}

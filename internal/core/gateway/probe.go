@@ -2,26 +2,13 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/core/gateway/span"
-	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/probe"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
-// One pass over the shards cannot prove "none": a match may appear on a shard already
-// asked and vanish from one not yet asked. So round one leaves a watch on each shard,
-// and any match answers it. Round two starts when all have said Dry, and has each
-// leader confirm, through a read barrier, that its watch still waits. Then no shard
-// held a match at the instant between the rounds. models/ checks this.
-//
-// A watch ends with its leader, and while leaders keep moving, some shard's would end in
-// every try. So then round one logs a mark with each watch, which any leader can confirm.
-//
-// Requests with one pattern share a probe that starts after they came.
-
-// unsettledTime is how long after a stream has started again that probes log marks.
-const unsettledTime = 3 * time.Second
+// Requests with one pattern share a probe that starts after they came. Package probe has the rounds.
 
 // workMemory is how long an unused queue remembers where it last found work.
 const workMemory = 10 * waitPollEvery
@@ -40,7 +27,7 @@ const (
 // probeQueue is the probes of one query. At most one starts in a tick while another runs.
 type probeQueue struct {
 	running int
-	next    *probe
+	next    *sharedProbe
 	// workAt is the index of the shard on which a probe for work last found some, if foundWork is set.
 	workAt    int
 	foundWork bool
@@ -73,7 +60,8 @@ func (s *probeScope) queryAt(index int) command.Query {
 	return key.query()
 }
 
-type probe struct {
+// sharedProbe is one probe and the requests that wait for it.
+type sharedProbe struct {
 	probeScope
 	gateway *Gateway
 	queue   *probeQueue
@@ -81,10 +69,7 @@ type probe struct {
 	members []probeMember
 	// left counts the members that still wait.
 	left    int
-	fan     *fanOut
-	calls   []*link.Call
-	tokens  []uint64
-	pending int
+	rounds  probe.Probe
 	started bool
 	// It starts only once it has a place.
 	place place
@@ -96,7 +81,7 @@ type probeMember struct {
 }
 
 // probeSeat is an operation's place in a probe. The zero value is in none.
-type probeSeat struct{ probe *probe }
+type probeSeat struct{ probe *sharedProbe }
 
 func (s *probeSeat) needs(shards func(uint32) bool) bool {
 	return s.probe != nil && slices.ContainsFunc(s.probe.shards, shards)
@@ -128,7 +113,7 @@ func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, do
 	}
 	p := queue.next
 	if p == nil {
-		p = &probe{probeScope: scope, gateway: g, queue: queue}
+		p = &sharedProbe{probeScope: scope, gateway: g, queue: queue}
 		queue.next, p.place = p, g.places.newPlace(p, scope.fannedBytes())
 		if queue.running > 0 {
 			g.after(0, p.start)
@@ -151,7 +136,7 @@ func (s *probeScope) fannedBytes() int {
 	return total
 }
 
-func (p *probe) start() {
+func (p *sharedProbe) start() {
 	g, pattern := p.gateway, p.key
 	pattern.mode = 0
 	switch pool := g.pools[pattern]; {
@@ -168,12 +153,12 @@ func (p *probe) start() {
 }
 
 // suspend has the members wait for the queue's next probe, which may be this one again.
-func (p *probe) suspend() {
-	p.withdraw()
+func (p *sharedProbe) suspend() {
+	p.rounds.Stop()
 	p.queue.running--
 	places, next := &p.gateway.places, p.queue.next
 	if next == nil {
-		next = &probe{probeScope: p.probeScope, gateway: p.gateway, queue: p.queue}
+		next = &sharedProbe{probeScope: p.probeScope, gateway: p.gateway, queue: p.queue}
 		p.queue.next, next.place = next, places.newPlace(next, p.place.bytes)
 	}
 	for _, member := range p.members {
@@ -187,55 +172,40 @@ func (p *probe) suspend() {
 	}
 }
 
-func (p *probe) tenancy() tenancy {
-	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.pending == 0}
+func (p *sharedProbe) tenancy() tenancy {
+	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds.IsDry()}
 	t.restless = p.gateway.places.queuedBytes > 0 && slices.ContainsFunc(p.shards, p.gateway.links.IsStuck)
 	return t
 }
 
-func (p *probe) resume() {
+func (p *sharedProbe) resume() {
 	p.started, p.queue.next = true, nil
 	p.queue.running++
 	p.queue.started++
 	if p.left == 0 {
 		p.finish(nil)
 	} else {
-		p.roundOne()
+		p.startRounds()
 	}
 }
 
-func (p *probe) roundOne() {
-	unsettled := p.tokens != nil || p.gateway.links.RestartedWithin(unsettledTime)
-	p.withdraw()
-	p.tokens, p.pending = make([]uint64, len(p.shards)), len(p.shards)
-	marked := p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled
-	p.fan = p.fanOut(func(i int) {
-		watch := &command.Watch{Query: p.queryAt(i), InProgress: p.key.mode == probeWork, Marked: marked}
-		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], watch, func(a *command.Answer) {
-			if a.Outcome.Status != command.Dry {
-				p.queue.workAt, p.queue.foundWork = i, p.key.mode == probeWork && a.Outcome.Status == command.Done
-				p.finish(&a.Outcome)
-				return
-			}
-			// A watch says Dry again to each new leader. Round two carries the tokens that
-			// it started with, so a later one cannot confirm it.
-			first := p.tokens[i] == 0
-			p.tokens[i] = a.Token
-			if first {
-				p.fan.advance()
-				p.pending--
-				if p.pending == 0 && p.key.mode != probeUntilMatch {
-					p.roundTwo()
-				}
-			}
-		}))
-	})
+func (p *sharedProbe) startRounds() {
+	p.rounds = probe.Probe{
+		Links: p.gateway.links, Shards: p.shards, UntilMatch: p.key.mode == probeUntilMatch, Pace: p.pace, Done: p.answered,
+		Watch: func(i int) *command.Watch {
+			return &command.Watch{Query: p.queryAt(i), InProgress: p.key.mode == probeWork}
+		},
+	}
+	p.rounds.Start()
 }
 
-// fanOut begins with the shard that last had work, since a wait asks again and again while there is some.
+// pace begins with the shard that last had work, since a wait asks again and again while there is some.
 // A wait that knows of none may be over, and that has to be found out within the time-out of one request.
-func (p *probe) fanOut(ask func(index int)) *fanOut {
+func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
 	switch g, patternBytes := p.gateway, len(p.key.pattern); {
+	case round == probe.Confirming:
+		p.queue.foundWork = false
+		return g.fanOutWide(0, len(p.shards), ask)
 	case p.queue.foundWork:
 		return g.fanOutFrom(p.queue.workAt, patternBytes, len(p.shards), ask)
 	case p.key.mode == probeWork:
@@ -245,40 +215,13 @@ func (p *probe) fanOut(ask func(index int)) *fanOut {
 	}
 }
 
-func (p *probe) roundTwo() {
-	p.queue.foundWork = false
-	none := &command.Outcome{Status: command.None}
-	if len(p.shards) == 1 {
-		p.finish(none)
-		return
-	}
-	pending, tokens := len(p.shards), slices.Clone(p.tokens)
-	p.fan = p.gateway.fanOutWide(0, len(p.shards), func(i int) {
-		recheck := &command.Recheck{Space: p.key.space, Token: tokens[i]}
-		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], recheck, func(a *command.Answer) {
-			p.fan.advance()
-			pending--
-			if a.Outcome.Status != command.None {
-				p.roundOne()
-			} else if pending == 0 {
-				p.finish(none)
-			}
-		}))
-	})
+func (p *sharedProbe) answered(index int, a *command.Answer) {
+	p.queue.workAt, p.queue.foundWork = index, p.key.mode == probeWork && a.Outcome.Status == command.Done
+	p.finish(&a.Outcome)
 }
 
-func (p *probe) withdraw() {
-	if p.fan != nil {
-		p.fan.stop()
-	}
-	for _, call := range p.calls {
-		p.gateway.links.Withdraw(call, nil)
-	}
-	p.calls = nil
-}
-
-func (p *probe) finish(outcome *command.Outcome) {
-	p.withdraw()
+func (p *sharedProbe) finish(outcome *command.Outcome) {
+	p.rounds.Stop()
 	p.gateway.places.leave(&p.place)
 	p.queue.running--
 	if p.queue.next != nil {
@@ -295,7 +238,7 @@ func (p *probe) finish(outcome *command.Outcome) {
 }
 
 // dropQueue forgets a queue that has become idle, unless it is used again in time.
-func (p *probe) dropQueue() {
+func (p *sharedProbe) dropQueue() {
 	g, key, queue, started := p.gateway, p.key, p.queue, p.queue.started
 	if !queue.foundWork {
 		delete(g.probes, key)

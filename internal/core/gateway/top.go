@@ -77,6 +77,6 @@ func (o *top) merged() (sorted int) {
 		o.conclude(0, &outcome)
 		return int(outcome.Count)
 	}
-	o.asking.advance()
+	o.asking.Advance()
 	return 0
 }
