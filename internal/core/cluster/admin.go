@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster/backup"
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -191,6 +192,10 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 		reply(nil, errcode.New(errcode.Invalid, admin.UseRecover))
 	case admin.IsRecoveryCommand(command) && c.supports() >= wire.Version4:
 		c.recoverer.command(command, body, reply)
+	case command == admin.SetBag && !threshold.WideBags:
+		reply(nil, errcode.New(errcode.Invalid, "this build cannot set a bag's width"))
+	case command == admin.SetBag && c.version() < wire.Version4:
+		reply(nil, errWidthsTooNew)
 	default:
 		change, err := parseChange(command, body)
 		if err != nil {
@@ -241,7 +246,7 @@ func (c *Cluster) vouch(body []byte) error {
 var changeKinds = map[string]catalog.Kind{
 	admin.CreateSpace: catalog.CreateSpace, admin.DropSpace: catalog.DropSpace, admin.EmptySpace: catalog.EmptySpace,
 	admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove,
-	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting,
+	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting, admin.SetBag: catalog.ChooseWidth,
 }
 
 func parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) {
@@ -263,6 +268,10 @@ func parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) 
 	case catalog.CreateSpace:
 		change.Space = &catalog.Space{Name: fields.Name, Keys: fields.Keys}
 		return change, change.Space.Check()
+	case catalog.ChooseWidth:
+		bag, err := parseChoice(body)
+		change.Bag = bag
+		return change, err
 	case catalog.DropSpace, catalog.EmptySpace:
 		change.Space = &catalog.Space{ID: fields.ID}
 	case catalog.PutSetting, catalog.DeleteSetting:

@@ -273,7 +273,7 @@ func (s *seeker) found() {
 	slices.SortFunc(members, func(a, b catalog.Member) int { return cmp.Or(cmp.Compare(a.Addr, b.Addr), cmp.Compare(a.ID, b.ID)) })
 	voters := placement.Initial(members, s.c.config.Shards+1, s.c.config.Replicas)
 	state := catalog.New(max(s.c.env.Random(), 1), members, voters)
-	state.ClusterVersion = s.foundingVersion()
+	state.Begin(s.foundingVersion())
 	s.enter(state, state.Cluster, true)
 }
 

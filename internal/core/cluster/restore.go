@@ -145,6 +145,9 @@ func restoredCatalog(cluster uint64, seed Seed, members consensus.Membership) *c
 	for _, setting := range seed.Catalog.Settings {
 		state.Settings = append(state.Settings, catalog.Setting(setting))
 	}
+	for _, bag := range seed.Catalog.Bags {
+		state.Bags = append(state.Bags, catalog.Bag(bag))
+	}
 	return state
 }
 

@@ -6,7 +6,10 @@
 // So a limit that decides what a logged command does must be a constant.
 package threshold
 
-import "os"
+import (
+	"os"
+	"testing"
+)
 
 // Variable is the environment variable that makes the thresholds small, if it is not empty.
 const Variable = "SHARDLINE_TEST_SMALL_THRESHOLDS"
@@ -16,6 +19,10 @@ const Variable = "SHARDLINE_TEST_SMALL_THRESHOLDS"
 // done at once, by a cost that was not measured. Turn them on only in tests. See
 // journal/checking-the-fast-paths.md.
 var Small = os.Getenv(Variable) != ""
+
+// WideBags lets bags widen. It is on only in tests, because a wide bag gives wrong answers until
+// every call knows of it. See journal/wide-bags.md.
+var WideBags = testing.Testing() || os.Getenv("SHARDLINE_TEST_WIDE_BAGS") != ""
 
 // Of returns the value of a threshold in this process.
 func Of[T any](usual, small T) T {

@@ -36,6 +36,7 @@ type View struct {
 	state  *catalog.State
 	byName map[string]admin.Space
 	byID   map[uint64]admin.Space
+	bags   map[uint64]spaceBags
 	// gateways is worked out when the first client comes.
 	gateways func() *gateways
 }
@@ -47,6 +48,7 @@ func NewView(state *catalog.State) *View {
 		ClusterVersion: max(state.ClusterVersion, wire.OldestVersion),
 		byName:         make(map[string]admin.Space, len(state.Spaces)),
 		byID:           make(map[uint64]admin.Space, len(state.Spaces)),
+		bags:           indexBags(state.Bags),
 		gateways:       sync.OnceValue(func() *gateways { return chooseGateways(state.Members) }),
 	}
 	for _, space := range state.Spaces {

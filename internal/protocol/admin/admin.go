@@ -48,6 +48,8 @@ type Space struct {
 	ID   uint64         `json:"id"`
 	Name string         `json:"name"`
 	Keys map[string]int `json:"keys,omitempty"`
+	// Width is that of the bags whose owner has chosen none. Empty stands for Ordered.
+	Width string `json:"width,omitempty"`
 }
 
 // NodeRef names a node by its NodeStatus.ID, or else by an address that no other member has.

@@ -30,7 +30,8 @@ type BackupCatalog struct {
 	LastSpace uint64    `json:"last_space"`
 	Settings  []Setting `json:"settings"`
 	// ClusterVersion is at least that of every shard's snapshot. Absent, it is 1.
-	ClusterVersion uint32 `json:"cluster_version,omitempty"`
+	ClusterVersion uint32      `json:"cluster_version,omitempty"`
+	Bags           []BagRecord `json:"bags,omitempty"`
 }
 
 // BackupPin says where a backup's shards wait to be read. Holders has a node ID for each shard.

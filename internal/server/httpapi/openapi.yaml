@@ -759,6 +759,7 @@ components:
         id: {type: integer}
         name: {type: string}
         keys: {$ref: "#/components/schemas/Keys"}
+        width: {type: string, enum: [auto], description: "Present if the space's bags widen by themselves."}
     Spaces:
       type: object
       additionalProperties: false

@@ -16,7 +16,7 @@ import (
 // cutting is one try at catching the cluster at one instant.
 //
 // The catalog is read before the shards freeze and again after they all have. If its
-// spaces and settings are the same both times, it had them at that instant too.
+// spaces, bags and settings are the same both times, it had them at that instant too.
 type cutting struct {
 	s    *Service
 	id   uint64
@@ -84,7 +84,7 @@ func (k *cutting) capture() {
 		if reflect.DeepEqual(catalog, k.backup.Catalog) {
 			arrive()
 		} else {
-			k.finish(nil, errcode.New(errcode.Overloaded, "a space or token changed at that moment"))
+			k.finish(nil, errcode.New(errcode.Overloaded, "a space, a bag's width or a token changed at that moment"))
 		}
 	})
 }
@@ -127,7 +127,7 @@ func (k *cutting) readCatalog(next func(admin.BackupCatalog)) {
 		}
 		next(admin.BackupCatalog{
 			Cluster: catalog.ClusterName(state.Cluster), ClusterVersion: view.ClusterVersion, Replicas: state.Replicas,
-			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.Settings(),
+			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.Settings(), Bags: view.Bags(),
 		})
 	})
 }

@@ -64,6 +64,10 @@ func (s *State) apply(c *Change) (result Result) {
 		result.Space, result.Err = s.createSpace(*c.Space, s.nextSpaceID(c))
 	case DropSpace, EmptySpace:
 		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace, s.nextSpaceID(c))
+	case ChooseWidth:
+		result.Err = s.chooseWidth(*c.Bag)
+	case ListBag:
+		result.Err = s.list(*c.Bag)
 	case Raise:
 		s.ClusterVersion = max(s.ClusterVersion, c.ClusterVersion)
 	case PutSetting:

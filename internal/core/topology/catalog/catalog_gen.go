@@ -7,11 +7,111 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Width == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Token == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Space"
+		o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x63, 0x65)
+		o = msgp.AppendUint64(o, z.Space)
+		// string "Signature"
+		o = append(o, 0xa9, 0x53, 0x69, 0x67, 0x6e, 0x61, 0x74, 0x75, 0x72, 0x65)
+		o = msgp.AppendBytes(o, z.Signature)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Width"
+			o = append(o, 0xa5, 0x57, 0x69, 0x64, 0x74, 0x68)
+			o = msgp.AppendString(o, z.Width)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Token"
+			o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+			o = msgp.AppendUint64(o, z.Token)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Space":
+			z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Space")
+				return
+			}
+		case "Signature":
+			z.Signature, bts, err = msgp.ReadBytesBytes(bts, z.Signature)
+			if err != nil {
+				err = msgp.WrapError(err, "Signature")
+				return
+			}
+		case "Width":
+			z.Width, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Width")
+				return
+			}
+		case "Token":
+			z.Token, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Bag) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Signature) + 6 + msgp.StringPrefixSize + len(z.Width) + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -53,9 +153,13 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.ClusterVersion == 0 {
+	if z.Bag == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -167,6 +271,19 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "bag"
+			o = append(o, 0xa3, 0x62, 0x61, 0x67)
+			if z.Bag == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Bag.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Bag")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
@@ -434,6 +551,23 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "bag":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Bag = nil
+			} else {
+				if z.Bag == nil {
+					z.Bag = new(Bag)
+				}
+				bts, err = z.Bag.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bag")
+					return
+				}
+			}
 		case "version":
 			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -481,6 +615,12 @@ func (z *Change) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0003 := range z.Given {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Given[za0003].Key) + 6 + msgp.StringPrefixSize + len(z.Given[za0003].Value)
+	}
+	s += 4
+	if z.Bag == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Bag.Msgsize()
 	}
 	s += 8 + msgp.Uint32Size
 	return
@@ -1096,19 +1236,37 @@ func (z Setting) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ID)
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Keys"
-	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Keys)))
-	for za0001, za0002 := range z.Keys {
-		o = msgp.AppendString(o, za0001)
-		o = msgp.AppendInt(o, za0002)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Width == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.ID)
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Keys"
+		o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.Keys)))
+		for za0001, za0002 := range z.Keys {
+			o = msgp.AppendString(o, za0001)
+			o = msgp.AppendInt(o, za0002)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Width"
+			o = append(o, 0xa5, 0x57, 0x69, 0x64, 0x74, 0x68)
+			o = msgp.AppendString(o, z.Width)
+		}
 	}
 	return
 }
@@ -1171,6 +1329,12 @@ func (z *Space) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Keys[za0001] = za0002
 			}
+		case "Width":
+			z.Width, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Width")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1192,6 +1356,7 @@ func (z *Space) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.IntSize
 		}
 	}
+	s += 6 + msgp.StringPrefixSize + len(z.Width)
 	return
 }
 
@@ -1199,8 +1364,8 @@ func (z *Space) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -1229,6 +1394,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SpaceLead == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Bags == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1351,6 +1520,18 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SpaceLead"
 			o = append(o, 0xa9, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x65, 0x61, 0x64)
 			o = msgp.AppendUint64(o, z.SpaceLead)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Bags"
+			o = append(o, 0xa4, 0x42, 0x61, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
+			for za0011 := range z.Bags {
+				o, err = z.Bags[za0011].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Bags", za0011)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -1635,6 +1816,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SpaceLead")
 				return
 			}
+		case "Bags":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bags")
+				return
+			}
+			if cap(z.Bags) >= int(zb0013) {
+				z.Bags = (z.Bags)[:zb0013]
+			} else {
+				z.Bags = make([]Bag, zb0013)
+			}
+			for za0011 := range z.Bags {
+				bts, err = z.Bags[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bags", za0011)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1669,6 +1869,9 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Settings {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Settings[za0005].Key) + 6 + msgp.StringPrefixSize + len(z.Settings[za0005].Value)
 	}
-	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Bases) * (msgp.Uint64Size)) + 10 + msgp.Uint64Size
+	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Bases) * (msgp.Uint64Size)) + 10 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	for za0011 := range z.Bags {
+		s += z.Bags[za0011].Msgsize()
+	}
 	return
 }

@@ -29,6 +29,9 @@ const (
 	Raise
 	// Vacate records that Member.ID, which is leaving, has no replica of any shard. It needs version 3.
 	Vacate
+	// ChooseWidth gives Bag its Width, and ListBag its Token if it has none. They need version 4.
+	ChooseWidth
+	ListBag
 )
 
 // Change is one command to the catalog.
@@ -47,6 +50,7 @@ type Change struct {
 	Setting *Setting `msg:"setting,omitempty"`
 	// Given must all hold for a PutSetting, with no Value for an absent setting. It needs version 3.
 	Given []Setting `msg:"given,omitempty"`
+	Bag   *Bag      `msg:"bag,omitempty"`
 
 	ClusterVersion uint32 `msg:"version,omitempty"`
 }

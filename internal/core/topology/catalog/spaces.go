@@ -60,6 +60,7 @@ func (s *State) createSpace(space Space, newID uint64) (Space, *errcode.Error) {
 	if len(s.Spaces) >= limits.Spaces {
 		return Space{}, errcode.New(errcode.TooLarge, "a cluster has at most %d spaces; drop one first", limits.Spaces)
 	}
+	space.adoptDefaults(s.ClusterVersion)
 	if err := s.roomFor(space.Msgsize()); err != nil {
 		return Space{}, err
 	}
@@ -89,8 +90,10 @@ func (s *State) dropSpace(id uint64, keepName bool, newID uint64) (Space, *errco
 	old := s.Spaces[i]
 	s.Spaces = slices.Concat(s.Spaces[:i], s.Spaces[i+1:])
 	if keepName || old.Name == admin.DefaultSpace {
+		s.passOnBags(id, newID)
 		return s.addSpace(old, newID), nil
 	}
+	s.passOnBags(id, 0)
 	return Space{}, nil
 }
 
@@ -127,7 +130,7 @@ func (s *State) deleteSetting(key string) {
 
 // roomFor keeps the catalog small enough to travel in one message.
 func (s *State) roomFor(growth int) *errcode.Error {
-	named := State{Spaces: s.Spaces, Settings: s.Settings}
+	named := State{Spaces: s.Spaces, Settings: s.Settings, Bags: s.Bags}
 	if named.Msgsize()+growth > limits.CatalogBytes {
 		return errcode.New(errcode.TooLarge, "the cluster's spaces and settings have reached their limit of %d bytes", limits.CatalogBytes)
 	}

@@ -95,6 +95,8 @@ type Space struct {
 	ID   uint64
 	Name string
 	Keys map[string]int
+	// Width is empty in the spaces of cluster versions before 4.
+	Width string `msg:",omitempty"`
 }
 
 // Setting is admin.Setting as it is stored.
@@ -132,6 +134,8 @@ type State struct {
 	Bases []uint64 `msg:",omitempty"`
 	// SpaceLead is how far the space IDs of the backup that this cluster was restored from were ahead of the clock.
 	SpaceLead uint64 `msg:",omitempty"`
+	// Bags has the listed ones in the order of their listings. It needs version 4.
+	Bags []Bag `msg:",omitempty"`
 }
 
 // New returns the first version of a catalog. voters has one row for each shard

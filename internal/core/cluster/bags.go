@@ -1,0 +1,43 @@
+package cluster
+
+import (
+	"encoding/json"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+var errWidthsTooNew = errcode.New(errcode.Version, "a bag's width can be set once every node runs release 0.4 or later")
+
+// ListBag has the catalog list a bag that its home has made wide. It calls done within a few seconds.
+// If there is no error, View has the listing by then. The catalog refuses a bag whose width is admin.Ordered.
+func (c *Cluster) ListBag(space uint64, signature tuple.Signature, done func(error)) {
+	listing := &catalog.Bag{Space: space, Signature: signature, Token: max(c.env.Random(), 1)}
+	switch err := listing.Check(); {
+	case err != nil:
+		done(err)
+	case c.version() < wire.Version4:
+		done(errWidthsTooNew)
+	case len(c.asks.open) >= maxAsks:
+		done(errBusy)
+	default:
+		c.startAsk(&catalog.Change{Kind: catalog.ListBag, Bag: listing}, func(_ catalog.Space, err error) { done(err) })
+	}
+}
+
+// parseChoice reads the body of admin.SetBag.
+func parseChoice(body []byte) (*catalog.Bag, *errcode.Error) {
+	var choice admin.BagChoice
+	if err := json.Unmarshal(body, &choice); err != nil {
+		return nil, errcode.New(errcode.Invalid, "the body of %s is malformed: %v", admin.SetBag, err)
+	}
+	signature, err := tuple.BagOf(choice.Pattern)
+	if err != nil {
+		return nil, errcode.From(err)
+	}
+	bag := &catalog.Bag{Space: choice.Space, Signature: signature, Width: choice.Width}
+	return bag, bag.Check()
+}

@@ -1,0 +1,67 @@
+package topology
+
+import (
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// spaceBags indexes the catalog's records of one space's bags.
+type spaceBags struct {
+	choices map[string]string
+	// listings are in the order in which they were made. bySignature and byToken give places in it, from 1.
+	listings    []tuple.Signature
+	bySignature map[string]int
+	byToken     map[uint64]int
+	latestToken uint64
+}
+
+func indexBags(records []catalog.Bag) map[uint64]spaceBags {
+	index := map[uint64]spaceBags{}
+	for _, bag := range records {
+		bags, known := index[bag.Space]
+		if !known {
+			bags = spaceBags{choices: map[string]string{}, bySignature: map[string]int{}, byToken: map[uint64]int{}}
+		}
+		bags.choices[string(bag.Signature)] = bag.Width
+		if bag.Token != 0 {
+			bags.listings, bags.latestToken = append(bags.listings, bag.Signature), bag.Token
+			bags.bySignature[string(bag.Signature)], bags.byToken[bag.Token] = len(bags.listings), len(bags.listings)
+		}
+		index[bag.Space] = bags
+	}
+	return index
+}
+
+// Width returns admin.Auto, admin.Ordered or admin.Wide: the owner's choice for a bag, or else its space's default.
+func (v *View) Width(space uint64, signature tuple.Signature) string {
+	record := catalog.Space(v.byID[space])
+	return record.WidthOf(v.bags[space].choices[string(signature)])
+}
+
+// IsListed reports whether the catalog lists a bag as wide. A bag may be wide before it is listed.
+func (v *View) IsListed(space uint64, signature tuple.Signature) bool {
+	return v.bags[space].bySignature[string(signature)] > 0
+}
+
+// Listings returns the bags of a space that are listed as wide, oldest first.
+func (v *View) Listings(space uint64) []tuple.Signature { return v.bags[space].listings }
+
+// LatestToken returns the token of a space's last listing, or zero if it has none.
+func (v *View) LatestToken(space uint64) uint64 { return v.bags[space].latestToken }
+
+// ProvesWide reports whether token is that of a bag's listing or of a later one in its space.
+// Whoever had the token then had it after the bag became wide.
+func (v *View) ProvesWide(space uint64, signature tuple.Signature, token uint64) bool {
+	bags := v.bags[space]
+	place := bags.bySignature[string(signature)]
+	return place > 0 && bags.byToken[token] >= place
+}
+
+// Bags returns every bag that is listed or whose owner has chosen a width.
+func (v *View) Bags() (bags []admin.BagRecord) {
+	for _, bag := range v.state.Bags {
+		bags = append(bags, admin.BagRecord(bag))
+	}
+	return bags
+}

@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Bag is admin.BagRecord as it is stored.
+type Bag struct {
+	Space     uint64
+	Signature []byte
+	Width     string `msg:",omitempty"`
+	Token     uint64 `msg:",omitempty"`
+}
+
+// Check refuses a record that could never be stored.
+func (bag *Bag) Check() *errcode.Error {
+	switch {
+	case len(bag.Signature) > limits.WideSignatureBytes:
+		return errcode.New(errcode.TooLarge, "a bag whose first field is so long always stays on one shard")
+	case bag.Token == 0 && !slices.Contains([]string{admin.Auto, admin.Ordered, admin.Wide}, bag.Width):
+		return errcode.New(errcode.Invalid, "a bag's width is %q, %q or %q, and not %.32q", admin.Auto, admin.Ordered, admin.Wide, bag.Width)
+	}
+	return nil
+}
+
+// WidthOf returns the width of a bag in this space. choice is its owner's, or empty.
+func (space *Space) WidthOf(choice string) string { return cmp.Or(choice, space.Width, admin.Ordered) }
+
+// adoptDefaults gives a new space the behaviour of its cluster's version. The space keeps that for life.
+func (space *Space) adoptDefaults(clusterVersion uint32) {
+	if clusterVersion >= wire.Version4 {
+		space.Width = admin.Auto
+	}
+}
+
+// Begin sets the version of a cluster that is being founded.
+func (s *State) Begin(clusterVersion uint32) {
+	s.ClusterVersion = clusterVersion
+	s.Spaces[0].adoptDefaults(clusterVersion)
+}
+
+// chooseWidth records the owner's choice. A listed bag keeps its place among the listings.
+func (s *State) chooseWidth(choice Bag) *errcode.Error {
+	i, err := s.recordOf(choice)
+	if err == nil {
+		s.Bags[i].Width = choice.Width
+	}
+	return err
+}
+
+// list notes that a bag's home has made it wide. That is for good, so a repeat changes nothing.
+func (s *State) list(listing Bag) *errcode.Error {
+	var known Bag
+	if i := s.bagIndex(listing); i >= 0 {
+		known = s.Bags[i]
+	}
+	if known.Token != 0 {
+		return nil
+	}
+	if space := s.Space(listing.Space); space != nil && space.WidthOf(known.Width) == admin.Ordered {
+		return errcode.New(errcode.Invalid, "the bag is to keep its order")
+	}
+	i, err := s.recordOf(listing)
+	if err == nil {
+		listing.Width = known.Width
+		s.Bags = append(slices.Delete(s.Bags, i, i+1), listing)
+	}
+	return err
+}
+
+// recordOf finds or adds a bag's record, in a list that it has made safe to change.
+func (s *State) recordOf(bag Bag) (int, *errcode.Error) {
+	if s.Space(bag.Space) == nil {
+		return 0, errcode.New(errcode.NoSpace, "the space does not exist, or was dropped or emptied")
+	}
+	if i := s.bagIndex(bag); i >= 0 {
+		s.Bags = slices.Clone(s.Bags)
+		return i, nil
+	}
+	count := 0
+	for _, other := range s.Bags {
+		if other.Space == bag.Space {
+			count++
+		}
+	}
+	if count >= limits.SpaceBags {
+		return 0, errcode.New(errcode.TooLarge, "at most %d bags of a space can be wide or have a width of their own", limits.SpaceBags)
+	}
+	if err := s.roomFor(bag.Msgsize()); err != nil {
+		return 0, err
+	}
+	s.Bags = slices.Concat(s.Bags, []Bag{{Space: bag.Space, Signature: bag.Signature}})
+	return len(s.Bags) - 1, nil
+}
+
+func (s *State) bagIndex(bag Bag) int {
+	return slices.IndexFunc(s.Bags, func(other Bag) bool {
+		return other.Space == bag.Space && bytes.Equal(other.Signature, bag.Signature)
+	})
+}
+
+// passOnBags forgets a space's listings. Its owner's choices go to its heir, unless that is zero.
+func (s *State) passOnBags(space, heir uint64) {
+	var kept []Bag
+	for _, bag := range s.Bags {
+		switch {
+		case bag.Space != space:
+			kept = append(kept, bag)
+		case heir != 0 && bag.Width != "":
+			kept = append(kept, Bag{Space: heir, Signature: bag.Signature, Width: bag.Width})
+		}
+	}
+	s.Bags = kept
+}

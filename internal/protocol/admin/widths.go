@@ -1,0 +1,42 @@
+package admin
+
+// The commands for single bags. They need cluster version 4.
+const (
+	SetBag  = "bag.set"  // BagChoice → BagSpan
+	ShowBag = "bag.show" // BagChoice (Space, Pattern) → BagSpan
+)
+
+// The widths that a bag's owner can choose.
+const (
+	// Auto lets the bag widen when it is large or busy.
+	Auto = "auto"
+	// Ordered keeps the bag on one shard, where it has one order.
+	Ordered = "ordered"
+	// Wide spreads the bag over many shards at once.
+	Wide = "wide"
+)
+
+// BagChoice names a bag by an encoded pattern that matches only its signature.
+type BagChoice struct {
+	Space   uint64 `json:"space"`
+	Pattern []byte `json:"pattern"`
+	Width   string `json:"width,omitempty"`
+}
+
+// BagSpan is where a bag's tuples may be.
+type BagSpan struct {
+	// Width is the owner's choice, or else the space's default.
+	Width string `json:"width"`
+	// Shards has the bag's home first.
+	Shards []uint32 `json:"shards"`
+}
+
+// BagRecord is what the catalog knows of one bag.
+type BagRecord struct {
+	Space     uint64 `json:"space"`
+	Signature []byte `json:"signature"`
+	// Width is the owner's choice, if there is one.
+	Width string `json:"width,omitempty"`
+	// Token is zero until the bag is listed as wide.
+	Token uint64 `json:"token,omitempty"`
+}
