@@ -467,6 +467,34 @@ REFUSED = {
         )
         for module in ("random", "numpy.random")
     },
+    **{
+        f"a draw before the job's seed of {module}, by {seed}": (
+            f"has seeded {module}",
+            f"import {module} as m; from {module} import seed; seed(1)\n"
+            f"compute = lambda n: (m.random(), {seed}(n))",
+        )
+        for module in ("random", "numpy.random")
+        for seed in ("m.seed", "seed")
+    },
+    **{
+        f"a caught error of {use}": (
+            "'held' is a",
+            f"""
+            import hashlib, io, mmap, sqlite3
+            held = {make}
+            def compute(n):
+                try:
+                    return bool({use} or True)
+                except Exception:
+                    return False
+            """,
+        )
+        for make, use in [
+            ("sqlite3.connect(':memory:')", "sqlite3.connect(':memory:').backup(held)"),
+            ("open('log', 'w')", "io.TextIOWrapper.flush(held)"),
+            ("mmap.mmap(-1, 8)", "hashlib.md5(held)"),
+        ]
+    },
 }
 
 

@@ -6,6 +6,7 @@ a seed, that changes its results. So a job that then draws without a seed of its
 
 from __future__ import annotations
 
+import functools
 import os
 import sys
 from collections.abc import Callable
@@ -45,20 +46,47 @@ _GENERATORS: dict[str, tuple[Callable[[Any], bool], Callable[[Any], object], str
     "numpy.random": (_numpy_is_seeded, _numpy_state, "seed"),
     "torch": (_torch_is_seeded, lambda m: m.get_rng_state().tolist(), "manual_seed"),
 }
+# The functions that replace a generator's state, and so would hide an earlier draw.
+_RESETS = {
+    "random": "seed setstate Random.seed Random.setstate",
+    "numpy.random": "seed set_state mtrand.seed",
+    "torch": "seed manual_seed set_rng_state random.seed random.manual_seed random.set_rng_state",
+}
 
 
-def seeded_by_program() -> list[str]:
+def seeded_by_program() -> set[str]:
     """Return the modules whose global generator this program has seeded."""
     loaded = _GENERATORS.keys() & sys.modules.keys()
-    return [name for name in loaded if _GENERATORS[name][0](sys.modules[name])]
+    return {name for name in loaded if _GENERATORS[name][0](sys.modules[name])}
 
 
 class LostSeeds(dict[str, object]):
     """The first state, in this child, of each generator that the program had seeded."""
 
-    def __init__(self, seeded: list[str]) -> None:
+    def __init__(self, seeded: set[str]) -> None:
+        """Call this before the task is loaded, which may refer to a function that seeds."""
+        self._seeded = seeded
         for name in seeded:
+            after_import(name, self._check_before_resets)
+
+    def begin(self) -> None:
+        """Count the draws from now on."""
+        for name in self._seeded:
             after_import(name, self._watch)
+
+    def _check_before_resets(self, module: Any) -> None:
+        for path in _RESETS[module.__name__].split():
+            *owners, name = path.split(".")
+            owner = functools.reduce(getattr, owners, module)
+            setattr(owner, name, self._checked(getattr(owner, name)))
+
+    def _checked(self, reset: Callable[..., object]) -> Callable[..., object]:
+        @functools.wraps(reset)
+        def checked(*args: object, **options: object) -> object:
+            self.check_draws()
+            return reset(*args, **options)
+
+        return checked
 
     def _watch(self, module: Any) -> None:
         self[module.__name__] = _GENERATORS[module.__name__][1](module)
@@ -69,13 +97,13 @@ class LostSeeds(dict[str, object]):
             is_seeded, state, seed = _GENERATORS[name]
             if state(sys.modules[name]) == first:
                 continue
+            self.pop(name, None)
             if not is_seeded(sys.modules[name]):
                 unsent.refuse(
                     f"the program has seeded {name} and a job or setup= draws from it, but "
                     f"children cannot share one sequence of numbers; call {name}.{seed} there "
                     f"first, with a number of the job's own, or {name}.seed() for unseeded numbers"
                 )
-            del self[name]
 
 
 def seed_anew() -> None:

@@ -46,20 +46,23 @@ def pack(function: Function, setup: Setup, replaced: Iterable[str]) -> Iterator[
     _check(function, setup)
     is_copied = callable(function) or callable(setup)
     variables = {name: os.environ.get(name) for name in replaced}
-    seeded = randomness.seeded_by_program() if callable(function) else []
+    seeded = randomness.seeded_by_program() if callable(function) else set()
     multiprocessing = sys.modules.get("multiprocessing")
     authkey = multiprocessing and bytes(multiprocessing.current_process().authkey)
     with _nameless_file() as file:
         pickle.dump((sys.argv, variables, authkey, is_copied), file)
         if is_copied:
-            from .by_value.pickler import dump
+            from .by_value.pickler import dump, survey
 
+            changes = survey(function)
             # This finds a seed from before this package was imported.
-            if dump(function, setup, file).calls(random.seed) and callable(function):
-                seeded.append("random")
+            if callable(function) and changes.calls(random.seed):
+                seeded.add("random")
+            pickle.dump(seeded, file)
+            dump(function, setup, changes, file)
         else:
+            pickle.dump(seeded, file)
             pickle.dump((function, setup), file)
-        pickle.dump(seeded, file)
         file.flush()
         yield file
 
@@ -75,6 +78,7 @@ def unpack(descriptor: int) -> Task:
             else:
                 os.environ[name] = value
         randomness.seed_anew()
+        seeds = randomness.LostSeeds(pickle.load(file))
         if authkey:  # It lets a job use the program's `multiprocessing.Manager`.
             after_import(
                 "multiprocessing", lambda m: setattr(m.current_process(), "authkey", authkey)
@@ -91,9 +95,9 @@ def unpack(descriptor: int) -> Task:
                 ) from None
         else:
             function, setup = pickle.load(file)
-        seeded = pickle.load(file)
     function, setup = _resolve(function), (lambda: None) if setup is None else _resolve(setup)
-    return Task(function, setup, randomness.LostSeeds(seeded))
+    seeds.begin()
+    return Task(function, setup, seeds)
 
 
 def _check(function: Function, setup: Setup) -> None:

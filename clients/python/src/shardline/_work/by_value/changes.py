@@ -73,6 +73,7 @@ class _Change(NamedTuple):
 
 class Changes:
     def __init__(self, modules: Modules) -> None:
+        self.modules = modules
         callers: dict[str, dict[str, int]] = {}
         for frame, line in traceback.walk_stack(None):
             lines = callers.setdefault(frame.f_globals.get("__name__", ""), {})

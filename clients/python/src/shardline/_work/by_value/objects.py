@@ -46,11 +46,22 @@ _WEAK_MAPS = weakref.WeakKeyDictionary, weakref.WeakValueDictionary
 class Unsendable(Exception):
     """Its text goes on from the name of the object."""
 
+    is_native = False
+    """Native code may ask for this very type, or for the object's memory."""
 
-def cannot_copy(value: object) -> Unsendable:
+
+def cannot_copy(value: object, *, is_native: bool = False) -> Unsendable:
     kind = type(value)
     name = f"{kind.__module__}.{kind.__qualname__}".removeprefix("builtins.")
-    return Unsendable(f"is a {name}, which cannot be copied to another process; {REMEDY}")
+    trouble = Unsendable(f"is a {name}, which cannot be copied to another process; {REMEDY}")
+    trouble.is_native = is_native
+    return trouble
+
+
+def is_buffer(value: Any) -> bool:
+    with suppress(TypeError, ValueError), memoryview(value):
+        return True
+    return False
 
 
 class Objects:
@@ -103,7 +114,7 @@ class Objects:
         if issubclass(kind, threading.local) and kind.__init__ is threading.local.__init__:
             return kind, (), dict(vars(value)), None, None, rebuild.set_attributes
         if issubclass(kind, self._uncopyable) or _is_open_file(kind) or _is_shared_memory(value):
-            raise cannot_copy(value)
+            raise cannot_copy(value, is_native=is_buffer(value) or kind.__module__ == "_io")
         return None
 
     def _reduce_view(self, array: Any) -> Reduced | None:
@@ -179,7 +190,11 @@ def _reduce_array(array: Any) -> Reduced | None:
         offset = root.offset + array.ctypes.data - root.ctypes.data
         return rebuild.mapped_array, (path, "r" if mode == "r" else "r+", offset, _layout(array))
     if array.flags.writeable and mode != "c" and _is_shared_memory(root.base):
-        raise Unsendable(f"is an array in shared memory, which a copy would not share; {REMEDY}")
+        trouble = Unsendable(
+            f"is an array in shared memory, which a copy would not share; {REMEDY}"
+        )
+        trouble.is_native = True
+        raise trouble
     return None
 
 

@@ -37,7 +37,7 @@ from .bytecode import uses_of, words_in
 from .caches import entries_of
 from .changes import Changes
 from .modules import Modules, Namespace
-from .objects import Objects, Reduced, Unsendable, cannot_copy, whole_molecules
+from .objects import Objects, Reduced, Unsendable, cannot_copy, is_buffer, whole_molecules
 
 _MODULE_FACTS = "__name__", "__package__", "__path__", "__file__"
 _NOT_VARIABLES = {*_MODULE_FACTS, "__builtins__", "__loader__", "__spec__", "__warningregistry__"}
@@ -55,17 +55,20 @@ _CACHED = type(functools.cache(int))
 _lock = threading.RLock()
 
 
-def dump(function: object, setup: object, file: IO[bytes]) -> Changes:
+def survey(function: object) -> Changes:
+    """Find the program's modules, and what they change in their libraries."""
+    return Changes(Modules(_packages_of(function), copies_only_main=not callable(function)))
+
+
+def dump(function: object, setup: object, changes: Changes, file: IO[bytes]) -> None:
     """Write what `rebuild.load` reads. Either function may be a name, which a child imports."""
-    modules = Modules(_packages_of(function), copies_only_main=not callable(function))
-    changes, start = Changes(modules), file.tell()
+    modules, start = changes.modules, file.tell()
     pickler = _Pickler(file, modules, {})
     _dump(pickler, function, setup, changes)
     # Only now is it known which views must bring their whole array along.
     if shared := pickler.objects.separated():
         file.truncate(file.seek(start))
         _dump(_Pickler(file, modules, shared), function, setup, changes)
-    return changes
 
 
 def _dump(pickler: _Pickler, function: object, setup: object, changes: Changes) -> None:
@@ -154,6 +157,16 @@ class _Enclosed(NamedTuple):
     variable: _Variable
 
 
+class _Native(NamedTuple):
+    """An uncopied object that native code could turn down without touching it."""
+
+    names: set[str]
+    """The variables that hold it."""
+    message: str
+    is_named_in_errors: bool
+    """The error of that code names its type, so a child can wait to see whether one is raised."""
+
+
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, file: IO[bytes], modules: Modules, shared: dict[int, object]) -> None:
         super().__init__(file)
@@ -178,7 +191,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._namespaces: dict[int, _Call] = {}
         self._sent: set[tuple[int, str]] = set()
         self._path: list[_Variable] = []
-        self._natives: list[tuple[set[str], str]] = []
+        self._natives: list[_Native] = []
 
     def describe(self, value: object, trouble: str) -> str:
         """Name a value by the variable that is being copied."""
@@ -192,7 +205,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """A library may hold a native object that no job needs, so only its use is refused."""
         count = len(self._natives)
         self.dump(carried)
-        self._natives[count:] = [each for each in self._natives[count:] if each[0]]
+        self._natives[count:] = [each for each in self._natives[count:] if each.names]
 
     def take_later(self) -> list[object]:
         later, self._later = self._later, []
@@ -235,6 +248,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         try:
             return self.objects.reduce(value) or self._reduce_object(value)
         except Unsendable as trouble:
+            if trouble.is_native:
+                self._note_native(value, str(trouble))
             return self._reduce_unsendable(value, str(trouble))
 
     def _reduce_unsendable(self, value: object, trouble: str) -> Reduced:
@@ -398,8 +413,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         except Exception:
             if found := self._reduce_librarys(value):
                 return found
-            self._note_native(value)
-            raise cannot_copy(value) from None
+            raise cannot_copy(value, is_native=True) from None
         if isinstance(reduced, str) and self._is_own(value):
             raise cannot_copy(value)
         self.copied.add(id(value))
@@ -411,15 +425,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_librarys(value) or reduced
         return reduced
 
-    def _note_native(self, value: object) -> None:
-        if str(type(value).__module__).partition(".")[0] not in sys.stdlib_module_names:
-            namespace, _, held = self._path[-1] if self._path else _Variable({}, "", None)
-            names = {name for name, each in namespace.copy().items() if each is held}
-            self._natives.append((names, self.describe(value, str(cannot_copy(value)))))
+    def _note_native(self, value: object, trouble: str) -> None:
+        namespace, _, held = self._path[-1] if self._path else _Variable({}, "", None)
+        names = {name for name, each in namespace.copy().items() if each is held}
+        is_standard = str(type(value).__module__).partition(".")[0] in sys.stdlib_module_names
+        is_named_in_errors = is_standard and not is_buffer(value)
+        self._natives.append(_Native(names, self.describe(value, trouble), is_named_in_errors))
 
-    def reachable_natives(self) -> set[str]:
-        """Return the refusals of the libraries' uncopied objects, unless no code names them."""
-        return {message for names, message in self._natives if not names or names & self.names}
+    def reachable_natives(self) -> dict[str, bool]:
+        """Return `unsent.natives`, without the objects that no code names."""
+        return {
+            each.message: each.is_named_in_errors
+            for each in self._natives
+            if not each.names or each.names & self.names
+        }
 
     def _left_out(self, value: object, reduced: Any) -> dict[str, object]:
         """Return the program's attributes that a library's way of pickling knows nothing of."""

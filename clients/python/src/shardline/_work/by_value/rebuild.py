@@ -40,7 +40,7 @@ def load(file: Any) -> tuple[Any, Any]:
     while later := unpickler.load():
         _kept.append(later)
     imports, sources, finalized = unpickler.load()
-    unsent.must_be_replaced.update(unpickler.load())
+    unsent.natives.update(unpickler.load())
     for name in imports:
         with suppress(ImportError):  # The function meets this itself, if it gets that far.
             import_module(name)

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from ...errors import Invalid
+from .caught import watch_errors
 
 REMEDY = (
     "make it in setup=, whose value is job.state, or have each child import the function "
@@ -24,8 +25,8 @@ _SPECIAL_METHODS = (
 )
 _messages: dict[str, str] = {}
 _placeholders: weakref.WeakValueDictionary[str, object] = weakref.WeakValueDictionary()
-# The messages of the placeholders that `check_replaced` looks for.
-must_be_replaced: set[str] = set()
+# For the message of each native object that code can reach: whether an error would name its type.
+natives: dict[str, bool] = {}
 
 
 def _raise(message: str) -> NoReturn:
@@ -52,16 +53,20 @@ def placeholder(message: str) -> object:
 
 
 def check_replaced() -> None:
-    """Refuse a library's native object that `setup` has not replaced, without waiting for its use.
+    """See to the native objects that `setup` has not replaced.
 
     Native code turns a placeholder down without touching it. A function that catches errors, as
-    many do around RDKit, would then store a wrong result.
+    many do around RDKit, would then store a wrong result. So one whose errors would not give it
+    away is refused now, and for the others every error is looked at.
     """
-    if must_be_replaced:
+    if natives:
         gc.collect()
-        for name in list(_placeholders):
-            if _messages[name] in must_be_replaced:
-                refuse(_messages[name])
+        left = [_messages[name] for name in list(_placeholders) if _messages[name] in natives]
+        for message in left:
+            if not natives[message]:
+                refuse(message)
+        if left:
+            watch_errors(refuse_if_cause_of)
 
 
 def refuse_if_cause_of(error: BaseException) -> None:
