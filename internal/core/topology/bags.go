@@ -65,3 +65,8 @@ func (v *View) Bags() (bags []admin.BagRecord) {
 	}
 	return bags
 }
+
+// Placement maps a space's tuples to shards.
+func (v *View) Placement(space admin.Space) tuple.Placement {
+	return tuple.Placement{Space: space.ID, Shards: v.Shards, Keys: space.Keys}
+}

@@ -21,28 +21,29 @@ type Order uint8
 const (
 	// Open lets a part store new tuples.
 	Open Order = iota + 1
-	// Drain has it store none, and close once it holds and owes nothing.
+	// Drain has it store none, and close once it is empty.
 	Drain
 )
 
 // Widen makes a bag wide for good, with a span of its home alone.
 type Widen struct{ Bag }
 
-// Enlist has a wide bag's home list shards in its span, with an order for them. An order to drain passes over shards that are not listed.
+// Enlist has a wide bag's home list shards in its span, with an order for them.
 type Enlist struct {
 	Bag
 	Shards []uint32
 	Order  Order
 }
 
-// Obey brings a part the order that its home gave at Epoch. An order to drain is answered once the part has closed.
+// Obey brings a part the order that its Home gave at Epoch. An order to drain is answered once the part has closed.
 type Obey struct {
 	Bag
+	Home  uint32
 	Order Order
 	Epoch uint64
 }
 
-// ClosePart closes a draining part, if it holds and owes nothing when the entry is applied.
+// ClosePart closes a draining part, if it has drained when the entry is applied.
 type ClosePart struct{ Bag }
 
 // Unlist takes a shard whose part has closed out of the span, if Epoch is that of its last order.

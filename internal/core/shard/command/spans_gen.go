@@ -243,12 +243,13 @@ func (z Listed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Obey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Bag.Space)
 	o = msgp.AppendBytes(o, z.Bag.Signature)
+	o = msgp.AppendUint32(o, z.Home)
 	o = msgp.AppendUint8(o, uint8(z.Order))
 	o = msgp.AppendUint64(o, z.Epoch)
 	return
@@ -262,8 +263,8 @@ func (z *Obey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -286,6 +287,11 @@ func (z *Obey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Bag", "Signature")
 		return
 	}
+	z.Home, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Home")
+		return
+	}
 	{
 		var zb0003 uint8
 		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
@@ -306,7 +312,7 @@ func (z *Obey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Obey) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Bag.Signature) + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Bag.Signature) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size
 	return
 }
 

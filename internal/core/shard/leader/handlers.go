@@ -31,14 +31,14 @@ func init() {
 	type l = *leader
 	handlers = [command.Kinds]handler{
 		// Writes
-		command.KindOut:     {serve: typed(l.serveOut), diskFull: l.refuseForRoom, applied: l.outApplied},
+		command.KindOut:     {serve: typed(l.serveOut), diskFull: typed(l.withholdOut), applied: l.outApplied},
 		command.KindUpdate:  {describe: typed(l.describeUpdate), serve: typed(l.serveUpdate), diskFull: typed(l.withholdUpdate)},
 		command.KindInquire: {serve: l.confirm, confirmed: typed(l.answerInquiry)},
 
 		// Takes
 		command.KindTake:        {describe: typed(l.describeTake), serve: l.serveTake, diskFull: typed(l.withholdMove), applied: l.takeApplied},
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
-		command.KindUndo:        {serve: l.propose},
+		command.KindUndo:        {serve: l.propose, applied: l.undoApplied},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
 		command.KindRequeue:     {serve: typed(l.serveRequeue)},
 
@@ -88,6 +88,15 @@ func init() {
 		command.KindShip:     {serve: typed(l.serveShip)},
 		command.KindAbandon:  {serve: l.propose},
 		command.KindArrivals: {serve: l.confirm, confirmed: l.awaitArrivals},
+
+		// Wide bags
+		command.KindWiden:      {serve: l.propose, applied: l.widened},
+		command.KindEnlist:     {serve: l.serveEnlist, applied: l.spansChanged},
+		command.KindUnlist:     {applied: l.spansChanged},
+		command.KindSpans:      {serve: typed(l.acceptSpans), confirmed: l.serveSpans},
+		command.KindObey:       {serve: typed(l.serveObey), applied: l.obeyed},
+		command.KindClosePart:  {applied: l.answerOrders},
+		command.KindPartReport: {serve: typed(l.serveReportOfPart)},
 
 		// Upkeep
 		command.KindKeep: {serve: l.propose},

@@ -24,4 +24,7 @@ func (l *leader) serveDecline(c *call, asked *command.Decline) {
 	c.answer(command.Outcome{Status: command.Done})
 }
 
-func (l *leader) answerHome(c *call, asked *command.Home) { c.answer(l.machine.Home(&asked.Request)) }
+// answerHome waits for the batch of a move that has run as attempt 0.
+func (l *leader) answerHome(c *call, asked *command.Home) {
+	l.answerRetry(c, l.machine.Home(&asked.Request))
+}

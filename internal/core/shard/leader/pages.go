@@ -130,6 +130,6 @@ func (l *leader) answerPage(c *call, answer *command.Answer) {
 	if l.machine.Dropped(c.Space) {
 		c.answer(command.SpaceDropped())
 	} else {
-		c.ticket.Answer(answer)
+		c.reply(answer)
 	}
 }

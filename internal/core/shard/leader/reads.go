@@ -56,7 +56,7 @@ func (l *leader) answerVersions(c *call, asked *command.BagVersions) {
 	versions := make([]command.BagVersion, len(asked.Patterns))
 	for i, pattern := range asked.Patterns {
 		if !l.expectsMatch(c.Space, pattern) { // otherwise a copy of "none" must not be confirmed
-			versions[i] = l.machine.BagVersion(l.machine.OnlyBag(c.Space, pattern))
+			versions[i] = l.versionOf(l.machine.OnlyBag(c.Space, pattern))
 		}
 	}
 	status := command.Done
@@ -70,9 +70,9 @@ func (l *leader) answerVersions(c *call, asked *command.BagVersions) {
 func (c *call) answerRead(outcome command.Outcome) {
 	answer := command.Answer{Outcome: outcome}
 	if read, ok := c.Command.(*command.Read); ok && read.WantVersion {
-		answer.Versions = []command.BagVersion{c.leader.machine.BagVersion(c.group.bag)}
+		answer.Versions = []command.BagVersion{c.leader.versionOf(c.group.bag)}
 	}
-	c.ticket.Answer(&answer)
+	c.reply(&answer)
 }
 
 // lastRead holds until the next entry, so that a crowd's reads of one tuple share one copy.
@@ -123,6 +123,8 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 	g.undecided = slices.DeleteFunc(g.undecided, func(c *call) bool {
 		switch {
 		case c.place == nil:
+		case c.isQueued && l.isOutgrown(c):
+			l.turnAway(c)
 		case c.Kind == command.KindReserve:
 			c.blocked = true
 			c.answer(command.Outcome{Status: command.Dry})
@@ -183,6 +185,8 @@ func (l *leader) recheckProbes() {
 // noMatch acts on there being no match for c at this instant.
 func (l *leader) noMatch(c *call, budget *int) {
 	switch {
+	case l.isOutgrown(c):
+		l.turnAway(c)
 	case c.Kind == command.KindTake:
 		l.closeWith(c, command.None)
 	case c.Kind == command.KindUpdate:
@@ -207,7 +211,7 @@ func (l *leader) tellDry(c *call) {
 		c.watch ^= waitTokenBit
 	}
 	l.waiters.watches[c.watch]++
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
+	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
 }
 
 // The watches of a pattern take their token from its mark, and any of them can then confirm the others. A delayed

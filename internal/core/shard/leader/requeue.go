@@ -116,5 +116,5 @@ func (l *leader) answerRequeue(c *call, outcome *command.Outcome) {
 			l.store.Visit(picked.bag, span.First, span.End, func(uint64, []byte) { answer.Cursor = r.before })
 		}
 	}
-	c.ticket.Answer(answer)
+	c.reply(answer)
 }

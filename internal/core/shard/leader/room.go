@@ -12,6 +12,15 @@ import (
 // fullDiskErrorBytes is what a full disk keeps of a failed job's error, which a parked job stores.
 const fullDiskErrorBytes = 64
 
+// withholdOut has an attempt on a part miss, since another shard may have room.
+func (l *leader) withholdOut(c *call, asked *command.Out) {
+	if asked.Attempt > 0 && asked.Parcel.Shard != l.shard {
+		c.become(&command.Close{Request: asked.Request, Ending: command.Missed})
+	} else {
+		l.refuseForRoom(c)
+	}
+}
+
 func (l *leader) withholdUpdate(c *call, asked *command.Update) {
 	if grows, answerBytes := l.machine.UpdateGrows(c.Space, &asked.Update, &c.Decision); grows || !l.admitsUpdate(c, answerBytes) {
 		l.refuseForRoom(c)

@@ -28,9 +28,10 @@ type heldAnswer struct {
 func (l *leader) answerWrite(c *call, a *command.Answer) {
 	s := &l.delays.starts
 	if !s.needed {
-		c.ticket.Answer(a)
+		c.reply(a)
 		return
 	}
+	a.Epoch = l.machine.Epoch(c.Space)
 	s.held = append(s.held, heldAnswer{c.ticket, *a})
 	l.markDirty()
 }

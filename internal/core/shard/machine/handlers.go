@@ -48,6 +48,12 @@ func init() {
 		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields) }),
 		command.KindVersion:   plain(func(m m, c *command.Version) { m.ledger.version = max(m.ledger.version, c.Number) }),
 		command.KindRenumber:  plain(m.renumber),
+
+		command.KindWiden:     answered(m.widen),
+		command.KindEnlist:    plain(m.enlist),
+		command.KindUnlist:    plain(m.unlist),
+		command.KindObey:      plain(m.obey),
+		command.KindClosePart: plain(m.closePart),
 	}
 }
 

@@ -182,6 +182,9 @@ func (m *Machine) run(logged *command.Logged) command.Outcome {
 }
 
 func (m *Machine) out(c *command.Out, _ *command.Pick) command.Outcome {
+	if !m.Accepts(c) {
+		return command.Outcome{Status: command.Missed}
+	}
 	m.storeParcel(c.Space, c.Area, &c.Parcel)
 	return command.Outcome{Status: command.Done}
 }
@@ -290,6 +293,7 @@ func (m *Machine) drop(space uint64) {
 	m.dropDelays(space)
 	m.ledger.expected = slices.DeleteFunc(m.ledger.expected, func(e Expected) bool { return e.Space == space })
 	m.dropReplacements(space)
+	m.dropWideBags(space)
 	m.returned.dropSpace(space)
 	m.store.DropSpace(space)
 }

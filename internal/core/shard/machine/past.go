@@ -14,7 +14,7 @@ func (m *Machine) Past(space uint64, pattern *tuple.Pattern) (past uint8, search
 	}
 	past = wire.PastNone
 	only := store.OnlyBag(space, wire.Waiting, pattern)
-	if m.mayLackTally(space) || len(only) > talliedKeyBytes {
+	if m.mayLackTally(space) || len(only) > talliedKeyBytes || m.hasShrunk(space, pattern) {
 		past = wire.PastUnknown
 	}
 	removedFrom := func(bag store.BagKey) uint64 {

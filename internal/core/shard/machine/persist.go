@@ -61,6 +61,9 @@ type ledger struct {
 	announced []announcedRecord
 	expected  []Expected
 	heard     uint64
+	// spans are those of the wide bags whose home this is, by space, and parts those of the other wide bags.
+	spans map[uint64]spaceSpans
+	parts map[store.BagKey]Part
 }
 
 // Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
@@ -82,6 +85,7 @@ func (m *Machine) Save() {
 	m.ledger.past.save(&record)
 	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
 	record.Replacers = m.ledger.replacers.records()
+	record.Spans, record.Parts = m.spanRecords(), m.partRecords()
 	record.Untallied = m.untalliedSpaces()
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
@@ -175,6 +179,8 @@ func (m *Machine) loadLedger() {
 	m.ledger.replacements.load(nil, m.store, replacementsPrefix)
 	m.ledger.past.load(&record)
 	m.loadUntallied(record.Untallied)
+	m.loadSpans(record.Spans)
+	m.loadParts(record.Parts)
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced
 	for _, expected := range record.Expected {

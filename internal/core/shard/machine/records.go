@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord
+//msgp:tuple lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -119,6 +119,24 @@ type ledgerRecord struct {
 	// Announced and Expected are empty before version 3.
 	Announced []announcedRecord `msg:"an,omitempty"`
 	Expected  []expectedRecord  `msg:"ex,omitempty"`
+	// Spans and Parts are empty before version 4.
+	Spans []spansRecord `msg:"sp,omitempty"`
+	Parts []partRecord  `msg:"pt,omitempty"`
+}
+
+// spansRecord is a spaceSpans.
+type spansRecord struct {
+	Space, Epoch uint64
+	Bags         []command.WideBag
+}
+
+// partRecord is a Part.
+type partRecord struct {
+	Bag      string
+	Home     uint32
+	Order    uint8
+	Epoch    uint64
+	IsClosed bool
 }
 
 // announcedRecord is the message that has announced a shipment, which has not ended, to one shard of Space.

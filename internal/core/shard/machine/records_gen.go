@@ -795,8 +795,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -861,6 +861,14 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Expected == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
+	}
+	if z.Parts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1099,6 +1107,30 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Expected[za0022].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Expected", za0022)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "sp"
+			o = append(o, 0xa2, 0x73, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+			for za0023 := range z.Spans {
+				o, err = z.Spans[za0023].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0023)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "pt"
+			o = append(o, 0xa2, 0x70, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+			for za0024 := range z.Parts {
+				o, err = z.Parts[za0024].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0024)
 					return
 				}
 			}
@@ -1794,6 +1826,44 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "sp":
+			var zb0038 uint32
+			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans")
+				return
+			}
+			if cap(z.Spans) >= int(zb0038) {
+				z.Spans = (z.Spans)[:zb0038]
+			} else {
+				z.Spans = make([]spansRecord, zb0038)
+			}
+			for za0023 := range z.Spans {
+				bts, err = z.Spans[za0023].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0023)
+					return
+				}
+			}
+		case "pt":
+			var zb0039 uint32
+			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
+			if cap(z.Parts) >= int(zb0039) {
+				z.Parts = (z.Parts)[:zb0039]
+			} else {
+				z.Parts = make([]partRecord, zb0039)
+			}
+			for za0024 := range z.Parts {
+				bts, err = z.Parts[za0024].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0024)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1856,6 +1926,14 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	s += 3 + msgp.ArrayHeaderSize
 	for za0022 := range z.Expected {
 		s += z.Expected[za0022].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0023 := range z.Spans {
+		s += z.Spans[za0023].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0024 := range z.Parts {
+		s += z.Parts[za0024].Msgsize()
 	}
 	return
 }
@@ -2128,6 +2206,66 @@ func (z *packedMessage) Msgsize() (s int) {
 	for za0001 := range z.Bags {
 		s += msgp.StringPrefixSize + len(z.Bags[za0001])
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *partRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Bag)
+	o = msgp.AppendUint32(o, z.Home)
+	o = msgp.AppendUint8(o, z.Order)
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendBool(o, z.IsClosed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *partRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Bag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.Home, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Home")
+		return
+	}
+	z.Order, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
+	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	z.IsClosed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsClosed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *partRecord) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2575,5 +2713,76 @@ func (z *slotRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *slotRecord) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Outcome.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *spansRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
+	for za0001 := range z.Bags {
+		o, err = z.Bags[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bags", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *spansRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bags")
+		return
+	}
+	if cap(z.Bags) >= int(zb0002) {
+		z.Bags = (z.Bags)[:zb0002]
+	} else {
+		z.Bags = make([]command.WideBag, zb0002)
+	}
+	for za0001 := range z.Bags {
+		bts, err = z.Bags[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bags", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *spansRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Bags {
+		s += z.Bags[za0001].Msgsize()
+	}
 	return
 }

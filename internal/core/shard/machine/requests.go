@@ -88,7 +88,7 @@ func (m *Machine) slotRecordOf(c *command.Request) *slotRecord {
 // runOnce runs a request unless it has an outcome, and records the new one.
 func (m *Machine) runOnce(logged *command.Logged) command.Outcome {
 	c := command.RequestOf(logged.Command)
-	outcome, record := m.decided(c)
+	outcome, record := m.verdict(logged.Command, c)
 	if outcome.Status != command.Undecided {
 		return outcome
 	}
@@ -179,12 +179,15 @@ func (m *Machine) forget(before uint64) {
 }
 
 // Home returns the attempt in force for a named open take. Its status is None once
-// the take has ended without a tuple.
+// the take has ended without a tuple. If attempt 0 has an outcome, it returns that, marked as Directed.
 func (m *Machine) Home(c *command.Request) command.Outcome {
 	if m.Dropped(c.Space) {
 		return command.SpaceDropped()
 	}
 	home := m.named(homePrefix, c)
+	if home.Status == command.Undecided {
+		home = m.firstOutcome(c)
+	}
 	if home.Status == command.Undecided {
 		home.Status = command.Done
 	}
@@ -195,7 +198,7 @@ func (m *Machine) Home(c *command.Request) command.Outcome {
 // that request gets another attempt afterwards.
 func (m *Machine) advance(c *command.Advance, d *command.Decision) command.Outcome {
 	home := m.Home(&c.Request)
-	if home.Status != command.Done || home.Attempt != c.Attempt {
+	if home.Status != command.Done || home.Directed || home.Attempt != c.Attempt {
 		return home
 	}
 	var slot *slotRecord
@@ -240,6 +243,10 @@ func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 	case len(named.Tuples) > 0:
 		refusal := acknowledged()
 		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))
+	case named.Status == command.Undecided || named.Status == command.Missed:
+		if later := m.afterAttempts(c); later.Status != command.Undecided {
+			return later
+		}
 	}
 	return command.Outcome{Status: command.Done}
 }

@@ -11,7 +11,7 @@ import (
 // again and replaces that record. So an undo runs once, a late copy of the take removes nothing, and
 // there is no reason to refuse one: the shard holds no more afterwards than before.
 
-// undo answers with the number of tuples that it has stored.
+// undo answers with the number of tuples that it has stored. It stays undecided while one of them has a ClosedPartOf.
 func (m *Machine) undo(c *command.Undo) command.Outcome {
 	outcome, record := m.decided(&c.Request)
 	switch {
@@ -25,6 +25,9 @@ func (m *Machine) undo(c *command.Undo) command.Outcome {
 		if record.Space != c.Space {
 			return mismatch()
 		}
+		if m.ClosedPartOf(c) != "" {
+			return command.Outcome{}
+		}
 		m.joinHaul(record)
 		if isClaim := record.Outcome.Secret != 0; !isClaim {
 			outcome.Count = m.restore(c.Space, &record.Outcome, c.Kept)
@@ -32,6 +35,25 @@ func (m *Machine) undo(c *command.Undo) command.Outcome {
 	}
 	m.recordSlot(&c.Request, record, &outcome)
 	return outcome
+}
+
+// ClosedPartOf returns a bag whose part here has closed, and to which an undo would return a tuple, or "".
+func (m *Machine) ClosedPartOf(c *command.Undo) store.BagKey {
+	if len(m.ledger.parts) == 0 {
+		return ""
+	}
+	record := m.slotRecordOf(&c.Request)
+	if record == nil || record.Seq+1 != c.Seq || record.Outcome.Secret != 0 {
+		return ""
+	}
+	m.joinHaul(record)
+	for index, rest := uint32(0), record.Outcome.Tuples; len(rest) > 0; index++ {
+		if bag := m.BagOf(c.Space, wire.Waiting, rest); index >= c.Kept && m.ledger.parts[bag].IsClosed {
+			return bag
+		}
+		_, rest = tuple.Cut(rest)
+	}
+	return ""
 }
 
 // hasGoneOn reports whether c's slot has had a later request, which a client sends only once c is decided.

@@ -1,0 +1,69 @@
+package leader
+
+import (
+	"container/list"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+)
+
+// Some calls take the home for the whole bag: a take's attempt 0, a Queue, and a Read that has no match. The home of a
+// wide bag answers those with Wide. That is final, since the bag stays wide, and so it needs no entry and no barrier.
+
+// turnedAwayInStep is how many parked calls are told in one step.
+var turnedAwayInStep = threshold.Of(2048, 2)
+
+// isOutgrown reports whether c is one of those calls, and its bag is wide.
+func (l *leader) isOutgrown(c *call) bool {
+	isDirected := c.Kind == command.KindRead || c.isQueued || c.Kind == command.KindTake && c.IfNone != command.Once && c.request().Attempt == 0
+	return isDirected && l.machine.IsWide(c.Space, c.Area, c.Pattern)
+}
+
+// turnAway answers a call that isOutgrown. A take may have an outcome by now.
+func (l *leader) turnAway(c *call) {
+	if c.place != nil {
+		c.unpark()
+	}
+	if c.Kind == command.KindTake {
+		l.release(c.takeFound())
+		l.answerRetry(c, l.decided(c))
+	} else {
+		c.answer(command.Outcome{Status: command.Wide})
+	}
+}
+
+// turnAwayDirected ends the waits that began while a bag of the space was narrow. There may be a million.
+func (l *leader) turnAwayDirected(space uint64) {
+	var parked []*call
+	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
+		g := place.Value.(*group)
+		if g.space != space || g.bag == "" || l.machine.Span(space, g.bag.Signature()) == nil {
+			continue
+		}
+		for _, queue := range [...]*list.List{&g.takers, &g.readers, &g.peekers} {
+			for at := queue.Front(); at != nil; at = at.Next() {
+				parked = append(parked, at.Value.(*call))
+			}
+		}
+	}
+	for calls := range slices.Chunk(parked, turnedAwayInStep) {
+		l.queueSearch(func() {
+			l.spend(len(calls) * stepCost)
+			for _, c := range calls {
+				if c.place != nil && l.isOutgrown(c) {
+					l.turnAway(c)
+				}
+			}
+		})
+	}
+}
+
+// versionOf is zero for a wide bag, so that no gateway's copy of it is ever confirmed.
+func (l *leader) versionOf(bag store.BagKey) command.BagVersion {
+	if bag != "" && l.machine.Epoch(bag.Space()) != 0 && l.machine.Span(bag.Space(), bag.Signature()) != nil {
+		return command.BagVersion{}
+	}
+	return l.machine.BagVersion(bag)
+}

@@ -1,0 +1,73 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+)
+
+// This is a part's share in changing a span (machine/parts.go).
+
+type parts struct {
+	// draining are the orders that are answered once their part has closed.
+	draining []*call
+	closeAt  time.Duration
+	undos    []*waitingUndo
+}
+
+// closeEvery is how often the draining parts are looked at.
+var closeEvery = threshold.Of(200*time.Millisecond, 20*time.Millisecond)
+
+// serveObey logs only an order that is new, since every leader of the home repeats them.
+func (l *leader) serveObey(c *call, asked *command.Obey) {
+	c.ticket.Await(c)
+	if asked.Epoch > l.machine.Part(asked.Space, asked.Signature).Epoch {
+		l.propose(c)
+	} else {
+		l.obeyed(c, result{})
+	}
+}
+
+func (l *leader) obeyed(c *call, _ result) {
+	if !l.answersOrder(c) {
+		l.parts.draining = append(l.parts.draining, c)
+	}
+	l.followUndos()
+}
+
+// answersOrder answers an Obey unless its part still drains, and reports whether it did. A part
+// that has closed at an epoch stays so until a later order, so that answer needs no barrier.
+func (l *leader) answersOrder(c *call) bool {
+	asked := c.Command.(*command.Obey)
+	switch part := l.machine.Part(asked.Space, asked.Signature); {
+	case c.withdrawn || part.Epoch != asked.Epoch:
+		c.answer(command.Outcome{Status: command.Missed})
+	case part.IsDraining():
+		return false
+	default:
+		c.answer(command.Outcome{Status: command.Done})
+	}
+	return true
+}
+
+func (l *leader) answerOrders(*call, result) {
+	l.parts.draining = slices.DeleteFunc(l.parts.draining, l.answersOrder)
+}
+
+func (l *leader) tickParts() {
+	if l.now() < l.parts.closeAt {
+		return
+	}
+	l.parts.closeAt = l.now() + closeEvery
+	l.answerOrders(nil, result{})
+	if l.followUndos(); len(l.parts.undos) > 0 { // One may need several parts at once.
+		return
+	}
+	for _, c := range l.parts.draining {
+		if bag := c.Command.(*command.Obey).Bag; l.machine.HasDrained(keyOf(bag)) {
+			l.proposeOwn(&command.ClosePart{Bag: bag})
+		}
+	}
+}

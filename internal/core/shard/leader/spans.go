@@ -1,0 +1,193 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// This is a home's share in changing a span (machine/spans.go). Each step waits until the one before is applied:
+// Widen, the catalog's listing, Enlist, and the order to the part. Every leader repeats the listing and the orders, so
+// nothing depends on its memory.
+
+type spans struct {
+	// watchers are the Spans calls that wait for another epoch, and unlisted the Enlists that wait for their bag's listing.
+	watchers, unlisted []*call
+	// orders has the last that this leader has sent to each part.
+	orders map[partID]sentOrder
+	// listAt is when the catalog may next be asked to list each bag.
+	listAt map[store.BagKey]time.Duration
+}
+
+type partID struct {
+	bag   store.BagKey
+	shard uint32
+}
+
+type sentOrder struct {
+	epoch uint64
+	call  *link.Call
+}
+
+// listAgain is how soon the catalog is asked again for a listing that has not appeared.
+const listAgain = time.Second
+
+func keyOf(bag command.Bag) store.BagKey {
+	return store.NewBagKey(bag.Space, wire.Waiting, bag.Signature)
+}
+
+func bagOf(key store.BagKey) command.Bag {
+	return command.Bag{Space: key.Space(), Signature: key.Signature()}
+}
+
+func (l *leader) startSpans() {
+	l.spans = spans{orders: map[partID]sentOrder{}, listAt: map[store.BagKey]time.Duration{}}
+	for _, space := range l.machine.WideSpaces() {
+		l.sendOrders(space)
+	}
+}
+
+func (l *leader) stopSpans() {
+	for _, space := range l.machine.WideSpaces() {
+		l.eachListed(space, func(id partID, _ command.Listed) { l.withdrawOrder(id) })
+	}
+	for _, u := range l.parts.undos {
+		l.stopAsking(u)
+	}
+}
+
+func (l *leader) eachListed(space uint64, visit func(partID, command.Listed)) {
+	for _, span := range l.machine.WideBags(space) {
+		bag := keyOf(command.Bag{Space: space, Signature: span.Signature})
+		for _, part := range span.Parts {
+			visit(partID{bag, part.Shard}, part)
+		}
+	}
+}
+
+func (l *leader) withdrawOrder(id partID) {
+	if sent, ok := l.spans.orders[id]; ok {
+		l.host.links.Withdraw(sent.call, nil)
+		delete(l.spans.orders, id)
+	}
+}
+
+// sendOrders tells each part of a space's spans the order that this leader has not sent it yet.
+func (l *leader) sendOrders(space uint64) {
+	l.eachListed(space, func(id partID, part command.Listed) {
+		if l.spans.orders[id].epoch == part.Epoch {
+			return
+		}
+		l.withdrawOrder(id)
+		bag := bagOf(id.bag)
+		call := l.host.links.Call(id.shard, &command.Obey{Bag: bag, Home: l.shard, Order: part.Order, Epoch: part.Epoch}, func(a *command.Answer) {
+			if part.Order == command.Drain && a.Outcome.Status == command.Done && !l.deposed {
+				l.proposeOwn(&command.Unlist{Bag: bag, Shard: id.shard, Epoch: part.Epoch})
+			}
+		})
+		l.spans.orders[id] = sentOrder{part.Epoch, call}
+	})
+}
+
+// spansChanged follows every entry that may raise the epoch of c's space.
+func (l *leader) spansChanged(c *call, r result) {
+	l.sendOrders(c.Space)
+	l.answerWatchers()
+	c.answer(r.outcome)
+}
+
+func (l *leader) widened(c *call, r result) {
+	l.turnAwayDirected(c.Space)
+	l.askForListings()
+	l.spansChanged(c, r)
+}
+
+func (l *leader) serveEnlist(c *call) {
+	c.ticket.Await(c)
+	if !l.enlists(c) {
+		l.spans.unlisted = append(l.spans.unlisted, c)
+	}
+}
+
+// enlists logs or ends an Enlist unless that must wait for its bag's listing, and reports whether it did.
+func (l *leader) enlists(c *call) bool {
+	asked, view := c.Command.(*command.Enlist), l.host.links.View()
+	switch {
+	case c.withdrawn:
+		c.answer(command.Outcome{Status: command.Cancelled})
+	case l.machine.Dropped(c.Space):
+		c.answer(command.SpaceDropped())
+	case asked.Order == command.Drain:
+		l.propose(c)
+	case view != nil && view.Width(asked.Space, asked.Signature) == admin.Ordered:
+		c.answer(command.Refuse(errcode.New(errcode.Invalid, "the bag is to keep its one order")))
+	case l.isListed(asked.Bag):
+		l.propose(c)
+	default:
+		return false
+	}
+	return true
+}
+
+// isListed reports whether gateways can learn that the bag is wide while its home is down.
+func (l *leader) isListed(bag command.Bag) bool {
+	view := l.host.links.View()
+	return view == nil || view.IsListed(bag.Space, bag.Signature)
+}
+
+func (l *leader) askForListings() {
+	for _, space := range l.machine.WideSpaces() {
+		for _, span := range l.machine.WideBags(space) {
+			bag := command.Bag{Space: space, Signature: span.Signature}
+			if !l.isListed(bag) && l.now() >= l.spans.listAt[keyOf(bag)] && l.host.links.View().Width(space, span.Signature) != admin.Ordered {
+				l.spans.listAt[keyOf(bag)] = l.now() + listAgain
+				l.host.ListBag(space, span.Signature, func(error) {})
+			}
+		}
+	}
+}
+
+func (l *leader) tickSpans() {
+	l.followChoices()
+	l.askForListings()
+	l.spans.unlisted = slices.DeleteFunc(l.spans.unlisted, l.enlists)
+	l.answerWatchers()
+}
+
+func (l *leader) acceptSpans(c *call, asked *command.Spans) {
+	if asked.Wait {
+		c.ticket.Await(c)
+	}
+	l.confirm(c)
+}
+
+func (l *leader) serveSpans(c *call) {
+	if !l.answersWatcher(c) {
+		l.spans.watchers = append(l.spans.watchers, c)
+	}
+}
+
+func (l *leader) answerWatchers() {
+	l.spans.watchers = slices.DeleteFunc(l.spans.watchers, l.answersWatcher)
+}
+
+// answersWatcher answers a Spans call unless that is to wait, and reports whether it did.
+func (l *leader) answersWatcher(c *call) bool {
+	switch asked := c.Command.(*command.Spans); {
+	case c.withdrawn:
+		c.answer(command.Outcome{Status: command.Cancelled})
+	case l.machine.Dropped(c.Space):
+		c.answer(command.SpaceDropped())
+	case asked.Wait && asked.Epoch == l.machine.Epoch(c.Space):
+		return false
+	default:
+		c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Wide: &command.WideAnswer{Bags: l.machine.WideBags(c.Space)}})
+	}
+	return true
+}

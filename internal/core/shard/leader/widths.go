@@ -1,0 +1,97 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// A home's leader decides how wide its bags are. No answer to a client depends on what it decides.
+
+type widths struct {
+	// view is the catalog whose choices have been followed, and chosen has those that concern this shard.
+	view   *topology.View
+	chosen map[store.BagKey]string
+}
+
+// followChoices acts once on each width that an owner has chosen.
+func (l *leader) followChoices() {
+	view := l.host.links.View()
+	if view == nil || view == l.widths.view {
+		return
+	}
+	followed := l.widths.chosen
+	l.widths.view, l.widths.chosen = view, map[store.BagKey]string{}
+	for _, record := range view.Bags() {
+		bag := command.Bag{Space: record.Space, Signature: record.Signature}
+		if record.Width == "" || !l.isHomeOf(bag) {
+			continue
+		}
+		l.widths.chosen[keyOf(bag)] = record.Width
+		switch record.Width {
+		case followed[keyOf(bag)]:
+		case admin.Wide:
+			l.open(bag, (&tuple.Placement{Shards: view.Shards}).All())
+		case admin.Ordered:
+			l.drain(bag, l.openParts(bag))
+		}
+	}
+}
+
+// isHomeOf is false for a keyed bag, which has no home.
+func (l *leader) isHomeOf(bag command.Bag) bool {
+	view := l.host.links.View()
+	space, ok := view.SpaceByID(bag.Space)
+	if !ok {
+		return false
+	}
+	placement := view.Placement(space)
+	shards, isDirected := placement.Candidates(tuple.MustParsePattern(tuple.Signature(bag.Signature).Pattern()))
+	return isDirected && shards[0] == l.shard
+}
+
+// openParts returns the shards that have been ordered to store a bag's new tuples, in rising order.
+func (l *leader) openParts(bag command.Bag) (shards []uint32) {
+	if span := l.machine.Span(bag.Space, bag.Signature); span != nil {
+		for _, part := range span.Parts {
+			if part.Order == command.Open {
+				shards = append(shards, part.Shard)
+			}
+		}
+	}
+	return shards
+}
+
+// open widens a bag if it is narrow, and gives it a part on each of the shards.
+func (l *leader) open(bag command.Bag, shards []uint32) {
+	opened := l.openParts(bag)
+	shards = slices.DeleteFunc(shards, func(shard uint32) bool {
+		_, isOpen := slices.BinarySearch(opened, shard)
+		return isOpen || shard == l.shard
+	})
+	enlist := l.newCall(&command.Enlist{Bag: bag, Shards: shards, Order: command.Open})
+	if l.machine.Span(bag.Space, bag.Signature) == nil {
+		l.proposeOwn(&command.Widen{Bag: bag})
+	}
+	if len(shards) > 0 {
+		l.spans.unlisted = append(l.spans.unlisted, enlist)
+	}
+}
+
+func (l *leader) drain(bag command.Bag, shards []uint32) {
+	if len(shards) > 0 {
+		l.proposeOwn(&command.Enlist{Bag: bag, Shards: shards, Order: command.Drain})
+	}
+}
+
+// serveReportOfPart gives an undo the draining part that it needs, unless that is to open anyway.
+func (l *leader) serveReportOfPart(c *call, asked *command.PartReport) {
+	if asked.Wants == command.Drain && !slices.Contains(l.openParts(asked.Bag), asked.Shard) {
+		l.drain(asked.Bag, []uint32{asked.Shard})
+	}
+	c.answer(command.Outcome{Status: command.Done})
+}

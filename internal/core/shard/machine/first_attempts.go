@@ -1,0 +1,71 @@
+package machine
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// A request without an attempt names attempt 0, which runs at its bag's home. Once the bag is wide, a take's attempt 0
+// that has no outcome never runs. A named request enters its later attempts on the same shard, so that the home runs
+// either attempt 0 or those. models/wide_take.pml and wide_named.pml check these rules.
+
+var wide = command.Outcome{Status: command.Wide}
+
+// Verdict is Decided for a request's command, or Wide if that is an attempt 0 which will never run.
+func (m *Machine) Verdict(c command.Command) command.Outcome {
+	outcome, _ := m.verdict(c, command.RequestOf(c))
+	return outcome
+}
+
+func (m *Machine) verdict(c command.Command, r *command.Request) (command.Outcome, *slotRecord) {
+	outcome, record := m.decided(r)
+	if r.Attempt > 0 || m.Epoch(r.Space) == 0 {
+		return outcome, record
+	}
+	switch c := c.(type) {
+	case *command.Take:
+		if c.IfNone == command.Once { // a step of a requeue, which has no attempts
+			return outcome, record
+		}
+		if outcome.Status == command.Undecided && m.IsWide(c.Space, c.Area, c.Pattern) {
+			return wide, nil
+		}
+	case *command.Out, *command.Close:
+	default:
+		return outcome, record
+	}
+	if outcome.Status == command.Missed && r.Name == "" && record == nil { // The slot has a later attempt.
+		return wide, nil
+	}
+	if outcome.Status == command.Undecided || outcome.Status == command.Missed {
+		if later := m.afterAttempts(r); later.Status != command.Undecided {
+			return later, nil
+		}
+	}
+	return outcome, record
+}
+
+// afterAttempts is the answer to attempt 0 of a name that has a home record here. It is Undecided for any other request.
+func (m *Machine) afterAttempts(r *command.Request) command.Outcome {
+	if r.Name == "" || r.Attempt > 0 || m.Epoch(r.Space) == 0 {
+		return command.Outcome{}
+	}
+	home := m.named(homePrefix, r)
+	if home.Status == command.Undecided || errcode.Code(home.Code) == errcode.IDMismatch {
+		return home
+	}
+	return wide
+}
+
+// firstOutcome returns the outcome of a name's attempt 0, if a wide bag of the space may have run it here.
+func (m *Machine) firstOutcome(r *command.Request) command.Outcome {
+	if m.Epoch(r.Space) == 0 {
+		return command.Outcome{}
+	}
+	outcome := m.named(namePrefix, r)
+	if outcome.Status == command.Undecided || outcome.Status == command.Missed {
+		return command.Outcome{}
+	}
+	outcome.Directed = true
+	return outcome
+}
