@@ -34,7 +34,7 @@ func TestSpaces(t *testing.T) {
 	require.NoError(t, r.admin(a, admin.ListSpaces, nil, &spaces))
 	require.Len(t, spaces, 2)
 	last := spaces[1].ID
-	assert.Equal(t, []admin.Space{{ID: emptied.ID, Name: "screen", Keys: screen.Keys, Width: admin.Auto}, {ID: last, Name: "default", Width: admin.Auto}}, spaces)
+	assert.Equal(t, []admin.Space{{ID: emptied.ID, Name: "screen", Keys: screen.Keys, Width: admin.Auto, JoinsNumbers: true}, {ID: last, Name: "default", Width: admin.Auto, JoinsNumbers: true}}, spaces)
 	assert.IsIncreasing(t, []uint64{1, made.ID, emptied.ID, last})
 
 	require.NoError(t, r.admin(a, admin.DropSpace, emptied, nil))

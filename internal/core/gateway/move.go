@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -18,10 +15,7 @@ func (r *Request) checkMove(view *topology.View) error {
 	if to.ID == r.Space && r.ToPriority == nil {
 		return errcode.New(errcode.Invalid, "a move needs a priority or another space")
 	}
-	r.move = &command.Move{Space: to.ID, Shards: view.Shards, Priority: r.ToPriority}
-	for _, name := range slices.Sorted(maps.Keys(to.Keys)) {
-		r.move.Keys = append(r.move.Keys, command.SpaceKey{Name: name, Field: to.Keys[name]})
-	}
+	r.move = command.NewMove(view.Placement(to), r.ToPriority)
 	if r.ToPriority == nil {
 		return nil
 	}

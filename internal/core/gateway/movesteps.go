@@ -4,7 +4,6 @@ import (
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -36,7 +35,7 @@ func (p *preparer) addMoveSteps(r *Request) {
 	r.steps = &moveSteps{operation: r.operation, shardCount: p.view.Shards}
 	r.operation = r.steps
 	if to, _ := p.view.SpaceByID(r.move.Space); to.ID != r.Space {
-		placement := tuple.Placement{Space: to.ID, Shards: p.view.Shards, Keys: to.Keys}
+		placement := p.view.Placement(to)
 		r.steps.targets = span.Of(r.pattern, &placement)
 	}
 }

@@ -42,7 +42,7 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	if p.view != view {
 		p.view, p.routes, p.lastKeepBest = view, routes{}, checkedUpdate{}
 	}
-	prepared, err := p.prepare(r, tuple.Placement{Space: space.ID, Shards: view.Shards, Keys: space.Keys})
+	prepared, err := p.prepare(r, view.Placement(space))
 	if err == nil {
 		prepared, err = p.withRecovery(prepared)
 	}

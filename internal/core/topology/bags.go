@@ -68,5 +68,5 @@ func (v *View) Bags() (bags []admin.BagRecord) {
 
 // Placement maps a space's tuples to shards.
 func (v *View) Placement(space admin.Space) tuple.Placement {
-	return tuple.Placement{Space: space.ID, Shards: v.Shards, Keys: space.Keys}
+	return tuple.Placement{Space: space.ID, Shards: v.Shards, Keys: space.Keys, SplitsNumbers: !space.JoinsNumbers}
 }

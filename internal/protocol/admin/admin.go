@@ -50,6 +50,8 @@ type Space struct {
 	Keys map[string]int `json:"keys,omitempty"`
 	// Width is that of the bags whose owner has chosen none. Empty stands for Ordered.
 	Width string `json:"width,omitempty"`
+	// JoinsNumbers says that tuples which differ only by int against float share a shard.
+	JoinsNumbers bool `json:"joins_numbers,omitempty"`
 }
 
 // NodeRef names a node by its NodeStatus.ID, or else by an address that no other member has.

@@ -15,19 +15,37 @@ type Placement struct {
 	// Keys maps a first field to the one field that places its tuples. Tuples with
 	// no such entry, or too short for it, are placed by their signature.
 	Keys map[string]int
+	// SplitsNumbers is set in the spaces of cluster versions before 4. In the others, signatures
+	// that differ only by int against float after the first field have one home.
+	SplitsNumbers bool
 }
 
 // Shard returns the shard of a tuple with these fields and this signature.
 func (p *Placement) Shard(fields []Field, signature Signature) uint32 {
 	if key := p.KeyField(fields); key > 0 {
 		var scratch [64]byte
-		return p.Home(fields[key].AppendKey(scratch[:0]))
+		return p.Hash(fields[key].AppendKey(scratch[:0]))
 	}
 	return p.Home(signature)
 }
 
-// Home returns the shard that key hashes to in this space.
-func (p *Placement) Home(key []byte) uint32 {
+// Home returns the shard of a bag that has no key.
+func (p *Placement) Home(signature Signature) uint32 {
+	if p.SplitsNumbers {
+		return p.Hash(signature)
+	}
+	var scratch [88]byte
+	joined := append(scratch[:0], signature...)
+	for i := 2; i <= int(joined[0]); i++ {
+		if Kind(joined[i]) == Float {
+			joined[i] = byte(Int)
+		}
+	}
+	return p.Hash(joined)
+}
+
+// Hash returns the shard that a key or a request's name hashes to in this space.
+func (p *Placement) Hash(key []byte) uint32 {
 	var scratch [96]byte
 	salted := append(binary.BigEndian.AppendUint64(scratch[:0], p.Space), key...)
 	return uint32(xxhash.Sum64(salted) % uint64(p.Shards))

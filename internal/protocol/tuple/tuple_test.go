@@ -107,3 +107,14 @@ func FuzzRead(f *testing.F) {
 		require.True(t, MustParsePattern(first).Admits(signature))
 	})
 }
+
+func TestIntsAndFloatsShareAShardExceptInOldSpaces(t *testing.T) {
+	p := &Placement{Space: 1, Shards: 4096}
+	old := &Placement{Space: 1, Shards: 4096, SplitsNumbers: true}
+	ints := encode(t, "result", 1, 180, -11)
+	for _, other := range [][]byte{encode(t, "result", 1, 180, -7.5), encode(t, "result", 1.5, 180.16, -7.5)} {
+		require.Equal(t, shardOf(p, ints), shardOf(p, other))
+		require.Equal(t, old.Hash(AppendSignature(nil, Fields(other, nil))), shardOf(old, other))
+		require.NotEqual(t, shardOf(old, ints), shardOf(old, other))
+	}
+}

@@ -760,6 +760,7 @@ components:
         name: {type: string}
         keys: {$ref: "#/components/schemas/Keys"}
         width: {type: string, enum: [auto], description: "Present if the space's bags widen by themselves."}
+        joins_numbers: {type: boolean, description: "True if tuples that differ only by int against float share a shard."}
     Spaces:
       type: object
       additionalProperties: false

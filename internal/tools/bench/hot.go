@@ -159,7 +159,7 @@ func firstFieldBesideCounter(ctx context.Context, b *bench) (int64, error) {
 	if at < 0 {
 		return 0, cmp.Or(err, shardline.ErrNoSpace)
 	}
-	placement := tuple.Placement{Space: spaces[at].ID, Shards: uint32(len(status.Shards)), Keys: spaces[at].Keys}
+	placement := tuple.Placement{Space: spaces[at].ID, Shards: uint32(len(status.Shards)), Keys: spaces[at].Keys, SplitsNumbers: !spaces[at].JoinsNumbers}
 	shardOf := func(p shardline.Pattern) uint32 {
 		encoded, _ := tuple.Append(nil, p...) // both patterns are valid
 		shards, _ := placement.Candidates(tuple.MustParsePattern(encoded))

@@ -41,7 +41,7 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 
 // place splits a haul, whose tuples have one signature, by their shards in another space.
 func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) map[uint32]*command.Run {
-	placement := placementOf(to)
+	placement := to.Placement()
 	fields := tuple.Fields(haul.Tuples, nil)
 	if placement.KeyField(fields) == 0 {
 		return map[uint32]*command.Run{placement.Shard(fields, signature): {Count: uint32(haul.Count), Tuples: haul.Tuples}}
@@ -59,14 +59,6 @@ func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) m
 		run.Count, run.Tuples = run.Count+1, append(run.Tuples, next...)
 	}
 	return runs
-}
-
-func placementOf(to *command.Move) tuple.Placement {
-	placement := tuple.Placement{Space: to.Space, Shards: to.Shards, Keys: map[string]int{}}
-	for _, key := range to.Keys {
-		placement.Keys[key.Name] = key.Field
-	}
-	return placement
 }
 
 // MovedTo returns, for each shard, the last batch in its outbox that a move has sent to a space.

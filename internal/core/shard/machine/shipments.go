@@ -46,7 +46,7 @@ func (m *Machine) announce(c *command.Take, pick *command.Pick) (awaited []comma
 
 // shardsOfPick returns, in order, the shards that a move's picked tuples belong on.
 func (m *Machine) shardsOfPick(c *command.Take, pick *command.Pick) []uint32 {
-	shards, placement := map[uint32]bool{}, placementOf(c.Move)
+	shards, placement := map[uint32]bool{}, c.Move.Placement()
 	for _, picked := range append([]command.BagSpans{{Signature: pick.Signature, Spans: pick.Spans}}, pick.More...) {
 		signature := tuple.Signature(picked.Signature)
 		if fields := tuple.Fields(signature.Pattern(), nil); placement.KeyField(fields) == 0 {

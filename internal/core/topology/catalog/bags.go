@@ -33,10 +33,10 @@ func (bag *Bag) Check() *errcode.Error {
 // WidthOf returns the width of a bag in this space. choice is its owner's, or empty.
 func (space *Space) WidthOf(choice string) string { return cmp.Or(choice, space.Width, admin.Ordered) }
 
-// adoptDefaults gives a new space the behaviour of its cluster's version. The space keeps that for life.
+// adoptDefaults gives a new space the behaviour of its cluster's version.
 func (space *Space) adoptDefaults(clusterVersion uint32) {
 	if clusterVersion >= wire.Version4 {
-		space.Width = admin.Auto
+		space.Width, space.JoinsNumbers = admin.Auto, true
 	}
 }
 

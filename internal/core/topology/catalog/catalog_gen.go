@@ -1237,12 +1237,16 @@ func (z Setting) Msgsize() (s int) {
 func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.JoinsNumbers == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1266,6 +1270,11 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Width"
 			o = append(o, 0xa5, 0x57, 0x69, 0x64, 0x74, 0x68)
 			o = msgp.AppendString(o, z.Width)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "JoinsNumbers"
+			o = append(o, 0xac, 0x4a, 0x6f, 0x69, 0x6e, 0x73, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendBool(o, z.JoinsNumbers)
 		}
 	}
 	return
@@ -1335,6 +1344,12 @@ func (z *Space) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Width")
 				return
 			}
+		case "JoinsNumbers":
+			z.JoinsNumbers, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "JoinsNumbers")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1356,7 +1371,7 @@ func (z *Space) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.IntSize
 		}
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Width)
+	s += 6 + msgp.StringPrefixSize + len(z.Width) + 13 + msgp.BoolSize
 	return
 }
 

@@ -91,6 +91,7 @@ func (s *State) dropSpace(id uint64, keepName bool, newID uint64) (Space, *errco
 	s.Spaces = slices.Concat(s.Spaces[:i], s.Spaces[i+1:])
 	if keepName || old.Name == admin.DefaultSpace {
 		s.passOnBags(id, newID)
+		old.JoinsNumbers = s.ClusterVersion >= wire.Version4
 		return s.addSpace(old, newID), nil
 	}
 	s.passOnBags(id, 0)

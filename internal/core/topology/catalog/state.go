@@ -96,7 +96,8 @@ type Space struct {
 	Name string
 	Keys map[string]int
 	// Width is empty in the spaces of cluster versions before 4.
-	Width string `msg:",omitempty"`
+	Width        string `msg:",omitempty"`
+	JoinsNumbers bool   `msg:",omitempty"`
 }
 
 // Setting is admin.Setting as it is stored.

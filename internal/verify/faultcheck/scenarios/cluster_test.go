@@ -137,7 +137,7 @@ func (c *cluster) tupleOn(shard uint32, text string) shardline.Tuple {
 // nameOn returns a request ID with its home on the shard.
 func nameOn(shard uint32) shardline.Option {
 	for i := 0; ; i++ {
-		if name := fmt.Sprint("name-", i); defaultSpace.Home([]byte(name)) == shard {
+		if name := fmt.Sprint("name-", i); defaultSpace.Hash([]byte(name)) == shard {
 			return shardline.WithID(name)
 		}
 	}
