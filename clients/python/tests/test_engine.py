@@ -181,9 +181,26 @@ def test_a_silent_node_is_left_in_time_to_ask_another_within_a_second(script):
 
 def test_a_node_that_slows_down_is_kept(script):
     script.take()
-    for delay in 0.35, 1, 2.5, 6:
+    for delay in 0.35, 1, 2.5, 2.5:
         script.until_pinged()
         script.run_for(delay)
+        assert not script.engine.stream.broken
+        script.pong()
+
+
+def test_a_slow_node_that_freezes_is_left_in_time_for_the_next_to_answer(script):
+    test_a_node_that_slows_down_is_kept(script)
+    assert script.until_left() < 4
+
+
+def test_if_every_node_is_very_slow_the_client_soon_stays_with_one(script):
+    test_a_node_that_slows_down_is_kept(script)
+    for _ in range(2):
+        script.until_left()
+        script.reconnect()
+    for _ in range(10):
+        script.until_pinged()
+        script.run_for(6)
         assert not script.engine.stream.broken
         script.pong()
 

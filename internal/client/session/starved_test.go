@@ -34,3 +34,34 @@ func TestANodeIsNotSilentWhileItsRepliesLieUnread(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, outlastsAMinute, time.Minute, time.Millisecond)
 }
+
+func TestALateTimerAddsLittleToTheWaitForASilentNode(t *testing.T) {
+	const late = 4 * time.Second
+	s, conn := &Session{outstanding: 1}, &connection{watchdog: watchdog{timer: time.NewTimer(time.Hour), askedAt: 1}}
+	require.True(t, s.checkNode(conn, time.Second))
+	woke := conn.due + late
+	for at := woke; s.checkNode(conn, at); at = conn.due {
+		require.Less(t, conn.due-woke, time.Second)
+	}
+}
+
+func TestASlowNodeThatFreezesIsLeftInTimeForTheNextToAnswer(t *testing.T) {
+	for _, pongDelay := range []time.Duration{300 * time.Millisecond, time.Second, 2 * time.Second} {
+		script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+			begin(t.Context(), s, take)
+			for _, delay := range []time.Duration{300 * time.Millisecond, time.Second, pongDelay} {
+				n.change(func() { n.pongDelay = min(delay, pongDelay) })
+				time.Sleep(20 * time.Second)
+			}
+			for pings := n.pingCount(); n.pingCount() == pings; {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(pongDelay)
+			require.Equal(t, 1, all.dialCount())
+			n.change(func() { n.frozen = true })
+			frozen := time.Now()
+			<-all.accepted
+			require.Less(t, time.Since(frozen), 4*time.Second)
+		})
+	}
+}

@@ -14,6 +14,8 @@ const (
 	// Each answered ping doubles the wait, up to blockedPingEvery.
 	pingAfter        = 250 * time.Millisecond
 	blockedPingEvery = 3500 * time.Millisecond
+	// While nodes are slow, the wait is shortened, but not below slowPingEvery.
+	slowPingEvery = time.Second
 	// postponeStep is the least by which a request puts the timer off.
 	postponeStep = 20 * time.Millisecond
 	// Pings that are seconds apart are sent on a beat of the calendar clock. Waking is most
@@ -23,15 +25,17 @@ const (
 	idlePingEvery = 30 * time.Second
 	// pongWait is how long a pinged node may stay silent, before slack.
 	pongWait = 400 * time.Millisecond
-	// heldWait is added while the node's last word was a receipt. It has said that it is behind, so its next may be late.
+	// heldWait is the least slack while the node's last word was a receipt. It has said that it is behind, so its next may be late.
 	heldWait = time.Second
 	// slowLinkPerByte allows for requests that are queued ahead of the ping: 4 MB/s.
 	slowLinkPerByte = 250 * time.Nanosecond
-	// lastChance is the least that the reader gets to collect a pong that has arrived.
-	lastChance     = 20 * time.Millisecond
-	maxLastChances = 4
+	// The reader gets at least lastChance to collect a pong that has arrived, and at most longestChance.
+	lastChance, longestChance = 20 * time.Millisecond, 250 * time.Millisecond
+	maxLastChances            = 4
 
-	maxSlack = 10 * time.Second
+	// Slow pongs raise slack to slowSlack, which leaves time for an answer from the next node within 5 s.
+	// Only silent nodes raise it further.
+	slowSlack, maxSlack = 2200 * time.Millisecond, 10 * time.Second
 	// A prompt reply brings slack down to usualSlack. A busy connection never pings, so
 	// it would otherwise be slower to leave each next node that freezes.
 	usualSlack = time.Second
@@ -110,7 +114,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		s.slack.renew(at)
 	}
 	if conn.pingedAt <= heardAt {
-		if due := s.nextPing(conn, heardAt); at < due {
+		if due := s.nextPing(conn, heardAt, at); at < due {
 			conn.wakeAt(due, at)
 			return true
 		}
@@ -121,12 +125,9 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		conn.pingedAt, conn.lastChances, conn.pongDue = at, 0, true
 		conn.pingEvery = min(2*conn.pingEvery, blockedPingEvery+rand.N(blockedPingEvery/10))
 	}
-	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
+	deadline := conn.pingedAt + pongWait + s.slackFor(conn, at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
 	if conn.isDistant() {
 		deadline += 2 * conn.roundTrip
-	}
-	if conn.isHeld {
-		deadline += heldWait
 	}
 	if s.idle() && len(s.claims) == 0 {
 		deadline += maxSlack // nothing is at stake
@@ -135,10 +136,10 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	// may be waiting unread, so the silence is not yet the node's fault.
 	switch late := at - conn.due; {
 	case at < deadline:
-		conn.wakeAt(deadline, at)
+		conn.wakeAt(min(deadline, at+slowPingEvery), at) // After a pong, the next ping may be due before the deadline.
 	case conn.lastChances == 0 || late > lastChance && conn.lastChances < maxLastChances:
 		conn.lastChances++
-		conn.wakeAt(at+min(lastChance+2*late, maxSlack), at)
+		conn.wakeAt(at+min(lastChance+2*late, longestChance), at)
 	case tcpio.HasInput(conn.raw) || time.Duration(conn.heardAt.Load()) != heardAt:
 		conn.wakeAt(at+pongWait, at)
 	default:
@@ -148,16 +149,25 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	return true
 }
 
-func (s *Session) nextPing(conn *connection, heardAt time.Duration) time.Duration {
+func (s *Session) slackFor(conn *connection, at time.Duration) time.Duration {
+	if conn.isHeld {
+		return max(s.slack.at(at), heldWait)
+	}
+	return s.slack.at(at)
+}
+
+// nextPing is earlier while there is slack, since the pong is then awaited for longer and the next node is slow too.
+func (s *Session) nextPing(conn *connection, heardAt, at time.Duration) time.Duration {
+	hurried := func(every time.Duration) time.Duration { return max(every-2*s.slackFor(conn, at), slowPingEvery) }
 	switch {
 	case conn.askedAt > heardAt:
 		return conn.askedAt + pingAfter
-	case !s.idle() && conn.pingEvery < blockedPingEvery:
+	case !s.idle() && conn.pingEvery <= slowPingEvery:
 		return heardAt + conn.pingEvery
 	case !s.idle():
-		return onBeat(heardAt + conn.pingEvery)
+		return onBeat(heardAt + hurried(conn.pingEvery))
 	case len(s.claims) > 0:
-		return onBeat(heardAt + blockedPingEvery)
+		return onBeat(heardAt + hurried(blockedPingEvery))
 	default:
 		return onBeat(heardAt + idlePingEvery)
 	}
@@ -188,7 +198,9 @@ func (s *slack) set(extra, at time.Duration) {
 func (s *slack) renew(at time.Duration) { s.set(s.at(at), at) }
 
 // observe lets slack rise at once and fall by halves.
-func (s *slack) observe(pingedAt, at time.Duration) { s.set(max(3*(at-pingedAt), s.at(at)/2), at) }
+func (s *slack) observe(pingedAt, at time.Duration) {
+	s.set(max(min(3*(at-pingedAt), max(s.at(at), slowSlack)), s.at(at)/2), at)
+}
 
 func (s *slack) noteReply(askedAt time.Duration) {
 	if s.extra > usualSlack && now()-askedAt < pingAfter {

@@ -10,15 +10,20 @@ from .clock import Clock
 # ping doubles the wait, so blocked workers cost little.
 _FIRST_PING_AFTER = 0.2
 _BUSY_PING_EVERY = 3.5
+# While nodes are slow, the wait is shortened, but not below this.
+_SLOW_PING_EVERY = 1.0
 _IDLE_PING_EVERY = 30.0
 _LEAST_TIMEOUT = 0.4
+# Slow pongs raise the time-out to this, which leaves time for an answer from the next node
+# within 5 s. Only silent nodes raise it further.
+_SLOW_TIMEOUT = 2.6
 _MOST_TIMEOUT = 12.0
 # This outlasts the gap between pings, so that each slow pong renews the time-out.
 _TIMEOUT_LASTS = 2 * _BUSY_PING_EVERY
 # A node that is still reading says so long before this.
 _LONGEST_SEND = 30.0
-# This is added while the node's last word was a receipt, since its next may be late.
-_HELD_WAIT = 1.0
+# This is the least time-out while the node's last word was a receipt, since its next may be late.
+_HELD_TIMEOUT = 1.4
 _LAST_CHANCE = 0.02
 _SLOW_LINK_BYTES_PER_SECOND = 1e6
 # What the buffers of a slow link may hold.
@@ -47,14 +52,17 @@ class PongTimeout:
         return self._seconds if self._clock.now < self._until else _LEAST_TIMEOUT
 
     def note_pong(self, took: float) -> None:
-        self._set(max(3 * took, self.seconds / 2, _LEAST_TIMEOUT))
+        self._set(max(self._called_for(took), self.seconds / 2, _LEAST_TIMEOUT))
 
     def note_transfer(self, took: float) -> None:
         """Keep what earlier silences have taught, since no pong can pass a long transfer."""
-        self._set(max(3 * took, self.seconds))
+        self._set(max(self._called_for(took), self.seconds))
 
     def note_silence(self) -> None:
         self._set(2 * self.seconds)
+
+    def _called_for(self, took: float) -> float:
+        return min(3 * took, max(self.seconds, _SLOW_TIMEOUT))
 
     def _set(self, seconds: float) -> None:
         self._seconds = min(seconds, _MOST_TIMEOUT)
@@ -122,11 +130,9 @@ class Watchdog:
             # The link is taken to be slower after each silence, so that a resend ends at last.
             slowness = max_wait / _LEAST_TIMEOUT if waiting else 1
             sending = slowness * self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
-            pong_by = self._pinged_at + max_wait + min(sending, _LONGEST_SEND)
+            pong_by = self._pinged_at + self._at_least_held(max_wait) + min(sending, _LONGEST_SEND)
             if self.is_distant:
                 pong_by += 2 * self.round_trip
-            if self._is_held:
-                pong_by += _HELD_WAIT
             if now < pong_by:
                 return Due.NOTHING, pong_by
             # Waking late is a sign of a starved machine, on which the node may be starved too.
@@ -136,8 +142,15 @@ class Watchdog:
         self._pong_timeout.note_silence()
         return Due.LEAVING, now
 
+    def _at_least_held(self, timeout: float) -> float:
+        return max(timeout, _HELD_TIMEOUT) if self._is_held else timeout
+
     def _next_ping(self, waiting: bool, holding: bool) -> float:
-        if waiting and self._ping_every < _BUSY_PING_EVERY:
-            return self._quiet_since + self._ping_every
-        every = _BUSY_PING_EVERY if waiting or holding else _IDLE_PING_EVERY
-        return self._clock.on_beat(self._quiet_since + every)
+        """It is earlier while pongs are awaited for longer, since the next node is slow too."""
+        if not waiting and not holding:
+            return self._clock.on_beat(self._quiet_since + _IDLE_PING_EVERY)
+        every = self._ping_every if waiting else _BUSY_PING_EVERY
+        if every <= _SLOW_PING_EVERY:
+            return self._quiet_since + every
+        slack = self._at_least_held(self._pong_timeout.seconds) - _LEAST_TIMEOUT
+        return self._clock.on_beat(self._quiet_since + max(every - 2 * slack, _SLOW_PING_EVERY))
