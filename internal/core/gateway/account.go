@@ -95,10 +95,10 @@ func (r *Request) lackOfRoom() error {
 	case g.requests.used-r.charge >= g.requests.limit && !r.client.isWithinItsPart():
 		// In an overload the share is full of new takes, which must not cost the jobs that have begun their reads.
 		isLikelyBrief := r.probes() || r.Op == wire.OpRd && g.links.HeldCalls() > 0
-		if isBrief := r.span.IsDirected() && isLikelyBrief && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
+		if isBrief := r.isNarrow() && isLikelyBrief && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
 			return errCrowded
 		}
-	case g.places.isQueueFull() && !r.span.IsDirected() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.isAwaited(r.queryKey()):
+	case g.places.isQueueFull() && !r.isNarrow() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.isAwaited(r.queryKey()):
 		return errCrowded
 	}
 	return nil
@@ -119,8 +119,10 @@ func (g *Gateway) isAwaited(key queryKey) bool {
 
 // isClosable reports whether one Close on the request's shard decides it.
 func (r *Request) isClosable() bool {
-	switch r.operation.(type) {
-	case *directedTake, *update:
+	switch o := r.operation.(type) {
+	case *directedTake:
+		return o.isRecorded || !r.passesOverHome()
+	case *update:
 		return true
 	default:
 		return false
@@ -147,6 +149,8 @@ func (o *loggedRefusal) start() {
 		switch code := errcode.Code(a.Outcome.Code); {
 		case code == errcode.IDMismatch && len(o.digests) > 0:
 			o.start()
+		case a.Outcome.Status == command.Wide:
+			o.fail(errcode.New(errcode.OutcomeUnknown, "the node had no room to look up this request's earlier attempts; repeat it with the same ID"))
 		case code == errcode.Overloaded, a.Outcome.Status == command.Cancelled && !o.Cancel:
 			o.fail(errCrowded)
 		default:

@@ -10,18 +10,31 @@ import (
 type acknowledge struct{ Request }
 
 func (o *acknowledge) start() {
-	tell := func(shard uint32) {
-		o.call(shard, &command.Acknowledge{Request: o.namedIdentity()}, func(a *command.Answer) { o.conclude(shard, &a.Outcome) })
-	}
 	if o.span.IsDirected() {
-		tell(o.span.Home())
-		return
+		o.tell(o.span.Home(), 0)
+	} else {
+		o.findLastAttempt()
 	}
+}
+
+func (o *acknowledge) findLastAttempt() {
 	o.call(o.homeShard(), &command.Home{Request: o.namedIdentity()}, func(a *command.Answer) {
-		if home := &a.Outcome; home.Status == command.Done && home.Attempt > 0 {
-			tell(home.Shard)
+		if home := &a.Outcome; home.Status == command.Done && home.Attempt > 0 && !home.Directed {
+			o.tell(home.Shard, home.Attempt)
 		} else {
 			o.conclude(0, home)
+		}
+	})
+}
+
+func (o *acknowledge) tell(shard, attempt uint32) {
+	take := o.namedIdentity()
+	take.Attempt = attempt
+	o.call(shard, &command.Acknowledge{Request: take}, func(a *command.Answer) {
+		if a.Outcome.Status == command.Wide {
+			o.findLastAttempt()
+		} else {
+			o.conclude(shard, &a.Outcome)
 		}
 	})
 }
@@ -71,7 +84,7 @@ func (c *Client) acknowledgeHaul(next *Request) {
 func (r *Request) recordsOn(shard uint32) bool {
 	switch o := r.operation.(type) {
 	case *directedTake:
-		return r.Name == "" && o.span.Home() == shard
+		return r.Name == "" && o.span.Home() == shard && !o.isWide()
 	case *update:
 		return r.Name == "" && o.span.Home() == shard
 	default:

@@ -64,7 +64,7 @@ func (r *Request) isStranded() bool {
 		return r.waitsFor(isSilent)
 	}
 	lead := 0
-	for _, shard := range r.span.Shards() {
+	for _, shard := range r.knownSpan().Shards() {
 		if isSilent(shard) {
 			lead--
 		} else if links.HasCalls(shard) {

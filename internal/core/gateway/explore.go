@@ -54,19 +54,24 @@ func (g *Gateway) nextHeadStart(key queryKey, shards []uint32) (index int, ok bo
 // width is how many asks should be on their way while some shards are left.
 func (u *unexplored) width() int { return min(firstWidth+fanGrowth*u.misses, u.widest) }
 
-func (p *reservationPool) startExploring(shards []uint32) {
-	u := &p.unexplored
-	u.widest = p.gateway.widest(len(p.key.pattern), len(shards))
-	u.asksAll = len(shards) <= widthFor(len(p.key.pattern))
+func (p *reservationPool) startExploring() {
+	u, shards := &p.unexplored, p.span.Shards()
 	if i, ok := p.gateway.nextHeadStart(p.key, shards); ok {
 		p.askFirst(shards[i : i+1])
 		u.headStart, shards = true, slices.Concat(shards[:i], shards[i+1:])
 	}
-	switch {
-	case u.asksAll && !u.headStart:
-		p.askFirst(shards)
-		return
-	case u.asksAll:
+	if p.leaveToExplore(shards); u.asksAll && !u.headStart {
+		p.askFirst(u.shards)
+		u.shards = nil
+	}
+}
+
+// leaveToExplore sets the shards that the pool has yet to ask.
+func (p *reservationPool) leaveToExplore(shards []uint32) {
+	u := &p.unexplored
+	u.widest = p.gateway.widest(len(p.key.pattern), p.span.Len())
+	u.asksAll = p.span.Len() <= widthFor(len(p.key.pattern))
+	if u.asksAll || len(shards) == 0 {
 		u.shards = shards
 		return
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -43,6 +44,7 @@ type Gateway struct {
 	env     env.Env
 	links   *link.Links
 	cluster Cluster
+	spans   *span.Cache
 	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
 	maxStuckBytes int
 	// These are the memory of reads and takes (account.go), of their pools and probes (places.go), of the
@@ -116,7 +118,7 @@ type Stats struct {
 func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	memory := int(cmp.Or(memoryBytes, 1<<30))
 	g := &Gateway{
-		env: e, links: links, cluster: c, maxStuckBytes: memory / 4, backlogLimit: int64(memory / 8),
+		env: e, links: links, cluster: c, spans: span.NewCache(links), maxStuckBytes: memory / 4, backlogLimit: int64(memory / 8),
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
@@ -160,6 +162,7 @@ func (g *Gateway) Tick() {
 	for _, run := range due {
 		run()
 	}
+	g.spans.Tick()
 	g.places.tick(g.env.Now())
 	g.reweighFanned()
 	g.reads.tick()

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -14,30 +13,27 @@ import (
 // namingTimeout is how long a page of claims waits for other gateways to say who holds them.
 const namingTimeout = time.Second
 
-// heldList fills one page with the claims of the candidate shards, in order. Its cursor is like a scan's.
+// heldList fills one page with the claims on the shards of its walk.
 type heldList struct {
 	readOnly
-	// index is that of the shard which is being listed, from after.
-	index int
+	// The walk's shard is being listed, from after.
+	walk  walk
 	after command.HeldCursor
 	page  wire.Reply
 	jobs  []command.HeldJob
 	endBy time.Duration
 }
 
+var errHeldCursor = errcode.New(errcode.Invalid, "the cursor does not come from a listing of this pattern's claims")
+
 func (o *heldList) check(*preparer) error {
-	switch {
-	case o.Area != wire.Waiting:
+	if o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "this operation cannot use area %d", o.Area)
-	case len(o.Cursor) == 0:
-		return nil
-	case len(o.Cursor) >= 4:
-		o.index = o.span.Index(binary.BigEndian.Uint32(o.Cursor))
-		if o.index >= 0 && o.resumeAt(o.Cursor[4:]) {
-			return nil
-		}
 	}
-	return errcode.New(errcode.Invalid, "the cursor does not come from a listing of this pattern's claims")
+	if cursor, ok := o.walk.check(&o.Request); !ok || !o.resumeAt(cursor) {
+		return errHeldCursor
+	}
+	return nil
 }
 
 // resumeAt takes a shard's cursor, and reports whether it is one.
@@ -48,31 +44,38 @@ func (o *heldList) resumeAt(cursor []byte) bool {
 
 func (o *heldList) start() {
 	o.endBy = o.gateway.env.Now() + longestPage
-	o.askShard()
+	o.walk.start(errHeldCursor, o.askShard)
+}
+
+func (o *heldList) room() uint32 {
+	return min(cmp.Or(o.Max, limits.BatchHeld), limits.BatchHeld) - uint32(len(o.jobs))
 }
 
 func (o *heldList) askShard() {
-	room := min(cmp.Or(o.Max, limits.BatchHeld), limits.BatchHeld) - uint32(len(o.jobs))
-	o.call(o.span.At(o.index), &command.Held{Query: o.query(), After: o.after, Max: room}, func(a *command.Answer) {
+	o.call(o.walk.shard, &command.Held{Query: o.query(), After: o.after, Max: o.room()}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
 			o.conclude(0, &a.Outcome)
 			return
 		}
 		o.page.Tuples, o.jobs = append(o.page.Tuples, a.Outcome.Tuples...), append(o.jobs, a.Shown.Held...)
-		o.resumeAt(a.Cursor)
-		if len(a.Cursor) == 0 {
-			o.index++
-		}
-		switch {
-		case o.index == o.span.Len():
-			o.nameWorkers()
-		case len(a.Shown.Held) == int(room) || len(o.page.Tuples) >= limits.BatchBytes || o.gateway.env.Now() >= o.endBy:
-			o.page.Cursor = clientCursor(o.span.At(o.index), a.Cursor)
-			o.nameWorkers()
-		default:
-			o.askShard()
+		if o.resumeAt(a.Cursor); len(a.Cursor) > 0 {
+			o.goOn(a.Cursor, true)
+		} else {
+			o.walk.step(a, func(more bool) { o.goOn(nil, more) })
 		}
 	})
+}
+
+func (o *heldList) goOn(cursor []byte, more bool) {
+	switch {
+	case !more:
+		o.nameWorkers()
+	case o.room() == 0 || len(o.page.Tuples) >= limits.BatchBytes || o.gateway.env.Now() >= o.endBy:
+		o.page.Cursor = clientCursor(o.walk.shard, cursor)
+		o.nameWorkers()
+	default:
+		o.askShard()
+	}
 }
 
 func (o *heldList) nameWorkers() {

@@ -74,20 +74,27 @@ func (r *Request) sendable(take *command.Take) command.Command {
 // awaitArrivals ends the request once its shards have delivered all that they have moved to its target.
 func (s *moveSteps) awaitArrivals() {
 	r := s.request()
-	var fan *fanOut
-	pending := r.span.Len()
-	answered := func(a *command.Answer) {
-		if pending--; pending == 0 || a.Outcome.Status != command.Done {
-			r.conclude(0, &a.Outcome)
-		} else {
-			fan.Advance()
-		}
+	if _, wasNarrow := s.operation.(*directedTake); wasNarrow {
+		s.askAboutArrivals(r.span)
+	} else {
+		r.confirmSpan(0, nil, func() { s.askAboutArrivals(r.knownSpan()) })
 	}
-	fan = r.gateway.fanOut(r.span.Len(), func(i int) {
-		if !r.ended {
-			r.call(r.span.At(i), &command.Arrivals{Space: r.move.Space}, answered)
-		}
-	})
+}
+
+// askAboutArrivals needs a span that has been right since the take's "none", as the answers have the target's epochs.
+func (s *moveSteps) askAboutArrivals(sources span.Span) {
+	r := s.request()
+	shards := &sweep{request: r, span: sources.Fixed(), done: func() { r.reply(&wire.Reply{}) }}
+	shards.ask = func(shard uint32) {
+		r.call(shard, &command.Arrivals{Space: r.move.Space}, func(a *command.Answer) {
+			if a.Outcome.Status != command.Done {
+				r.conclude(0, &a.Outcome)
+			} else {
+				shards.advance()
+			}
+		})
+	}
+	shards.start()
 }
 
 func (s *moveSteps) take() {

@@ -12,9 +12,18 @@ import (
 // client fetches the tuple through another. A client that dies with its node cannot, so it asks for offers, and its
 // take runs as an open one on a single shard. The leader then only reserves a match, which a dead node never collects.
 
-// waitsByOffer reports whether a directed request runs as an openTake.
+// usesAttempts reports whether a directed request runs as an openTake, even if its bag seems narrow here.
+func usesAttempts(r *wire.Request) bool {
+	return waitsByOffer(r) || r.Attempt != nil && r.Name == "" && r.Op != wire.OpRd && r.Op != wire.OpRdp
+}
+
 func waitsByOffer(r *wire.Request) bool {
 	return r.Offers && r.Name == "" && (r.Op == wire.OpIn || r.Op == wire.OpClaim)
+}
+
+// waitsAlone reports whether the take is one of those, on a narrow bag.
+func (t *openTake) waitsAlone() bool {
+	return waitsByOffer(t.Request.Request) && !t.hasHeardWide && t.isNarrow()
 }
 
 // reserveAlone stands in for a pool. With a Reserve each, the takers keep their order among all that wait at the leader.
@@ -28,6 +37,9 @@ func (t *openTake) reserveAlone() {
 			t.timeOutIfOverdue()
 		case command.Done:
 			t.offer(shard, a.Token)
+		case command.Wide:
+			t.reserving, t.hasHeardWide = nil, true
+			t.listen()
 		default:
 			t.conclude(shard, &a.Outcome)
 		}
@@ -88,7 +100,11 @@ func (o *directedTake) leave() {
 }
 
 func (t *openTake) timeOutIfOverdue() {
-	if t.isOverdue && t.state == listening && (t.isDry || !t.span.IsDirected()) {
+	switch {
+	case !t.isOverdue || t.state != listening:
+	case t.isDry || !t.span.IsDirected():
 		t.giveUp(command.Cancelled)
+	case t.pool != nil: // Its bag is wide, so it takes a probe to say that there is no match.
+		t.pool.addProber(t)
 	}
 }

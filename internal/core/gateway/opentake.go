@@ -21,6 +21,8 @@ import (
 // request, which any process may retry, it is the name's home shard, where each attempt
 // is entered by compare-and-set before it is made. models/ checks both protocols.
 //
+// On a wide bag, that home shard is the bag's own. It also has the record of attempt 0, which is the directed take.
+//
 // A named take needs no word from its client, so a copy at a gateway that the client has left could
 // still win. Before it ends without a tuple, its home shard is told to enter no more attempts for it.
 
@@ -49,7 +51,7 @@ const (
 // homePollEvery is how often a waiting named take looks whether a twin has won.
 const homePollEvery = 500 * time.Millisecond
 
-// openTake is an in, inp, claim, requeue or move whose match may be on several shards. For the exception, see offered.go.
+// openTake is an in, inp, claim, requeue or move whose pattern is open or whose bag is wide. For the exception, see offered.go.
 type openTake struct {
 	Request
 	state takeState
@@ -64,10 +66,12 @@ type openTake struct {
 	pool  *reservationPool
 	place *list.Element
 	seat  probeSeat
-	// reserving takes their place if the pattern is directed.
+	// reserving takes their place if it waits alone.
 	reserving *link.Call
 	// isDry says that its shard has no free match, and isOverdue that the take's patience is over.
 	isDry, isOverdue bool
+	// hasHeardWide is set if its bag is wide, which the gateway may have yet to learn.
+	hasHeardWide bool
 	// stock is set for an unnamed claim.
 	stock *stockTable
 }
@@ -130,7 +134,7 @@ func (t *openTake) leave() {
 }
 
 func (t *openTake) needs(shards func(uint32) bool) bool {
-	return t.state == listening && t.span.Any(shards)
+	return t.state == listening && t.knownSpan().Any(shards)
 }
 
 // startClaim makes a claim's first attempt without a reservation, if some shard has plenty. The
@@ -164,10 +168,11 @@ func (t *openTake) listen() {
 		t.giveUp(command.Refused)
 		return
 	}
-	if t.span.IsDirected() {
+	if t.waitsAlone() {
 		t.reserveAlone()
 		return
 	}
+	t.isDry = false
 	t.gateway.poolFor(t).join(t)
 	if t.Name != "" {
 		t.pollHome(t.attempt)
@@ -204,9 +209,12 @@ func (t *openTake) isAcceptedBy(repeated *wire.Request) bool {
 // foundNone is told by a probe that there was no match at some instant.
 func (t *openTake) foundNone() {
 	t.stopListening()
-	if t.Name == "" {
+	switch {
+	case t.isOverdue:
+		t.giveUp(command.Cancelled)
+	case t.Name == "":
 		t.reply(&wire.Reply{})
-	} else {
+	default:
 		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Ending: command.None}, nil)
 	}
 }
@@ -294,6 +302,8 @@ func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Att
 
 func (t *openTake) follow(home *command.Outcome) {
 	switch {
+	case home.Directed:
+		t.runAs(&directedTake{isRecorded: true})
 	case home.Code == string(errcode.Overloaded): // The shard's words are about claims.
 		t.fail(cmp.Or[error](t.unwelcome, errCrowded))
 	case home.Status != command.Done:

@@ -144,7 +144,13 @@ func (r *Request) namedIdentity() command.Request {
 	return command.Request{Space: r.Space, Name: r.Name, Digest: r.digest}
 }
 
-func (r *Request) homeShard() uint32 { return r.placement.Hash([]byte(r.Name)) }
+// homeShard is where a named take's attempts are entered.
+func (r *Request) homeShard() uint32 {
+	if r.span.IsDirected() {
+		return r.span.Home()
+	}
+	return r.placement.Hash([]byte(r.Name))
+}
 
 func (r *Request) query() command.Query {
 	return command.Query{Space: r.Space, Area: r.Area, Pattern: r.Pattern}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -11,13 +10,17 @@ import (
 )
 
 // count asks many candidate shards at once. Only leaders of earlier releases answer in pages.
-type count struct{ readOnly }
+type count struct {
+	readOnly
+	shards sweep
+	total  wire.Reply
+}
 
 func (o *count) start() {
 	switch isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; {
 	case !isOneBag:
 		o.inTurn(search, o.askShards)
-	case o.span.Len() > 1:
+	case o.knownSpan().Len() > 1:
 		o.inTurn(tally, o.askShards)
 	default:
 		o.askShards()
@@ -25,67 +28,62 @@ func (o *count) start() {
 }
 
 func (o *count) askShards() {
-	var total wire.Reply
-	pending := o.span.Len()
-	var shards *fanOut
-	var page func(shard uint32, cursor []byte)
-	page = func(shard uint32, cursor []byte) {
-		o.call(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
-			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed+a.Delayed, total.Parked+a.Parked
-			total.Delayed, total.Past = total.Delayed+a.Delayed, max(total.Past, a.Past)
-			switch {
-			case a.Outcome.Status != command.Done:
-				o.conclude(shard, &a.Outcome)
-			case len(a.Cursor) > 0:
-				page(shard, a.Cursor)
-			case pending == 1:
-				if total.Count+total.Claimed+total.Parked > 0 {
-					total.Past = wire.PastUntold
-				}
-				o.reply(&total)
-			default:
-				pending--
-				shards.Advance()
-			}
-		})
-	}
-	shards = o.gateway.fanOutPattern(len(o.Pattern), o.span.Len(), func(i int) {
-		if !o.ended {
-			page(o.span.At(i), nil)
+	o.shards = sweep{request: &o.Request, span: o.knownSpan(), ask: func(shard uint32) { o.askPage(shard, nil) }, done: o.sendTotal}
+	o.shards.start()
+}
+
+func (o *count) askPage(shard uint32, cursor []byte) {
+	o.call(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
+		total := &o.total
+		total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed+a.Delayed, total.Parked+a.Parked
+		total.Delayed, total.Past = total.Delayed+a.Delayed, max(total.Past, a.Past)
+		switch {
+		case a.Outcome.Status != command.Done:
+			o.conclude(shard, &a.Outcome)
+		case len(a.Cursor) > 0:
+			o.askPage(shard, a.Cursor)
+		default:
+			o.shards.hear(shard, a)
+			o.shards.advance()
 		}
 	})
+}
+
+func (o *count) sendTotal() {
+	if o.total.Count+o.total.Claimed+o.total.Parked > 0 {
+		o.total.Past = wire.PastUntold
+	}
+	o.reply(&o.total)
 }
 
 // A page of a scan or of claims asks one shard after another. It ends after longestPage, even if it is empty,
 // so that a caller whose time-out is shorter than the way through all the shards still gets on.
 const longestPage = 500 * time.Millisecond
 
-// scan goes through the candidate shards in order. A client's cursor is a shard, then
-// that shard's own cursor.
+// scan fills one page from the shards of its walk.
 type scan struct {
 	readOnly
+	walk  walk
 	endBy time.Duration
 }
 
-// shardBytes is the size of the shard in a client's cursor.
-const shardBytes = 4
+func (o *scan) check(*preparer) error { return o.checkCursor(&o.walk, o.Area) }
 
-func (o *scan) check(*preparer) error { return o.checkCursor(o.Area) }
-
-func (r *Request) checkCursor(area wire.Area) error {
-	switch {
-	case len(r.Cursor) == 0:
-		return nil
-	case len(r.Cursor) < shardBytes || r.cursorIndex() < 0:
-		return command.ErrCursor
-	case len(r.Cursor) == shardBytes:
-		return nil
+// checkCursor starts a walk whose shards' own cursors are those of a scan.
+func (r *Request) checkCursor(w *walk, area wire.Area) error {
+	cursor, ok := w.check(r)
+	if ok && len(cursor) > 0 {
+		at, isCursor := command.ReadCursor(cursor)
+		ok = isCursor && at.Area.Whole() == area && r.pattern.Admits(at.Signature)
 	}
-	if at, ok := command.ReadCursor(r.Cursor[shardBytes:]); !ok || at.Area.Whole() != area || !r.pattern.Admits(at.Signature) {
+	if !ok {
 		return command.ErrCursor
 	}
 	return nil
 }
+
+// shardCursor is the part of the client's cursor that its shard has made.
+func (r *Request) shardCursor() []byte { return r.Cursor[min(len(r.Cursor), shardBytes):] }
 
 func (o *scan) start() {
 	kind := search
@@ -97,44 +95,37 @@ func (o *scan) start() {
 
 func (o *scan) findPage() {
 	o.endBy = o.gateway.env.Now() + longestPage
-	if len(o.Cursor) == 0 {
-		o.scanFrom(0, nil)
-	} else {
-		o.scanFrom(o.cursorIndex(), o.Cursor[shardBytes:])
-	}
+	o.walk.start(command.ErrCursor, func() { o.scanFrom(o.shardCursor()) })
 }
 
-// cursorIndex is the place of the cursor's shard among the candidates, or -1.
-func (r *Request) cursorIndex() int { return r.span.Index(binary.BigEndian.Uint32(r.Cursor)) }
-
-func (o *scan) scanFrom(index int, cursor []byte) {
+func (o *scan) scanFrom(cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
 	page := &command.Scan{Query: o.query(), Cursor: cursor, Max: o.batch(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
-	o.call(o.span.At(index), page, func(a *command.Answer) {
+	o.call(o.walk.shard, page, func(a *command.Answer) {
 		switch {
-		case len(a.Cursor) > 0:
-		case at.Until == 0:
-			index++
+		case a.Outcome.Status != command.Done:
+			o.conclude(0, &a.Outcome)
+		case len(a.Cursor) > 0 || at.Until != 0: // With Until, another of the split scan's cursors has the rest.
+			o.answered(a, len(a.Cursor) > 0)
 		default:
-			index = o.span.Len() // another part has the rest
+			kept := *a
+			o.walk.step(a, func(more bool) { o.answered(&kept, more) })
 		}
-		more := index < o.span.Len() && a.Outcome.Status == command.Done
-		if more && a.Outcome.Count == 0 && len(a.Later) == 0 && o.gateway.env.Now() < o.endBy {
-			o.scanFrom(index, a.Cursor)
-			return
-		}
-		reply := o.replyFor(0, &a.Outcome, &wire.Reply{})
-		if more {
-			reply.Cursor = clientCursor(o.span.At(index), a.Cursor)
-			o.client.noteView(o.span.At(index), a.Cursor)
-			for _, later := range a.Later {
-				reply.Later = append(reply.Later, clientCursor(o.span.At(index), later))
-			}
-		}
-		o.reply(reply)
 	})
 }
 
-func clientCursor(shard uint32, cursor []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(nil, shard), cursor...)
+func (o *scan) answered(a *command.Answer, more bool) {
+	if more && a.Outcome.Count == 0 && len(a.Later) == 0 && o.gateway.env.Now() < o.endBy {
+		o.scanFrom(a.Cursor)
+		return
+	}
+	reply := o.replyFor(0, &a.Outcome, &wire.Reply{})
+	if shard := o.walk.shard; more {
+		reply.Cursor = clientCursor(shard, a.Cursor)
+		o.client.noteView(shard, a.Cursor)
+		for _, later := range a.Later {
+			reply.Later = append(reply.Later, clientCursor(shard, later))
+		}
+	}
+	o.reply(reply)
 }

@@ -58,6 +58,17 @@ func (ps *places) newPlace(t tenant, bytes int) place {
 	return place{tenant: t, bytes: min(bytes, ps.limit/2)}
 }
 
+// resize is for a tenant whose shards have changed. If that overfills the share, the next tick makes room.
+func (ps *places) resize(p *place, bytes int) {
+	growth := min(bytes, ps.limit/2) - p.bytes
+	p.bytes += growth
+	if ps.holds(p) {
+		ps.used += growth
+	} else if p.list != nil {
+		ps.queuedBytes += growth
+	}
+}
+
 func (ps *places) isQueueFull() bool { return ps.queuedBytes >= ps.queueLimit }
 
 func (ps *places) holds(p *place) bool { return p.list == &ps.held }

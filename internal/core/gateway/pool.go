@@ -44,7 +44,7 @@ func (r *Request) queryKey() queryKey {
 }
 
 func (r *Request) probeScope() probeScope {
-	return probeScope{key: r.queryKey(), shards: r.span.Shards()}
+	return probeScope{key: r.queryKey(), stages: []stage{{r.text, r.knownSpan()}}}
 }
 
 // query shares the pattern with the key, since each shard's call keeps it. Nothing may change it.
@@ -56,7 +56,7 @@ type reservationPool struct {
 	gateway *Gateway
 	key     queryKey
 	reserve *command.Reserve
-	span    span.Span
+	span    *span.Follower
 	// It asks no shard while it waits for a place. hasMatched is set by the first match since it got one.
 	place      place
 	hasMatched bool
@@ -107,11 +107,37 @@ func (g *Gateway) poolFor(t *openTake) *reservationPool {
 	}
 	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
 	g.pools[key] = p
-	p.span, p.place = t.span, g.places.newPlace(p, fannedBytes(t.span.Len(), len(key.pattern)))
+	p.span = g.spans.Follow(t.knownSpan(), p.spanChanged)
+	p.place = g.places.newPlace(p, fannedBytes(p.span.Len(), len(key.pattern)))
 	if g.places.enter(&p.place, g.env.Now()) {
-		p.startExploring(p.span.Shards())
+		p.startExploring()
 	}
 	return p
+}
+
+// spanChanged has the pool explore the shards that are new, and forget those that have gone.
+func (p *reservationPool) spanChanged(before span.Span) {
+	p.gateway.places.resize(&p.place, fannedBytes(p.span.Len(), len(p.key.pattern)))
+	if !p.gateway.places.holds(&p.place) {
+		return
+	}
+	for _, shard := range before.Without(p.span.Span) {
+		if s := p.sources[shard]; s != nil {
+			p.unstock(s)
+			delete(p.sources, shard)
+		}
+	}
+	for place := p.asks.Front(); place != nil; {
+		a := place.Value.(*ask)
+		if place = place.Next(); !p.span.Has(a.source.shard) {
+			p.age(a)
+			p.asks.Remove(a.place)
+			p.gateway.links.Withdraw(a.call, nil)
+		}
+	}
+	p.leaveToExplore(slices.DeleteFunc(slices.Clone(p.span.Shards()), func(shard uint32) bool { return p.sources[shard] != nil }))
+	p.pump()
+	p.keepTicking()
 }
 
 func (p *reservationPool) resume() {
@@ -119,7 +145,7 @@ func (p *reservationPool) resume() {
 		p.close()
 		return
 	}
-	p.startExploring(p.span.Shards())
+	p.startExploring()
 	p.pump()
 }
 
@@ -156,10 +182,15 @@ func (p *reservationPool) join(t *openTake) {
 		p.isPopular = true
 		p.gateway.places.hurry(&p.place)
 	}
-	if t.probes() {
-		p.probers = append(p.probers, t)
+	if t.probes() || t.isOverdue {
+		p.addProber(t)
 	}
 	p.pump()
+	p.keepTicking()
+}
+
+func (p *reservationPool) addProber(t *openTake) {
+	p.probers = append(p.probers, t)
 	p.keepTicking()
 }
 
@@ -298,10 +329,7 @@ func (p *reservationPool) startProbes() {
 				// The match may be reserved for someone else. The probe can say neither "none"
 				// nor wait behind thousands, so it takes the next offer.
 				p.takers.MoveToFront(t.place)
-				t.after(0, func() {
-					p.probers = append(p.probers, t)
-					p.keepTicking()
-				})
+				t.after(0, func() { p.addProber(t) })
 			default:
 				t.conclude(0, outcome)
 			}
@@ -347,6 +375,7 @@ func (p *reservationPool) awaitsTour() bool { return p.gateway.stockTables[p.key
 
 func (p *reservationPool) close() {
 	p.closed = true
+	p.span.Stop()
 	delete(p.gateway.pools, p.key)
 	p.gateway.places.leave(&p.place)
 	p.withdrawAsks()

@@ -89,15 +89,14 @@ func TestAWorkerComesBackFromAFarShardHoweverLongItsJobWas(t *testing.T) {
 
 func TestAWaitAsksOnlyTheShardThatLastHadWork(t *testing.T) {
 	links := link.New(lone{}, loneRouter{})
-	shards, numbers := make([]scriptedShard, 2*fanWidth), []uint32{}
+	shards := make([]scriptedShard, 2*fanWidth)
 	for i := range shards {
-		numbers = append(numbers, uint32(i))
 		links.OpenServer(uint32(i), &shards[i])
 	}
 	g := New(lone{}, links, nil, 0)
 	countDry := func() (dry uint64) {
 		var status command.Status
-		g.probeFor(&probeSeat{}, probeScope{shards: numbers}, probeWork, func(o *command.Outcome) { status = o.Status })
+		g.probeFor(&probeSeat{}, everywhere(len(shards)), probeWork, func(o *command.Outcome) { status = o.Status })
 		for links.Flush() {
 		}
 		require.Equal(t, command.Done, status)

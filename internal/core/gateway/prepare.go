@@ -89,7 +89,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	case isReceipt(from):
 		r = bind(new(receipt), from)
 	default:
-		r = bind(newOperation(from.Op, to != nil && to.span.IsDirected() && !waitsByOffer(from)), from)
+		r = bind(newOperation(from.Op, to != nil && to.span.IsDirected() && !usesAttempts(from)), from)
 	}
 	r.placement, r.route = placement, to
 	if err := r.checkOptions(); err != nil {

@@ -35,29 +35,22 @@ type probeQueue struct {
 	started int
 }
 
-// probeScope is where a probe looks, and for what.
+// probeScope is where a probe looks, and for what. The key's pattern is those of all its stages.
 type probeScope struct {
 	key    queryKey
-	shards []uint32
-	// patterns is nil if every shard is asked for the key's pattern. Otherwise it has one for each
-	// entry of shards, where a shard may occur several times.
-	patterns []string
+	stages []stage
+}
+
+// stage is a pattern and its span. A probe starts from the latest span that the gateway has heard of.
+type stage struct {
+	pattern string
+	span    span.Span
 }
 
 // include widens the scope to the matches of another pattern.
 func (s *probeScope) include(pattern string, where span.Span) {
 	s.key.pattern += pattern // an encoded pattern shows where it ends, so the key stays unique
-	s.shards = append(s.shards, where.Shards()...)
-	s.patterns = append(s.patterns, slices.Repeat([]string{pattern}, where.Len())...)
-}
-
-// queryAt is what the shard at this index is asked.
-func (s *probeScope) queryAt(index int) command.Query {
-	key := s.key
-	if s.patterns != nil {
-		key.pattern = s.patterns[index]
-	}
-	return key.query()
+	s.stages = append(s.stages, stage{pattern, where})
 }
 
 // sharedProbe is one probe and the requests that wait for it.
@@ -68,9 +61,11 @@ type sharedProbe struct {
 
 	members []probeMember
 	// left counts the members that still wait.
-	left    int
-	rounds  probe.Probe
-	started bool
+	left int
+	// rounds is nil while it has no calls. follower is set if it waits for a match.
+	rounds   *probe.Probe
+	follower *span.Follower
+	started  bool
 	// It starts only once it has a place.
 	place place
 }
@@ -84,7 +79,7 @@ type probeMember struct {
 type probeSeat struct{ probe *sharedProbe }
 
 func (s *probeSeat) needs(shards func(uint32) bool) bool {
-	return s.probe != nil && slices.ContainsFunc(s.probe.shards, shards)
+	return s.probe != nil && s.probe.asksAny(shards)
 }
 
 func (s *probeSeat) leave() {
@@ -125,15 +120,15 @@ func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, do
 	}
 }
 
-func (s *probeScope) fannedBytes() int {
-	if s.patterns == nil {
-		return fannedBytes(len(s.shards), len(s.key.pattern))
-	}
-	total := 0
-	for _, pattern := range s.patterns {
-		total += fannedBytes(1, len(pattern))
+func (s *probeScope) fannedBytes() (total int) {
+	for _, stage := range s.stages {
+		total += fannedBytes(stage.span.Len(), len(stage.pattern))
 	}
 	return total
+}
+
+func (s *probeScope) asksAny(shards func(uint32) bool) bool {
+	return slices.ContainsFunc(s.stages, func(each stage) bool { return each.span.Any(shards) })
 }
 
 func (p *sharedProbe) start() {
@@ -154,7 +149,7 @@ func (p *sharedProbe) start() {
 
 // suspend has the members wait for the queue's next probe, which may be this one again.
 func (p *sharedProbe) suspend() {
-	p.rounds.Stop()
+	p.stopRounds()
 	p.queue.running--
 	places, next := &p.gateway.places, p.queue.next
 	if next == nil {
@@ -173,8 +168,8 @@ func (p *sharedProbe) suspend() {
 }
 
 func (p *sharedProbe) tenancy() tenancy {
-	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds.IsDry()}
-	t.restless = p.gateway.places.queuedBytes > 0 && slices.ContainsFunc(p.shards, p.gateway.links.IsStuck)
+	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds != nil && p.rounds.IsDry()}
+	t.restless = p.gateway.places.queuedBytes > 0 && p.asksAny(p.gateway.links.IsStuck)
 	return t
 }
 
@@ -189,39 +184,93 @@ func (p *sharedProbe) resume() {
 	}
 }
 
+// startRounds starts the probe, or starts it again because its span has changed.
 func (p *sharedProbe) startRounds() {
-	p.rounds = probe.Probe{
-		Links: p.gateway.links, Shards: p.shards, UntilMatch: p.key.mode == probeUntilMatch, Pace: p.pace, Done: p.answered,
-		Watch: func(i int) *command.Watch {
-			return &command.Watch{Query: p.queryAt(i), InProgress: p.key.mode == probeWork}
-		},
+	g := p.gateway
+	if p.rounds != nil {
+		p.rounds.Stop()
+	}
+	p.refreshStages()
+	var shards []uint32
+	var stages []*stage
+	for i := range p.stages {
+		each := &p.stages[i]
+		shards = append(shards, each.span.Shards()...)
+		stages = append(stages, slices.Repeat([]*stage{each}, each.span.Len())...)
+	}
+	p.rounds = &probe.Probe{Links: g.links, Shards: shards, UntilMatch: p.follower != nil, Pace: p.pace, Done: p.answered}
+	p.rounds.Watch = func(i int) *command.Watch {
+		key := p.key
+		key.pattern = stages[i].pattern
+		return &command.Watch{Query: key.query(), InProgress: key.mode == probeWork}
+	}
+	if p.follower == nil {
+		p.rounds.IsStale = func(i int, a *command.Answer) bool { return stages[i].span.IsStale(shards[i], a.Epoch) }
 	}
 	p.rounds.Start()
+}
+
+func (p *sharedProbe) refreshStages() {
+	g := p.gateway
+	if p.key.mode == probeUntilMatch && p.follower == nil {
+		p.follower = g.spans.Follow(p.stages[0].span, func(span.Span) { p.startRounds() })
+	}
+	p.stages = slices.Clone(p.stages) // They came with a request, which may use them again.
+	for i := range p.stages {
+		p.stages[i].span = g.spans.Current(p.stages[i].span)
+	}
+	if p.follower != nil {
+		p.stages[0].span = p.follower.Span
+	}
+	g.places.resize(&p.place, p.fannedBytes())
+}
+
+func (p *sharedProbe) stopRounds() {
+	if p.rounds != nil {
+		p.rounds.Stop()
+	}
+	if p.follower != nil {
+		p.follower.Stop()
+	}
+	p.rounds, p.follower = nil, nil
 }
 
 // pace begins with the shard that last had work, since a wait asks again and again while there is some.
 // A wait that knows of none may be over, and that has to be found out within the time-out of one request.
 func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
-	switch g, patternBytes := p.gateway, len(p.key.pattern); {
+	switch g, patternBytes, count := p.gateway, len(p.key.pattern), len(p.rounds.Shards); {
 	case round == probe.Confirming:
 		p.queue.foundWork = false
-		return g.fanOutWide(0, len(p.shards), ask)
+		return g.fanOutWide(0, count, ask)
 	case p.queue.foundWork:
-		return g.fanOutFrom(p.queue.workAt, patternBytes, len(p.shards), ask)
+		return g.fanOutFrom(p.queue.workAt%count, patternBytes, count, ask)
 	case p.key.mode == probeWork:
-		return g.fanOutWide(patternBytes, len(p.shards), ask)
+		return g.fanOutWide(patternBytes, count, ask)
 	default:
-		return g.fanOutPattern(patternBytes, len(p.shards), ask)
+		return g.fanOutPattern(patternBytes, count, ask)
 	}
 }
 
 func (p *sharedProbe) answered(index int, a *command.Answer) {
-	p.queue.workAt, p.queue.foundWork = index, p.key.mode == probeWork && a.Outcome.Status == command.Done
-	p.finish(&a.Outcome)
+	rounds := p.rounds
+	if a.Outcome.Status != command.Missed {
+		p.queue.workAt, p.queue.foundWork = index, p.key.mode == probeWork && a.Outcome.Status == command.Done
+		p.finish(&a.Outcome)
+		return
+	}
+	p.gateway.spans.Catch(p.key.space, rounds.Shards[index], a.Epoch, func(refusal *command.Outcome) {
+		switch {
+		case p.rounds != rounds:
+		case refusal != nil:
+			p.finish(refusal)
+		default:
+			p.startRounds()
+		}
+	})
 }
 
 func (p *sharedProbe) finish(outcome *command.Outcome) {
-	p.rounds.Stop()
+	p.stopRounds()
 	p.gateway.places.leave(&p.place)
 	p.queue.running--
 	if p.queue.next != nil {

@@ -9,9 +9,11 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // lone is a node that leads every shard, and whose clock stands still.
@@ -62,19 +64,22 @@ func (s *scriptedShard) sayDry() {
 	s.watch.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: s.token})
 }
 
+func everywhere(shards int) probeScope {
+	return probeScope{stages: []stage{{span: span.Of(tuple.MustParsePattern(encode(tuple.Int)), &tuple.Placement{Shards: uint32(shards)})}}}
+}
+
 func TestAWatchThatStartsAgainDuringRoundTwoCannotConfirmNone(t *testing.T) {
 	links := link.New(lone{}, loneRouter{})
 	settle := func() {
 		for links.Flush() {
 		}
 	}
-	shards, numbers := make([]scriptedShard, 2*fanWidth), []uint32{}
+	shards := make([]scriptedShard, 2*fanWidth)
 	for i := range shards {
-		numbers = append(numbers, uint32(i))
 		links.OpenServer(uint32(i), &shards[i])
 	}
 	var status command.Status
-	New(lone{}, links, nil, 0).probeFor(&probeSeat{}, probeScope{shards: numbers}, probeOnce, func(o *command.Outcome) { status = o.Status })
+	New(lone{}, links, nil, 0).probeFor(&probeSeat{}, everywhere(len(shards)), probeOnce, func(o *command.Outcome) { status = o.Status })
 	settle()
 
 	// One shard that round two has yet to ask held a match under a new leader. That match went

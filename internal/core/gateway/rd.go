@@ -11,11 +11,21 @@ type directedRead struct {
 }
 
 func (o *directedRead) start() {
+	if o.isWide() {
+		o.runAs(new(openRead))
+		return
+	}
 	o.read = read{reader: o, lookup: o.gateway.reads.lookups.find(o.query(), &o.placement), blocks: !o.probes()}
 	o.gateway.reads.start(&o.read)
 }
 
-func (o *directedRead) heard(r *read) { o.conclude(0, r.outcome) }
+func (o *directedRead) heard(r *read) {
+	if r.outcome.Status == command.Wide {
+		o.runAs(new(openRead))
+	} else {
+		o.conclude(0, r.outcome)
+	}
+}
 
 func (o *directedRead) leave() { o.read.leave() }
 

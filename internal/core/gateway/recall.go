@@ -27,11 +27,15 @@ func (r *Request) targetName(view *topology.View) string {
 func (o *moveRecall) start() {
 	if o.span.IsDirected() {
 		o.ask(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled})
-		return
+	} else {
+		o.findLastAttempt()
 	}
+}
+
+func (o *moveRecall) findLastAttempt() {
 	o.call(o.homeShard(), &command.Home{Request: o.namedIdentity()}, func(a *command.Answer) {
 		switch home := &a.Outcome; {
-		case home.Status != command.Done:
+		case home.Status != command.Done || home.Directed:
 			o.conclude(0, home)
 		case home.Attempt == 0:
 			o.failWithoutTarget()
@@ -45,9 +49,12 @@ func (o *moveRecall) start() {
 
 func (o *moveRecall) ask(shard uint32, c *command.Close) {
 	o.call(shard, c, func(a *command.Answer) {
-		if a.Outcome.Status == c.Ending {
+		switch a.Outcome.Status {
+		case c.Ending:
 			o.failWithoutTarget()
-		} else {
+		case command.Wide:
+			o.findLastAttempt()
+		default:
 			o.conclude(shard, &a.Outcome)
 		}
 	})

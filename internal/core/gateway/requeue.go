@@ -5,12 +5,11 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// requeueStep is one request of a requeue that walks the candidate shards in order. Its cursor is
+// requeueStep is one request of a requeue that walks from shard to shard. Its cursor is
 // like a scan's, and names the one shard that decides the request. See leader/requeue.go.
 type requeueStep struct {
 	Request
-	// index is that shard's place among the candidates.
-	index int
+	walk walk
 }
 
 // walksParked reports whether a request is a requeueStep.
@@ -18,48 +17,49 @@ func walksParked(r *wire.Request) bool {
 	return r.Op == wire.OpRequeue && r.Walk && r.Attempt == nil
 }
 
-func (o *requeueStep) check(*preparer) error {
-	err := o.checkCursor(wire.Parked)
-	if err == nil && len(o.Cursor) > 0 {
-		o.index = o.cursorIndex()
-	}
-	return err
-}
-
-func (o *requeueStep) place() []byte { return o.Cursor[min(len(o.Cursor), shardBytes):] }
+func (o *requeueStep) check(*preparer) error { return o.checkCursor(&o.walk, wire.Parked) }
 
 func (o *requeueStep) start() {
 	if o.Cancel {
 		o.cancel()
-	} else {
-		o.call(o.span.At(o.index), &command.Requeue{Request: o.identity(), Pattern: o.Pattern, Cursor: o.place(), Max: o.Max}, o.answered)
+		return
 	}
+	o.walk.start(command.ErrCursor, func() {
+		if !o.Cancel {
+			o.call(o.walk.shard, &command.Requeue{Request: o.identity(), Pattern: o.Pattern, Cursor: o.shardCursor(), Max: o.Max}, o.answered)
+		}
+	})
 }
 
 // cancel is logged, as a blocking write's is.
 func (o *requeueStep) cancel() {
 	o.withdrawCalls()
-	o.call(o.span.At(o.index), &command.Close{Request: o.identity(), Ending: command.Cancelled}, func(a *command.Answer) {
-		o.conclude(a.Outcome, clientCursor(o.span.At(o.index), o.place()))
+	o.call(o.walk.shard, &command.Close{Request: o.identity(), Ending: command.Cancelled}, func(a *command.Answer) {
+		o.conclude(a.Outcome, clientCursor(o.walk.shard, o.shardCursor()))
 	})
 }
 
 func (o *requeueStep) answered(a *command.Answer) {
-	switch shard := o.span.At(o.index); {
-	case len(a.Cursor) > 0:
-		o.conclude(a.Outcome, clientCursor(shard, a.Cursor))
-	case o.index+1 < o.span.Len():
-		o.conclude(a.Outcome, clientCursor(o.span.At(o.index+1), nil))
-	default:
-		o.conclude(a.Outcome, nil)
+	outcome := a.Outcome
+	if len(a.Cursor) > 0 || outcome.Status == command.Refused {
+		o.conclude(outcome, clientCursor(o.walk.shard, a.Cursor))
+		return
 	}
+	next := o.walk // A cancel still needs the shard that has decided.
+	next.step(a, func(more bool) {
+		if more {
+			o.conclude(outcome, clientCursor(next.shard, nil))
+		} else {
+			o.conclude(outcome, nil)
+		}
+	})
 }
 
 func (o *requeueStep) conclude(outcome command.Outcome, next []byte) {
 	if outcome.Status == command.Missed { // others have taken the jobs that were picked
 		outcome.Status = command.None
 	}
-	reply := o.replyFor(o.span.At(o.index), &outcome, &wire.Reply{})
+	reply := o.replyFor(o.walk.shard, &outcome, &wire.Reply{})
 	if reply.Code == "" {
 		reply.Cursor, reply.Walked = next, len(next) == 0
 	}

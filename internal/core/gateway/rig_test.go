@@ -39,8 +39,8 @@ type rig struct {
 	holdCalls []*leaderCall
 	// isBusy keeps the leaders from answering fences.
 	isBusy bool
-	// reports and heartbeats are kept apart too.
-	reports, heartbeats []*leaderCall
+	// reports, heartbeats and the calls that wait for a span to change are kept apart too.
+	reports, heartbeats, spanWatches []*leaderCall
 	// syncErr is how a read of the catalog ends.
 	syncErr error
 	// catalog, if it is set, answers administrative commands.
@@ -98,6 +98,8 @@ func (l rigLeader) Serve(ticket link.Ticket, _ consensus.TermAttestation, encode
 		l.rig.reports = append(l.rig.reports, call)
 	} else if c.Kind() == command.KindHeartbeat {
 		l.rig.heartbeats = append(l.rig.heartbeats, call)
+	} else if spans, ok := c.(*command.Spans); ok && spans.Wait {
+		l.rig.spanWatches = append(l.rig.spanWatches, call)
 	} else if hold, ok := c.(*command.Hold); ok {
 		l.rig.holds, l.rig.lastHold = append(l.rig.holds, hold), call
 		l.rig.holdCalls = append(l.rig.holdCalls, l.rig.lastHold)

@@ -44,11 +44,11 @@ var (
 // plenty is the fewest matches for which a shard is tried without a reservation.
 var plenty = threshold.Of[uint64](32, 2)
 
-// stockTable is where one open pattern's matches were lately plentiful.
+// stockTable is where the matches of an open pattern, or those in a wide bag, were lately plentiful.
 type stockTable struct {
 	gateway *Gateway
 	key     queryKey
-	span    span.Span
+	span    *span.Follower
 	stocks  map[uint32]*stock
 	// near has the shards that this node leads, and far the others.
 	near, far rota
@@ -56,7 +56,7 @@ type stockTable struct {
 	// On one shard they share commands and packets.
 	favourite *stock
 
-	// count is nil unless the pattern is a whole keyed bag, which a shard counts at once.
+	// count is nil unless the pattern is a whole keyed or wide bag, which a shard counts at once.
 	count    *command.Count
 	surveyed int
 
@@ -94,9 +94,9 @@ type rota struct {
 }
 
 // stockTableFor returns the table for a request that claims with its pattern. It is nil unless
-// that pattern is open, the request has no name, and there is room for the table.
+// that pattern is open or its bag is wide, the request has no name, and there is room for the table.
 func (g *Gateway) stockTableFor(r *Request) *stockTable {
-	if r.route == nil || r.span.IsDirected() || r.Name != "" {
+	if r.route == nil || r.Name != "" || r.isNarrow() {
 		return nil
 	}
 	s := g.stockTables[r.queryKey()]
@@ -104,12 +104,13 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 		if g.stocked.used >= g.stocked.limit {
 			return nil
 		}
-		g.stocked.used += stockTableBytes(r.queryKey(), r.span.Len())
-		s = &stockTable{gateway: g, key: r.queryKey(), span: r.span, stocks: map[uint32]*stock{}}
+		s = &stockTable{gateway: g, key: r.queryKey(), stocks: map[uint32]*stock{}}
+		s.span = g.spans.Follow(r.knownSpan(), s.spanChanged)
+		g.stocked.used += stockTableBytes(s.key, s.span.Len())
 		// Gateways begin their rounds at different shards.
 		s.surveyed = int(g.env.Random() % uint64(s.span.Len()))
 		s.loopTour.turn = s.surveyed
-		if r.keyField > 0 && !r.pattern.Selective() {
+		if (r.keyField > 0 || r.span.IsDirected()) && !r.pattern.Selective() {
 			s.count = &command.Count{Query: s.key.query()}
 		}
 		g.stockTables[s.key] = s
@@ -121,6 +122,27 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 
 func stockTableBytes(key queryKey, shards int) int {
 	return requestBytes + shards*(entryBytes+shardCopies*len(key.pattern))
+}
+
+// spanChanged forgets the shards that have gone, and has those that are new watched.
+func (s *stockTable) spanChanged(before span.Span) {
+	s.gateway.stocked.used += stockTableBytes(s.key, s.span.Len()) - stockTableBytes(s.key, before.Len())
+	for _, shard := range before.Without(s.span.Span) {
+		s.forget(shard)
+	}
+	if s.watching {
+		s.unwatched = append(s.span.Without(before), s.unwatched...)
+	}
+}
+
+func (s *stockTable) forget(shard uint32) {
+	s.unwatch(shard)
+	if k := s.stocks[shard]; k != nil {
+		k.matches = 0
+		if k.asked != nil {
+			s.gateway.links.Withdraw(k.asked, nil)
+		}
+	}
 }
 
 func (s *stockTable) tick() {
@@ -140,12 +162,11 @@ func (s *stockTable) tick() {
 	}
 	delete(g.stockTables, s.key)
 	g.stocked.used -= stockTableBytes(s.key, s.span.Len())
+	s.span.Stop()
 	s.stopWatching()
 	s.endTour()
 	for _, shard := range s.span.Shards() {
-		if k := s.stocks[shard]; k != nil && k.asked != nil {
-			g.links.Withdraw(k.asked, nil)
-		}
+		s.forget(shard)
 	}
 }
 

@@ -32,6 +32,10 @@ func (o *blocking) cancel() {
 }
 
 func (o *blocking) answered(a *command.Answer) {
+	if a.Outcome.Status == command.Wide && o.Op != wire.OpUpdate {
+		o.runAsOpenTake()
+		return
+	}
 	if a.Outcome.Code == string(errcode.Overloaded) && (o.Op == wire.OpIn || o.Op == wire.OpUpdate) { // The shard's words are about claims.
 		o.fail(errCrowded)
 		return
@@ -42,16 +46,30 @@ func (o *blocking) answered(a *command.Answer) {
 	o.conclude(o.span.Home(), &a.Outcome)
 }
 
-// directedTake is an in, inp, claim, requeue or move on one shard.
+// directedTake is an in, inp, claim, requeue or move on one shard. If its bag is wide, it is attempt 0 of an openTake.
 type directedTake struct {
 	blocking
 	// reserving is set once its patience is over; see offered.go.
 	reserving *link.Call
+	// isRecorded is set if the home has said that it has the outcome.
+	isRecorded bool
 }
 
 func (o *directedTake) start() {
+	if !o.isRecorded && o.passesOverHome() {
+		o.runAsOpenTake()
+		return
+	}
 	o.startPatience()
 	o.send(o.sendable(o.takeCommand()))
+}
+
+// runAsOpenTake is for a directed take whose bag is wide. It keeps what is left of its patience.
+func (r *Request) runAsOpenTake() {
+	if r.PatienceMillis > 0 {
+		r.PatienceMillis -= uint32(min((r.gateway.env.Now() - r.began).Milliseconds(), int64(r.PatienceMillis)-1))
+	}
+	r.runAs(&openTake{hasHeardWide: true})
 }
 
 func (r *Request) takeCommand() *command.Take {

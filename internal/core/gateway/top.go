@@ -12,10 +12,11 @@ import (
 // top asks every candidate shard for its best matches, and keeps the best of those.
 type top struct {
 	readOnly
-	best   *tuple.Best
-	asking *fanOut
-	// pending counts the shards whose answers are not merged yet.
-	pending int
+	asked command.Top
+	best  *tuple.Best
+	// sorted is the size of its answer, once it has one.
+	sorted int
+	shards sweep
 }
 
 func (o *top) check(*preparer) error {
@@ -30,9 +31,10 @@ func (o *top) check(*preparer) error {
 
 func (o *top) most() int { return int(cmp.Or(o.Max, 1)) }
 
-func (o *top) isLarge() bool { return o.most()*o.span.Len() > largeTopTuples }
+func (o *top) isLarge() bool { return o.most()*o.shards.span.Len() > largeTopTuples }
 
 func (o *top) start() {
+	o.shards = sweep{request: &o.Request, span: o.knownSpan(), atOnce: max(askedAtOnce/o.most(), 1), ask: o.ask, done: o.sendBest}
 	if o.isLarge() {
 		o.inTurn(largeTop, o.askShards)
 	} else {
@@ -41,42 +43,39 @@ func (o *top) start() {
 }
 
 func (o *top) askShards() {
-	asked := &command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
-	o.best, o.pending = tuple.NewBest(asked.Ranking(), o.pattern.Fields[o.Field].Kind), o.span.Len()
-	ask := func(i int) {
-		if !o.ended {
-			narrowed := *asked
-			narrowed.Pattern = o.best.Narrow(o.pattern)
-			o.call(o.span.At(i), &narrowed, o.answered)
-		}
-	}
-	if o.isLarge() {
-		o.asking = o.gateway.fanOutWithin(max(askedAtOnce/o.most(), 1), len(o.Pattern), o.span.Len(), ask)
-	} else {
-		o.asking = o.gateway.fanOutPattern(len(o.Pattern), o.span.Len(), ask)
-	}
+	o.asked = command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
+	o.best = tuple.NewBest(o.asked.Ranking(), o.pattern.Fields[o.Field].Kind)
+	o.shards.start()
 }
 
-func (o *top) answered(a *command.Answer) {
-	switch {
-	case a.Outcome.Status != command.Done && a.Outcome.Count == 0 || o.span.Len() == 1:
-		o.conclude(0, &a.Outcome)
-	case o.isLarge():
-		o.gateway.topMerges = append(o.gateway.topMerges, topMerge{o, a.Outcome.Tuples})
-	default:
-		offerInOrder(o.best, a.Outcome.Tuples, new(math.MaxInt))
-		o.merged()
-	}
+func (o *top) ask(shard uint32) {
+	narrowed := o.asked
+	narrowed.Pattern = o.best.Narrow(o.pattern)
+	o.call(shard, &narrowed, func(a *command.Answer) {
+		if a.Outcome.Status != command.Done && a.Outcome.Count == 0 {
+			o.conclude(0, &a.Outcome)
+			return
+		}
+		switch o.shards.hear(shard, a); {
+		case o.shards.isSingle():
+			o.conclude(0, &a.Outcome)
+		case o.isLarge():
+			o.gateway.topMerges = append(o.gateway.topMerges, topMerge{o, a.Outcome.Tuples})
+		default:
+			offerInOrder(o.best, a.Outcome.Tuples, new(math.MaxInt))
+			o.merged()
+		}
+	})
 }
 
 // merged follows the last offer of one shard's answer. It returns how many tuples it has had to sort.
 func (o *top) merged() (sorted int) {
-	o.pending--
-	if o.pending == 0 {
-		outcome := command.BestOutcome(o.best)
-		o.conclude(0, &outcome)
-		return int(outcome.Count)
-	}
-	o.asking.Advance()
-	return 0
+	o.shards.advance()
+	return o.sorted
+}
+
+func (o *top) sendBest() {
+	outcome := command.BestOutcome(o.best)
+	o.sorted = int(outcome.Count)
+	o.conclude(0, &outcome)
 }

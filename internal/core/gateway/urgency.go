@@ -41,8 +41,8 @@ func (s *stockTable) watchUrgency() {
 	}
 	s.watching = true
 	g.watchingTables++
-	shards := s.span.Shards()
-	s.unwatched = slices.Concat(shards[s.surveyed:], shards[:s.surveyed])
+	shards, first := s.span.Shards(), s.surveyed%s.span.Len()
+	s.unwatched = slices.Concat(shards[first:], shards[:first])
 }
 
 // moveWatch is called at each of the table's ticks. A waiting call must be pinged, so many gateways cannot all
@@ -91,6 +91,19 @@ func (s *stockTable) stopWatching() {
 	for _, shard := range s.watched {
 		s.gateway.links.Withdraw(s.stocks[shard].urgency.call, nil)
 	}
+	s.watched, s.unwatched = nil, nil
+}
+
+// unwatch is for a shard that has left the span.
+func (s *stockTable) unwatch(shard uint32) {
+	if at := slices.Index(s.watched, shard); at >= 0 {
+		u := &s.stocks[shard].urgency
+		s.gateway.links.Withdraw(u.call, nil)
+		s.urgentShards[u.priority]--
+		s.urgentShards[0]++
+		*u, s.watched = urgency{}, slices.Delete(s.watched, at, at+1)
+	}
+	s.unwatched = slices.DeleteFunc(s.unwatched, func(other uint32) bool { return other == shard })
 }
 
 // isAwaited reports whether an unused table is still worth its calls, because a worker may come back from a long job.

@@ -44,7 +44,7 @@ func (o *wait) check(p *preparer) error {
 		if err != nil {
 			return err
 		}
-		o.work.include(stage.text, stage.span)
+		o.work.include(stage.text, spanIn(o.Area, stage.span))
 		if first := &stage.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
 			o.awaitLoadsOf(first.Value())
 		} else {
@@ -58,7 +58,7 @@ func (o *wait) check(p *preparer) error {
 // No load can have a marker if the name is too long to fit in one.
 func (o *wait) awaitLoadsOf(name any) {
 	if marker, err := tuple.Append(nil, "loading", name, tuple.String); err == nil {
-		o.loads.include(string(marker), span.Of(tuple.MustParsePattern(marker), &o.placement))
+		o.loads.include(string(marker), spanIn(wire.Loading, span.Of(tuple.MustParsePattern(marker), &o.placement)))
 	}
 }
 
@@ -88,7 +88,7 @@ func (o *wait) lookAgain() {
 
 // whenNone goes on with next if the scope has no match, and waits anew otherwise.
 func (o *wait) whenNone(scope probeScope, next func()) {
-	if len(scope.shards) == 0 {
+	if len(scope.stages) == 0 {
 		next()
 		return
 	}

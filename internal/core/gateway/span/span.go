@@ -1,4 +1,8 @@
 // Package span says on which shards a pattern's matches may be. A gateway learns that nowhere else.
+//
+// The hash gives a pattern's candidates. If they are the homes of its bags, some of those bags may be wide, and have
+// parts on further shards. Only a home knows them, so a Cache is a guess, and each answer of a home has the epoch
+// by which to judge it. See journal/wide-routing.md.
 package span
 
 import (
@@ -12,15 +16,33 @@ import (
 type Span struct {
 	shards     []uint32
 	isDirected bool
+	// bags is nil if the shards are the same for ever.
+	bags *bags
+	// epochs has one for each home, or is nil if all are 0.
+	epochs []uint64
 }
 
-// Of returns the span of a pattern in one space.
+// bags are those that a pattern admits.
+type bags struct {
+	space   uint64
+	pattern *tuple.Pattern
+	homes   []uint32
+	// signature is nil unless there is just one bag.
+	signature tuple.Signature
+}
+
+// Of returns the span that a pattern has in one space while all its bags are narrow.
 func Of(pattern *tuple.Pattern, placement *tuple.Placement) Span {
 	shards, isDirected := placement.Candidates(pattern)
-	return Span{shards, isDirected}
+	s := Span{shards: shards, isDirected: isDirected}
+	if placement.KeyField(pattern.Fields) == 0 && (isDirected || len(shards) < int(placement.Shards)) {
+		s.bags = &bags{space: placement.Space, pattern: pattern, homes: shards}
+		s.bags.signature, _ = pattern.Signature()
+	}
+	return s
 }
 
-// IsDirected reports whether the pattern names one shard in a cluster of any size.
+// IsDirected reports whether the pattern names one shard in a cluster of any size, and no bag of it is known to be wide.
 func (s Span) IsDirected() bool { return s.isDirected }
 
 // Home is the shard of a directed pattern.
@@ -32,11 +54,39 @@ func (s Span) Len() int { return len(s.shards) }
 // At returns the shard at an index below Len.
 func (s Span) At(index int) uint32 { return s.shards[index] }
 
-// Index undoes At, and returns -1 for a shard outside the span.
-func (s Span) Index(shard uint32) int { return slices.Index(s.shards, shard) }
+// Has reports whether a shard is in the span.
+func (s Span) Has(shard uint32) bool {
+	_, found := slices.BinarySearch(s.shards, shard)
+	return found
+}
 
 // Any reports whether any of the shards passes the test.
 func (s Span) Any(test func(shard uint32) bool) bool { return slices.ContainsFunc(s.shards, test) }
 
 // Shards returns a list that the caller must not change.
 func (s Span) Shards() []uint32 { return s.shards }
+
+// Without returns the shards that another span lacks.
+func (s Span) Without(other Span) []uint32 {
+	return slices.DeleteFunc(slices.Clone(s.shards), other.Has)
+}
+
+// Homes returns the shards that can add others to the span. The caller must not change the list.
+func (s Span) Homes() []uint32 {
+	if s.bags == nil {
+		return nil
+	}
+	return s.bags.homes
+}
+
+// Fixed returns the same shards as a span that never changes.
+func (s Span) Fixed() Span { return Span{shards: s.shards, isDirected: s.isDirected} }
+
+// IsStale reports whether a shard is a home of the span, and has answered with another epoch than the span's.
+func (s Span) IsStale(shard uint32, epoch uint64) bool {
+	at := slices.Index(s.Homes(), shard)
+	if at >= 0 && s.epochs != nil {
+		return epoch != s.epochs[at]
+	}
+	return at >= 0 && epoch != 0
+}

@@ -80,7 +80,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "top-stops-at-the-first-shard-under-load",
-		edits: []edit{{gatewayDir + "top.go", "pending == 0 {", "pending == 0 || o.best.Bytes() > 0 {"}},
+		edits: []edit{{gatewayDir + "top.go", "\to.shards.advance()\n", "if o.best.Bytes() > 0 {\no.sendBest()\n}\no.shards.advance()\n"}},
 		flags: []string{"--workloads=ladders"}, breaks: notLinearizable,
 	},
 	{
@@ -92,7 +92,7 @@ var steeringBugs = []Bug{
 		Name: "wait-looks-at-one-stage-after-another",
 		edits: []edit{
 			{gatewayDir + "wait.go", "\twork, loads probeScope\n", "\twork, loads, last probeScope\n"},
-			{gatewayDir + "wait.go", "o.work.include(stage.text, stage.span)", "o.last, o.work = o.work, probeScope{key: queryKey{space: o.Space, area: o.Area}}\no.work.include(stage.text, stage.span)"},
+			{gatewayDir + "wait.go", "o.work.include(", "o.last, o.work = o.work, probeScope{key: queryKey{space: o.Space, area: o.Area}}\no.work.include("},
 			{gatewayDir + "wait.go", "o.whenNone(o.loads, func() { o.reply(", "o.whenNone(o.last, func() { o.reply("},
 		},
 		flags: []string{"--workloads=stages"}, breaks: waitEndsEarly,

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// A scan, a requeue and a listing of claims walk from shard to shard: first the pattern's candidates, and then the parts
+// of its wide bags, each in rising order. A client's cursor is a shard, which need not be in the span any more, and then
+// that shard's own cursor. A tuple that stays is on a shard that stays in the span, so the walk needs only a span
+// that was right at some instant since its start. models/wide_span.pml checks this.
+
+// shardBytes is the size of the shard in a client's cursor.
+const shardBytes = 4
+
+func clientCursor(shard uint32, cursor []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, shard), cursor...)
+}
+
+// walk is one request's part of such a way. Its zero value is ready for check.
+type walk struct {
+	request *Request
+	shard   uint32
+	// isConfirmed is set once the homes have confirmed the span.
+	isConfirmed bool
+}
+
+// check starts the walk at a request's cursor. It returns the shard's own, and whether the pattern's walk may lead there.
+func (w *walk) check(r *Request) (cursor []byte, ok bool) {
+	w.request, w.shard = r, r.span.At(0)
+	if len(r.Cursor) < shardBytes {
+		return nil, len(r.Cursor) == 0
+	}
+	w.shard = binary.BigEndian.Uint32(r.Cursor)
+	return r.Cursor[shardBytes:], r.span.Has(w.shard) || len(r.span.Homes()) > 0 && w.shard < r.placement.Shards
+}
+
+// start goes on with next, or fails with badCursor if the cursor names a part although the pattern has no wide bag.
+func (w *walk) start(badCursor error, next func()) {
+	r := w.request
+	if r.span.Has(w.shard) || r.gateway.spans.IsWide(r.knownSpan()) {
+		next()
+		return
+	}
+	w.confirm(nil, func() {
+		if r.gateway.spans.IsWide(r.knownSpan()) {
+			next()
+		} else {
+			r.fail(badCursor)
+		}
+	})
+}
+
+// step follows a shard's last answer. It moves the walk to the next shard, and tells next whether there was one.
+func (w *walk) step(last *command.Answer, next func(more bool)) {
+	candidates := w.request.span
+	at, isCandidate := slices.BinarySearch(candidates.Shards(), w.shard)
+	if isCandidate && at+1 < candidates.Len() {
+		w.shard = candidates.At(at + 1)
+		next(true)
+		return
+	}
+	w.confirm(last, func() {
+		for _, part := range w.request.knownSpan().Shards() {
+			if (isCandidate || part > w.shard) && !candidates.Has(part) {
+				w.shard = part
+				next(true)
+				return
+			}
+		}
+		next(false)
+	})
+}
+
+// confirm takes an answer from the walk's shard, or nil.
+func (w *walk) confirm(last *command.Answer, next func()) {
+	if w.isConfirmed {
+		next()
+		return
+	}
+	w.request.confirmSpan(w.shard, last, func() {
+		w.isConfirmed = true
+		next()
+	})
+}
