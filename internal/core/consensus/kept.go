@@ -12,13 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/sys/durable"
 )
 
 // The member that lags may come to have its group's only sound store, and the log that would bring it up to date
 // has a bound. So once half of that bound is used, each replica writes its checkpoint into the log's folder, and
 // again whenever the log after that one has grown as long. A stateless leader sends this kept snapshot in
-// place of the entries that it has released. Nothing waits for any of this, and the log's bounds do not change.
+// place of the entries that it has released. If room is short, it is partial; see kept_base.go. Nothing waits for any of this, and the log's bounds do not change.
 
 const keptSuffix, keptDraftName = ".snapshot", "snapshot.tmp"
 
@@ -39,6 +40,8 @@ type keptSnapshot struct {
 	header
 	encoded []byte
 	bytes   int64
+	// base is the entry whose tuples a partial snapshot leaves out, and is zero for a whole one.
+	base entryID
 }
 
 type keptDraft struct {
@@ -91,7 +94,7 @@ func (h *Host) readKept(group uint32) (kept keptSnapshot) {
 	if info, err := reader.disk.Stat(reader.path); err == nil {
 		kept.bytes = info.Size()
 	}
-	kept.encoded, _ = reader.open()
+	kept.encoded, kept.base, _ = reader.open()
 	kept.header, _ = parseHeader(kept.encoded)
 	return kept
 }
@@ -111,7 +114,8 @@ func (h *Host) renewKept(logBound int64) {
 		return
 	}
 	var due *replica
-	for _, r := range h.affordable(logBound) {
+	replicas, allWhole := h.affordable(logBound)
+	for _, r := range replicas {
 		covered := max(r.allHave, k.byGroup[r.group].Applied)
 		segment, ok := r.log.segmentAfter(covered)
 		if covered < r.log.base.index {
@@ -136,6 +140,10 @@ func (h *Host) renewKept(logBound int64) {
 	}
 	at, _ := parseHeader(exporter.Header()) // This process has written or read it.
 	k.draft = &keptDraft{keptSnapshot: keptSnapshot{header: at, encoded: exporter.Header()}, r: due, exporter: exporter}
+	if base := due.bases.shared; base.Base != nil && (!allWhole || threshold.Small) {
+		exporter.LeaveOut(base.Base)
+		k.draft.base = base.entryID
+	}
 	h.writeDraft(k.draft)
 }
 
@@ -170,7 +178,11 @@ func (h *Host) writeDraft(d *keptDraft) {
 			return
 		}
 		if err != nil {
-			_, h.kept.failedAt = h.log.Segments()
+			if d.base.index > 0 && durable.IsNoRoom(err) {
+				d.r.bases.shared = keptBase{} // Too much is new, and each further try would be written in vain.
+			} else {
+				_, h.kept.failedAt = h.log.Segments()
+			}
 			h.config.Log.Warn("cannot keep a snapshot for a replica that lags", "group", d.r.group, "error", err)
 		}
 		h.env.Go(func() {
@@ -190,7 +202,7 @@ func (d *keptDraft) writeChunk(disk vfs.FS, path string) (last bool, err error) 
 			return false, err
 		}
 		d.file = file
-		if d.bytes, err = writeFrame(file, d.encoded, false); err != nil {
+		if d.bytes, err = writeHead(file, d.encoded, d.base); err != nil {
 			return false, err
 		}
 	}
@@ -254,17 +266,17 @@ func (h *Host) dropKept() {
 func (r *replica) keptFor(f *follower) bool {
 	kept := r.host.kept.byGroup[r.group]
 	_, listed := kept.byID(f.ID)
-	return listed && !f.stateless && kept.Applied > f.match && r.log.term(kept.Applied) == kept.Term
+	return listed && !f.stateless && !f.lacksBase && kept.Applied > f.match && r.log.term(kept.Applied) == kept.Term
 }
 
-// snapshot returns the newest one that the replica has, and its index.
-func (r *replica) snapshot() (source snapshotSource, index uint64, err error) {
+// snapshot returns the newest one that the replica has, its index, and its base if it is partial.
+func (r *replica) snapshot() (source snapshotSource, index uint64, base entryID, err error) {
 	if h := r.host; r.stateless() {
 		kept := h.kept.byGroup[r.group]
-		return &keptReader{disk: h.env.Disk(), path: h.keptPath(r.group), header: kept.encoded}, kept.Applied, nil
+		return &keptReader{disk: h.env.Disk(), path: h.keptPath(r.group), header: kept.encoded}, kept.Applied, kept.base, nil
 	}
 	source, err = r.shard.Export()
-	return source, r.saved.Applied, err
+	return source, r.saved.Applied, entryID{}, err
 }
 
 // keptFailed gives up a snapshot that cannot be read. Another replica may have a sound one.

@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/core/store"
 )
 
-// The file of a kept snapshot has a frame for its header, and one for each chunk. All this blocks.
+// The file of a kept snapshot has a frame for its header, one for its base if it is partial, and one for each chunk. All this blocks.
 
 // frameHead comes before a frame's body, which Sum covers.
 type frameHead struct {
@@ -26,6 +26,33 @@ func writeFrame(file vfs.File, body []byte, last bool) (bytes int64, err error) 
 	frame, _ := binary.Append(nil, binary.BigEndian, frameHead{uint32(len(body)), last, xxhash.Sum64(body)}) // fixed-size
 	n, err := file.Write(append(frame, body...))
 	return int64(n), errors.Join(err, file.SyncData())
+}
+
+// writeHead marks the header's frame as the last if a base follows.
+func writeHead(file vfs.File, header []byte, base entryID) (bytes int64, err error) {
+	partial := base.index > 0
+	if bytes, err = writeFrame(file, header, partial); !partial || err != nil {
+		return bytes, err
+	}
+	body, _ := binary.Append(nil, binary.BigEndian, [2]uint64{base.term, base.index}) // fixed-size
+	more, err := writeFrame(file, body, false)
+	return bytes + more, err
+}
+
+func readHead(file vfs.File) (header []byte, base entryID, err error) {
+	header, partial, err := readFrame(file)
+	if !partial || err != nil {
+		return header, base, err
+	}
+	var id [2]uint64
+	body, _, err := readFrame(file)
+	if err == nil {
+		_, err = binary.Decode(body, binary.BigEndian, &id)
+	}
+	if err != nil {
+		return nil, base, err
+	}
+	return header, entryID{id[0], id[1]}, nil
 }
 
 func readFrame(file vfs.File) (body []byte, last bool, err error) {
@@ -52,14 +79,13 @@ type keptReader struct {
 	file vfs.File
 }
 
-func (k *keptReader) open() (header []byte, err error) {
+func (k *keptReader) open() (header []byte, base entryID, err error) {
 	file, err := k.disk.Open(k.path)
 	if err != nil {
-		return nil, err
+		return nil, base, err
 	}
 	k.file = file
-	header, _, err = readFrame(file)
-	return header, err
+	return readHead(file)
 }
 
 func (k *keptReader) Header() []byte { return k.header }
@@ -67,7 +93,7 @@ func (k *keptReader) Header() []byte { return k.header }
 // Next returns the chunks as they were cut when the file was written.
 func (k *keptReader) Next(int) (chunk []byte, last bool, err error) {
 	if k.file == nil {
-		if _, err := k.open(); err != nil {
+		if _, _, err := k.open(); err != nil {
 			return nil, false, err
 		}
 	}

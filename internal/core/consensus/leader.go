@@ -50,6 +50,8 @@ type follower struct {
 	doubtful bool
 	// stateless is set while it needs a snapshot although it has the log; see repair.go.
 	stateless bool
+	// lacksBase is set once it has refused a partial snapshot for good; see kept_base.go.
+	lacksBase bool
 	// stuckUntil is the tick until which its disk counts as stuck.
 	stuckUntil int
 	// held is an append without entries. The next append makes it needless, so it

@@ -72,6 +72,9 @@ func (m *machine) Apply(index uint64, data []byte) {
 		m.check(len(m.proposed) > 0 && m.proposed[0] == sum, "a leader applies its own proposals, with no gaps")
 		m.proposed = m.proposed[1:]
 	}
+	if len(data) == tupleCommandBytes {
+		m.shard.Append(tupleBag, 1, tupleOf(sum))
+	}
 	m.shard.Put(1, strconv.Itoa(m.count%512), data)
 }
 

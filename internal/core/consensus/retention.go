@@ -48,6 +48,9 @@ func (h *Host) tickRetention() {
 		h.destroy(group)
 	}
 	t.undestroyed = nil
+	for _, r := range h.inOrder() {
+		r.advanceBases()
+	}
 	h.dropKept()
 	if first, last := h.log.Segments(); first < last || len(h.kept.byGroup) > 0 || slices.ContainsFunc(h.inOrder(), (*replica).strandsMember) {
 		h.measureDisk()

@@ -65,7 +65,10 @@ func (h *Host) receiveOffer(from NodeID, m *message) {
 		h.refuse(from, m)
 		return
 	}
-	importer, err := h.engine.Import(m.group)
+	if m.index > 0 && !h.hasSavedBase(from, m) {
+		return
+	}
+	importer, err := h.importOffered(m)
 	if err != nil {
 		h.cannotStore(m.group, err)
 		h.refuse(from, m)
@@ -95,11 +98,16 @@ func (h *Host) needsSnapshot(offer *message, offered header) bool {
 	if offered.Applied > r.state.Commit && r.log.term(offered.Applied) != offered.Term {
 		return true
 	}
+	r.commitOffered(offer, entryID{offered.Term, offered.Applied})
+	return false
+}
+
+// commitOffered commits the log up to an entry that an offer has shown to be committed.
+func (r *replica) commitOffered(offer *message, at entryID) {
 	r.step((&message{
 		kind: pb.MsgApp, from: offer.from, to: r.id, term: offer.term,
-		index: offered.Applied, logTerm: offered.Term, commit: offered.Applied,
+		index: at.index, logTerm: at.term, commit: at.index,
 	}).toRaft())
-	return false
 }
 
 func (h *Host) receiveChunk(from NodeID, m *message) {
@@ -132,7 +140,8 @@ func (h *Host) writeChunk(s *snapshotReceive) {
 			crowded, err = s.importer.CheckRoom()
 		}
 	}, func() {
-		s.writing, s.crowded = false, crowded && !s.aborted
+		// A partial snapshot needs the old state, which may be the only copy of some tuples.
+		s.writing, s.crowded = false, crowded && !s.aborted && s.offer.index == 0
 		h.makeRoomFor(s)
 		if err != nil {
 			h.cannotStore(s.group, err)

@@ -45,6 +45,7 @@ type snapshotSend struct {
 	to       *follower
 	token    uint64
 	exporter snapshotSource
+	base     entryID // zero unless the snapshot is partial
 	accepted bool
 	// window holds the chunks from number acked on.
 	window []message
@@ -148,12 +149,12 @@ func (h *Host) startSends() {
 		if s.ended || s.r.leadership == nil {
 			continue
 		}
-		exporter, index, err := s.r.snapshot()
+		exporter, index, base, err := s.r.snapshot()
 		if err != nil {
 			h.fail(fmt.Errorf("export group %d: %w", s.r.group, err))
 			return
 		}
-		s.exporter, s.token = exporter, h.env.Random()
+		s.exporter, s.base, s.token = exporter, base, h.env.Random()
 		s.to.snapshotIndex = index
 		h.sending = append(h.sending, s)
 		s.resend()
@@ -167,7 +168,7 @@ func (s *snapshotSend) message(kind pb.MessageType) message {
 func (s *snapshotSend) resend() {
 	if !s.accepted {
 		offer := s.message(msgOffer)
-		offer.body = s.exporter.Header()
+		offer.body, offer.logTerm, offer.index = s.exporter.Header(), s.base.term, s.base.index
 		s.r.host.sendBulk(s.to.Node, offer)
 	}
 	// The oldest chunk is enough to get an answer, and a slow receiver is not flooded.
@@ -183,6 +184,9 @@ func (h *Host) receiveChunkAck(m *message) {
 	}
 	s := h.sending[i]
 	if m.flag {
+		if s.base.index > 0 && m.commit == s.base.index {
+			s.to.lacksBase, s.to.snapshotIndex = true, 0
+		}
 		h.endSend(s)
 		return
 	}

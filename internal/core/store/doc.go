@@ -61,5 +61,7 @@
 // A snapshot is a series of chunks. Each has its number, in the first chunk the
 // size and value of key 1, then entries of kinds 2, 3, 4, 7 and 8 (kind, size and
 // rest of the key after home, size and value), a byte that is 1 in the last
-// chunk, and the 8-byte xxHash of all that.
+// chunk, and the 8-byte xxHash of all that. A partial snapshot has an entry of kind 126 in place
+// of an old block, its mask and its digest. Its value is end less first, the size of the BagKey
+// and that key, and a mask with a bit for each live tuple, by its number less first.
 package store

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -43,9 +44,14 @@ func FuzzSnapshotChunk(f *testing.F) {
 	first := appendSized(appendVarints(nil, 0), shard)
 	f.Add(append(appendSized(appendSized(append(first, byte(kindBag)), []byte("key")), []byte("value")), 1))
 	r := memoryRig(f, 1<<20)
+	k := keyOf(1, encode("job", 17))
+	r.shard.Append(k, 1, encode("job", 17))
+	r.checkpoint()
+	reference := append(appendSized(appendVarints(nil, 1), []byte(k)), mask{1}.encode()...)
+	f.Add(append(appendPair(slices.Clone(first), kindReference, appendNumbers(nil, 1, 1, 2), reference), 1))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		chunk = binary.BigEndian.AppendUint64(chunk[:len(chunk):len(chunk)], xxhash.Sum64(chunk))
-		importer, err := r.engine.Import(1)
+		importer, err := r.shard.ImportPartial()
 		require.NoError(t, err, "an earlier chunk harmed the engine")
 		defer importer.Abort()
 		if importer.Write(chunk) == nil {

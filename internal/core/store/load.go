@@ -13,13 +13,16 @@ type blockSource struct {
 	blocks, masks, digests []byte // key prefixes; the last two are nil if there are none
 }
 
-func (b *bag) source() blockSource {
-	src := blockSource{blocks: b.diskKey(kindBlock)}
+func (b *bag) source() blockSource { return b.sourceIn(b.shard().home, b.space.id) }
+
+// sourceIn is source for a bag that belongs to no shard.
+func (b *bag) sourceIn(h home, space uint64) blockSource {
+	src := blockSource{blocks: h.key(kindBlock, space, b.id)}
 	if b.masked {
-		src.masks = b.diskKey(kindMask)
+		src.masks = h.key(kindMask, space, b.id)
 	}
 	if b.digested {
-		src.digests = b.diskKey(kindDigest)
+		src.digests = h.key(kindDigest, space, b.id)
 	}
 	return src
 }

@@ -24,6 +24,9 @@ type Shard struct {
 	dirty   []*bag
 	dropped []uint64 // spaces dropped since the last capture
 
+	bases     [2]*Base
+	basesMade uint64
+
 	captures     uint64 // checkpoints begun
 	savedCapture uint64 // the last of them that is durable
 	succeeds     bool   // made while an older generation was being destroyed, which may fail
@@ -107,6 +110,8 @@ func (s *Shard) bagToFill(k BagKey) *bag {
 		b.restart(s.appended + 1)
 		b.space.bagCount++
 		b.space.list(b)
+	} else {
+		s.noteGrowth(b)
 	}
 	return b
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ type Exporter struct {
 	resume []byte // where to go on in kinds[0]; nil at its start
 	// splitting is the value that goes out in pieces, before anything else.
 	splitting *splitValue
+	// since is nil unless the snapshot is partial, and oldBags are those sent so far that may have blocks from before it.
+	since   *Base
+	oldBags map[bagName]oldBag
 }
 
 // Export starts a snapshot of the last checkpoint that has ended. The exporter
@@ -68,25 +72,33 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 	if x.chunks == 1 {
 		chunk = appendSized(chunk, x.record)
 	}
+	// What is left out counts towards maxBytes, since it is as much work for both sides.
+	leftOut := 0
 	for empty := true; len(x.kinds) > 0 && x.splitting == nil; x.kinds = x.kinds[1:] {
 		k := x.kinds[0]
 		prefix := x.home.key(k)
 		lower := append(slices.Clip(prefix), x.resume...)
 		x.resume = nil
+		var failure error
 		err := x.view.scan(lower, prefixEnd(prefix), func(key, value []byte) bool {
 			const framing = 1 + 2*binary.MaxVarintLen32 + 1 + checksumBytes
 			key = key[homeBytes:]
+			old, isOld := x.oldBagOf(k, key, value)
 			switch size := len(chunk) + len(key) + len(value) + framing; {
-			case !empty && size > min(maxBytes, MostChunkBytes):
+			case !empty && size+leftOut > min(maxBytes, MostChunkBytes):
 				x.resume = slices.Clone(key)
+			case isOld && k == kindBlock:
+				chunk, failure = old.appendReference(chunk, x.view, key, value)
+				leftOut, empty = leftOut+len(value), false
+			case isOld: // The reference lists only live tuples, and a block needs no digest.
 			case size > MostChunkBytes:
 				x.split(k, key, value)
 			default:
 				chunk, empty = appendPair(chunk, k, key, value), false
 			}
-			return x.resume == nil
+			return x.resume == nil && failure == nil
 		})
-		if err != nil {
+		if err = cmp.Or(err, failure); err != nil {
 			x.view.disk.fail(err)
 			return nil, false, classify(err)
 		}
@@ -118,6 +130,8 @@ type Importer struct {
 	whole  bool
 	// unchecked is what has come since CheckRoom last looked.
 	unchecked int
+	// own is the checkpoint that completes a partial snapshot, until the import ends.
+	own *Exporter
 }
 
 var errBadChunk = errors.New("store: a snapshot chunk is damaged or out of order")
@@ -133,6 +147,9 @@ func (im *Importer) Write(chunk []byte) error {
 		if err := im.write(chunk); err != nil {
 			im.tables.err = err
 		}
+	}
+	if im.whole {
+		im.closeOwn()
 	}
 	return im.tables.err
 }
@@ -158,6 +175,13 @@ func (im *Importer) write(chunk []byte) error {
 			im.pieces = append(im.pieces, value...)
 			continue
 		}
+		var block *packed
+		if k == kindReference && !d.bad && im.own != nil {
+			if block, err = im.own.resolve(key, value); err != nil {
+				return err
+			}
+			k, value, im.unchecked = kindBlock, nil, im.unchecked+len(block.data)
+		}
 		if d.bad || k < im.kind || !slices.Contains(snapshotKinds, k) {
 			return errBadChunk
 		}
@@ -166,7 +190,7 @@ func (im *Importer) write(chunk []byte) error {
 		}
 		im.advance(k)
 		im.key = append(im.key[:homeBytes], key...)
-		im.tables.add(im.labels.shorten(edit{key: im.key, value: value}))
+		im.tables.add(im.labels.shorten(edit{key: im.key, value: value, block: block}))
 	}
 	if last && im.pieces != nil {
 		return errBadChunk
@@ -226,6 +250,7 @@ func (im *Importer) CheckRoom() (crowded bool, err error) {
 
 // Abort deletes what was received.
 func (im *Importer) Abort() {
+	im.closeOwn()
 	im.tables.discard()
 	im.whole, im.tables.err = false, errors.New("store: the import was aborted")
 }

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"maps"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Base tells which of a shard's tuples it already had at some moment.
+type Base struct {
+	// end is above the number of every such tuple.
+	end uint64
+	// tails has the tail at that moment of each bag that has grown since. Bags that share
+	// a bucket share the lowest tail, which only makes old tuples count as new.
+	tails map[uint64]uint64
+}
+
+// baseBuckets bounds the memory of a Base.
+const baseBuckets = 1 << 13
+
+func baseBucket(k BagKey) uint64 { return xxhash.Sum64String(string(k)) % baseBuckets }
+
+// NewBase returns the base of this moment. It ends all earlier ones but kept, which may be nil.
+func (s *Shard) NewBase(kept *Base) *Base {
+	base := &Base{end: s.appended + 1, tails: map[uint64]uint64{}}
+	s.bases = [2]*Base{kept, base}
+	s.basesMade++
+	return base
+}
+
+// noteGrowth is for a bag that has tuples, and is about to get more.
+func (s *Shard) noteGrowth(b *bag) {
+	if b.basesNoted == s.basesMade {
+		return
+	}
+	b.basesNoted = s.basesMade
+	for _, base := range s.bases {
+		if base != nil && b.tail < base.firstNew(b.key) {
+			base.tails[baseBucket(b.key)] = b.tail
+		}
+	}
+}
+
+// firstNew returns a number below which the bag has had no new tuple.
+func (b *Base) firstNew(k BagKey) uint64 {
+	if tail, ok := b.tails[baseBucket(k)]; ok {
+		return tail
+	}
+	return b.end
+}
+
+func (b *Base) clone() *Base { return &Base{b.end, maps.Clone(b.tails)} }
