@@ -10,6 +10,7 @@ from shardline._jobs import claims
 from shardline._requests import operations
 from shardline._requests.fields import decode_tuples, encode_pattern, encode_tuple
 from shardline._transport import wire
+from shardline._transport.wide import WideBags
 from support import ROOT
 
 WILDCARDS = {"any": shardline.ANY, "string": str, "bytes": bytes}
@@ -55,6 +56,8 @@ def test_requests():
     calls = {
         "named out": operations.out("s", ("job", 17), "load-17"),
         "take many": operations.take_many("s", wire.IN, pattern, 10, None),
+        "take with a token": operations.match("s", wire.IN, pattern),
+        "hinted out": operations.out("s", ("job", 17), None),
         "swap": operations.update("s", shardline.swap(pattern, ("job", 1), ("job", 2)), None),
         "claim": claims.claim("s", encode_pattern(pattern), 1, terms, None),
         "finish": job._finish(None),
@@ -62,8 +65,12 @@ def test_requests():
         "top": operations.top("s", pattern, 1, 10, lowest=True),
         "scan parked": operations.scan("s", pattern, wire.PARKED),
     }
+    wide = WideBags()
+    wide.hear({**calls["hinted out"].request, "space": 1}, {"hint": (1, 5, 0), "token": 2**64 - 3})
     for vector in load("requests"):
         request = {**calls[vector["name"]].request, "slot": 2, "seq": 3, "stamp": 4, "space": 1}
+        if vector["name"] in ("take with a token", "hinted out"):
+            wide.prepare(request, 0)
         assert wire.parse(wire.frame(request)[4:]) == wire.parse(bytes.fromhex(vector["hex"]))
 
 

@@ -237,6 +237,7 @@ func (s *Session) send(c *call) {
 		c.sent, c.sentOn, c.sentVersion = true, s.conn, s.version
 		s.bound = s.bound || c.request.Op.Writes() || c.request.Op == wire.OpAdmin
 		c.request.Stamp = s.stamps.next(at)
+		s.wide.prepare(&c.request, at)
 		if c.request.Attempt == nil {
 			c.request.Attempt = s.hint.use(&c.request, at)
 			c.request.Fresh = c.request.Attempt != nil && c.request.Op == wire.OpClaim || isNamedTake(&c.request)

@@ -106,9 +106,10 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	if request.Claim != nil && (code == errcode.ClaimLost || code == errcode.NoSpace || code == "" && request.Op != wire.OpRenew) {
 		delete(s.claims, *request.Claim)
 	}
+	s.wide.hear(request, reply)
 	if request.Op == wire.OpSettle {
 		s.forgetSettled(request, reply)
-	} else if reply.Hint != nil {
+	} else if reply.Hint != nil && request.Op != wire.OpOut {
 		s.hint.keep(request, reply.Hint, now())
 	}
 	if len(reply.Tuples) >= wire.LargeHaulBytes && request.Name == "" && (request.Op == wire.OpIn || request.Op == wire.OpInp || request.Op == wire.OpUpdate) {

@@ -67,6 +67,7 @@ type Session struct {
 	unreleased []release
 	spaces     map[string]uint64
 	hint       hint
+	wide       wideBags
 	stamps     stamps
 	slack      slack
 	moves      moves
@@ -198,6 +199,7 @@ func (s *Session) ForgetSpace(name string) {
 
 func (s *Session) forgetSpaceID(id uint64) {
 	maps.DeleteFunc(s.spaces, func(_ string, cached uint64) bool { return cached == id })
+	delete(s.wide.tokens, id)
 }
 
 // ConnectionAge returns how long the session has had its present connection, or 0 if it has none.

@@ -69,8 +69,10 @@ func TestMatchingAndPlacement(t *testing.T) {
 func TestRequests(t *testing.T) {
 	job, claim := encode(t, `("job", ?int)`), &wire.ClaimID{Shard: 5, Secret: math.MaxUint64 - 1}
 	requests := map[string]wire.Request{
-		"named out": {Op: wire.OpOut, Name: "load-17", Tuples: encode(t, `("job", 17)`)},
-		"take many": {Op: wire.OpIn, Pattern: job, Max: 10},
+		"named out":         {Op: wire.OpOut, Name: "load-17", Tuples: encode(t, `("job", 17)`)},
+		"take many":         {Op: wire.OpIn, Pattern: job, Max: 10},
+		"take with a token": {Op: wire.OpIn, Pattern: job, Token: math.MaxUint64 - 2},
+		"hinted out":        {Op: wire.OpOut, Tuples: encode(t, `("job", 17)`), Attempt: &wire.Attempt{Number: 1, Shard: 5}},
 		"swap": {Op: wire.OpUpdate, Updates: []wire.Update{
 			{Kind: wire.Swap, Pattern: job, Expected: encode(t, `("job", 1)`), Operand: encode(t, `("job", 2)`)},
 		}},

@@ -24,6 +24,7 @@ from .holdings import Holdings, Then
 from .slot_queue import SlotQueue
 from .stream import Stream
 from .watchdog import PongTimeout
+from .wide import WideBags
 from .wire import Message
 
 # How long a close, or an interrupted caller, waits for things to be handed back.
@@ -91,6 +92,7 @@ class Engine:
         self._space_ids: dict[str, int] = {}
         self._resolving: set[str] = set()
         self._hints: dict[tuple[object, ...], tuple[object, float]] = {}
+        self._wide = WideBags()
 
     # What callers ask for.
 
@@ -346,6 +348,7 @@ class Engine:
                     request["attempt"], request["fresh"] = hint, True
                 elif self.clock.real < expiry:
                     request["attempt"] = hint
+            self._wide.prepare(request, self.clock.real)
             if _is_named_take(request):
                 request["fresh"] = True
             call.sent = True
@@ -400,6 +403,7 @@ class Engine:
         if _undo.leaves_large_answer(request, reply):
             self._large_answers[request["slot"]] = request["space"]
         self.settle_seconds = SETTLE_SECONDS
+        self._wide.hear(request, reply)
         if "hint" in reply and "pattern" in request:
             if len(self._hints) >= _MAX_HINTS:
                 self._hints.clear()

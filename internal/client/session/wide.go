@@ -1,0 +1,86 @@
+package session
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const (
+	// An out's hint lapses once the outs that follow it have had no answer for outHintPatience, as its shard may be down.
+	outHintPatience = time.Second
+	mostOutHints    = 256
+)
+
+// wideBags is what replies have said about wide bags. See "Wide bags" in docs/protocol.md. Its zero value knows of none.
+type wideBags struct {
+	// tokens are by space.
+	tokens   map[uint64]uint64
+	outHints map[outBag]*outHint
+}
+
+type outBag struct {
+	space     uint64
+	signature string
+}
+
+type outHint struct {
+	attempt *wire.Attempt
+	// usedAt is when an out first followed it, or 0.
+	usedAt time.Duration
+}
+
+// prepare is for a request that is about to be sent for the first time.
+func (w *wideBags) prepare(r *wire.Request, at time.Duration) {
+	switch {
+	case r.Name != "":
+	case r.Op == wire.OpIn, r.Op == wire.OpInp, r.Op == wire.OpClaim, r.Op == wire.OpMove, r.Op == wire.OpRequeue:
+		r.Token = w.tokens[r.Space]
+	case r.Op == wire.OpOut && len(w.outHints) > 0:
+		if h := w.outHints[bagOfOut(r)]; h != nil {
+			if h.usedAt == 0 {
+				h.usedAt = at
+			}
+			if at-h.usedAt < outHintPatience {
+				r.Attempt = h.attempt
+			}
+		}
+	}
+}
+
+// hear takes in a final reply.
+func (w *wideBags) hear(r *wire.Request, reply *wire.Reply) {
+	if reply.Token != 0 {
+		if w.tokens == nil {
+			w.tokens = map[uint64]uint64{}
+		}
+		w.tokens[cmp.Or(r.Space, reply.Space)] = reply.Token
+	}
+	switch {
+	case r.Op != wire.OpOut || r.Name != "":
+	case reply.Hint != nil:
+		if w.outHints == nil || len(w.outHints) >= mostOutHints {
+			w.outHints = map[outBag]*outHint{}
+		}
+		w.outHints[bagOfOut(r)] = &outHint{attempt: reply.Hint}
+	case r.Attempt != nil:
+		delete(w.outHints, bagOfOut(r))
+	}
+}
+
+// bagOfOut returns the bag of an out's first tuple. The node refuses a batch that has none.
+func bagOfOut(r *wire.Request) outBag {
+	batch := r.Tuples
+	if wire.StartsWithSchedule(batch) {
+		_, batch, _ = wire.CutSchedule(batch)
+	}
+	var scratch [8]tuple.Field
+	fields, _, err := tuple.ReadInput(batch, scratch[:])
+	if err != nil {
+		return outBag{}
+	}
+	var buffer [64]byte
+	return outBag{r.Space, string(tuple.AppendSignature(buffer[:0], fields))}
+}

@@ -1,0 +1,63 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestATakeKeepsTheTokenThatItWasFirstSentWith(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		take := wire.Request{Op: wire.OpIn, Space: 3}
+		begin(t.Context(), s, take)
+		require.Zero(t, n.expect(wire.OpIn).Token)
+
+		lookup := begin(t.Context(), s, wire.Request{Op: wire.OpSpace, Name: "jobs"})
+		n.reply(n.expect(wire.OpSpace), wire.Reply{Space: 3, Token: 77})
+		require.NoError(t, (<-lookup).err)
+		begin(t.Context(), s, take)
+		require.EqualValues(t, 77, n.expect(wire.OpIn).Token)
+
+		n.crash()
+		n = <-all.accepted
+		resent := []*wire.Request{n.expect(wire.OpIn), n.expect(wire.OpIn)}
+		require.Equal(t, []uint64{0, 77}, []uint64{resent[0].Token, resent[1].Token})
+		for _, request := range resent {
+			n.reply(request, wire.Reply{})
+		}
+	})
+}
+
+func TestAnOutFollowsItsBagsHintUntilThatGoesUnanswered(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		send := func(fields ...any) (*wire.Request, <-chan outcome) {
+			encoded, err := tuple.Append(nil, fields...)
+			require.NoError(t, err)
+			done := begin(t.Context(), s, wire.Request{Op: wire.OpOut, Space: 1, Tuples: wire.Schedule{Priority: 1}.Before(encoded)})
+			return n.expect(wire.OpOut), done
+		}
+		out := func(hint *wire.Attempt, fields ...any) *wire.Attempt {
+			request, done := send(fields...)
+			n.reply(request, wire.Reply{Hint: hint})
+			require.NoError(t, (<-done).err)
+			return request.Attempt
+		}
+		hint := &wire.Attempt{Number: 1, Shard: 5}
+		require.Nil(t, out(hint, "job", 1))
+		require.Nil(t, out(nil, "job", 1.5), "that is another bag")
+		time.Sleep(time.Minute)
+		require.Equal(t, hint, out(nil, "job", 2))
+		require.Nil(t, out(hint, "job", 3), "the last reply had no hint")
+
+		stuck, done := send("job", 4)
+		require.Equal(t, hint, stuck.Attempt)
+		time.Sleep(outHintPatience)
+		require.Nil(t, out(nil, "job", 5))
+		n.reply(stuck, wire.Reply{})
+		<-done
+	})
+}
