@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
@@ -87,6 +88,8 @@ type App interface {
 	LeaderChanged(shard uint32)
 	// Load counts the commands that the local leader of shard has applied.
 	Load(shard uint32) uint64
+	// WideBags returns the bags that the local replica of shard knows to be wide, or will once it has applied these entries.
+	WideBags(shard uint32, unapplied [][]byte) []catalog.Bag
 	// Relocate asks some of the clients in the last SetCensus to move.
 	Relocate([]topology.Relocation)
 }

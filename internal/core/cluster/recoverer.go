@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/cluster/recovery"
+	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -87,8 +88,31 @@ func (r *recoverer) report(reply func(any, error)) {
 		report.Applied = wire.Append(nil, k.state)
 	}
 	c.host.ReadUnapplied(c.state.OwnGroup(), func(entries [][]byte, err error) {
-		report.Logged = entries
-		reply(report, diskFailure(err))
+		if report.Logged = entries; err != nil || report.Pause == nil {
+			reply(report, diskFailure(err))
+			return
+		}
+		r.addWideBags(report, report.Holdings, reply)
+	})
+}
+
+// addWideBags reads one replica's log at a time, and then replies.
+func (r *recoverer) addWideBags(report *recovery.Report, left []consensus.Holding, reply func(any, error)) {
+	if len(left) == 0 {
+		reply(report, nil)
+		return
+	}
+	r.c.host.ReadUnapplied(left[0].Group, func(entries [][]byte, err error) {
+		if err != nil {
+			reply(nil, diskFailure(err))
+			return
+		}
+		for _, bag := range r.c.app.WideBags(left[0].Group, entries) {
+			if !slices.ContainsFunc(report.WideBags, bag.Is) {
+				report.WideBags = append(report.WideBags, bag)
+			}
+		}
+		r.addWideBags(report, left[1:], reply)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -200,6 +201,8 @@ func replicas(s cluster.Stats) int { return s.Replicas }
 func leaders(s cluster.Stats) int  { return s.Leaders }
 
 type testApp struct{ *testNode }
+
+func (testApp) WideBags(uint32, [][]byte) []catalog.Bag { return nil }
 
 func (a testApp) OpenShard(shard uint32, s *store.Shard, g consensus.Group) consensus.Machine {
 	c := &counter{shard: s, group: g}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/leader"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
 // back is the half of a node that holds replicas and faces other nodes.
@@ -64,6 +65,13 @@ func (b *back) Send(to cluster.NodeID, head, tail []byte) {
 
 func (b *back) OpenShard(shard uint32, s *store.Shard, group consensus.Group) consensus.Machine {
 	return b.host.Open(shard, s, group)
+}
+
+func (b *back) WideBags(shard uint32, unapplied [][]byte) (bags []catalog.Bag) {
+	for _, bag := range b.host.WideBags(shard, unapplied) {
+		bags = append(bags, catalog.Bag{Space: bag.Space, Signature: bag.Signature})
+	}
+	return bags
 }
 
 func (b *back) Deliver(from cluster.NodeID, payload []byte) {

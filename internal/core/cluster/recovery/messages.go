@@ -29,6 +29,8 @@ type Report struct {
 	Applied  []byte              `json:"applied,omitempty"`
 	Logged   [][]byte            `json:"logged,omitempty"`
 	Holdings []consensus.Holding `json:"holdings"`
+	// WideBags are those that the node's replicas know, which every copy of the catalog may have missed. Only a paused node lists them.
+	WideBags []catalog.Bag `json:"wide_bags,omitempty"`
 	// These are by group: the last replica that the node has deleted as removed, and the term of the leader that it believes in.
 	Removed     map[uint32]uint64 `json:"removed,omitempty"`
 	LeaderTerms map[uint32]uint64 `json:"leader_terms,omitempty"`

@@ -26,6 +26,11 @@ func (s *Survey) Orders(now time.Time, random func() uint64, amend func(admin.Se
 		}
 	}
 	s.refoundShards(first, now)
+	for _, r := range s.Nodes {
+		for _, bag := range r.WideBags {
+			first.Relist(bag, random)
+		}
+	}
 	common := EntryOrder{Ballot: s.Ballot(), Branch: *s.branch.Child(random(), founders), Catalog: wire.Append(nil, first)}
 	orders := make([]EntryOrder, len(s.Nodes))
 	for i, r := range s.Nodes {

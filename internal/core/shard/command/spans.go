@@ -53,15 +53,14 @@ type Unlist struct {
 	Epoch uint64
 }
 
-// Respan is the first command after a recovery. It makes the Bags wide, and lists every shard in their spans.
+// Respan is every shard's first command after a recovery. See machine/respan.go.
 type Respan struct {
-	Recoveries uint64
+	// Base is that of the catalog's generation. Epochs go on from it, so that none is used twice.
+	Base uint64
 	// Shards is how many the cluster has.
 	Shards uint32
-	// Bags have this shard as their home.
+	// Bags are those that the catalog lists as wide, and whose home is this shard.
 	Bags []Bag
-	// Lost are the shards that have lost writes.
-	Lost []uint32
 }
 
 // Spans is answered with a home's Epoch and Wide.Bags in one space. With Wait, the answer comes only once the epoch is not this one.
@@ -105,12 +104,6 @@ type WideAnswer struct {
 	// Pending answer a Deliver. They are the numbers of the sender's messages that have arrived, but whose updates are pending.
 	Pending []uint64 `msg:"p,omitempty"`
 }
-
-// An epoch's high bits count recoveries, so that no epoch is used twice.
-const epochBits = 40
-
-// FirstEpoch is where epochs, and the numbers of pending updates, start after that many recoveries.
-func FirstEpoch(recoveries uint64) uint64 { return recoveries << epochBits }
 
 func (c *Spans) space() uint64      { return c.Space }
 func (c *PartReport) space() uint64 { return c.Bag.Space }

@@ -484,9 +484,9 @@ func (z *PartReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Respan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Recoveries)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Base)
 	o = msgp.AppendUint32(o, z.Shards)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
 	for za0001 := range z.Bags {
@@ -494,10 +494,6 @@ func (z *Respan) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Bags[za0001].Space)
 		o = msgp.AppendBytes(o, z.Bags[za0001].Signature)
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-	for za0002 := range z.Lost {
-		o = msgp.AppendUint32(o, z.Lost[za0002])
 	}
 	return
 }
@@ -510,13 +506,13 @@ func (z *Respan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	z.Recoveries, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Base, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Recoveries")
+		err = msgp.WrapError(err, "Base")
 		return
 	}
 	z.Shards, bts, err = msgp.ReadUint32Bytes(bts)
@@ -557,24 +553,6 @@ func (z *Respan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lost")
-		return
-	}
-	if cap(z.Lost) >= int(zb0004) {
-		z.Lost = (z.Lost)[:zb0004]
-	} else {
-		z.Lost = make([]uint32, zb0004)
-	}
-	for za0002 := range z.Lost {
-		z.Lost[za0002], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lost", za0002)
-			return
-		}
-	}
 	o = bts
 	return
 }
@@ -585,7 +563,6 @@ func (z *Respan) Msgsize() (s int) {
 	for za0001 := range z.Bags {
 		s += 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Bags[za0001].Signature)
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Lost) * (msgp.Uint32Size))
 	return
 }
 

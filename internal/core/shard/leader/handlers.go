@@ -96,6 +96,7 @@ func init() {
 		command.KindSpans:      {serve: typed(l.acceptSpans), confirmed: l.serveSpans},
 		command.KindObey:       {serve: typed(l.serveObey), applied: l.obeyed},
 		command.KindClosePart:  {applied: l.answerOrders},
+		command.KindRespan:     {applied: l.respanned},
 		command.KindPartReport: {serve: typed(l.serveReportOfPart)},
 
 		// Upkeep

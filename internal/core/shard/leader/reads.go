@@ -12,6 +12,8 @@ import (
 // serveConfirmed answers a call that has passed the read barrier.
 func (l *leader) serveConfirmed(c *call) {
 	switch {
+	case l.respanning.isPending:
+		l.respanning.reads = append(l.respanning.reads, c)
 	case c.follows != nil && !c.follows.isApplied:
 		c.follows.reads = append(c.follows.reads, c)
 	case c.Kind == command.KindTake:

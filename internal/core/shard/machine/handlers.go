@@ -54,6 +54,7 @@ func init() {
 		command.KindUnlist:    plain(m.unlist),
 		command.KindObey:      plain(m.obey),
 		command.KindClosePart: plain(m.closePart),
+		command.KindRespan:    plain(m.respan),
 	}
 }
 

@@ -64,6 +64,8 @@ type ledger struct {
 	// spans are those of the wide bags whose home this is, by space, and parts those of the other wide bags.
 	spans map[uint64]spaceSpans
 	parts map[store.BagKey]Part
+	// respanned is the Base of the last Respan.
+	respanned uint64
 }
 
 // Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
@@ -85,7 +87,7 @@ func (m *Machine) Save() {
 	m.ledger.past.save(&record)
 	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
 	record.Replacers = m.ledger.replacers.records()
-	record.Spans, record.Parts = m.spanRecords(), m.partRecords()
+	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
 	record.Untallied = m.untalliedSpaces()
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
@@ -181,6 +183,7 @@ func (m *Machine) loadLedger() {
 	m.loadUntallied(record.Untallied)
 	m.loadSpans(record.Spans)
 	m.loadParts(record.Parts)
+	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced
 	for _, expected := range record.Expected {

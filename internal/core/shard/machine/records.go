@@ -122,6 +122,8 @@ type ledgerRecord struct {
 	// Spans and Parts are empty before version 4.
 	Spans []spansRecord `msg:"sp,omitempty"`
 	Parts []partRecord  `msg:"pt,omitempty"`
+	// Respanned is 0 until a recovery at version 4.
+	Respanned uint64 `msg:"rb,omitempty"`
 }
 
 // spansRecord is a spaceSpans.

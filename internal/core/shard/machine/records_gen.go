@@ -795,8 +795,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -869,6 +869,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Parts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Respanned == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1134,6 +1138,11 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "rb"
+			o = append(o, 0xa2, 0x72, 0x62)
+			o = msgp.AppendUint64(o, z.Respanned)
 		}
 	}
 	return
@@ -1864,6 +1873,12 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "rb":
+			z.Respanned, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Respanned")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1935,6 +1950,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0024 := range z.Parts {
 		s += z.Parts[za0024].Msgsize()
 	}
+	s += 3 + msgp.Uint64Size
 	return
 }
 

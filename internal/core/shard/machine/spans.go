@@ -57,7 +57,7 @@ func (m *Machine) IsWide(space uint64, area wire.Area, pattern []byte) bool {
 func (m *Machine) putSpan(bag command.Bag, change func(span *command.WideBag, epoch uint64)) {
 	s := m.ledger.spans[bag.Space]
 	i, found := s.find(bag.Signature)
-	s.epoch, s.bags = s.epoch+1, slices.Clone(s.bags)
+	s.epoch, s.bags = max(s.epoch, m.ledger.respanned)+1, slices.Clone(s.bags)
 	if !found {
 		s.bags = slices.Insert(s.bags, i, command.WideBag{Signature: bytes.Clone(bag.Signature)})
 	}

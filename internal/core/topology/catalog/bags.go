@@ -101,9 +101,26 @@ func (s *State) recordOf(bag Bag) (int, *errcode.Error) {
 }
 
 func (s *State) bagIndex(bag Bag) int {
-	return slices.IndexFunc(s.Bags, func(other Bag) bool {
-		return other.Space == bag.Space && bytes.Equal(other.Signature, bag.Signature)
-	})
+	return slices.IndexFunc(s.Bags, bag.Is)
+}
+
+// Is reports whether both records are of one bag.
+func (bag *Bag) Is(other Bag) bool {
+	return other.Space == bag.Space && bytes.Equal(other.Signature, bag.Signature)
+}
+
+// Relist makes sure that a recovery's catalog lists a bag that is wide already, so neither a limit nor its owner's choice can refuse it.
+func (s *State) Relist(bag Bag, random func() uint64) {
+	if s.Space(bag.Space) == nil {
+		return
+	}
+	if i := s.bagIndex(bag); i >= 0 {
+		if bag = s.Bags[i]; bag.Token != 0 {
+			return
+		}
+	}
+	bag.Token = max(random(), 1)
+	s.Bags = append(slices.DeleteFunc(slices.Clone(s.Bags), bag.Is), bag)
 }
 
 // passOnBags forgets a space's listings. Its owner's choices go to its heir, unless that is zero.
