@@ -102,3 +102,13 @@ func TestASpaceHasABoundedNumberOfBagRecords(t *testing.T) {
 	assert.Equal(t, errcode.TooLarge, c.list(1, jobs, 1).Code)
 	assert.Nil(t, c.list(1, tuple.Signature("7"), 1))
 }
+
+func TestARecoveryListsAWideBagWhateverItsOwnerHasChosen(t *testing.T) {
+	c := foundedAt(t, wire.Version4)
+	require.Nil(t, c.choose(1, results, admin.Ordered))
+	require.Nil(t, c.list(1, jobs, 9))
+	for _, bag := range []catalog.Bag{{Space: 1, Signature: results}, {Space: 1, Signature: jobs}, {Space: 77, Signature: jobs}} {
+		c.state.Relist(bag, func() uint64 { return 4 })
+	}
+	assert.Equal(t, []catalog.Bag{{Space: 1, Signature: jobs, Token: 9}, {Space: 1, Signature: results, Width: admin.Ordered, Token: 4}}, c.state.Bags)
+}
