@@ -1,4 +1,4 @@
-/* A named take that two gateways run at once while its bag widens. Not built yet: journal/wide-bags.md has the design.
+/* A named take that two gateways run at once while its bag widens. journal/wide-bags.md has the design.
  *
  * Attempt 0 is as in wide_take.pml. Later attempts are entered by compare-and-set as in take_named.pml, but on the bag's
  * home, which also has the record of attempt 0. A gateway may crash, and may not have heard that the bag is wide. A call
@@ -6,7 +6,8 @@
  *
  * Checked: the name wins at most once, and all callers get the same answer, which is true. A caller waits only
  * for the home or for the shard of the last attempt.
- * With OUT the request is an out, whose attempt 0 the home runs unless the name has a later one.
+ * With OUT the request is an out, whose attempt 0 the home runs unless the name has a later one. After a miss, a gateway
+ * makes the next attempt at the home without entering it.
  *
  * Broken variants (define one):
  *   BLIND_ADVANCE  the compare-and-set does not look at the record of attempt 0
@@ -93,7 +94,8 @@ active [NG] proctype gateway() {
   :: d_step { !state[g] && wide -> state[g] = reading }
   :: d_step { state[g] == undecided && down != target[last[g]] && outcome[last[g]] ->
        if
-       :: outcome[last[g]] == missed -> state[g] = listening
+       :: outcome[last[g]] == missed && IS_TAKE -> state[g] = listening
+       :: outcome[last[g]] == missed && !IS_TAKE -> commit(NA - 1)
        :: else -> tell(outcome[last[g]])
        fi }
   :: d_step { state[g] == undecided && last[g] == 0 && down != 0 && !outcome[0] && IS_PAST_ZERO -> state[g] = reading }

@@ -1,4 +1,4 @@
-/* A take with a library ID, whose bag widens while its client moves from gateway to gateway. Not built yet:
+/* A take with a library ID, whose bag widens while its client moves from gateway to gateway.
  * journal/wide-bags.md has the design.
  *
  * Shard 0 is the bag's home, and shard 1 has a part at times. A copy without an attempt is attempt 0, which is today's
@@ -9,7 +9,8 @@
  *
  * Checked: the request wins at most once, and never if its client is told "none" or "cancelled". If the home goes down
  * for good, the take still ends, unless its last attempt is there or nobody can tell that attempt 0 was not made.
- * With OUT the request is an out, whose attempt 0 the home always runs.
+ * With OUT the request is an out, whose attempt 0 the home always runs. It gets no offers: after a miss, a gateway
+ * makes the next attempt at the home, which never misses.
  *
  * Broken variants (define one):
  *   SKIP_HOME       any copy passes over attempt 0 at a gateway that knows the listing
@@ -160,7 +161,8 @@ active [NG] proctype gateway() {
        a = 0; is_first = false; has_token = false }
   :: d_step { state[g] == undecided && IS_UP(last[g]) && outcome[last[g]] ->
        if
-       :: outcome[last[g]] == missed -> state[g] = listening
+       :: outcome[last[g]] == missed && IS_TAKE -> state[g] = listening
+       :: outcome[last[g]] == missed && !IS_TAKE -> a = last[g] + 1; commit(a); a = 0
        :: else -> answer(outcome[last[g]])
        fi }
   :: d_step { IS_TAKE && state[g] == undecided && last[g] == 0 && !home_down && SAYS_WIDE -> state[g] = listening }
@@ -177,7 +179,7 @@ active [NA] proctype shards() {
   :: d_step { n == 0 && take_sent[0] && !home_down && !(IS_TAKE && wide) -> win(0) }
   :: d_step { n == 0 && IS_TAKE && (take_sent[0] || close_sent) && !home_down -> outcome[0] = nothing }
   :: d_step { n > 0 && take_sent[n] && IS_UP(n) -> win(n) }
-  :: d_step { n > 0 && n < NA - 1 && take_sent[n] && IS_UP(n) -> outcome[n] = missed };
+  :: d_step { n > 0 && n < NA - 1 && take_sent[n] && IS_UP(n) && (IS_TAKE || target[n] == 1) -> outcome[n] = missed };
 #ifdef UNLOGGED_MISS
      d_step { win(n) }
 #endif
@@ -185,12 +187,12 @@ active [NA] proctype shards() {
 }
 
 /* Attempt 0 may be in flight if a gateway had not heard of the listing, or if the client had not and has sent two copies. */
-#define MAY_BE_AT_HOME (attempt > 0 -> target[attempt] == 0 : !IS_TAKE || stale_gateway || !heard_first && at > 0)
+#define MAY_BE_AT_HOME (attempt > 0 -> target[attempt] == 0 || !IS_TAKE && outcome[attempt] == missed : !IS_TAKE || stale_gateway || !heard_first && at > 0)
 
 active proctype audit() {
   timeout;
   assert(told || home_down && MAY_BE_AT_HOME);
 #ifdef REACH
-  assert(!(told == won && attempt == NA - 1 && at > 0 && home_down && take_sent[0] == IS_TAKE))
+  assert(!(told == won && outcome[NA - 1] == won && at > 0 && home_down && take_sent[0] == IS_TAKE))
 #endif
 }

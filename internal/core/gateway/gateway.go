@@ -45,6 +45,8 @@ type Gateway struct {
 	links   *link.Links
 	cluster Cluster
 	spans   *span.Cache
+	// stripes say where the outs of wide bags go next.
+	stripes map[stripeKey]*stripe
 	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
 	maxStuckBytes int
 	// These are the memory of reads and takes (account.go), of their pools and probes (places.go), of the

@@ -32,6 +32,7 @@ func (o *settle) check(p *preparer) error {
 	if err := check(p); err != nil {
 		return err
 	}
+	o.setWideBagsApart(p)
 	o.findCandidates()
 	if o.Op == wire.OpSettle || o.effectBytes() > mergedRequestBytes {
 		o.packed = o.pack(&p.packer, len(o.candidates))

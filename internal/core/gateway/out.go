@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -12,6 +13,8 @@ import (
 type out struct {
 	Request
 	parcels []command.Parcel
+	// lone is the signature of all its tuples, if their bag may be wide. See wideout.go.
+	lone    tuple.Signature
 	pending int
 	stored  bool
 	refusal *command.Outcome
@@ -26,6 +29,9 @@ func (o *out) check(p *preparer) (err error) {
 	if r.scheduled && o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "tuples of area %d cannot have a priority or delay", o.Area)
 	}
+	if o.Attempt != nil || o.Name != "" || len(p.view.Listings(o.Space)) > 0 {
+		o.lone = o.loneSignature(p)
+	}
 	return err
 }
 
@@ -33,6 +39,8 @@ func (o *out) start() {
 	switch crowded := slices.IndexFunc(o.parcels, func(p command.Parcel) bool { return o.hasNoRoomFor(p.Shard) }); {
 	case len(o.parcels) == 0:
 		o.reply(&wire.Reply{})
+	case o.lone != nil:
+		o.startWide()
 	case crowded >= 0:
 		o.standBy(o.parcels[crowded].Shard, &command.Standby{})
 	default:

@@ -44,6 +44,15 @@ func (v *View) IsListed(space uint64, signature tuple.Signature) bool {
 	return v.bags[space].bySignature[string(signature)] > 0
 }
 
+// Listing returns the view's own copy of a signature that IsListed, and otherwise nil.
+func (v *View) Listing(space uint64, signature tuple.Signature) tuple.Signature {
+	bags := v.bags[space]
+	if place := bags.bySignature[string(signature)]; place > 0 {
+		return bags.listings[place-1]
+	}
+	return nil
+}
+
 // Listings returns the bags of a space that are listed as wide, oldest first.
 func (v *View) Listings(space uint64) []tuple.Signature { return v.bags[space].listings }
 

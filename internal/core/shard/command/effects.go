@@ -11,6 +11,8 @@ type Parcel struct {
 	Shard   uint32
 	Runs    []Run
 	Updates []wire.Update
+	// Beside is set on a finish's parcel for one wide bag, to that bag's signature. Its message has it in front.
+	Beside []byte `msg:"-"`
 }
 
 // Message is an encoded Parcel. Only the shard that it is for needs to open it.

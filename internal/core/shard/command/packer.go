@@ -53,13 +53,13 @@ func (p *Packer) AddRequest(r Request, next uint32, whole bool) {
 	p.settle.Requests = append(p.settle.Requests, Settlement{Request: r, Max: next, Whole: whole})
 }
 
-// AddGroup adds a group to the last request. Its effects are checked, and have at most one parcel for each shard.
+// AddGroup adds a group to the last request. Its effects are checked, and have at most one parcel for each shard and each wide bag.
 func (p *Packer) AddGroup(ending wire.Ending, claims []uint64, reason string, effects []Parcel) {
 	c := p.settle
 	for i := range effects {
 		own := &effects[i]
 		joint := p.parcelFor(own)
-		share := Share{Group: uint32(len(c.Groups)), Parcel: joint.index, Local: own.Shard == p.shard, Updates: uint32(len(own.Updates))}
+		share := Share{Group: uint32(len(c.Groups)), Parcel: joint.index, Local: p.isLocal(own), Updates: uint32(len(own.Updates))}
 		for _, run := range own.Runs {
 			joint.addRun(run, p.signatureOf(run.Tuples))
 			share.Tuples += run.Count
@@ -84,7 +84,7 @@ func (p *Packer) Settle() *Settle {
 	for i := range p.parcels {
 		joint := &p.parcels[i]
 		layRuns(joint.Runs, joint.tuples)
-		(*p.listFor(joint.Shard))[joint.index] = Seal(c.Space(), &joint.Parcel)
+		(*p.listFor(&joint.Parcel))[joint.index] = Seal(c.Space(), &joint.Parcel)
 		clear(joint.Runs)
 		clear(joint.Updates)
 	}
@@ -98,19 +98,28 @@ func (p *Packer) Settle() *Settle {
 // parcelFor returns the parcel that a group's effects on one shard join. A parcel's tuples are
 // stored before its updates are applied, so tuples that an earlier group's update might match start a new one.
 func (p *Packer) parcelFor(own *Parcel) *packing {
-	if i, ok := p.open[own.Shard]; ok && !p.changesAny(&p.parcels[i], own.Runs) {
+	if own.Beside != nil {
+		for i := range p.parcels {
+			if bytes.Equal(p.parcels[i].Beside, own.Beside) {
+				return &p.parcels[i]
+			}
+		}
+	} else if i, ok := p.open[own.Shard]; ok && !p.changesAny(&p.parcels[i], own.Runs) {
 		return &p.parcels[i]
+	} else {
+		p.open[own.Shard] = len(p.parcels)
 	}
-	p.open[own.Shard] = len(p.parcels)
 	p.parcels = slices.Grow(p.parcels, 1)[:len(p.parcels)+1]
-	joint, list := &p.parcels[len(p.parcels)-1], p.listFor(own.Shard)
-	*joint = packing{Parcel: Parcel{own.Shard, joint.Runs[:0], joint.Updates[:0]}, tuples: joint.tuples[:0], last: joint.last[:0]}
+	joint, list := &p.parcels[len(p.parcels)-1], p.listFor(own)
+	*joint = packing{Parcel: Parcel{own.Shard, joint.Runs[:0], joint.Updates[:0], own.Beside}, tuples: joint.tuples[:0], last: joint.last[:0]}
 	joint.index, *list = uint32(len(*list)), append(*list, Message{})
 	return joint
 }
 
-func (p *Packer) listFor(shard uint32) *[]Message {
-	if shard == p.shard {
+func (p *Packer) isLocal(parcel *Parcel) bool { return parcel.Shard == p.shard || parcel.Beside != nil }
+
+func (p *Packer) listFor(parcel *Parcel) *[]Message {
+	if p.isLocal(parcel) {
 		return &p.settle.Local
 	}
 	return &p.settle.Messages

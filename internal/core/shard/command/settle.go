@@ -21,7 +21,7 @@ type Settle struct {
 	Requests []Settlement
 	Groups   []Group
 	Claims   []uint64
-	// Local are the effects on this shard, and Messages those on others.
+	// Local are the effects on this shard, and Messages those on others. For an exception, see Message.Beside.
 	Local, Messages []Message
 	// Shares are encoded, since they are read only when a group is refused. See EachShare.
 	Shares []byte `msg:",zerocopy"`

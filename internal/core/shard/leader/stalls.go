@@ -85,9 +85,12 @@ func (h *Host) stalledOutboxesAreFull() bool {
 func (l *leader) serveSettle(c *call, settle *command.Settle) {
 	c.ticket.Await(c)
 	var stalled []uint32
-	for i := range settle.Messages {
-		if s := l.sender(settle.Messages[i].Shard); l.stalledBytes(s) > 0 {
-			stalled = append(stalled, s.shard)
+	for _, messages := range [...][]command.Message{settle.Messages, settle.Local} {
+		for i := range messages {
+			m := &messages[i]
+			if signature, _ := m.Beside(); m.Shard != l.shard && (signature == nil || l.machine.Diverts(m)) && l.stalledBytes(l.sender(m.Shard)) > 0 {
+				stalled = append(stalled, m.Shard)
+			}
 		}
 	}
 	if len(stalled) == 0 || !l.host.stalledOutboxesAreFull() {

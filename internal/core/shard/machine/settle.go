@@ -29,6 +29,9 @@ type settling struct {
 	// finished are the claims whose jobs have been finished, and receipts name their messages.
 	finished []*Claim
 	receipts []command.Receipt
+	// diverted are the indexes of the Local messages that go to their bags' homes. Their receipts come last.
+	diverted []int
+	isPosted bool
 	// outcomes and runs have a place for each request.
 	outcomes []command.Outcome
 	runs     []requestRun
@@ -148,13 +151,26 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 
 // postMessages gives the messages their numbers, once. storeEffects completes them.
 func (m *Machine) postMessages(s *settling) []command.Receipt {
-	if s.receipts == nil && len(s.Messages) > 0 {
-		s.receipts = make([]command.Receipt, len(s.Messages))
-		for i, message := range s.Messages {
-			s.receipts[i] = m.post(message)
+	if s.isPosted {
+		return s.receipts
+	}
+	s.isPosted, s.receipts = true, slices.Grow(s.receipts, len(s.Messages))
+	for _, message := range s.Messages {
+		s.receipts = append(s.receipts, m.post(message))
+	}
+	for i, message := range s.Local {
+		if m.Diverts(&message) {
+			_, message.Parcel = message.Beside()
+			s.receipts, s.diverted = append(s.receipts, m.post(message)), append(s.diverted, i)
 		}
 	}
 	return s.receipts
+}
+
+// Diverts reports whether a Settle's Local message is for a wide bag that has no open part here.
+func (m *Machine) Diverts(local *command.Message) bool {
+	signature, _ := local.Beside()
+	return signature != nil && !m.IsOpen(local.Space, signature)
 }
 
 func (m *Machine) storeEffects(s *settling) {
@@ -167,7 +183,9 @@ func (m *Machine) storeEffects(s *settling) {
 		local = m.cutEffects(s)
 	}
 	for i := range local {
-		m.storeMessage(s.Space(), &local[i])
+		if !slices.Contains(s.diverted, i) {
+			m.storeMessage(s.Space(), &local[i])
+		}
 	}
 	if len(s.receipts) > 0 {
 		jobs, bags := listJobs(s.finished)
@@ -188,6 +206,9 @@ func (m *Machine) cutEffects(s *settling) []command.Message {
 		} else {
 			postedShares[share.Parcel] = append(postedShares[share.Parcel], share)
 		}
+	}
+	for _, i := range s.diverted {
+		postedShares = append(postedShares, localShares[i])
 	}
 	for i, receipt := range s.receipts {
 		m.cut(&m.posted(receipt).Message, postedShares[i], s.leftOut)

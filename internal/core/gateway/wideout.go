@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// An out runs once because all its copies go the same way. Without an attempt that is to its bag's home, however wide the bag
+// is. With one it is to the attempt's shard, and after a logged miss there, to the home, which never misses.
+// A client gets its attempt from the hint of an earlier reply, and a named out has its own entered on the home.
+// models/wide_take.pml and wide_named.pml check this.
+
+var (
+	// spreadBytes is the size from which a named out is worth the entry on the home that lets it go elsewhere.
+	spreadBytes = threshold.Of(4<<10, 1)
+	// stripeBytes go to one shard before the next has its turn, so that small outs still share their entries.
+	stripeBytes = threshold.Of(64<<10, 32)
+)
+
+// mostStripes bounds the bags whose turns a gateway remembers.
+const mostStripes = 4096
+
+// stripe is the shard whose turn it is, and how much it has had.
+type stripe struct {
+	shard uint32
+	bytes int
+}
+
+type stripeKey struct {
+	space     uint64
+	signature string
+}
+
+// loneSignature returns that of all the out's tuples, or nil if they have several, or a key, or cannot be in a wide bag.
+// Every gateway judges that alike.
+func (o *out) loneSignature(p *preparer) (lone tuple.Signature) {
+	if len(o.parcels) != 1 || o.Area != wire.Waiting || p.view.ClusterVersion < wire.Version4 {
+		return nil
+	}
+	var (
+		fields    []tuple.Field
+		signature tuple.Signature
+	)
+	for _, run := range o.parcels[0].Runs {
+		fields = tuple.Fields(run.Tuples, fields)
+		signature = tuple.AppendSignature(signature[:0], fields)
+		if lone == nil {
+			lone, signature = signature, nil
+		} else if !bytes.Equal(lone, signature) {
+			return nil
+		}
+	}
+	if o.placement.KeyField(fields) > 0 {
+		return nil
+	}
+	return lone
+}
+
+func (o *out) home() uint32 { return o.parcels[0].Shard }
+
+// startWide starts an out that has a lone signature.
+func (o *out) startWide() {
+	switch {
+	case o.Name == "" && o.Attempt != nil:
+		o.attempt(o.Attempt.Number, o.Attempt.Shard)
+	case o.Name == "" || len(o.Tuples) < spreadBytes:
+		o.attempt(0, o.home())
+	default:
+		if shard, _ := o.nextShard(); shard == o.home() {
+			o.attempt(0, shard)
+		} else {
+			o.callHome(&command.Advance{Request: o.identity(), Shard: shard})
+		}
+	}
+}
+
+func (o *out) attempt(number, shard uint32) {
+	if o.hasNoRoomFor(shard) {
+		o.standBy(shard, &command.Standby{})
+		return
+	}
+	c := &command.Out{Request: o.identity(), Area: o.Area, Parcel: o.parcels[0]}
+	c.Attempt = number
+	o.callWrite(shard, c, func(a *command.Answer) {
+		switch a.Outcome.Status {
+		case command.Done:
+			o.reply(&wire.Reply{Hint: o.hint()})
+		case command.Missed:
+			o.attempt(number+1, o.home())
+		case command.Wide:
+			o.callHome(&command.Home{Request: o.namedIdentity()})
+		default:
+			o.conclude(shard, &a.Outcome)
+		}
+	})
+}
+
+// callHome enters or reads a name's attempt, and makes the one that is in force.
+func (o *out) callHome(c command.Command) {
+	o.call(o.home(), c, func(a *command.Answer) {
+		switch home := &a.Outcome; {
+		case home.Directed || home.Status == command.Done && home.Attempt == 0:
+			o.attempt(0, o.home())
+		case home.Status == command.Done:
+			o.attempt(home.Attempt, home.Shard)
+		default:
+			o.conclude(o.home(), home)
+		}
+	})
+}
+
+// hint names the shard for the client's next out of this bag, or is nil if that is narrow.
+func (o *out) hint() *wire.Attempt {
+	if o.Name != "" {
+		return nil
+	}
+	if shard, isWide := o.nextShard(); isWide {
+		return &wire.Attempt{Number: 1, Shard: shard}
+	}
+	return nil
+}
+
+// nextShard chooses where an out of this size should go. The open shards take turns, but for those that do not answer.
+func (o *out) nextShard() (shard uint32, isWide bool) {
+	g := o.gateway
+	if !g.cluster.View().IsListed(o.Space, o.lone) {
+		return o.home(), false
+	}
+	open := g.spans.OpenShards(o.Space, o.home(), o.lone)
+	if len(open) < 2 {
+		return o.home(), false
+	}
+	s := g.stripes[stripeKey{o.Space, string(o.lone)}]
+	if s == nil {
+		if g.stripes == nil || len(g.stripes) >= mostStripes {
+			g.stripes = map[stripeKey]*stripe{}
+		}
+		s = &stripe{shard: open[g.env.Random()%uint64(len(open))]}
+		g.stripes[stripeKey{o.Space, string(o.lone)}] = s
+	}
+	at, isOpen := slices.BinarySearch(open, s.shard)
+	if isOpen && s.bytes >= stripeBytes {
+		at, s.bytes = at+1, 0
+	}
+	for range open {
+		if s.shard = open[at%len(open)]; !g.links.IsStuck(s.shard) {
+			break
+		}
+		at++
+	}
+	s.bytes += len(o.Tuples)
+	return s.shard, true
+}
