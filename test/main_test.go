@@ -22,6 +22,8 @@ import (
 // maxWait only keeps a broken test from hanging.
 const maxWait = time.Minute
 
+const sharedShards = 8
+
 // shared is the cluster of the tests that harm no node. Each has its own space.
 var shared struct {
 	once    sync.Once
@@ -32,6 +34,7 @@ var shared struct {
 }
 
 func TestMain(m *testing.M) {
+	_ = os.Setenv("SHARDLINE_TEST_WIDE_BAGS", "1")
 	m.Run()
 	if shared.cluster != nil {
 		shared.cluster.Stop()
@@ -45,7 +48,7 @@ func sharedAddrs(t testing.TB) []string {
 		ctx, cancel := context.WithTimeout(context.Background(), maxWait)
 		defer cancel()
 		if shared.dir, shared.err = os.MkdirTemp("", "shardline-test-"); shared.err == nil {
-			options := localcluster.Options{Binary: binary, Dir: shared.dir, MemoryDir: shared.dir + "/memory", Shards: 8}
+			options := localcluster.Options{Binary: binary, Dir: shared.dir, MemoryDir: shared.dir + "/memory", Shards: sharedShards}
 			options.Open = true
 			shared.cluster, shared.err = localcluster.Start(ctx, options)
 		}

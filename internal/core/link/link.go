@@ -79,6 +79,9 @@ func IsForGateway(batch []byte) bool {
 // View is the catalog as this node last heard it, or nil.
 func (l *Links) View() *topology.View { return l.router.View() }
 
+// Leader returns the node that is thought to lead a shard.
+func (l *Links) Leader(shard uint32) (topology.NodeID, bool) { return l.router.Leader(shard) }
+
 // Receive takes a batch from another node, and keeps it.
 func (l *Links) Receive(from topology.NodeID, batch []byte) {
 	if len(batch) < headerBytes {

@@ -24,6 +24,13 @@ var Small = os.Getenv(Variable) != ""
 // every call knows of it. See journal/wide-bags.md.
 var WideBags = testing.Testing() || os.Getenv("SHARDLINE_TEST_WIDE_BAGS") != ""
 
+// RestlessSpans makes bags widen at a few tuples or jobs, and narrow again at once, so that tests meet spans which keep changing.
+// It is apart from Small because a wide bag has no one order. Turn it on only in tests. See journal/wide-bags.md.
+var RestlessSpans = os.Getenv(RestlessVariable) != ""
+
+// RestlessVariable is the environment variable that sets RestlessSpans, if it is not empty.
+const RestlessVariable = "SHARDLINE_TEST_RESTLESS_SPANS"
+
 // Of returns the value of a threshold in this process.
 func Of[T any](usual, small T) T {
 	if Small {

@@ -96,6 +96,8 @@ const (
 	KeyNameBytes = 256      // the first field that a space's key applies to
 	SettingBytes = 64 << 10 // one setting, such as a token's record
 	CatalogBytes = 4 << 20  // all spaces and settings together
+	// NarrowTuples is the size from which a bag may widen by itself.
+	NarrowTuples = 1_000_000
 	// SpaceBags is how many bags of a space can be wide or have a width of their own, and WideSignatureBytes the largest signature of one.
 	SpaceBags, WideSignatureBytes = 1024, 512
 	// CatalogRequests is how many creates and changes of settings are remembered, so that each runs once.

@@ -86,15 +86,15 @@ type Listed struct {
 	Epoch uint64
 }
 
-// PartReport tells a bag's home about Shard. It is not logged, and no answer to a client depends on it.
+// PartReport tells a home about Shard. It is not logged, and no answer to a client depends on it.
 type PartReport struct {
 	Bag   Bag    `msg:"b"`
 	Shard uint32 `msg:"h"`
-	// Tuples is how many the shard holds, and PerSecond how many it has lately stored and given out.
-	Tuples    uint64 `msg:"n,omitempty"`
-	PerSecond uint64 `msg:"r,omitempty"`
-	// Wants, unless 0, asks for that order: Open for results, and Drain for an undo on a closed part.
-	Wants Order `msg:"w,omitempty"`
+	// NeedsPart asks for a draining part, for an undo. IsIdle says that the part has long been empty.
+	NeedsPart bool `msg:"u,omitempty"`
+	IsIdle    bool `msg:"i,omitempty"`
+	// Jobs comes without a Bag. It counts the last period's finishes that have posted messages to the home.
+	Jobs uint64 `msg:"j,omitempty"`
 }
 
 // WideAnswer is the part of an Answer that only wide bags need.

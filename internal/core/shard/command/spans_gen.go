@@ -351,15 +351,15 @@ func (z *PartReport) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(5)
 	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
-	if z.Tuples == 0 {
+	if z.NeedsPart == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.PerSecond == 0 {
+	if z.IsIdle == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Wants == 0 {
+	if z.Jobs == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
@@ -378,19 +378,19 @@ func (z *PartReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa1, 0x68)
 		o = msgp.AppendUint32(o, z.Shard)
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "n"
-			o = append(o, 0xa1, 0x6e)
-			o = msgp.AppendUint64(o, z.Tuples)
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendBool(o, z.NeedsPart)
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "r"
-			o = append(o, 0xa1, 0x72)
-			o = msgp.AppendUint64(o, z.PerSecond)
+			// string "i"
+			o = append(o, 0xa1, 0x69)
+			o = msgp.AppendBool(o, z.IsIdle)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "w"
-			o = append(o, 0xa1, 0x77)
-			o = msgp.AppendUint8(o, uint8(z.Wants))
+			// string "j"
+			o = append(o, 0xa1, 0x6a)
+			o = msgp.AppendUint64(o, z.Jobs)
 		}
 	}
 	return
@@ -441,27 +441,23 @@ func (z *PartReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shard")
 				return
 			}
-		case "n":
-			z.Tuples, bts, err = msgp.ReadUint64Bytes(bts)
+		case "u":
+			z.NeedsPart, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Tuples")
+				err = msgp.WrapError(err, "NeedsPart")
 				return
 			}
-		case "r":
-			z.PerSecond, bts, err = msgp.ReadUint64Bytes(bts)
+		case "i":
+			z.IsIdle, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PerSecond")
+				err = msgp.WrapError(err, "IsIdle")
 				return
 			}
-		case "w":
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Wants")
-					return
-				}
-				z.Wants = Order(zb0003)
+		case "j":
+			z.Jobs, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Jobs")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -477,7 +473,7 @@ func (z *PartReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PartReport) Msgsize() (s int) {
-	s = 1 + 2 + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Bag.Signature) + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint8Size
+	s = 1 + 2 + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Bag.Signature) + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size
 	return
 }
 

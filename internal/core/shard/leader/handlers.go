@@ -97,7 +97,7 @@ func init() {
 		command.KindObey:       {serve: typed(l.serveObey), applied: l.obeyed},
 		command.KindClosePart:  {applied: l.answerOrders},
 		command.KindRespan:     {applied: l.respanned},
-		command.KindPartReport: {serve: typed(l.serveReportOfPart)},
+		command.KindPartReport: {serve: typed(l.servePartReport)},
 
 		// Upkeep
 		command.KindKeep: {serve: l.propose},

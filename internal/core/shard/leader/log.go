@@ -181,7 +181,9 @@ func (l *leader) apply(data []byte) {
 	l.prefetchSettles(calls)
 	for _, c := range calls {
 		notice, insertedBefore := l.takeNotice(c), l.delays.insertedBytes
+		l.widening.applying = c
 		outcome, others := l.machine.Execute(&c.Logged)
+		l.widening.applying = nil
 		if l.machine.Failed() {
 			return
 		}

@@ -47,6 +47,7 @@ func bagOf(key store.BagKey) command.Bag {
 }
 
 func (l *leader) startSpans() {
+	l.widening = newWidening()
 	l.spans = spans{orders: map[partID]sentOrder{}, listAt: map[store.BagKey]time.Duration{}}
 	for _, space := range l.machine.WideSpaces() {
 		l.sendOrders(space)

@@ -210,8 +210,43 @@ func TestAnUndoOnAClosedPartWaitsUntilTheHomeListsItAgain(t *testing.T) {
 	undone := r.do(undoOf(take, 0))
 	require.Equal(t, command.Undecided, undone.Outcome.Status)
 	require.Empty(t, r.allItems())
-	require.Equal(t, []command.Command{&command.PartReport{Bag: bagA, Wants: command.Drain}}, home.calls)
+	require.Equal(t, []command.Command{&command.PartReport{Bag: bagA, NeedsPart: true}}, home.calls)
 	r.order(command.Drain, 5)
 	require.EqualValues(t, 1, undone.Outcome.Count)
 	require.Equal(t, []item{{"a", 1, 1}}, r.allItems())
+}
+
+func TestResultsStayBesideTheirJobsOnlyWhileThePartIsOpen(t *testing.T) {
+	r := newRig(t, 1)
+	results := command.Bag{Space: space, Signature: tuple.AppendSignature(nil, tuple.Fields(encode("far", 1, 1), nil))}
+	claims := r.startCampaign(6, 6)
+	// finish has the middle one of three jobs refused.
+	finish := func(first int64) {
+		r.do(r.request(settleOne(wire.EndRelease, claims[first+1])))
+		var p command.Packer
+		p.Begin(0, 0)
+		id := r.newID()
+		id.Space = space
+		p.AddRequest(id, 0, false)
+		for n := first; n < first+3; n++ {
+			p.AddGroup(wire.EndFinish, claims[n:n+1], "", []command.Parcel{{Shard: farShard, Runs: parcels(farResults(n)...)[0].Runs, Beside: results.Signature}})
+		}
+		batch := p.Settle()
+		for range 2 {
+			require.Equal(t, []uint32{1}, r.do(batch).Outcome.LostGroups)
+			r.restart()
+		}
+	}
+	stored := func() []item {
+		return itemsOf(r.do(&command.Scan{Query: queryOf(encode("far", tuple.Int, tuple.Int)), Max: 1000}))
+	}
+	r.do(&command.Obey{Bag: results, Home: farShard, Order: command.Open, Epoch: 2})
+	finish(0)
+	require.Equal(t, farResults(0, 2), stored())
+	require.Empty(t, r.far.items)
+
+	r.do(&command.Obey{Bag: results, Home: farShard, Order: command.Drain, Epoch: 3})
+	finish(3)
+	require.Equal(t, farResults(0, 2), stored())
+	require.Equal(t, farResults(3, 5), r.far.items)
 }

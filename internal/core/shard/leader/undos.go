@@ -43,7 +43,7 @@ func (l *leader) followUndos() {
 			bag := bagOf(key)
 			l.stopAsking(u)
 			u.askAt = l.now() + askAgain
-			u.asking = l.host.links.Call(l.machine.Part(bag.Space, bag.Signature).Home, &command.PartReport{Bag: bag, Shard: l.shard, Wants: command.Drain}, nil)
+			u.asking = l.host.links.Call(l.machine.Part(bag.Space, bag.Signature).Home, &command.PartReport{Bag: bag, Shard: l.shard, NeedsPart: true}, nil)
 		}
 		return false
 	})

@@ -259,6 +259,7 @@ func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byt
 	if len(bag) <= reportedBytes {
 		l.written[bag.At(0)] += uint64(count)
 	}
+	l.noteInflow(bag, uint64(count))
 	l.tellInserted(bag, first, count)
 	if bag.Area() == wire.Delayed {
 		l.noteDelayed(bag, first, batch)

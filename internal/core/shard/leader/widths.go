@@ -10,7 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// A home's leader decides how wide its bags are. No answer to a client depends on what it decides.
+// A home's leader decides how wide its bags are: as their owner has chosen, or else by widening.go. No answer to a
+// client depends on what it decides.
 
 type widths struct {
 	// view is the catalog whose choices have been followed, and chosen has those that concern this shard.
@@ -88,10 +89,19 @@ func (l *leader) drain(bag command.Bag, shards []uint32) {
 	}
 }
 
-// serveReportOfPart gives an undo the draining part that it needs, unless that is to open anyway.
-func (l *leader) serveReportOfPart(c *call, asked *command.PartReport) {
-	if asked.Wants == command.Drain && !slices.Contains(l.openParts(asked.Bag), asked.Shard) {
-		l.drain(asked.Bag, []uint32{asked.Shard})
+// isOpening reports whether an Enlist of the bag waits for its listing.
+func (l *leader) isOpening(bag command.Bag) bool {
+	return slices.ContainsFunc(l.spans.unlisted, func(c *call) bool { return keyOf(c.Command.(*command.Enlist).Bag) == keyOf(bag) })
+}
+
+func (l *leader) servePartReport(c *call, asked *command.PartReport) {
+	bag := asked.Bag
+	switch isOpen := slices.Contains(l.openParts(bag), asked.Shard); {
+	case asked.NeedsPart && !isOpen,
+		asked.IsIdle && isOpen && l.widths.chosen[keyOf(bag)] != admin.Wide:
+		l.drain(bag, []uint32{asked.Shard})
+	case asked.Jobs > 0:
+		l.widening.jobsFrom[asked.Shard] = asked.Jobs
 	}
 	c.answer(command.Outcome{Status: command.Done})
 }

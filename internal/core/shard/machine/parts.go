@@ -62,11 +62,12 @@ func (m *Machine) closePart(c *command.ClosePart) {
 	}
 }
 
-// Holds counts a bag's tuples on this shard, be they waiting, delayed, parked or claimed.
-func (m *Machine) Holds(bag store.BagKey) (count uint64) {
+// Size counts a bag's tuples on this shard, but for the parked ones.
+func (m *Machine) Size(bag store.BagKey) (count uint64) {
 	for bag := range m.EachPriority(bag) {
-		for _, area := range [...]wire.Area{wire.Waiting, wire.Delayed, wire.Parked} {
-			count += m.store.Bag(bag.In(area)).Live
+		count += m.store.Bag(bag).Live
+		if m.HasDelayed(bag.Space()) {
+			count += m.store.Bag(bag.In(wire.Delayed)).Live
 		}
 		if claimed := m.claims.bag(bag); claimed != nil {
 			count += uint64(claimed.count)
@@ -75,10 +76,15 @@ func (m *Machine) Holds(bag store.BagKey) (count uint64) {
 	return count
 }
 
+// IsEmpty reports whether this shard has none of a bag's tuples, be they waiting, delayed, claimed or parked.
+func (m *Machine) IsEmpty(bag store.BagKey) bool {
+	return m.Size(bag) == 0 && m.Live(bag.In(wire.Parked)) == 0
+}
+
 // HasDrained reports whether this shard holds none of a bag's tuples, and has no message on its way that a wait for
 // them or their move would ask about. Any message without jobs may be a move's.
 func (m *Machine) HasDrained(bag store.BagKey) bool {
-	if m.Holds(bag) > 0 {
+	if !m.IsEmpty(bag) {
 		return false
 	}
 	pattern := tuple.MustParsePattern(bag.Signature().Pattern())
@@ -95,6 +101,7 @@ func (m *Machine) HasDrained(bag store.BagKey) bool {
 
 func (m *Machine) dropWideBags(space uint64) {
 	delete(m.ledger.spans, space)
+	m.ledger.updated.dropSpace(space)
 	maps.DeleteFunc(m.ledger.parts, func(bag store.BagKey, _ Part) bool { return bag.Space() == space })
 }
 

@@ -28,7 +28,7 @@ const (
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
 	// These are followed by the space whose buckets they hold.
-	notedPrefix, prioritiesPrefix, replacementsPrefix = "Bn", "Bp", "Br"
+	notedPrefix, prioritiesPrefix, replacementsPrefix, updatedPrefix = "Bn", "Bp", "Br", "Bu"
 )
 
 // ledger is the state that is always in memory, other than slots, claims and messages.
@@ -66,6 +66,8 @@ type ledger struct {
 	parts map[store.BagKey]Part
 	// respanned is the Base of the last Respan.
 	respanned uint64
+	// updated has the bits of WasUpdated.
+	updated buckets
 }
 
 // Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
@@ -123,6 +125,7 @@ func (m *Machine) saveBuckets() (noted, priorities map[uint64]*bucketRow) {
 	m.ledger.noted.saveApart(m.store, notedPrefix)
 	m.ledger.priorities.saveApart(m.store, prioritiesPrefix)
 	m.ledger.replacements.saveApart(m.store, replacementsPrefix)
+	m.ledger.updated.saveApart(m.store, updatedPrefix)
 	return nil, nil
 }
 
@@ -179,6 +182,7 @@ func (m *Machine) loadLedger() {
 	m.ledger.priorities.load(record.Priorities, m.store, prioritiesPrefix)
 	m.ledger.replacers = loadReplacers(record.Replacers)
 	m.ledger.replacements.load(nil, m.store, replacementsPrefix)
+	m.ledger.updated.load(nil, m.store, updatedPrefix)
 	m.ledger.past.load(&record)
 	m.loadUntallied(record.Untallied)
 	m.loadSpans(record.Spans)

@@ -6,7 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -126,4 +129,24 @@ func (m *Machine) loadSpans(records []spansRecord) {
 	for _, record := range records {
 		m.ledger.spans[record.Space] = spaceSpans{record.Epoch, record.Bags}
 	}
+}
+
+// The ledger has one bit for each bag that has been updated, in a table that does not grow with their number. Bags may
+// share a bit, which only keeps one from widening by itself.
+
+func updatedBit(bag store.BagKey) (bagBucket, uint64) {
+	return signatureBucket(bag), 1 << (xxhash.Sum64(bag.Signature()) / bagBuckets % 64)
+}
+
+func (m *Machine) noteUpdated(t *target) {
+	if !t.isNoted && m.Version() >= wire.Version4 {
+		t.isNoted = true
+		m.ledger.updated.addBits(updatedBit(t.bag))
+	}
+}
+
+// WasUpdated reports whether an update may have run in a bag.
+func (m *Machine) WasUpdated(bag store.BagKey) bool {
+	bucket, bit := updatedBit(bag)
+	return m.ledger.updated.get(bucket)&bit != 0
 }

@@ -69,6 +69,7 @@ func (m *Machine) matchOf(target *target, pick *command.Pick) (bag store.BagKey,
 // update replaces the oldest match of the highest priority, and keeps that priority. The gateway has checked that the update's tuples fit its pattern.
 func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule overflowRule) command.Outcome {
 	target := m.target(space, u.Pattern)
+	m.noteUpdated(target)
 	bag, seq, found, sure := m.matchOf(target, pick)
 	var current []byte
 	switch {
@@ -174,6 +175,8 @@ type target struct {
 	space   uint64
 	pattern *tuple.Pattern
 	bag     store.BagKey
+	// isNoted says that the ledger has the bag as updated.
+	isNoted bool
 }
 
 // A hot tuple's pattern is decoded once, not once per update.
@@ -186,7 +189,7 @@ func (m *Machine) target(space uint64, encoded []byte) *target {
 		return known
 	}
 	pattern := tuple.MustParsePattern(bytes.Clone(encoded))
-	t := &target{space, pattern, store.OnlyBag(space, wire.Waiting, pattern)}
+	t := &target{space: space, pattern: pattern, bag: store.OnlyBag(space, wire.Waiting, pattern)}
 	if len(m.targets) >= cachedTargets {
 		clear(m.targets)
 	}

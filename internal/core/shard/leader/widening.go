@@ -1,0 +1,247 @@
+package leader
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Stored tuples never move, so a bag gains from a part only while tuples arrive. Its home's leader watches those,
+// and widens it once it is large or busy:
+//
+//	Tuples come from   A large bag gets                                 A busy one gets
+//	outs               enough parts for servers that join later         a part on each node
+//	other shards       a part on each of those, so that results stay beside their jobs
+//
+// A part that has long been empty asks to be drained. journal/wide-bags.md has the measurements.
+
+// widthRules are the numbers of that policy.
+type widthRules struct {
+	// A bag is large with this many tuples at its home.
+	tuples uint64
+	// It is busy after busyPeriods periods with this many jobs in each.
+	jobs   uint64
+	period time.Duration
+	// idle is how long a part stays empty before it is drained.
+	idle time.Duration
+}
+
+const busyPeriods = 3
+
+func newWidthRules() widthRules {
+	if threshold.RestlessSpans {
+		return widthRules{tuples: 8, jobs: 2, period: 60 * time.Millisecond, idle: 200 * time.Millisecond}
+	}
+	return widthRules{tuples: limits.NarrowTuples, jobs: 5000, period: time.Second, idle: time.Minute}
+}
+
+// A large bag has leastShards shards, or shardsPerNode for each node if that is more.
+const leastShards, shardsPerNode = 64, 4
+
+// sizeChecks is how often a growing bag's size is looked at on its way to being large, besides once in each period.
+const sizeChecks = 32
+
+// inflow is what has arrived in one bag during this period.
+type inflow struct {
+	// fromOuts counts tuples, and fromShards those of each shard's messages.
+	fromOuts   uint64
+	fromShards map[uint32]uint64
+	// unchecked have arrived since the bag's size was looked at.
+	unchecked uint64
+	// finished is the bag's tally of jobs when the period began, and streak counts the busy periods before it.
+	finished uint64
+	streak   int
+}
+
+type widening struct {
+	// applying is the call whose entry is being applied, or nil.
+	applying *call
+	inflows  map[store.BagKey]*inflow
+	// grown are the bags whose size is due to be looked at.
+	grown []store.BagKey
+	// jobsTo counts this period's finishes that have posted to each shard. jobsFrom has those that others have reported
+	// in this period, and jobsFromBefore in the last.
+	jobsTo, jobsFrom, jobsFromBefore map[uint32]uint64
+	// emptySince has the open parts that were empty when they were last looked at, and have stored nothing since.
+	emptySince map[store.BagKey]time.Duration
+	periodEnd  time.Duration
+}
+
+func newWidening() widening {
+	return widening{
+		inflows: map[store.BagKey]*inflow{}, jobsTo: map[uint32]uint64{}, jobsFrom: map[uint32]uint64{}, emptySince: map[store.BagKey]time.Duration{},
+	}
+}
+
+// noteInflow sees every tuple that the machine stores.
+func (l *leader) noteInflow(bag store.BagKey, count uint64) {
+	w := &l.widening
+	if len(w.emptySince) > 0 {
+		delete(w.emptySince, bag.Plain())
+	}
+	c := w.applying
+	if c == nil || c.Kind != command.KindOut && c.Kind != command.KindDeliver || bag.Area() == wire.Loading {
+		return
+	}
+	bag = bag.Plain()
+	in := w.inflows[bag]
+	if in == nil {
+		if len(w.inflows) >= watchedBags { // Each tuple may have a bag of its own.
+			maps.DeleteFunc(w.inflows, func(_ store.BagKey, in *inflow) bool { return in.streak == 0 && in.unchecked < watchedBags })
+		}
+		in = &inflow{finished: l.machine.FinishedIn(bag)}
+		w.inflows[bag] = in
+	}
+	if delivery, ok := c.Command.(*command.Deliver); ok {
+		if in.fromShards == nil {
+			in.fromShards = map[uint32]uint64{}
+		}
+		in.fromShards[delivery.From] += count
+	} else {
+		in.fromOuts += count
+	}
+	step := l.host.widthRules.tuples/sizeChecks + 1
+	if in.unchecked += count; in.unchecked/step > (in.unchecked-count)/step {
+		w.grown = append(w.grown, bag)
+	}
+}
+
+// watchedBags is about the most bags whose inflow a leader keeps.
+const watchedBags = 256
+
+// noteFinishes is for a Settle that has been applied.
+func (l *leader) noteFinishes(c *command.Settle, receipts []command.Receipt) {
+	for i, receipt := range receipts {
+		if i == 0 || receipt.Shard != receipts[i-1].Shard {
+			l.widening.jobsTo[receipt.Shard] += uint64(len(c.Claims))
+		}
+	}
+}
+
+func (l *leader) tickWidening() {
+	w, view := &l.widening, l.host.links.View()
+	grown := w.grown
+	w.grown = nil
+	if view == nil || view.ClusterVersion < wire.Version4 || !threshold.WideBags {
+		clear(w.inflows)
+		return
+	}
+	for _, bag := range grown {
+		if in := w.inflows[bag]; in != nil {
+			l.judge(bag, in)
+		}
+	}
+	if l.now() >= w.periodEnd {
+		w.periodEnd = l.now() + l.host.widthRules.period
+		l.endPeriod()
+	}
+}
+
+func (l *leader) endPeriod() {
+	w := &l.widening
+	for _, bag := range slices.Sorted(maps.Keys(w.inflows)) {
+		in, finished := w.inflows[bag], l.machine.FinishedIn(bag)
+		var ownJobs, othersJobs uint64
+		if finished > in.finished {
+			ownJobs = min(finished-in.finished, in.fromOuts)
+		}
+		for shard, tuples := range in.fromShards {
+			othersJobs += min(tuples, cmp.Or(w.jobsFrom[shard], w.jobsFromBefore[shard]))
+		}
+		if in.streak++; max(ownJobs, othersJobs) < l.host.widthRules.jobs {
+			in.streak = 0
+		}
+		l.judge(bag, in)
+		if *in = (inflow{finished: finished, streak: in.streak}); in.streak == 0 {
+			delete(w.inflows, bag)
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(w.jobsTo)) {
+		if !l.host.links.IsStuck(shard) {
+			l.host.links.Call(shard, &command.PartReport{Shard: l.shard, Jobs: w.jobsTo[shard]}, nil)
+		}
+	}
+	clear(w.jobsTo)
+	w.jobsFrom, w.jobsFromBefore = map[uint32]uint64{}, w.jobsFrom
+	l.reportIdleParts()
+}
+
+// judge gives a bag the parts that its inflow calls for.
+func (l *leader) judge(key store.BagKey, in *inflow) {
+	bag := bagOf(key)
+	opened := l.openParts(bag)
+	isLarge, isBusy := l.machine.Size(key) >= l.host.widthRules.tuples, in.streak >= busyPeriods
+	if len(opened) == 0 && (!isLarge && !isBusy || l.machine.WasUpdated(key)) || !l.mayWiden(bag) {
+		return
+	}
+	shards := slices.Sorted(maps.Keys(in.fromShards))
+	switch view := l.host.links.View(); {
+	case in.fromOuts == 0:
+	case isLarge:
+		for i := range min(view.Shards, uint32(max(leastShards, shardsPerNode*view.MemberCount()))) {
+			shards = append(shards, (l.shard+i)%view.Shards)
+		}
+	case isBusy:
+		shards = append(shards, l.shardsOfOtherNodes(opened)...)
+	}
+	if slices.ContainsFunc(shards, func(shard uint32) bool { return shard != l.shard }) {
+		l.open(bag, shards)
+	}
+}
+
+// mayWiden reports whether this leader decides the bag's width, and is not waiting to give it parts.
+func (l *leader) mayWiden(bag command.Bag) bool {
+	view := l.host.links.View()
+	isWide := l.machine.Span(bag.Space, bag.Signature) != nil
+	return view.Width(bag.Space, bag.Signature) != admin.Ordered && len(bag.Signature) <= limits.WideSignatureBytes &&
+		(isWide || len(view.Listings(bag.Space)) < limits.SpaceBags/2) && l.isHomeOf(bag) && !l.isOpening(bag)
+}
+
+// shardsOfOtherNodes returns one shard of each node that leads neither this one nor any of those.
+func (l *leader) shardsOfOtherNodes(those []uint32) (shards []uint32) {
+	links, taken := l.host.links, map[topology.NodeID]bool{}
+	isNew := func(shard uint32) bool {
+		node, isKnown := links.Leader(shard)
+		defer func() { taken[node] = true }()
+		return isKnown && !taken[node]
+	}
+	for _, shard := range append([]uint32{l.shard}, those...) {
+		isNew(shard)
+	}
+	for i := range links.View().Shards {
+		if shard := (l.shard + i) % links.View().Shards; isNew(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func (l *leader) reportIdleParts() {
+	emptySince := map[store.BagKey]time.Duration{}
+	for _, key := range l.machine.Parts() {
+		bag := bagOf(key)
+		part := l.machine.Part(bag.Space, bag.Signature)
+		if part.Order != command.Open || !l.machine.IsEmpty(key) {
+			continue
+		}
+		since, wasEmpty := l.widening.emptySince[key]
+		switch {
+		case !wasEmpty:
+			emptySince[key] = l.now()
+		case l.now()-since < l.host.widthRules.idle:
+			emptySince[key] = since
+		case !l.host.links.IsStuck(part.Home):
+			l.host.links.Call(part.Home, &command.PartReport{Bag: bag, Shard: l.shard, IsIdle: true}, nil)
+		}
+	}
+	l.widening.emptySince = emptySince
+}
