@@ -38,7 +38,7 @@ func (w *wideBags) prepare(r *wire.Request, at time.Duration) {
 	case r.Name != "":
 	case r.Op == wire.OpIn, r.Op == wire.OpInp, r.Op == wire.OpClaim, r.Op == wire.OpMove, r.Op == wire.OpRequeue:
 		r.Token = w.tokens[r.Space]
-	case r.Op == wire.OpOut && len(w.outHints) > 0:
+	case r.Op == wire.OpOut && r.Attempt == nil && len(w.outHints) > 0:
 		if h := w.outHints[bagOfOut(r)]; h != nil {
 			if h.usedAt == 0 {
 				h.usedAt = at

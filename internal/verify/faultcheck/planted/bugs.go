@@ -28,6 +28,7 @@ var Bugs = slices.Concat(
 	loadBugs,
 	loaderBugs,
 	roomBugs,
+	routingBugs,
 	leaderBugs,
 	libraryBugs,
 	machineBugs,
