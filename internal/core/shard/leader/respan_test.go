@@ -12,8 +12,8 @@ func TestAReplicaNamesTheWideBagsOfItsStateAndOfItsUnappliedEntries(t *testing.T
 	for _, c := range []command.Command{&command.Widen{Bag: bagA}, &command.Obey{Bag: bagA, Home: otherShard, Order: command.Open, Epoch: 2}} {
 		r := newRig(t, 1)
 		r.send(c)
-		r.links.Flush()
-		r.host.Flush()
+		for r.links.Flush() || r.host.Flush() {
+		}
 		require.Empty(t, r.host.WideBags(0, nil))
 		require.Equal(t, []command.Bag{bagA}, r.host.WideBags(0, r.log[r.applied:]))
 		r.settle()
