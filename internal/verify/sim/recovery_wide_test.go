@@ -17,7 +17,11 @@ var widePattern = []any{"spread", tuple.Bool, tuple.Int}
 
 func TestARecoveredHomeFindsThePartsThatItForgot(t *testing.T) {
 	recoverWideBag(t, func(s *simulation, task *world.Task, c *client, home uint32) {
-		absent := s.takeBack(task, home, func() { s.spreadBag(task, c) })
+		absent := s.takeBack(task, home, func() {
+			s.spreadBag(task, c)
+			// Otherwise the home would open every part again for its owner's sake.
+			c.admin(task, admin.SetBag, admin.BagChoice{Space: s.space, Pattern: encode(widePattern...), Width: admin.Auto})
+		})
 		var probes []*call
 		for shard := range int64(s.shape.shards) {
 			probes = append(probes, c.start(wire.Request{Op: wire.OpRdp, Space: s.space, Pattern: encode("spread", true, shard)}, forever))
