@@ -40,6 +40,10 @@ byte dry[NP], clean[NP], confirmed[NP];
 #define STILL_CURRENT(p, c) IS_CURRENT(p, c)
 #endif
 
+#ifndef MAY_REFRESH
+#define MAY_REFRESH(p) true
+#endif
+
 inline trip(prober, cell) { clean[prober] = clean[prober] & ~BIT(cell) }
 inline restart(prober)    { dry[prober] = 0; clean[prober] = 0; confirmed[prober] = 0 }
 inline stop(whose)        { probing[whose] = false; restart(whose) }
@@ -62,6 +66,6 @@ active [NP * CELLS] proctype probe() {
   :: d_step { dry[p] == ASKED(p) && HAS(clean[p], c) && STILL_CURRENT(p, c) ->
        confirmed[p] = confirmed[p] | BIT(c); trip(p, c) }
   :: d_step { HAS(clean[p], c) -> trip(p, c) }      /* a new leader */
-  :: d_step { c == 0 -> cached[p] = HOMES | listed & CELLS_OF(SCOPE(p)); stale[p] = 0; restart(p) }
+  :: d_step { c == 0 && MAY_REFRESH(p) -> cached[p] = HOMES | listed & CELLS_OF(SCOPE(p)); stale[p] = 0; restart(p) }
   od
 }

@@ -1,9 +1,8 @@
-/* Two updates of a wide bag, each "change a match, or create one", beside a probe. Not built yet: journal/wide-bags.md
- * has the design.
+/* Two updates of a wide bag, each "change a match, or create one", beside a probe. journal/wide-updates.md has the design.
  *
- * The home logs an update as pending unless it has a match itself. Its leader probes the span for the oldest pending
- * update. It then sends that to a shard with a match, through the outbox, or runs it at the home. The parts go on
- * taking tuples all the while. wide_probe.h has the spans and the probes.
+ * The home logs an update as pending unless it has a match itself. Its leader sees the pending ones through in rounds.
+ * It leaves a watch on the home, probes the parts, and logs what it found. That entry runs the updates at the home, or
+ * sends them to a part. The parts go on taking tuples all the while. wide_probe.h has the spans and the probes.
  *
  * The reader's pattern overlaps the updates', so a tuple matches one, the other or both. A created tuple matches both.
  *
@@ -11,61 +10,59 @@
  * linearizable: a tuple is created at an instant with no match, and the reader's "none" has an instant too.
  *
  * Broken variants (define one), besides those of wide_probe.h:
- *   HOME_ALONE     the home creates the tuple if it has no match itself
- *   ONE_PASS       it creates it after round one. That fails with SEALED too, where parts only get claimed tuples back.
- *   PARTS_ONLY     its probe leaves out the home, which looks only when it applies the entry
- *   NONE_PASSES    the reader is told "none" while an update is pending
- *   LIKE_SHIPMENT  the reader waits only for the updates that were pending when it came
- *   SIDE_BY_SIDE   the second update does not wait for the first (the order is then not checked)
- *   RESEND         a new leader probes again for an update that has been sent
- *   CANCEL_SENT    a cancel ends an update that has been sent
+ *   HOME_ALONE    the home creates the tuple if it has no match itself
+ *   ONE_PASS      it creates it after round one. That fails with SEALED too, where parts only get claimed tuples back.
+ *   PARTS_ONLY    the home keeps no watch, and looks only when it applies the entry
+ *   NONE_PASSES   the reader's second round is answered during a round of updates
+ *   ANY_EPOCH     the entry creates the tuple although the span has changed since the round began
+ *   RESEND        a new leader probes again for an update that has been sent
+ *   CANCEL_SENT   a cancel ends an update that has been sent
  * REACH asserts that a good ending cannot happen, so it must fail too.
  */
 #define NB 1
 #ifndef NS
 #define NS 2
 #endif
-#ifndef NU
-#define NU 2      /* updates */
-#endif
 #ifndef TUPLES
 #define TUPLES 2  /* that others have written, at one time */
 #endif
-#ifdef SIDE_BY_SIDE
-#define NP 3
-#define PROBER(u) (1 + (u))
-#else
 #define NP 2
-#define PROBER(u) 1
-#endif
 #define READER 0
+#define LEADER 1
 
 #define UNSENT    0
 #define PENDING   1
-#define SENT      2               /* in the outbox to a part */
-#define APPLIED   3               /* the part's answer is in its outbox */
-#define MISSED    4               /* the same */
+#define SENT      2               /* to a part */
+#define APPLIED   3               /* the part has recorded that it ran */
+#define MISSED    4               /* or that it had no match */
 #define DONE      5
 
 /* Tuples on each shard, by whose pattern they match. */
 byte for_update[NS], for_reader[NS], for_both[NS];
 byte claimed[NS];                 /* SEALED only */
-byte state[2], sent_to[2];
+byte state[2], sent_to;
 bool cancelled[2];
+
+/* The leader's memory: the updates of its round, and whether it has proposed an entry that says "none". */
+byte round;
+bool found_none;
 
 #define IS_PENDING(u) (state[u] != UNSENT && state[u] != DONE && !cancelled[u])
 #define MATCHES(c)    (for_update[c] + for_both[c])
 #ifdef NONE_PASSES
-#define HOLDS_READER false
+#define DEFERS false
 #else
-#define HOLDS_READER (IS_PENDING(0) || IS_PENDING(1))
+#define DEFERS (round != 0)
 #endif
 #ifdef PARTS_ONLY
 #define IS_WATCHED(c) (c > 0)
 #else
 #define IS_WATCHED(c) true
 #endif
-#define IS_DRY(p, c) (p == READER -> for_reader[c] + for_both[c] == 0 && (c > 0 || !HOLDS_READER) : MATCHES(c) == 0 || !IS_WATCHED(c))
+/* The leader asks the parts once its home is dry. It needs no call to confirm the home's watch. */
+#define IS_DRY(p, c) (p == READER -> for_reader[c] + for_both[c] == 0 : (MATCHES(c) == 0 || !IS_WATCHED(c)) && (c == 0 || HAS(dry[p], 0)))
+#define STILL_CURRENT(p, c) (IS_CURRENT(p, c) && (c > 0 || p == READER && !DEFERS))
+#define MAY_REFRESH(p) (p == READER || !found_none)
 #define MAY_CLOSE(c) (MATCHES(c) + for_reader[c] + claimed[c] == 0)
 #define SCOPE(p)     1
 #include "wide_probe.h"
@@ -89,7 +86,7 @@ inline observe() {
 inline store(count, at, is_updated, is_read) {
   count++; tuples++; update_matches = update_matches + is_updated; reader_matches = reader_matches + is_read;
   if :: is_read -> trip(READER, at) :: else fi;
-  if :: is_updated && IS_WATCHED(at) -> trip(PROBER(0), at); trip(PROBER(1), at) :: else fi
+  if :: is_updated && IS_WATCHED(at) -> trip(LEADER, at) :: else fi
 }
 
 inline remove(count, is_updated, is_read) {
@@ -118,71 +115,88 @@ active [NS] proctype others() {
   od
 }
 
-#ifdef SIDE_BY_SIDE
-#define HAS_TURN true
-#else
-#define HAS_TURN (u == 0 || !IS_PENDING(0))
-#endif
 #ifdef RESEND
-#define IS_AT_HOME (IS_PENDING(u) && HAS_TURN)
+#define IS_AT_HOME(u) IS_PENDING(u)
 #else
-#define IS_AT_HOME (state[u] == PENDING && !cancelled[u] && HAS_TURN)
+#define IS_AT_HOME(u) (state[u] == PENDING && !cancelled[u])
 #endif
+#define IS_OUT(u)   (IS_PENDING(u) && !IS_AT_HOME(u))
+#define IN_ROUND(u) (HAS(round, u) && IS_AT_HOME(u))
+#define PARTS       (ASKED(LEADER) & ~1)
+#define ALL_DRY     (dry[LEADER] == ASKED(LEADER) && HAS(clean[LEADER], 0))
 #if defined(HOME_ALONE)
-#define MAY_CREATE true
+#define SEES_NONE true
 #elif defined(ONE_PASS)
-#define MAY_CREATE (dry[PROBER(u)] == ASKED(PROBER(u)) && !stale[PROBER(u)])
+#define SEES_NONE ALL_DRY
 #else
-#define MAY_CREATE FOUND_NONE(PROBER(u))
+#define SEES_NONE (ALL_DRY && ((PARTS & PARTS - 1) == 0 || (confirmed[LEADER] & PARTS) == PARTS))
+#endif
+#ifdef ANY_EPOCH
+#define MAY_CREATE found_none
+#else
+#define MAY_CREATE (found_none && !stale[LEADER])
 #endif
 #ifdef CANCEL_SENT
-#define MAY_CANCEL IS_PENDING(u)
+#define MAY_CANCEL IS_PENDING(0)
 #else
-#define MAY_CANCEL (state[u] == PENDING && !cancelled[u])
+#define MAY_CANCEL (state[0] == PENDING && !cancelled[0])
 #endif
 
-inline take_effect() {
-  assert(effects[u] == 0 && !cancelled[u]);
-#ifndef SIDE_BY_SIDE
-  assert(u == 1 || effects[1] == 0);
-#endif
+inline take_effect(u) {
+  assert(effects[u] == 0 && !cancelled[u] && (u == 1 || effects[1] == 0));
   effects[u] = 1
 }
 
-inline create_nothing() { orders = orders & ~CREATED_BY(u); assert(orders) }
+inline create_nothing(u) { orders = orders & ~CREATED_BY(u); assert(orders) }
 
-active [NU] proctype update() {
-  byte u = _pid % NU;
-  d_step { u == 0 || state[0] != UNSENT -> state[u] = PENDING; observe();
-#if !defined(LIKE_SHIPMENT) && !defined(NONE_PASSES)
-    trip(READER, 0)
+inline run_at_home(u) {
+  if
+  :: IN_ROUND(u) && MATCHES(0) > 0 -> take_effect(u); create_nothing(u); state[u] = DONE
+  :: IN_ROUND(u) && MATCHES(0) == 0 && MAY_CREATE ->
+     take_effect(u); orders = (orders >> 2 * u & 3) << 4; assert(orders);
+     store(for_both[0], 0, 1, 1); state[u] = DONE;
+#ifdef REACH
+     created = PARTS > 0
 #endif
-  };
+  :: else
+  fi
+}
+
+inline send(u) { if :: IN_ROUND(u) -> state[u] = SENT :: else fi }
+
+inline run_on_part(u) {
+  if
+  :: state[u] == SENT && MATCHES(sent_to) > 0 -> take_effect(u); create_nothing(u); state[u] = APPLIED;
+#ifdef REACH
+     changed_on_part = true
+#endif
+  :: state[u] == SENT && MATCHES(sent_to) == 0 -> state[u] = MISSED
+  :: else
+  fi
+}
+
+inline note_outcome(u) { if :: state[u] == APPLIED -> state[u] = DONE :: state[u] == MISSED -> state[u] = PENDING :: else fi }
+
+inline end_round() { round = 0; found_none = false; stop(LEADER) }
+
+active proctype updates() {
   do
-  :: d_step { IS_AT_HOME && !probing[PROBER(u)] -> probing[PROBER(u)] = true }
-  :: d_step { IS_AT_HOME && MATCHES(0) > 0 -> take_effect(); create_nothing(); state[u] = DONE; stop(PROBER(u)) }
-  :: d_step { IS_AT_HOME && MATCHES(0) == 0 && MAY_CREATE ->
-       take_effect(); orders = (orders >> 2 * u & 3) << 4; assert(orders);
-       store(for_both[0], 0, 1, 1); state[u] = DONE; stop(PROBER(u));
-#ifdef REACH
-       created = ASKED(PROBER(u)) > 1
-#endif
-     }
+  :: d_step { state[0] == UNSENT -> state[0] = PENDING; observe() }
+  :: d_step { state[0] != UNSENT && state[1] == UNSENT -> state[1] = PENDING; observe() }
+  :: d_step { MAY_CANCEL -> assert(effects[0] == 0); cancelled[0] = true; create_nothing(0) }
+
+  :: d_step { round == 0 && !IS_OUT(0) && !IS_OUT(1) && (IS_AT_HOME(0) || IS_AT_HOME(1)) ->
+       round = IS_AT_HOME(0) | IS_AT_HOME(1) << 1; probing[LEADER] = true }
+  :: d_step { round != 0 && !found_none && SEES_NONE -> found_none = true }
+  :: d_step { round != 0 -> run_at_home(0); run_at_home(1); end_round() }
   /* The match that the probe saw may be gone, and so may its part. */
-  :: d_step { IS_AT_HOME -> state[u] = SENT; sent_to[u] = 1; stop(PROBER(u)) }
-  :: d_step { IS_AT_HOME -> state[u] = SENT; sent_to[u] = NS - 1; stop(PROBER(u)) }
-  :: d_step { state[u] == SENT ->
-       if
-       :: MATCHES(sent_to[u]) > 0 -> take_effect(); create_nothing(); state[u] = APPLIED;
-#ifdef REACH
-          changed_on_part = true
-#endif
-       :: else -> state[u] = MISSED
-       fi;
-       sent_to[u] = 0 }
-  :: d_step { state[u] == APPLIED -> state[u] = DONE }
-  :: d_step { state[u] == MISSED -> state[u] = PENDING }
-  :: d_step { u == 0 && MAY_CANCEL -> assert(effects[u] == 0); cancelled[u] = true; create_nothing(); stop(PROBER(u)) }
+  :: d_step { round != 0 && !found_none -> send(0); send(1); sent_to = 1; end_round() }
+  :: d_step { round != 0 && !found_none -> send(0); send(1); sent_to = NS - 1; end_round() }
+  /* A new leader serves nothing before the entry has been applied or lost. */
+  :: d_step { round != 0 -> end_round() }
+
+  :: d_step { state[0] == SENT || state[1] == SENT -> run_on_part(0); run_on_part(1); sent_to = 0 }
+  :: d_step { sent_to == 0 -> note_outcome(0); note_outcome(1) }
   od
 }
 
