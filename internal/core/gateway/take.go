@@ -32,8 +32,12 @@ func (o *blocking) cancel() {
 }
 
 func (o *blocking) answered(a *command.Answer) {
-	if a.Outcome.Status == command.Wide && o.Op != wire.OpUpdate {
-		o.runAsOpenTake()
+	if a.Outcome.Status == command.Wide {
+		if u, isUpdate := o.operation.(*update); isUpdate {
+			u.awaitMatch()
+		} else {
+			o.runAsOpenTake()
+		}
 		return
 	}
 	if a.Outcome.Code == string(errcode.Overloaded) && (o.Op == wire.OpIn || o.Op == wire.OpUpdate) { // The shard's words are about claims.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -10,7 +11,16 @@ import (
 )
 
 // update changes one tuple, and may wait for it.
-type update struct{ blocking }
+type update struct {
+	blocking
+	// seat is taken while a wide bag has no match. waits counts the times that it has had none.
+	seat  probeSeat
+	waits int
+}
+
+// An update that waits for a match in a wide bag is sent again after resendUpdateAfter, and then after twice as long each
+// time, up to mostDoublings times. Another copy of its request may have run, and changed the only match into something else.
+const resendUpdateAfter, mostDoublings = time.Second, 8
 
 func (o *update) check(p *preparer) (err error) {
 	if len(o.Updates) != 1 {
@@ -30,6 +40,30 @@ func (o *update) start() {
 	}
 	o.send(&command.Update{Request: o.identity(), Update: o.Updates[0]})
 }
+
+// awaitMatch follows the home's word that no shard of the bag had a match.
+func (o *update) awaitMatch() {
+	o.withdrawCalls()
+	o.waits++
+	waits := o.waits
+	resend := func() {
+		if o.waits == waits && len(o.calls) == 0 {
+			o.leave()
+			o.start()
+		}
+	}
+	o.after(resendUpdateAfter<<min(waits-1, mostDoublings), resend)
+	o.gateway.probeFor(&o.seat, o.probeScope(), probeUntilMatch, func(*command.Outcome) { resend() })
+}
+
+func (o *update) cancel() {
+	o.leave()
+	o.blocking.cancel()
+}
+
+func (o *update) leave() { o.seat.leave() }
+
+func (o *update) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }
 
 // checkedUpdate is a finish's update that has passed the check, without its operand.
 type checkedUpdate struct {

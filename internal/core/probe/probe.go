@@ -50,6 +50,8 @@ type Probe struct {
 	Watch func(index int) *command.Watch
 	// UntilMatch makes the probe round one alone, which never ends with None.
 	UntilMatch bool
+	// IsForUpdate sends each watch as a command.Seek.
+	IsForUpdate bool
 	// IsStale, if set, sees each answer that has no match, and reports whether it shows that Shards may be the wrong ones.
 	IsStale func(index int, a *command.Answer) bool
 	// Pace, if set, must call ask once with each index, unless it is stopped. Otherwise all shards are asked at once.
@@ -74,7 +76,11 @@ func (p *Probe) Start() {
 	p.askAll(Watching, func(i int) {
 		watch := p.Watch(i)
 		p.space, watch.Marked = watch.Space, marked
-		p.call(i, watch, p.watched)
+		if p.IsForUpdate {
+			p.call(i, &command.Seek{Watch: *watch}, p.watched)
+		} else {
+			p.call(i, watch, p.watched)
+		}
 	})
 }
 

@@ -97,13 +97,13 @@ type Answer struct {
 	Stalled bool `msg:"stalled,omitempty"`
 	// Expects marks a Dry notice which says that the call waits for an overdue shipment from Outcome.Shard.
 	Expects bool `msg:"expects,omitempty"`
-	// Others are the outcomes of a Settle's requests after the first.
+	// Others are the outcomes of a Settle's requests after the first, or those of a Try.
 	Others []Outcome `msg:"others,omitempty"`
 	// Versions answer a BagVersions, or a Read that has WantVersion.
 	Versions []BagVersion `msg:"v,omitempty"`
 	// Epoch is the shard's epoch in the call's space, which is 0 unless it is the home of a wide bag there.
 	Epoch uint64 `msg:"epoch,omitempty"`
-	// Wide answers a Spans, and may come with the answer to a Deliver.
+	// Wide answers a Spans.
 	Wide *WideAnswer `msg:"wide,omitempty"`
 	// Shown answers a Held, and comes with the answer to an Inspect. It is one pointer, since every job pays for an Answer's size.
 	Shown *Shown `msg:"shown,omitempty"`

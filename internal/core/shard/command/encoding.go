@@ -116,5 +116,9 @@ func forgetOptions(command Command) {
 		c.Parcel.Reset()
 	case *Settle:
 		c.Lease = wire.Lease{}
+	case *Try:
+		c.Trials = nil
+	case *Tried:
+		c.Outcomes = nil
 	}
 }

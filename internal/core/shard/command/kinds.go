@@ -42,7 +42,8 @@ const (
 	KindUnlist      Kind = 45
 	KindRespan      Kind = 46
 	KindResolve     Kind = 47
-	KindArrived     Kind = 48
+	KindTry         Kind = 48
+	KindTried       Kind = 49
 	KindRenumber    Kind = 50
 
 	KindRead        Kind = 64
@@ -71,6 +72,7 @@ const (
 	KindCarry       Kind = 101
 	KindSpans       Kind = 102
 	KindPartReport  Kind = 103
+	KindSeek        Kind = 104
 	KindQueue       Kind = 110
 )
 
@@ -114,7 +116,8 @@ var kinds = [Kinds]struct {
 	KindUnlist:      {empty[Unlist], wire.Version4},
 	KindRespan:      {empty[Respan], wire.Version4},
 	KindResolve:     {empty[Resolve], wire.Version4},
-	KindArrived:     {empty[Arrived], wire.Version4},
+	KindTry:         {empty[Try], wire.Version4},
+	KindTried:       {empty[Tried], wire.Version4},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 
 	KindRead:        {empty[Read], wire.Version1},
@@ -143,6 +146,7 @@ var kinds = [Kinds]struct {
 	KindCarry:       {empty[Carry], wire.Version3},
 	KindSpans:       {empty[Spans], wire.Version4},
 	KindPartReport:  {empty[PartReport], wire.Version4},
+	KindSeek:        {empty[Seek], wire.Version4},
 	KindQueue:       {empty[Queue], wire.Version3},
 }
 

@@ -2,43 +2,59 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 
-// These serve updates of wide bags, and need cluster version 4. See journal/wide-bags.md.
+// These serve updates of wide bags, and need cluster version 4. See machine/pending.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Resolve Arrived Try Tried
+//msgp:tuple Seek Resolve Finding Try Trial Tried
 
-// Resolve runs pending updates at their home, or sends them to the part on Shard if that is another.
+// Seek is a Watch for an update's match. It does not wait for shipments, whose messages may be behind that update's own.
+type Seek struct{ Watch }
+
+// Resolve runs a bag's pending updates at its home or sends them to parts, as far as the one numbered Through.
 type Resolve struct {
-	Space   uint64
-	Numbers []uint64
-	Shard   uint32
-	// FoundNone says that the whole span had no match, so that an update may create its tuple.
-	FoundNone bool
-}
-
-// Arrived is a Delivered that keeps the jobs of the messages whose updates are Pending.
-type Arrived struct {
-	To      uint32
+	Bag
 	Through uint64
-	Pending []uint64
+	// Epoch is the one at which the span was searched.
+	Epoch    uint64
+	Findings []Finding
 }
 
-// Try is an outbox message which has a part run updates in order, up to the first that has no match.
+// Finding is where a match of some pending updates' pattern was.
+type Finding struct {
+	Pattern []byte `msg:",zerocopy"`
+	Shard   uint32
+	// IsNone says that the whole span had no match at one instant. Shard is then the home.
+	IsNone bool
+}
+
+// Try has a part run the updates that have a match there. It creates no tuple. The answer's Others are their outcomes,
+// Undecided for those without a match, and may stop short. Its status is Missed if the part has run a Try with a higher Number.
 type Try struct {
-	Numbers []uint64
-	Updates []wire.Update
+	Bag
+	Number uint64
+	Trials []Trial
 }
 
-// Tried is the outbox message that answers a Try. It has an outcome for each update that ran.
+// Trial is one update of a Try. If a finish's add overflows, its outcome is a refusal with the sum, which has left the part.
+type Trial struct {
+	Update   wire.Update
+	IsEffect bool
+}
+
+// Tried brings the answer to a Try into the home's log.
 type Tried struct {
-	Numbers  []uint64
+	Bag
+	Number   uint64
+	Shard    uint32
 	Outcomes []Outcome
+	// IsForgotten is set after Missed, which a Try in force gets only if its home has lost writes.
+	IsForgotten bool
 }
-
-func (c *Resolve) space() uint64 { return c.Space }
 
 //revive:disable:exported
 
+func (*Seek) Kind() Kind    { return KindSeek }
 func (*Resolve) Kind() Kind { return KindResolve }
-func (*Arrived) Kind() Kind { return KindArrived }
+func (*Try) Kind() Kind     { return KindTry }
+func (*Tried) Kind() Kind   { return KindTried }

@@ -3,26 +3,22 @@
 package command
 
 import (
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Arrived) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, z.To)
-	o = msgp.AppendUint64(o, z.Through)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0001 := range z.Pending {
-		o = msgp.AppendUint64(o, z.Pending[za0001])
-	}
+	o = msgp.AppendBytes(o, z.Pattern)
+	o = msgp.AppendUint32(o, z.Shard)
+	o = msgp.AppendBool(o, z.IsNone)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Arrived) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -33,41 +29,28 @@ func (z *Arrived) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	z.To, bts, err = msgp.ReadUint32Bytes(bts)
+	z.Pattern, bts, err = msgp.ReadBytesZC(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "To")
+		err = msgp.WrapError(err, "Pattern")
 		return
 	}
-	z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Through")
+		err = msgp.WrapError(err, "Shard")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.IsNone, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Pending")
+		err = msgp.WrapError(err, "IsNone")
 		return
-	}
-	if cap(z.Pending) >= int(zb0002) {
-		z.Pending = (z.Pending)[:zb0002]
-	} else {
-		z.Pending = make([]uint64, zb0002)
-	}
-	for za0001 := range z.Pending {
-		z.Pending[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pending", za0001)
-			return
-		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Arrived) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Pending) * (msgp.Uint64Size))
+func (z *Finding) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Pattern) + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -76,13 +59,21 @@ func (z *Resolve) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Numbers)))
-	for za0001 := range z.Numbers {
-		o = msgp.AppendUint64(o, z.Numbers[za0001])
+	o, err = z.Bag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
 	}
-	o = msgp.AppendUint32(o, z.Shard)
-	o = msgp.AppendBool(o, z.FoundNone)
+	o = msgp.AppendUint64(o, z.Through)
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
+	for za0001 := range z.Findings {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.Findings[za0001].Pattern)
+		o = msgp.AppendUint32(o, z.Findings[za0001].Shard)
+		o = msgp.AppendBool(o, z.Findings[za0001].IsNone)
+	}
 	return
 }
 
@@ -98,38 +89,58 @@ func (z *Resolve) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	bts, err = z.Bag.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Space")
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Numbers")
+		err = msgp.WrapError(err, "Findings")
 		return
 	}
-	if cap(z.Numbers) >= int(zb0002) {
-		z.Numbers = (z.Numbers)[:zb0002]
+	if cap(z.Findings) >= int(zb0002) {
+		z.Findings = (z.Findings)[:zb0002]
 	} else {
-		z.Numbers = make([]uint64, zb0002)
+		z.Findings = make([]Finding, zb0002)
 	}
-	for za0001 := range z.Numbers {
-		z.Numbers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+	for za0001 := range z.Findings {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Numbers", za0001)
+			err = msgp.WrapError(err, "Findings", za0001)
 			return
 		}
-	}
-	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
-	}
-	z.FoundNone, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FoundNone")
-		return
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Findings[za0001].Pattern, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings", za0001, "Pattern")
+			return
+		}
+		z.Findings[za0001].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings", za0001, "Shard")
+			return
+		}
+		z.Findings[za0001].IsNone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings", za0001, "IsNone")
+			return
+		}
 	}
 	o = bts
 	return
@@ -137,27 +148,120 @@ func (z *Resolve) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Resolve) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint64Size)) + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Bag.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Findings {
+		s += 1 + msgp.BytesPrefixSize + len(z.Findings[za0001].Pattern) + msgp.Uint32Size + msgp.BoolSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Seek) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Watch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Watch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	bts, err = z.Watch.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Watch")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Seek) Msgsize() (s int) {
+	s = 1 + z.Watch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Trial) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Update.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Update")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsEffect)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Trial) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Update.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Update")
+		return
+	}
+	z.IsEffect, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsEffect")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Trial) Msgsize() (s int) {
+	s = 1 + z.Update.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Tried) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Numbers)))
-	for za0001 := range z.Numbers {
-		o = msgp.AppendUint64(o, z.Numbers[za0001])
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Bag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
 	}
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendUint32(o, z.Shard)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
-	for za0002 := range z.Outcomes {
-		o, err = z.Outcomes[za0002].MarshalMsg(o)
+	for za0001 := range z.Outcomes {
+		o, err = z.Outcomes[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Outcomes", za0002)
+			err = msgp.WrapError(err, "Outcomes", za0001)
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsForgotten)
 	return
 }
 
@@ -169,45 +273,47 @@ func (z *Tried) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Bag.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Numbers")
-		return
-	}
-	if cap(z.Numbers) >= int(zb0002) {
-		z.Numbers = (z.Numbers)[:zb0002]
-	} else {
-		z.Numbers = make([]uint64, zb0002)
-	}
-	for za0001 := range z.Numbers {
-		z.Numbers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Numbers", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
 		err = msgp.WrapError(err, "Outcomes")
 		return
 	}
-	if cap(z.Outcomes) >= int(zb0003) {
-		z.Outcomes = (z.Outcomes)[:zb0003]
+	if cap(z.Outcomes) >= int(zb0002) {
+		z.Outcomes = (z.Outcomes)[:zb0002]
 	} else {
-		z.Outcomes = make([]Outcome, zb0003)
+		z.Outcomes = make([]Outcome, zb0002)
 	}
-	for za0002 := range z.Outcomes {
-		bts, err = z.Outcomes[za0002].UnmarshalMsg(bts)
+	for za0001 := range z.Outcomes {
+		bts, err = z.Outcomes[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Outcomes", za0002)
+			err = msgp.WrapError(err, "Outcomes", za0001)
 			return
 		}
+	}
+	z.IsForgotten, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsForgotten")
+		return
 	}
 	o = bts
 	return
@@ -215,29 +321,35 @@ func (z *Tried) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tried) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Outcomes {
-		s += z.Outcomes[za0002].Msgsize()
+	s = 1 + z.Bag.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Outcomes {
+		s += z.Outcomes[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Try) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Numbers)))
-	for za0001 := range z.Numbers {
-		o = msgp.AppendUint64(o, z.Numbers[za0001])
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Bag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
-	for za0002 := range z.Updates {
-		o, err = z.Updates[za0002].MarshalMsg(o)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Trials)))
+	for za0001 := range z.Trials {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Trials[za0001].Update.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0002)
+			err = msgp.WrapError(err, "Trials", za0001, "Update")
 			return
 		}
+		o = msgp.AppendBool(o, z.Trials[za0001].IsEffect)
 	}
 	return
 }
@@ -250,43 +362,50 @@ func (z *Try) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Bag.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Numbers")
+		err = msgp.WrapError(err, "Trials")
 		return
 	}
-	if cap(z.Numbers) >= int(zb0002) {
-		z.Numbers = (z.Numbers)[:zb0002]
+	if cap(z.Trials) >= int(zb0002) {
+		z.Trials = (z.Trials)[:zb0002]
 	} else {
-		z.Numbers = make([]uint64, zb0002)
+		z.Trials = make([]Trial, zb0002)
 	}
-	for za0001 := range z.Numbers {
-		z.Numbers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+	for za0001 := range z.Trials {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Numbers", za0001)
+			err = msgp.WrapError(err, "Trials", za0001)
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Updates")
-		return
-	}
-	if cap(z.Updates) >= int(zb0003) {
-		z.Updates = (z.Updates)[:zb0003]
-	} else {
-		z.Updates = make([]wire.Update, zb0003)
-	}
-	for za0002 := range z.Updates {
-		bts, err = z.Updates[za0002].UnmarshalMsg(bts)
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Trials[za0001].Update.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0002)
+			err = msgp.WrapError(err, "Trials", za0001, "Update")
+			return
+		}
+		z.Trials[za0001].IsEffect, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trials", za0001, "IsEffect")
 			return
 		}
 	}
@@ -296,9 +415,9 @@ func (z *Try) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Try) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Updates {
-		s += z.Updates[za0002].Msgsize()
+	s = 1 + z.Bag.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Trials {
+		s += 1 + z.Trials[za0001].Update.Msgsize() + msgp.BoolSize
 	}
 	return
 }

@@ -101,8 +101,6 @@ type PartReport struct {
 type WideAnswer struct {
 	// Bags answer a Spans, in rising order of signature.
 	Bags []WideBag `msg:"b,omitempty"`
-	// Pending answer a Deliver. They are the numbers of the sender's messages that have arrived, but whose updates are pending.
-	Pending []uint64 `msg:"p,omitempty"`
 }
 
 func (c *Spans) space() uint64      { return c.Space }

@@ -680,40 +680,24 @@ func (z *Unlist) Msgsize() (s int) {
 func (z *WideAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(1)
+	var zb0001Mask uint8 /* 1 bits */
 	_ = zb0001Mask
 	if z.Bags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
-	if z.Pending == nil {
-		zb0001Len--
-		zb0001Mask |= 0x2
-	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		if (zb0001Mask & 0x1) == 0 { // if not omitted
-			// string "b"
-			o = append(o, 0xa1, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
-			for za0001 := range z.Bags {
-				o, err = z.Bags[za0001].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Bags", za0001)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
-			// string "p"
-			o = append(o, 0xa1, 0x70)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-			for za0002 := range z.Pending {
-				o = msgp.AppendUint64(o, z.Pending[za0002])
+	if (zb0001Mask & 0x1) == 0 { // if not omitted
+		// string "b"
+		o = append(o, 0xa1, 0x62)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
+		for za0001 := range z.Bags {
+			o, err = z.Bags[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Bags", za0001)
+				return
 			}
 		}
 	}
@@ -757,25 +741,6 @@ func (z *WideAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "p":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pending")
-				return
-			}
-			if cap(z.Pending) >= int(zb0003) {
-				z.Pending = (z.Pending)[:zb0003]
-			} else {
-				z.Pending = make([]uint64, zb0003)
-			}
-			for za0002 := range z.Pending {
-				z.Pending[za0002], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0002)
-					return
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -794,7 +759,6 @@ func (z *WideAnswer) Msgsize() (s int) {
 	for za0001 := range z.Bags {
 		s += z.Bags[za0001].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Pending) * (msgp.Uint64Size))
 	return
 }
 

@@ -52,8 +52,13 @@ func (l *leader) turnAwayDirected(space uint64) {
 		l.queueSearch(func() {
 			l.spend(len(calls) * stepCost)
 			for _, c := range calls {
-				if c.place != nil && l.isOutgrown(c) {
+				switch update, isUpdate := c.Command.(*command.Update); {
+				case c.place == nil:
+				case l.isOutgrown(c):
 					l.turnAway(c)
+				case isUpdate: // Its match may come to a part.
+					c.unpark()
+					l.serveUpdate(c, update)
 				}
 			}
 		})

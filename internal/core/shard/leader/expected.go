@@ -47,7 +47,7 @@ type expecting struct {
 // awaitsShipment reports whether a call that has no match must not be told so yet.
 func (l *leader) awaitsShipment(c *call) bool {
 	expected := l.machine.ExpectedShipments()
-	if len(expected) == 0 || c.Kind == command.KindUpdate || c.Area.Whole() != wire.Waiting {
+	if len(expected) == 0 || c.Kind == command.KindUpdate || c.isSeek || c.Area.Whole() != wire.Waiting {
 		return false
 	}
 	if c.lastAwaited == 0 {

@@ -99,6 +99,12 @@ func init() {
 		command.KindRespan:     {applied: l.respanned},
 		command.KindPartReport: {serve: typed(l.servePartReport)},
 
+		// Updates of wide bags
+		command.KindSeek:    {serve: typed(l.acceptSeek)},
+		command.KindResolve: {applied: l.resolveApplied},
+		command.KindTry:     {serve: l.proposeEffects, diskFull: l.noteDiskFull, applied: l.tryApplied},
+		command.KindTried:   {applied: l.triedApplied},
+
 		// Upkeep
 		command.KindKeep: {serve: l.propose},
 		command.KindDrop: {serve: l.propose, applied: l.dropApplied},

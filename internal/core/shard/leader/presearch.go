@@ -27,7 +27,7 @@ type preSearches struct {
 	deliveries []*call
 }
 
-// proposeEffects logs a Settle or Deliver, once it has the search hints that it needs.
+// proposeEffects logs a Settle, Deliver, Resolve or Try, once it has the search hints that it needs.
 func (l *leader) proposeEffects(c *call) {
 	l.machine.UpdatesToSearch(c.Command, func(space uint64, pattern []byte) {
 		q := l.newQuery(space, wire.Waiting, pattern)
@@ -40,8 +40,10 @@ func (l *leader) proposeEffects(c *call) {
 	case c.Kind == command.KindDeliver && (c.preSearches > 0 || len(l.preSearches.deliveries) > 0):
 		l.preSearches.deliveries = append(l.preSearches.deliveries, c)
 		l.proposeDeliveries()
-	case c.Kind == command.KindDeliver:
-		l.propose(c)
+	case c.Kind != command.KindSettle:
+		if c.preSearches == 0 {
+			l.propose(c)
+		}
 	case c.preSearches > 0:
 		l.pauseForSearch(c)
 	default:
@@ -80,8 +82,10 @@ func (l *leader) preSearchEnded(s *preSearch) {
 	case c.preSearches > 0:
 	case c.Kind == command.KindDeliver:
 		l.proposeDeliveries()
-	default:
+	case c.Kind == command.KindSettle:
 		l.proposeSettle(c)
+	default:
+		l.propose(c)
 	}
 }
 

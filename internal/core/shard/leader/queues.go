@@ -39,8 +39,8 @@ func (c *call) readQueue() *list.List {
 func (c *call) unpark() {
 	if c.reads() {
 		c.readQueue().Remove(c.place)
-		if watches := c.leader.waiters.watches; watches[c.watch] > 1 {
-			watches[c.watch]--
+		if watches := c.leader.waiters.watches; watches[c.watch].calls > 1 {
+			watches[c.watch] = standing{c.group.pattern, watches[c.watch].calls - 1}
 		} else {
 			delete(watches, c.watch)
 		}
@@ -77,6 +77,7 @@ func (l *leader) refuseWaiters(space uint64) {
 
 func (l *leader) dropApplied(c *call, r result) {
 	l.refuseWaiters(c.Space)
+	l.followPending()
 	l.leases.wakeAll() // See dropTimer.
 	c.answer(r.outcome)
 }

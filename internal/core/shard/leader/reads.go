@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // serveConfirmed answers a call that has passed the read barrier.
@@ -212,7 +213,7 @@ func (l *leader) tellDry(c *call) {
 	if c.inProgress {
 		c.watch ^= waitTokenBit
 	}
-	l.waiters.watches[c.watch]++
+	l.waiters.watches[c.watch] = standing{c.group.pattern, l.waiters.watches[c.watch].calls + 1}
 	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
 }
 
@@ -229,9 +230,20 @@ func (l *leader) markLasts(c *call) bool {
 // recheck is round two of an open probe. Any match would have answered the watch and
 // erased its mark, so if either is left, there has been none since it was told Dry.
 func (l *leader) recheck(c *call, asked *command.Recheck) {
-	status, token := command.Missed, asked.Token
-	if l.waiters.watches[token] > 0 || l.machine.Marked(token) || l.machine.Marked(token^waitTokenBit) {
+	if pattern := l.standingWatch(asked.Token); pattern == nil || !l.defersRecheck(c, pattern) {
+		l.answerRecheck(c)
+	}
+}
+
+func (l *leader) answerRecheck(c *call) {
+	status := command.Missed
+	if l.standingWatch(c.Command.(*command.Recheck).Token) != nil {
 		status = command.None
 	}
 	c.answer(command.Outcome{Status: status})
+}
+
+// standingWatch returns the pattern of the watch or mark with this token, or nil if neither is left.
+func (l *leader) standingWatch(token uint64) *tuple.Pattern {
+	return cmp.Or(l.waiters.watches[token].pattern, l.machine.Marked(token), l.machine.Marked(token^waitTokenBit))
 }

@@ -27,6 +27,9 @@ func (l *leader) withholdUpdate(c *call, asked *command.Update) {
 	}
 }
 
+// noteDiskFull leaves it to the replicas to tell what would grow.
+func (l *leader) noteDiskFull(c *call) { c.DiskFull = true }
+
 func (l *leader) withholdClose(c *call, asked *command.Close) {
 	if asked.Ending == command.None && c.isNamed() && !l.admitsEmptyRecord(c) {
 		l.refuseForRoom(c)

@@ -93,6 +93,9 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 			}
 		}
 	}
+	if l.machine.UpdatesWideBag(settle) && l.stalledBytes(l.sender(l.shard)) > 0 {
+		stalled = append(stalled, l.shard)
+	}
 	if len(stalled) == 0 || !l.host.stalledOutboxesAreFull() {
 		l.proposeEffects(c)
 		return

@@ -79,8 +79,8 @@ type waiters struct {
 	twins map[requestID][]*call
 	// picking has the takes that are in the log with reserved tuples.
 	picking map[attemptID]bool
-	// watches counts the Watch calls that have been told Dry, by token.
-	watches map[uint64]int
+	// watches has the Watch calls that have been told Dry, by token.
+	watches map[uint64]standing
 	// applying is set in the middle of an entry, whose later commands may take what
 	// its earlier ones stored.
 	applying bool
@@ -96,8 +96,13 @@ type waiters struct {
 	key    []byte
 }
 
+type standing struct {
+	pattern *tuple.Pattern
+	calls   int
+}
+
 func newWaiters() waiters {
-	return waiters{families: map[string][]*class{}, twins: map[requestID][]*call{}, picking: map[attemptID]bool{}, watches: map[uint64]int{}}
+	return waiters{families: map[string][]*class{}, twins: map[requestID][]*call{}, picking: map[attemptID]bool{}, watches: map[uint64]standing{}}
 }
 
 func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {

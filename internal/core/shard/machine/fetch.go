@@ -50,6 +50,8 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 	case *command.Advance:
 		needs.Record(c.Space, homePrefix+c.Name)
 		return
+	case *command.Try:
+		needs.Record(c.Space, tryPrefix+string(c.Signature))
 	case *command.Out:
 		if m.store.HasColdBags(c.Space) {
 			for _, run := range c.Parcel.Runs {

@@ -15,14 +15,12 @@ var handlers [command.Kinds]handler
 func init() {
 	type m = *Machine
 	handlers = [command.Kinds]handler{
-		command.KindOut:   recorded(m.out),
-		command.KindTake:  recorded(m.take),
-		command.KindClose: recorded(m.close),
-		command.KindUpdate: recorded(func(m m, c *command.Update, pick *command.Pick) command.Outcome {
-			return m.update(c.Space, &c.Update, pick, refuseOverflow)
-		}),
-		command.KindRenew: recorded(func(m m, c *command.Renew, _ *command.Pick) command.Outcome { return m.renew(c) }),
-		command.KindKeep:  recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
+		command.KindOut:    recorded(m.out),
+		command.KindTake:   recorded(m.take),
+		command.KindClose:  recorded(m.close),
+		command.KindUpdate: recorded(m.runUpdate),
+		command.KindRenew:  recorded(func(m m, c *command.Renew, _ *command.Pick) command.Outcome { return m.renew(c) }),
+		command.KindKeep:   recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
 
 		command.KindAdvance: answered(m.advance),
 		command.KindUndo:    answered(func(m m, c *command.Undo, _ *command.Decision) command.Outcome { return m.undo(c) }),
@@ -48,6 +46,10 @@ func init() {
 		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields) }),
 		command.KindVersion:   plain(func(m m, c *command.Version) { m.ledger.version = max(m.ledger.version, c.Number) }),
 		command.KindRenumber:  plain(m.renumber),
+
+		command.KindResolve: plain(m.resolve),
+		command.KindTry:     answered(m.try),
+		command.KindTried:   plain(m.tried),
 
 		command.KindWiden:     answered(m.widen),
 		command.KindEnlist:    plain(m.enlist),

@@ -4,6 +4,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // searchHints are those of the command that is being run, by what they looked for.
@@ -26,7 +27,7 @@ func indexHints(list []command.SearchHint) searchHints {
 	return index
 }
 
-// UpdatesToSearch visits the updates among a Settle's or Deliver's effects here that NeedsPick.
+// UpdatesToSearch visits the updates that a command runs here, other than a client's own, if they NeedsPick.
 func (m *Machine) UpdatesToSearch(effects command.Command, visit func(space uint64, pattern []byte)) {
 	var messages []command.Message
 	switch c := effects.(type) {
@@ -34,6 +35,20 @@ func (m *Machine) UpdatesToSearch(effects command.Command, visit func(space uint
 		messages = c.Local
 	case *command.Deliver:
 		messages = c.Messages
+	case *command.Resolve:
+		for _, finding := range c.Findings {
+			if finding.Shard == m.shard && m.NeedsPick(c.Space, &wire.Update{Pattern: finding.Pattern}) {
+				visit(c.Space, finding.Pattern)
+			}
+		}
+	case *command.Try:
+		seen := map[string]bool{}
+		for _, trial := range c.Trials {
+			if pattern := trial.Update.Pattern; !seen[string(pattern)] && m.NeedsPick(c.Space, &trial.Update) {
+				seen[string(pattern)] = true
+				visit(c.Space, pattern)
+			}
+		}
 	}
 	for i := range messages {
 		if messages[i].IsPacked() {

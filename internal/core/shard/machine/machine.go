@@ -53,6 +53,7 @@ type Machine struct {
 	hauls     hauls
 	previews  previews
 	takenBack takenBack
+	pending   pending
 	lengths   map[store.BagKey]*jobLengths
 
 	// answerBytes is the size of the tuples in slots.
@@ -294,6 +295,7 @@ func (m *Machine) drop(space uint64) {
 	m.ledger.expected = slices.DeleteFunc(m.ledger.expected, func(e Expected) bool { return e.Space == space })
 	m.dropReplacements(space)
 	m.dropWideBags(space)
+	m.dropPending(space)
 	m.returned.dropSpace(space)
 	m.store.DropSpace(space)
 }

@@ -34,9 +34,12 @@ type mark struct {
 	budget        int
 }
 
-// Marked reports whether the mark with this token still stands.
-func (m *Machine) Marked(token uint64) bool {
-	return slices.ContainsFunc(m.marks, func(k mark) bool { return k.token == token || k.former == token })
+// Marked returns the pattern of the mark with this token, or nil if that no longer stands.
+func (m *Machine) Marked(token uint64) *tuple.Pattern {
+	if i := slices.IndexFunc(m.marks, func(k mark) bool { return k.token == token || k.former == token }); i >= 0 {
+		return m.marks[i].pattern
+	}
+	return nil
 }
 
 // MarkOf returns the token of the mark on c's pattern, or zero, and whether it will last a

@@ -25,7 +25,7 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 		return outcome
 	}
 	m.tallyMove(from, haul.Count)
-	runs := place(to, from.Signature(), haul)
+	runs := m.place(to, from.Signature(), haul)
 	for _, shard := range slices.Sorted(maps.Keys(runs)) {
 		runs[shard].Schedule.Priority = priority
 		parcel := command.Parcel{Shard: shard, Runs: []command.Run{*runs[shard]}}
@@ -40,11 +40,11 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 }
 
 // place splits a haul, whose tuples have one signature, by their shards in another space.
-func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) map[uint32]*command.Run {
+func (m *Machine) place(to *command.Move, signature tuple.Signature, haul *command.Outcome) map[uint32]*command.Run {
 	placement := to.Placement()
 	fields := tuple.Fields(haul.Tuples, nil)
 	if placement.KeyField(fields) == 0 {
-		return map[uint32]*command.Run{placement.Shard(fields, signature): {Count: uint32(haul.Count), Tuples: haul.Tuples}}
+		return map[uint32]*command.Run{m.destination(&placement, signature): {Count: uint32(haul.Count), Tuples: haul.Tuples}}
 	}
 	runs := map[uint32]*command.Run{}
 	for rest := haul.Tuples; len(rest) > 0; {
@@ -59,6 +59,14 @@ func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) m
 		run.Count, run.Tuples = run.Count+1, append(run.Tuples, next...)
 	}
 	return runs
+}
+
+// destination is where a move stores tuples that have no key: on this shard if their bag has an open part here, and otherwise at its home.
+func (m *Machine) destination(to *tuple.Placement, signature tuple.Signature) uint32 {
+	if m.IsOpen(to.Space, signature) {
+		return m.shard
+	}
+	return to.Home(signature)
 }
 
 // MovedTo returns, for each shard, the last batch in its outbox that a move has sent to a space.

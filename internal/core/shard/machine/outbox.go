@@ -58,6 +58,7 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 		case message.IsAnnouncement():
 			m.hear(c.From, message)
 		default:
+			m.pending.origin = messageID{c.From, received}
 			m.storeMessage(message.Space, message)
 		}
 	}

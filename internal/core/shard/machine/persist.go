@@ -25,6 +25,7 @@ const (
 	namePrefix    = "n"
 	homePrefix    = "h"
 	notePrefix    = "f"
+	tryPrefix     = "T"
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
 	// These are followed by the space whose buckets they hold.
@@ -87,6 +88,7 @@ func (m *Machine) Save() {
 		record.Clock = m.ledger.clock
 	}
 	m.ledger.past.save(&record)
+	m.savePending(&record)
 	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
 	record.Replacers = m.ledger.replacers.records()
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
@@ -184,6 +186,7 @@ func (m *Machine) loadLedger() {
 	m.ledger.replacements.load(nil, m.store, replacementsPrefix)
 	m.ledger.updated.load(nil, m.store, updatedPrefix)
 	m.ledger.past.load(&record)
+	m.loadPending(&record)
 	m.loadUntallied(record.Untallied)
 	m.loadSpans(record.Spans)
 	m.loadParts(record.Parts)

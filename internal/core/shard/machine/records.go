@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord
+//msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -124,6 +124,9 @@ type ledgerRecord struct {
 	Parts []partRecord  `msg:"pt,omitempty"`
 	// Respanned is 0 until a recovery at version 4.
 	Respanned uint64 `msg:"rb,omitempty"`
+	// Pending and LastPending are empty before version 4.
+	Pending     []pendingRecord `msg:"pu,omitempty"`
+	LastPending uint64          `msg:"lp,omitempty"`
 }
 
 // spansRecord is a spaceSpans.
@@ -139,6 +142,34 @@ type partRecord struct {
 	Order    uint8
 	Epoch    uint64
 	IsClosed bool
+}
+
+type pendingRecord struct {
+	Bag     string
+	Updates []Pending
+}
+
+// Pending is an update of a wide bag that has found no match at its home.
+type Pending struct {
+	Number uint64
+	Update wire.Update
+	// Request is nil for the update of a finish, which has come in Message.
+	Request *command.Request
+	Message messageID
+	// Try, unless it is zero, is the number under which the update has been sent to the part on Shard.
+	Try   uint64
+	Shard uint32
+}
+
+type messageID struct {
+	From   uint32
+	Number uint64
+}
+
+// tryRecord is a part's answer to its latest Try.
+type tryRecord struct {
+	Number   uint64
+	Outcomes []command.Outcome
 }
 
 // announcedRecord is the message that has announced a shipment, which has not ended, to one shard of Space.

@@ -8,6 +8,119 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Pending) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Number)
+	o, err = z.Update.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Update")
+		return
+	}
+	if z.Request == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Request.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Message.From)
+	o = msgp.AppendUint64(o, z.Message.Number)
+	o = msgp.AppendUint64(o, z.Try)
+	o = msgp.AppendUint32(o, z.Shard)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pending) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	bts, err = z.Update.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Update")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Request = nil
+	} else {
+		if z.Request == nil {
+			z.Request = new(command.Request)
+		}
+		bts, err = z.Request.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Message")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Message.From, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Message", "From")
+		return
+	}
+	z.Message.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Message", "Number")
+		return
+	}
+	z.Try, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Try")
+		return
+	}
+	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Pending) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Update.Msgsize()
+	if z.Request == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Request.Msgsize()
+	}
+	s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *announcedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -795,8 +908,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -873,6 +986,14 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Respanned == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Pending == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.LastPending == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1143,6 +1264,29 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "rb"
 			o = append(o, 0xa2, 0x72, 0x62)
 			o = msgp.AppendUint64(o, z.Respanned)
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "pu"
+			o = append(o, 0xa2, 0x70, 0x75)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+			for za0025 := range z.Pending {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Pending[za0025].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0025].Updates)))
+				for za0026 := range z.Pending[za0025].Updates {
+					o, err = z.Pending[za0025].Updates[za0026].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Pending", za0025, "Updates", za0026)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "lp"
+			o = append(o, 0xa2, 0x6c, 0x70)
+			o = msgp.AppendUint64(o, z.LastPending)
 		}
 	}
 	return
@@ -1879,6 +2023,59 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Respanned")
 				return
 			}
+		case "pu":
+			var zb0040 uint32
+			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending")
+				return
+			}
+			if cap(z.Pending) >= int(zb0040) {
+				z.Pending = (z.Pending)[:zb0040]
+			} else {
+				z.Pending = make([]pendingRecord, zb0040)
+			}
+			for za0025 := range z.Pending {
+				var zb0041 uint32
+				zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0025)
+					return
+				}
+				if zb0041 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0041}
+					return
+				}
+				z.Pending[za0025].Bag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0025, "Bag")
+					return
+				}
+				var zb0042 uint32
+				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0025, "Updates")
+					return
+				}
+				if cap(z.Pending[za0025].Updates) >= int(zb0042) {
+					z.Pending[za0025].Updates = (z.Pending[za0025].Updates)[:zb0042]
+				} else {
+					z.Pending[za0025].Updates = make([]Pending, zb0042)
+				}
+				for za0026 := range z.Pending[za0025].Updates {
+					bts, err = z.Pending[za0025].Updates[za0026].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pending", za0025, "Updates", za0026)
+						return
+					}
+				}
+			}
+		case "lp":
+			z.LastPending, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastPending")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1949,6 +2146,13 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	s += 3 + msgp.ArrayHeaderSize
 	for za0024 := range z.Parts {
 		s += z.Parts[za0024].Msgsize()
+	}
+	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
+	for za0025 := range z.Pending {
+		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0025].Bag) + msgp.ArrayHeaderSize
+		for za0026 := range z.Pending[za0025].Updates {
+			s += z.Pending[za0025].Updates[za0026].Msgsize()
+		}
 	}
 	s += 3 + msgp.Uint64Size
 	return
@@ -2099,6 +2303,48 @@ func (z *markRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *markRecord) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z messageID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.From)
+	o = msgp.AppendUint64(o, z.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *messageID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.From, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z messageID) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -2282,6 +2528,71 @@ func (z *partRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *partRecord) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *pendingRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Bag)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+	for za0001 := range z.Updates {
+		o, err = z.Updates[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pendingRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Bag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Updates")
+		return
+	}
+	if cap(z.Updates) >= int(zb0002) {
+		z.Updates = (z.Updates)[:zb0002]
+	} else {
+		z.Updates = make([]Pending, zb0002)
+	}
+	for za0001 := range z.Updates {
+		bts, err = z.Updates[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *pendingRecord) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.ArrayHeaderSize
+	for za0001 := range z.Updates {
+		s += z.Updates[za0001].Msgsize()
+	}
 	return
 }
 
@@ -2799,6 +3110,71 @@ func (z *spansRecord) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Bags {
 		s += z.Bags[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *tryRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
+	for za0001 := range z.Outcomes {
+		o, err = z.Outcomes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcomes", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *tryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outcomes")
+		return
+	}
+	if cap(z.Outcomes) >= int(zb0002) {
+		z.Outcomes = (z.Outcomes)[:zb0002]
+	} else {
+		z.Outcomes = make([]command.Outcome, zb0002)
+	}
+	for za0001 := range z.Outcomes {
+		bts, err = z.Outcomes[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcomes", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *tryRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Outcomes {
+		s += z.Outcomes[za0001].Msgsize()
 	}
 	return
 }

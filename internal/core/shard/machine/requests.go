@@ -92,15 +92,26 @@ func (m *Machine) runOnce(logged *command.Logged) command.Outcome {
 	if outcome.Status != command.Undecided {
 		return outcome
 	}
-	outcome = m.run(logged)
+	if p := m.pendingCopy(c); p != nil {
+		return m.runBesidePending(p, logged, record)
+	}
+	return m.runAndRecord(logged, c, record)
+}
+
+func (m *Machine) runAndRecord(logged *command.Logged, c *command.Request, slot *slotRecord) command.Outcome {
+	outcome := m.run(logged)
 	if m.hauls.current != nil {
-		m.recordHaul(c, record, &outcome)
+		m.recordHaul(c, slot, &outcome)
 	} else if outcome.Status != command.Undecided || logged.Command.Kind() == command.KindKeep {
-		if m.record(c, record, &outcome) == nil && c.Client != 0 && m.leavesTrace(logged.Command.Kind()) {
-			m.recordSlot(c, record, &command.Outcome{})
-		}
+		m.recordWithTrace(c, slot, &outcome, logged.Command.Kind())
 	}
 	return outcome
+}
+
+func (m *Machine) recordWithTrace(c *command.Request, slot *slotRecord, outcome *command.Outcome, kind command.Kind) {
+	if m.record(c, slot, outcome) == nil && c.Client != 0 && m.leavesTrace(kind) {
+		m.recordSlot(c, slot, &command.Outcome{})
+	}
 }
 
 // leavesTrace reports whether a named request of this kind also gets a record without an outcome in its slot, since its name goes with its space.

@@ -29,7 +29,7 @@ type settling struct {
 	// finished are the claims whose jobs have been finished, and receipts name their messages.
 	finished []*Claim
 	receipts []command.Receipt
-	// diverted are the indexes of the Local messages that go to their bags' homes. Their receipts come last.
+	// diverted are the indexes of the Local messages that go to their bags' homes. Their receipts follow those of the Messages.
 	diverted []int
 	isPosted bool
 	// outcomes and runs have a place for each request.
@@ -164,6 +164,9 @@ func (m *Machine) postMessages(s *settling) []command.Receipt {
 			s.receipts, s.diverted = append(s.receipts, m.post(message)), append(s.diverted, i)
 		}
 	}
+	if m.UpdatesWideBag(s.Settle) {
+		s.receipts = append(s.receipts, m.postToSelf(s.Space()))
+	}
 	return s.receipts
 }
 
@@ -210,8 +213,8 @@ func (m *Machine) cutEffects(s *settling) []command.Message {
 	for _, i := range s.diverted {
 		postedShares = append(postedShares, localShares[i])
 	}
-	for i, receipt := range s.receipts {
-		m.cut(&m.posted(receipt).Message, postedShares[i], s.leftOut)
+	for i, shares := range postedShares {
+		m.cut(&m.posted(s.receipts[i]).Message, shares, s.leftOut)
 	}
 	local := slices.Clone(s.Local)
 	for i := range local {

@@ -50,7 +50,7 @@ func (m *Machine) shardsOfPick(c *command.Take, pick *command.Pick) []uint32 {
 	for _, picked := range append([]command.BagSpans{{Signature: pick.Signature, Spans: pick.Spans}}, pick.More...) {
 		signature := tuple.Signature(picked.Signature)
 		if fields := tuple.Fields(signature.Pattern(), nil); placement.KeyField(fields) == 0 {
-			shards[placement.Shard(fields, signature)] = true
+			shards[m.destination(&placement, signature)] = true
 			continue
 		}
 		for _, span := range picked.Spans {

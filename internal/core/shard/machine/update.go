@@ -113,6 +113,10 @@ type unbeaten struct {
 // applyEffect is update for a finish, whose outcome nobody sees. Nearly every job's
 // keep-best loses to the same tuple, so that is not looked up again.
 func (m *Machine) applyEffect(space uint64, u *wire.Update) {
+	if m.IsWide(space, wire.Waiting, u.Pattern) {
+		m.applyWideEffect(space, u)
+		return
+	}
 	last := &m.unbeaten
 	if u.Kind == last.update.Kind && u.Field == last.update.Field && space == last.space && bytes.Equal(u.Pattern, last.update.Pattern) &&
 		!command.Replaces(u, last.holder) {

@@ -1,0 +1,98 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// updates is what waits for the pending updates of wide bags (machine/pending.go).
+type updates struct {
+	rounds map[store.BagKey]*round
+	// requests are the calls whose request is pending, and deliveries those whose messages have an update that is.
+	requests   []*call
+	deliveries []heldDelivery
+}
+
+type heldDelivery struct {
+	call    *call
+	outcome command.Outcome
+}
+
+// awaitsPending keeps a call that has been applied without an outcome, if its request is pending.
+func (l *leader) awaitsPending(c *call) bool {
+	if r := c.request(); r == nil || !l.machine.IsPending(r) {
+		return false
+	}
+	c.ticket.Await(c)
+	l.updates.requests = append(l.updates.requests, c)
+	return true
+}
+
+// confirmDelivery answers a Deliver once the updates of the messages that it confirms have run. Later messages are stored meanwhile.
+func (l *leader) confirmDelivery(c *call, outcome command.Outcome) {
+	if d := (heldDelivery{c, outcome}); !l.releasesDelivery(d) {
+		c.ticket.Await(c)
+		l.updates.deliveries = append(l.updates.deliveries, d)
+	}
+}
+
+func (l *leader) releasesDelivery(d heldDelivery) bool {
+	switch {
+	case d.call.withdrawn:
+		d.call.answer(command.Outcome{Status: command.Cancelled})
+	case l.machine.HasPendingMessage(d.call.Command.(*command.Deliver).From, d.outcome.Count):
+		return false
+	default:
+		l.outApplied(d.call, result{outcome: d.outcome})
+	}
+	return true
+}
+
+// followPending goes on with the calls whose updates are no longer pending.
+func (l *leader) followPending() {
+	l.updates.deliveries = slices.DeleteFunc(l.updates.deliveries, l.releasesDelivery)
+	l.updates.requests = slices.DeleteFunc(l.updates.requests, l.releasesRequest)
+}
+
+func (l *leader) releasesRequest(c *call) bool {
+	update, isUpdate := c.Command.(*command.Update)
+	switch {
+	case c.withdrawn:
+		c.answer(command.Outcome{Status: command.Cancelled})
+	case l.machine.Dropped(c.Space):
+		c.answer(command.Refuse(wire.ErrDroppedMeanwhile))
+	case l.machine.IsPending(c.request()) && (isUpdate || l.machine.IsSent(c.request())):
+		return false
+	case l.decided(c).Status != command.Undecided:
+		c.answer(l.decided(c))
+		l.answerTwins(c)
+	case !isUpdate:
+		l.propose(c)
+	case len(update.Update.Initial) == 0:
+		c.answer(command.Outcome{Status: command.Wide})
+	default: // The copy that was pending has been cancelled.
+		l.serveUpdate(c, update)
+	}
+	return true
+}
+
+func (l *leader) acceptSeek(c *call, asked *command.Seek) {
+	c.become(&asked.Watch)
+	c.isSeek = true
+	l.acceptWatch(c, &asked.Watch)
+}
+
+func (l *leader) tryApplied(c *call, r result) {
+	answer := command.Answer{Outcome: r.outcome}
+	if r.outcome.Status == command.Done {
+		_, answer.Others = l.machine.LastTry(c.Command.(*command.Try).Bag)
+	}
+	c.reply(&answer)
+}
+
+func (l *leader) resolveApplied(c *call, _ result) { l.roundApplied(c.Command.(*command.Resolve).Bag) }
+
+func (l *leader) triedApplied(c *call, _ result) { l.roundApplied(c.Command.(*command.Tried).Bag) }

@@ -1,0 +1,242 @@
+package machine
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Every update goes to its bag's home. If the bag is wide and the home has no match, the update becomes pending there, and the
+// home's leader finds out where it belongs (leader/rounds.go). It is then run at the home or sent to a part (resolve.go).
+//
+// A request that is pending has no outcome yet. A finish's update has come in a message, whose delivery is not confirmed while it
+// is pending. So its finish is not answered, and its job still counts as work. See journal/wide-updates.md.
+
+// pending is the updates that have yet to take effect, or whose outcome has yet to come back from a part.
+type pending struct {
+	// queues are in rising order of Number, and none is empty.
+	queues map[store.BagKey][]*Pending
+	// last is the highest number that an update or a Try has had.
+	last uint64
+	// requests finds the updates of clients, and messages counts those of each shard's finishes, in the order of their messages.
+	requests map[requestKey]*Pending
+	messages map[uint32][]messageCount
+	// origin is the message whose effects are being stored.
+	origin messageID
+}
+
+type messageCount struct {
+	number  uint64
+	updates int
+}
+
+// requestKey is the same for all copies of a request.
+type requestKey struct {
+	space, seq uint64
+	slot       slotID
+	name       string
+}
+
+func keyOfRequest(r *command.Request) requestKey {
+	if r.Name != "" {
+		return requestKey{space: r.Space, name: r.Name}
+	}
+	return requestKey{space: r.Space, seq: r.Seq, slot: slotOf(r)}
+}
+
+// IsSent reports whether the update is with a part, which may have run it.
+func (p *Pending) IsSent() bool { return p.Try != 0 }
+
+// PendingBags returns, in order, the bags that have pending updates.
+func (m *Machine) PendingBags() []store.BagKey {
+	if len(m.pending.queues) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(m.pending.queues))
+}
+
+// Pending returns a bag's pending updates, oldest first. They are valid until the next command.
+func (m *Machine) Pending(bag store.BagKey) []*Pending { return m.pending.queues[bag] }
+
+// IsPending reports whether a copy of the request is.
+func (m *Machine) IsPending(r *command.Request) bool { return m.pendingCopy(r) != nil }
+
+// IsSent reports whether a copy of the request is with a part.
+func (m *Machine) IsSent(r *command.Request) bool {
+	p := m.pendingCopy(r)
+	return p != nil && p.IsSent()
+}
+
+func (m *Machine) pendingCopy(r *command.Request) *Pending {
+	if len(m.pending.requests) == 0 {
+		return nil
+	}
+	return m.pending.requests[keyOfRequest(r)]
+}
+
+// HasPendingMessage reports whether a shard's messages up to this number have an update that is pending.
+func (m *Machine) HasPendingMessage(from uint32, through uint64) bool {
+	counts := m.pending.messages[from]
+	return len(counts) > 0 && counts[0].number <= through
+}
+
+// runBesidePending is run for a command of a request that is pending. A cancel or a refusal ends an update that has not been sent.
+func (m *Machine) runBesidePending(p *Pending, logged *command.Logged, slot *slotRecord) command.Outcome {
+	r := command.RequestOf(logged.Command)
+	switch {
+	case r.Digest != p.Request.Digest:
+		return mismatch()
+	case p.IsSent() || logged.Command.Kind() == command.KindUpdate:
+		return command.Outcome{}
+	}
+	outcome := m.runAndRecord(logged, r, slot)
+	if m.isDecided(p) {
+		m.endPending(m.target(p.Request.Space, p.Update.Pattern).bag, func(other *Pending) bool { return other == p })
+	}
+	return outcome
+}
+
+// isDecided reports whether a request has ended in another way, as when its client has gone on to its slot's next.
+func (m *Machine) isDecided(p *Pending) bool {
+	return p.Request != nil && m.Decided(p.Request).Status != command.Undecided
+}
+
+// runUpdate is update for a client's request.
+func (m *Machine) runUpdate(c *command.Update, pick *command.Pick) command.Outcome {
+	if !m.IsWide(c.Space, wire.Waiting, c.Update.Pattern) {
+		return m.update(c.Space, &c.Update, pick, refuseOverflow)
+	}
+	outcome := m.update(c.Space, withoutInitial(&c.Update), pick, refuseOverflow)
+	if outcome.Status == command.Undecided {
+		m.postpone(c.Space, Pending{Update: c.Update, Request: new(c.Request)})
+	}
+	return outcome
+}
+
+// applyWideEffect is applyEffect in a wide bag. The updates of one message keep their order.
+func (m *Machine) applyWideEffect(space uint64, u *wire.Update) {
+	queue := m.pending.queues[m.target(space, u.Pattern).bag]
+	isBehind := len(queue) > 0 && queue[len(queue)-1].Message == m.pending.origin
+	if isBehind || m.update(space, withoutInitial(u), nil, surviveOverflow).Status == command.Undecided {
+		m.postpone(space, Pending{Update: *u, Message: m.pending.origin})
+	}
+}
+
+func withoutInitial(u *wire.Update) *wire.Update {
+	bare := *u
+	bare.Initial = nil
+	return &bare
+}
+
+// UpdatesWideBag reports whether a Settle's effects on this shard include an update that may become pending.
+func (m *Machine) UpdatesWideBag(c *command.Settle) bool {
+	isWide := func(u wire.Update) bool { return m.IsWide(c.Space(), wire.Waiting, u.Pattern) }
+	return len(c.Local) > 0 && m.Epoch(c.Space()) != 0 && slices.ContainsFunc(c.Local, func(message command.Message) bool {
+		return !message.IsPacked() && slices.ContainsFunc(m.open(&message).Updates, isWide)
+	})
+}
+
+// postToSelf posts an empty message, which stands for the effects on this shard until their updates have run.
+func (m *Machine) postToSelf(space uint64) command.Receipt {
+	receipt := m.post(command.Seal(space, &command.Parcel{Shard: m.shard}))
+	number, _ := m.NextNumber(m.shard, receipt.Position-1)
+	m.pending.origin = messageID{m.shard, number}
+	return receipt
+}
+
+func (m *Machine) postpone(space uint64, p Pending) {
+	p.Number = m.nextPendingNumber()
+	m.addPending(m.target(space, p.Update.Pattern).bag, p)
+}
+
+// nextPendingNumber does not repeat one that a loss has taken back. See losses.go.
+func (m *Machine) nextPendingNumber() uint64 {
+	m.pending.last = max(m.pending.last, m.LastLoss()) + 1
+	return m.pending.last
+}
+
+func (m *Machine) addPending(bag store.BagKey, p Pending) {
+	u := &p.Update
+	u.Pattern, u.Operand, u.Expected, u.Initial = bytes.Clone(u.Pattern), bytes.Clone(u.Operand), bytes.Clone(u.Expected), bytes.Clone(u.Initial)
+	m.pending.queues[bag] = append(m.pending.queues[bag], &p)
+	if p.Request != nil {
+		m.pending.requests[keyOfRequest(p.Request)] = &p
+		return
+	}
+	counts := m.pending.messages[p.Message.From]
+	i, found := findMessage(counts, p.Message.Number)
+	if !found {
+		counts = slices.Insert(counts, i, messageCount{number: p.Message.Number})
+	}
+	counts[i].updates++
+	m.pending.messages[p.Message.From] = counts
+}
+
+func findMessage(counts []messageCount, number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(counts, number, func(c messageCount, number uint64) int { return cmp.Compare(c.number, number) })
+}
+
+// endPending shows ends a bag's updates in order, and removes those for which it reports true.
+func (m *Machine) endPending(bag store.BagKey, ends func(*Pending) bool) {
+	queue := m.pending.queues[bag]
+	left := queue[:0]
+	for _, p := range queue {
+		switch {
+		case !ends(p):
+			left = append(left, p)
+		case p.Request != nil:
+			delete(m.pending.requests, keyOfRequest(p.Request))
+		default:
+			m.uncount(p.Message)
+		}
+	}
+	clear(queue[len(left):])
+	if m.pending.queues[bag] = left; len(left) == 0 {
+		delete(m.pending.queues, bag)
+	}
+}
+
+func (m *Machine) uncount(message messageID) {
+	counts := m.pending.messages[message.From]
+	i, _ := findMessage(counts, message.Number)
+	counts[i].updates--
+	for len(counts) > 0 && counts[0].updates == 0 {
+		counts = counts[1:]
+	}
+	m.pending.messages[message.From] = counts
+}
+
+func (m *Machine) dropPending(space uint64) {
+	for _, bag := range m.PendingBags() {
+		if bag.Space() == space {
+			m.endPending(bag, func(*Pending) bool { return true })
+		}
+	}
+}
+
+func (m *Machine) savePending(record *ledgerRecord) {
+	record.LastPending = m.pending.last
+	for _, bag := range m.PendingBags() {
+		saved := pendingRecord{Bag: string(bag)}
+		for _, p := range m.pending.queues[bag] {
+			saved.Updates = append(saved.Updates, *p)
+		}
+		record.Pending = append(record.Pending, saved)
+	}
+}
+
+func (m *Machine) loadPending(record *ledgerRecord) {
+	m.pending = pending{
+		last: record.LastPending, queues: map[store.BagKey][]*Pending{}, requests: map[requestKey]*Pending{}, messages: map[uint32][]messageCount{},
+	}
+	for _, saved := range record.Pending {
+		for _, p := range saved.Updates {
+			m.addPending(store.BagKey(saved.Bag), p)
+		}
+	}
+}

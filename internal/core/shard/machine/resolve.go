@@ -1,0 +1,178 @@
+package machine
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A pending update runs once. The home logs which part it goes to, and under which number, before any leader sends it.
+// The part records its answer to that number, and the update goes nowhere else until the home has logged that answer.
+
+// triedBytes is the size of outcomes at which a part leaves the rest of a Try for later.
+const triedBytes = limits.TupleBytes
+
+func (m *Machine) resolve(c *command.Resolve) {
+	bag := store.NewBagKey(c.Space, wire.Waiting, c.Signature)
+	if slices.ContainsFunc(m.Pending(bag), (*Pending).IsSent) {
+		return
+	}
+	findings := map[string]*command.Finding{}
+	for _, finding := range c.Findings {
+		finding.IsNone = finding.IsNone && c.Epoch == m.Epoch(c.Space)
+		findings[string(finding.Pattern)] = &finding
+	}
+	try := m.nextPendingNumber()
+	m.endPending(bag, func(p *Pending) bool {
+		switch finding := findings[string(p.Update.Pattern)]; {
+		case p.Number > c.Through || finding == nil:
+			return false
+		case m.isDecided(p):
+			return true
+		case finding.Shard == m.shard:
+			return m.runPending(c.Space, p, finding)
+		default:
+			m.send(p, try, finding.Shard)
+			return false
+		}
+	})
+}
+
+// runPending reports whether the update has ended. One that has no match and cannot create one ends without an outcome.
+// The instant with no match is over once an update has run.
+func (m *Machine) runPending(space uint64, p *Pending, finding *command.Finding) (ended bool) {
+	u, rule := &p.Update, overflowRule(p.Request == nil)
+	if !finding.IsNone {
+		u = withoutInitial(u)
+	}
+	outcome := m.update(space, u, nil, rule)
+	if outcome.Status == command.Undecided {
+		return finding.IsNone
+	}
+	finding.IsNone = false
+	m.recordPending(p, outcome)
+	return true
+}
+
+// send leaves a trace of a request, since it may run from now on although this shard drops its space. See MissedItsSpace.
+func (m *Machine) send(p *Pending, try uint64, shard uint32) {
+	p.Try, p.Shard = try, shard
+	m.recordPending(p, command.Outcome{})
+}
+
+func (m *Machine) recordPending(p *Pending, outcome command.Outcome) {
+	if p.Request == nil {
+		return
+	}
+	// A name is recorded even if its client has gone on to its slot's next request.
+	earlier, slot := m.decided(p.Request)
+	if earlier.Status == command.Undecided {
+		m.recordWithTrace(p.Request, slot, &outcome, command.KindUpdate)
+	} else if p.Request.Name != "" && m.named(namePrefix, p.Request).Status == command.Undecided && closesName(&outcome) {
+		m.record(p.Request, nil, &outcome)
+	}
+}
+
+// Tries returns what is to be sent to each part for a bag's pending updates. The updates are valid until the next command.
+func (m *Machine) Tries(bag store.BagKey) map[uint32]*command.Try {
+	tries := map[uint32]*command.Try{}
+	for _, p := range m.Pending(bag) {
+		if !p.IsSent() {
+			continue
+		}
+		if tries[p.Shard] == nil {
+			tries[p.Shard] = &command.Try{Bag: command.Bag{Space: bag.Space(), Signature: bag.Signature()}, Number: p.Try}
+		}
+		tries[p.Shard].Trials = append(tries[p.Shard].Trials, command.Trial{Update: *withoutInitial(&p.Update), IsEffect: p.Request == nil})
+	}
+	return tries
+}
+
+// try leaves its outcomes for LastTry.
+func (m *Machine) try(c *command.Try, d *command.Decision) command.Outcome {
+	if m.Dropped(c.Space) {
+		return command.SpaceDropped()
+	}
+	switch last, _ := m.LastTry(c.Bag); {
+	case c.Number < last:
+		return command.Outcome{Status: command.Missed}
+	case c.Number > last:
+		m.store.Put(c.Space, tryPrefix+string(c.Signature), m.encode(&tryRecord{c.Number, m.runTrials(c, d)}))
+	}
+	return command.Outcome{Status: command.Done}
+}
+
+// LastTry returns the number of the latest Try for a bag that this shard has run, and its outcomes.
+func (m *Machine) LastTry(bag command.Bag) (number uint64, outcomes []command.Outcome) {
+	var record tryRecord
+	if value, ok := m.store.Get(bag.Space, tryPrefix+string(bag.Signature)); ok {
+		decode(bytes.Clone(value), &record)
+	}
+	return record.Number, record.Outcomes
+}
+
+// runTrials refuses growth on a full disk. A finish's update cannot be refused, so it waits, with all that follow it.
+func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []command.Outcome) {
+	size := 0
+	for i := 0; i < len(c.Trials) && size < triedBytes; i++ {
+		trial, grows := &c.Trials[i], false
+		if d.DiskFull {
+			grows, _ = m.UpdateGrows(c.Space, &trial.Update, d)
+		}
+		var outcome command.Outcome
+		switch {
+		case grows && trial.IsEffect:
+			return outcomes
+		case grows:
+			outcome = m.diskFull()
+		case trial.IsEffect:
+			outcome = m.tryEffect(c.Space, &trial.Update)
+		default:
+			outcome = m.update(c.Space, &trial.Update, nil, refuseOverflow)
+		}
+		outcomes, size = append(outcomes, outcome), size+len(outcome.Tuples)
+	}
+	return outcomes
+}
+
+// tryEffect gives up a sum that overflows, since the next add looks for its parked parts at the home.
+func (m *Machine) tryEffect(space uint64, u *wire.Update) command.Outcome {
+	outcome := command.Outcome{Status: m.update(space, u, nil, refuseOverflow).Status}
+	if outcome.Status == command.Refused {
+		bag, seq, _, _ := m.matchOf(m.target(space, u.Pattern), nil)
+		outcome.Tuples, _ = m.store.Read(bag, seq, seq+1, nil)
+		m.removeReplaced(bag, seq, u.Pattern, nil)
+	}
+	return outcome
+}
+
+func (m *Machine) tried(c *command.Tried) {
+	outcomes := c.Outcomes
+	m.endPending(store.NewBagKey(c.Space, wire.Waiting, c.Signature), func(p *Pending) bool {
+		if p.Try != c.Number || p.Shard != c.Shard {
+			return false
+		}
+		p.Try, p.Shard = 0, 0
+		var outcome command.Outcome
+		if c.IsForgotten {
+			outcome = command.Refuse(errcode.New(errcode.OutcomeUnknown, "the update was under way when its shard lost writes"))
+		} else if len(outcomes) > 0 {
+			outcome, outcomes = outcomes[0], outcomes[1:]
+		}
+		if outcome.Status == command.Undecided {
+			return m.isDecided(p)
+		}
+		if outcome.Tuples = bytes.Clone(outcome.Tuples); p.Request == nil && len(outcome.Tuples) > 0 {
+			target := m.target(c.Space, p.Update.Pattern)
+			m.parkPartOfSum(target, outcome.Tuples)
+			m.overflow(target, &p.Update, outcome.Tuples, surviveOverflow)
+		}
+		m.recordPending(p, outcome)
+		return true
+	})
+}
