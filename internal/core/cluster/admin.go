@@ -197,7 +197,7 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 	case command == admin.SetBag && c.version() < wire.Version4:
 		reply(nil, errWidthsTooNew)
 	default:
-		change, err := parseChange(command, body)
+		change, err := c.parseChange(command, body)
 		if err != nil {
 			reply(nil, err)
 			return
@@ -249,7 +249,7 @@ var changeKinds = map[string]catalog.Kind{
 	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting, admin.SetBag: catalog.ChooseWidth,
 }
 
-func parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) {
+func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) {
 	kind, ok := changeKinds[command]
 	if !ok {
 		return nil, errcode.New(errcode.Invalid, "there is no administrative command %.64q", command)
@@ -269,7 +269,7 @@ func parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) 
 		change.Space = &catalog.Space{Name: fields.Name, Keys: fields.Keys}
 		return change, change.Space.Check()
 	case catalog.ChooseWidth:
-		bag, err := parseChoice(body)
+		bag, err := c.parseChoice(body)
 		change.Bag = bag
 		return change, err
 	case catalog.DropSpace, catalog.EmptySpace:

@@ -29,12 +29,17 @@ func (c *Cluster) ListBag(space uint64, signature tuple.Signature, done func(err
 }
 
 // parseChoice reads the body of admin.SetBag.
-func parseChoice(body []byte) (*catalog.Bag, *errcode.Error) {
+func (c *Cluster) parseChoice(body []byte) (*catalog.Bag, *errcode.Error) {
 	var choice admin.BagChoice
 	if err := json.Unmarshal(body, &choice); err != nil {
 		return nil, errcode.New(errcode.Invalid, "the body of %s is malformed: %v", admin.SetBag, err)
 	}
-	signature, err := tuple.BagOf(choice.Pattern)
+	space, exists := c.View().SpaceByID(choice.Space)
+	if !exists {
+		return nil, errcode.New(errcode.NoSpace, "the space does not exist, or was dropped or emptied")
+	}
+	placement := c.View().Placement(space)
+	signature, err := placement.BagOf(choice.Pattern)
 	if err != nil {
 		return nil, errcode.From(err)
 	}

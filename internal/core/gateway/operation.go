@@ -50,6 +50,10 @@ func newOperation(op wire.Op, directed bool) operation {
 		return new(top)
 	case wire.OpHeld:
 		return new(heldList)
+	case wire.OpBag:
+		return new(bagShow)
+	case wire.OpSetBag:
+		return new(bagSet)
 	case wire.OpWait:
 		return new(wait)
 	case wire.OpRd, wire.OpRdp:

@@ -1,10 +1,7 @@
 package admin
 
-// The commands for single bags. They need cluster version 4.
-const (
-	SetBag  = "bag.set"  // BagChoice → BagSpan
-	ShowBag = "bag.show" // BagChoice (Space, Pattern) → BagSpan
-)
+// SetBag is the catalog's share of a wire.OpSetBag. Its body is a BagChoice, and it needs cluster version 4.
+const SetBag = "bag.set"
 
 // The widths that a bag's owner can choose.
 const (
@@ -29,6 +26,8 @@ type BagSpan struct {
 	Width string `json:"width"`
 	// Shards has the bag's home first.
 	Shards []uint32 `json:"shards"`
+	// Draining are those that take no new tuples.
+	Draining []uint32 `json:"draining,omitempty"`
 }
 
 // BagRecord is what the catalog knows of one bag.

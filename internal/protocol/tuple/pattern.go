@@ -124,19 +124,6 @@ func (p *Pattern) Signature() (Signature, bool) {
 	return AppendSignature(nil, p.Fields), true
 }
 
-// BagOf returns the signature of the bag that an encoded pattern names, which must be the whole of one.
-func BagOf(encoded []byte) (Signature, error) {
-	p, err := ParsePattern(encoded)
-	if err != nil {
-		return nil, err
-	}
-	signature, isOne := p.Signature()
-	if !isOne || p.Bound != 1 || p.Ranged != 0 {
-		return nil, errcode.New(errcode.Invalid, `a bag's pattern has a value in its first field and a type in each other, such as ("job", ?int)`)
-	}
-	return signature, nil
-}
-
 // Admits reports whether tuples with signature s can match p.
 func (p *Pattern) Admits(s Signature) bool {
 	if !p.AdmitsShape(s.Shape()) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
 // Placement maps one space's tuples to shards. The mapping is part of the
@@ -98,3 +100,20 @@ func (p *Placement) KeyField(fields []Field) int {
 	}
 	return 0
 }
+
+// BagOf returns the signature of the bag that an encoded pattern names, which must be the whole of one that has no key.
+func (p *Placement) BagOf(encoded []byte) (Signature, error) {
+	pattern, err := ParsePattern(encoded)
+	if err != nil {
+		return nil, err
+	}
+	signature, isOne := pattern.Signature()
+	if !isOne || pattern.Bound != 1 || pattern.Ranged != 0 {
+		return nil, errcode.New(errcode.Invalid, `a bag's pattern has a value in its first field and a type in each other, such as ("job", ?int)`)
+	}
+	if p.KeyField(pattern.Fields) > 0 {
+		return nil, errcode.New(errcode.Invalid, "the space has a key for this bag, which spreads it over all shards")
+	}
+	return signature, nil
+}
+

@@ -42,6 +42,8 @@ func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 		return g.checkName(r.Name)
 	case r.Op == wire.OpAdmin:
 		return g.checkAdmin(r, catalog)
+	case r.Op == wire.OpSetBag && g.Role != Admin:
+		return errcode.New(errcode.Forbidden, "a bag's settings need an admin token, and %q is %s", g.Name, g.Role)
 	case r.Op.Writes() && !g.mayWrite():
 		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
 	case r.IsInquiry(): // It concerns only the client's own request.

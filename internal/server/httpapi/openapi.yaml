@@ -264,6 +264,49 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/bag:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: bag
+      summary: Give a bag's width and shards.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/BagSpan"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/set_bag:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: setBag
+      summary: Choose whether a bag may spread over several shards.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern, width]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                width: {$ref: "#/components/schemas/Width"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/BagSpan"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/count:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
@@ -761,6 +804,15 @@ components:
         keys: {$ref: "#/components/schemas/Keys"}
         width: {type: string, enum: [auto], description: "Present if the space's bags widen by themselves."}
         joins_numbers: {type: boolean, description: "True if tuples that differ only by int against float share a shard."}
+    Width: {type: string, enum: [auto, ordered, wide]}
+    BagSpan:
+      type: object
+      additionalProperties: false
+      required: [width, shards]
+      properties:
+        width: {$ref: "#/components/schemas/Width"}
+        shards: {type: array, items: {type: integer}, description: "Where the bag's tuples may be, its home first."}
+        draining: {type: array, items: {type: integer}, description: Those that take no new tuples.}
     Spaces:
       type: object
       additionalProperties: false

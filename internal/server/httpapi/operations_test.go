@@ -26,6 +26,7 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 	exerciseClaims(a)
 	exerciseSchedules(a)
 	exerciseHeld(a)
+	exerciseBags(a)
 	exerciseSpaces(a)
 
 	spec, err := description()
@@ -38,6 +39,18 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, described, slices.Collect(maps.Keys(endpoints())))
+}
+
+func exerciseBags(a *api) {
+	const spread = `"pattern":["spread",{"any":"int"}]`
+	narrow := decode[admin.BagSpan](a.t, a.ok("bag", `{`+spread+`}`))
+	require.Equal(a.t, admin.Auto, narrow.Width)
+	require.Len(a.t, narrow.Shards, 1)
+	wide := decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"width":"wide"}`))
+	require.Equal(a.t, admin.Wide, wide.Width)
+	require.Greater(a.t, len(wide.Shards), 1)
+	a.refused("POST", inDefault+"set_bag", `{`+spread+`}`, 400, "invalid", "width")
+	a.refused("POST", inDefault+"bag", `{"pattern":["spread",1]}`, 400, "invalid", "a type in each other")
 }
 
 func exerciseHeld(a *api) {

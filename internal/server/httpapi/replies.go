@@ -57,6 +57,8 @@ func (printer) replyCounts(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return fmt.Appendf(nil, `{"waiting":%d,"claimed":%d,"parked":%d,"delayed":%d}`, reply.Count, reply.Claimed, reply.Parked, reply.Delayed)
 }
 
+func (printer) replyBody(_ *wire.Request, reply *wire.Reply) json.RawMessage { return reply.Body }
+
 func (printer) replyCancelled(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return fmt.Appendf(nil, `{"removed":%d}`, reply.Count)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/claimid"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -35,6 +36,12 @@ func readID(m *members, r *wire.Request) {
 func ignoreID(m *members, _ *wire.Request) { readID(m, &wire.Request{}) }
 
 func readPattern(m *members, r *wire.Request) { r.Pattern = m.pattern() }
+
+func readBagSettings(m *members, r *wire.Request) {
+	var choice admin.BagChoice
+	m.decode("width", &choice.Width, `"auto", "ordered" or "wide"`)
+	r.Body, _ = json.Marshal(choice) // plain data
+}
 
 func readStages(m *members, r *wire.Request) {
 	m.each("after", func(item []byte) error {

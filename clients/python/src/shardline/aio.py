@@ -14,6 +14,8 @@ from ._jobs.claims import BaseJob, Claimed
 from ._jobs.loop import JobLoop
 from ._jobs.unended import HandOver
 from ._requests import held, operations
+from ._requests import bags
+from ._requests.bags import BagInfo, Width
 from ._requests.fields import Tuple
 from ._requests.held import HeldJob
 from ._requests.operations import (
@@ -274,6 +276,14 @@ class Space:
 
     async def count(self, *pattern: object, timeout: float | None = None) -> Counts:
         return await self._run(operations.count(self.name, pattern), timeout)
+
+    async def bag(self, *pattern: object, timeout: float | None = None) -> BagInfo:
+        return await self._run(bags.show(self.name, pattern), timeout)
+
+    async def set_bag(
+        self, *pattern: object, width: Width, timeout: float | None = None
+    ) -> BagInfo:
+        return await self._run(bags.choose(self.name, pattern, width), timeout)
 
     async def scan(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[Tuple]:
         with self._scan(pattern, wire.WAITING, timeout) as scan:

@@ -1,0 +1,55 @@
+package shardline
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Width says whether a bag may spread over several shards.
+type Width string
+
+// The widths.
+const (
+	// Auto lets a bag widen when it is large or busy. It is the default in spaces that were made by release 0.4 or later.
+	Auto Width = admin.Auto
+	// Ordered keeps a bag on one shard, where it has one order. The other shards of a wide bag drain.
+	Ordered Width = admin.Ordered
+	// Wide spreads a bag's new tuples over all shards at once.
+	Wide Width = admin.Wide
+)
+
+// BagSettings are what the owner of a bag may choose.
+type BagSettings struct {
+	Width Width `json:"width"`
+}
+
+// BagInfo is a bag's settings, and where its tuples may be.
+type BagInfo struct {
+	BagSettings
+	// Shards has the bag's home first. Those that are Draining take no new tuples, and leave once they are empty.
+	Shards   []uint32 `json:"shards"`
+	Draining []uint32 `json:"draining,omitempty"`
+}
+
+// SetBag changes the settings of the bag that p names: a value first, and a type for each other field. The bag need
+// not have tuples yet. It needs an admin token.
+func (c *Client) SetBag(ctx context.Context, p Pattern, settings BagSettings) (BagInfo, error) {
+	body, _ := json.Marshal(settings) // plain data
+	return c.bagInfo(ctx, &wire.Request{Op: wire.OpSetBag, Body: body}, p)
+}
+
+// Bag describes the bag that p names.
+func (c *Client) Bag(ctx context.Context, p Pattern) (BagInfo, error) {
+	return c.bagInfo(ctx, &wire.Request{Op: wire.OpBag}, p)
+}
+
+func (c *Client) bagInfo(ctx context.Context, request *wire.Request, p Pattern) (info BagInfo, err error) {
+	reply, err := c.match(ctx, request, p, nil)
+	if err == nil {
+		err = json.Unmarshal(reply.Body, &info)
+	}
+	return info, err
+}
