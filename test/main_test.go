@@ -34,7 +34,6 @@ var shared struct {
 }
 
 func TestMain(m *testing.M) {
-	_ = os.Setenv("SHARDLINE_TEST_WIDE_BAGS", "1")
 	m.Run()
 	if shared.cluster != nil {
 		shared.cluster.Stop()

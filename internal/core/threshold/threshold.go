@@ -22,7 +22,16 @@ var Small = os.Getenv(Variable) != ""
 
 // WideBags lets bags widen. It is on only in tests, because a wide bag gives wrong answers until
 // every call knows of it. See journal/wide-bags.md.
-var WideBags = testing.Testing() || os.Getenv("SHARDLINE_TEST_WIDE_BAGS") != ""
+var WideBags = testing.Testing() || os.Getenv(wideBagsVariable) != ""
+
+const wideBagsVariable = "SHARDLINE_TEST_WIDE_BAGS"
+
+// The nodes that a test starts inherit the switch.
+func init() {
+	if WideBags {
+		_ = os.Setenv(wideBagsVariable, "1") // The name is valid.
+	}
+}
 
 // RestlessSpans makes bags widen at a few tuples or jobs, and narrow again at once, so that tests meet spans which keep changing.
 // It is apart from Small because a wide bag has no one order. Turn it on only in tests. See journal/wide-bags.md.
