@@ -1,6 +1,9 @@
+import asyncio
+
 import pytest
 
 import shardline
+import shardline.aio
 
 
 def test_the_owner_chooses_a_bags_width(space):
@@ -13,3 +16,13 @@ def test_the_owner_chooses_a_bags_width(space):
     for pattern, width in [(("job", 1), "wide"), (("job", int), "tall"), (("job", int), b"wide")]:
         with pytest.raises(shardline.Invalid):
             space.set_bag(*pattern, width=width)
+
+
+def test_asyncio_chooses_it_too(space, shardline_cluster):
+    async def main():
+        async with await shardline.aio.connect(shardline_cluster.nodes, space=space.name) as other:
+            chosen = await other.set_bag("job", int, width="ordered")
+            assert await other.bag("job", int) == chosen
+            return chosen
+
+    assert asyncio.run(main()).width == "ordered"
