@@ -1,7 +1,6 @@
 package tuple
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -177,18 +176,4 @@ func skipRange(b []byte, at int) int {
 		return -1
 	}
 	return len(b) - len(rest)
-}
-
-// HasRange reports whether an encoded pattern or template has a range. It may be malformed.
-func HasRange(encoded []byte) bool {
-	if bytes.IndexByte(encoded, rangeHeader) < 0 {
-		return false
-	}
-	_, fields, err := msgp.ReadArrayHeaderBytes(encoded)
-	for ; err == nil && len(fields) > 0; fields, err = msgp.Skip(fields) {
-		if fields[0] == rangeHeader {
-			return true
-		}
-	}
-	return false
 }
