@@ -108,6 +108,8 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 	addr := s.addrs[0]
 	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
 	hello := s.hello()
+	s.connections++
+	hello.Number = s.connections
 	var laterClaims []wire.ClaimID
 	hello.Claims, laterClaims = s.splitClaims()
 	s.mu.Unlock()

@@ -21,6 +21,10 @@ import (
 // welcomeWait is the further time that a node gets once its TLS handshake has shown that it is alive.
 const welcomeWait = 2 * time.Second
 
+// connectWait bounds a try to reach a node's port. The kernel's own retries come ever further apart, so a longer
+// one would be late to find that a cut link is back.
+const connectWait = 2500 * time.Millisecond
+
 // hello is a greeting that commits the node to nothing.
 func (s *Session) hello() wire.Hello {
 	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id}
@@ -77,7 +81,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait
 
 // dialTCP refuses another user's program, unless a certificate is going to show whether it is a node.
 func (s *Session) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1} // the watchdog does that job
+	dialer := net.Dialer{Timeout: connectWait, KeepAlive: -1} // The watchdog does the job of keep-alives.
 	conn, err := s.dialer.Dial(ctx, dialer.DialContext, addr)
 	if err != nil || s.config.TLS != nil || s.config.trustsLocalUsers {
 		return conn, err

@@ -48,6 +48,8 @@ type Session struct {
 	conn    *connection // nil while reconnecting
 	addrs   []string    // in the order to try them; the current node is last
 	cluster uint64
+	// connections counts the tries to make one.
+	connections uint32
 	// shards is Welcome.Shards, or 0 while no node has told it.
 	shards uint32
 	// knownAs is the last Welcome.Client.

@@ -21,8 +21,9 @@ type holding struct {
 	untold   []uint64
 	isUntold bool
 	// listed are claims that the client has brought, of which none need exist. They join the others as they are reported.
-	listed   []uint64
-	isQueued bool
+	listed []uint64
+	// queue is the one in which it has a turn, or nil. A place that it has left in the other is passed over.
+	queue *[]*holding
 }
 
 // freshClaims are those that one request has won.
@@ -72,7 +73,7 @@ func (s *holdings) of(c *Client) *holding {
 // newConnectionID counts up from a random start, so that no other gateway has the same IDs.
 func (g *Gateway) newConnectionID() uint64 {
 	if g.lastConnection == 0 {
-		g.lastConnection = g.env.Random()>>1 | command.NoConnection
+		g.lastConnection = g.env.Random()>>1 | 1
 	}
 	g.lastConnection++
 	return g.lastConnection
@@ -107,14 +108,13 @@ func (s *holdings) addListed(c *Client, secrets []uint64) {
 }
 
 func (s *holdings) enqueue(h *holding) {
-	switch {
-	case h.isQueued:
-	case h.client.isOpen():
-		s.open = append(s.open, h)
-	default:
-		s.closed = append(s.closed, h)
+	queue := &s.closed
+	if h.client.isOpen() {
+		queue = &s.open
 	}
-	h.isQueued = true
+	if h.queue != queue {
+		h.queue, *queue = queue, append(*queue, h)
+	}
 }
 
 // retell has all of a holding's claims reported again.
@@ -187,6 +187,12 @@ func (s *holdings) dropListsOfClosed() {
 	}
 }
 
+// Lose is Close for a connection that its client was not seen to close.
+func (c *Client) Lose() {
+	c.isLost = c.isLost || c.isOpen()
+	c.Close()
+}
+
 // closeHoldings has the end of the connection reported.
 func (c *Client) closeHoldings() {
 	if c.holdings == 0 {
@@ -205,6 +211,8 @@ func (c *Client) state() command.ConnectionState {
 		return command.ConnectionOpen
 	case c.closedAt < c.mayLeaveUntil:
 		return command.ConnectionSentAway
+	case c.isLost:
+		return command.ConnectionLost
 	default:
 		return command.ConnectionClosed
 	}

@@ -287,6 +287,9 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 		a.parked, s.parked, s.window = true, s.parked+1, 1
 		p.unexplored.misses++
 		p.unstock(s)
+		if answer.Spared {
+			p.tellIfStarved(s.shard)
+		}
 	case command.Done:
 		p.asks.Remove(a.place)
 		p.noteMatch()

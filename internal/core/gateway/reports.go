@@ -139,11 +139,14 @@ func (s *holdings) addQueued(report *command.Report, queue *[]*holding, most int
 	for len(*queue) > 0 && count < max(most, 1) {
 		h := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
+		if h.queue != queue {
+			continue
+		}
 		secrets := s.takeTurn(h)
 		for _, secret := range secrets {
 			h.addTo(report, secret)
 		}
-		count, h.isQueued = count+len(secrets), false
+		count, h.queue = count+len(secrets), nil
 		if len(h.untold)+len(h.listed) > 0 {
 			s.enqueue(h)
 		}
@@ -183,7 +186,8 @@ func (h *holding) addTo(report *command.Report, secret uint64) {
 		return
 	}
 	if n := len(report.Holdings); n == 0 || report.Holdings[n-1].Connection != h.client.connection || report.Holdings[n-1].Source != source {
-		report.Holdings = append(report.Holdings, command.Holding{Connection: h.client.connection, State: h.client.state(), Source: source})
+		c := h.client
+		report.Holdings = append(report.Holdings, command.Holding{Connection: c.connection, Client: c.id, Number: c.number, State: c.state(), Source: source})
 	}
 	last := &report.Holdings[len(report.Holdings)-1]
 	last.Claims = append(last.Claims, secret)

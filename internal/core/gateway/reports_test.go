@@ -154,3 +154,45 @@ func TestAClaimThatAnotherConnectionHasEndedIsKnownAsThatAtOnce(t *testing.T) {
 	require.False(t, w.client.mayHold(claims[0]))
 	require.True(t, w.client.mayHold(claims[1]))
 }
+
+func TestADeadWorkerIsReportedPromptlyBehindACrowd(t *testing.T) {
+	const machines, slots = 2000, 64
+	for name, stir := range map[string]func(r *rig, crowd []*worker) (token uint64){
+		"that a new leader must hear of": func(r *rig, _ []*worker) uint64 {
+			r.lead(9, 2*heartbeatEvery)
+			require.Greater(t, len(r.gateway.holdings[r.shardOf(anyJob)].open), machines/4)
+			return 9
+		},
+		"that has died on one connection": func(_ *rig, crowd []*worker) uint64 {
+			crowd[0].client.Close()
+			return 7
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, wire.Version4)
+			crowd := []*worker{r.connect(1)}
+			crowd[0].win(1<<30, machines*slots)
+			for i := range uint64(machines) {
+				crowd = append(crowd, r.connect(2+i))
+				crowd[1+i].win(1+i*slots, slots)
+			}
+			dead := r.connect(machines + 2)
+			dead.win(1<<40, 1)
+			r.lead(7, 5*time.Second)
+			token := stir(r, crowd)
+
+			dead.client.Close()
+			require.Contains(t, r.lead(token, 2*env.TickInterval),
+				command.Holding{Connection: dead.client.connection, Client: machines + 2, State: command.ConnectionClosed, Claims: []uint64{1 << 40}})
+		})
+	}
+}
+
+func TestAConnectionThatWasNotSeenToCloseIsReportedAsLost(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	w := r.connect(1)
+	w.win(1, 1)
+	r.lead(7, time.Second)
+	w.client.Lose()
+	requireTold(t, r.lead(7, time.Second), 1, command.ConnectionLost, command.ClaimKnown)
+}

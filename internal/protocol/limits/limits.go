@@ -65,6 +65,9 @@ const (
 	// LostGatewayLeases is how many lease periods a claim outlives the node that
 	// its worker was connected to, because a busy worker cannot reconnect.
 	LostGatewayLeases = 6
+	// SpareTime is how long a silent worker's claim may outlast the default lease. Together with the time that
+	// it takes to notice the silence, and with LostGatewayLeases, that is under five minutes.
+	SpareTime = 220 * time.Second
 	// DefaultTries is how many failed tries park a job.
 	DefaultTries = 5
 	// FreeInterruptions is how often a started job may be stopped before that counts as a failed try.

@@ -19,6 +19,8 @@ type Hello struct {
 	Token  string `msg:"token,omitempty"`
 	// Claims are the claims that the client still holds, so that they stay alive.
 	Claims []ClaimID `msg:"claims,omitempty,limit=1048576"`
+	// Number is higher than that of every connection which the client has made, and it has left all those. It may be absent.
+	Number uint32 `msg:"number,omitempty"`
 	// ClusterVersion is the highest that the client has been told. A node that has yet to
 	// learn of it refuses with "unavailable".
 	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
@@ -266,7 +268,7 @@ type ClaimID struct {
 
 // Lease is the terms of a claim. Zero values are the defaults in package limits.
 type Lease struct {
-	// Millis is how long the claim outlives its worker's connection.
+	// Millis is how long the claim outlives its worker's connection. With 0, a silent worker may get limits.SpareTime more.
 	Millis uint64 `msg:"ms,omitempty"`
 	// Detached makes Millis count from the claim or its last OpRenew instead.
 	Detached bool `msg:"detached,omitempty"`

@@ -310,8 +310,8 @@ func (z *Group) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -321,33 +321,37 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.ClusterVersion == 0 {
+	if z.Number == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Machine == "" {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Host == "" {
+	if z.Machine == "" {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Process == 0 {
+	if z.Host == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Operator == false {
+	if z.Process == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Resends == false {
+	if z.Operator == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Receipts == false {
+	if z.Resends == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Receipts == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -377,36 +381,41 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "number"
+			o = append(o, 0xa6, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+			o = msgp.AppendUint32(o, z.Number)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "cluster_version"
 			o = append(o, 0xaf, 0x63, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x5f, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "machine"
 			o = append(o, 0xa7, 0x6d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
 			o = msgp.AppendString(o, z.Machine)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "host"
 			o = append(o, 0xa4, 0x68, 0x6f, 0x73, 0x74)
 			o = msgp.AppendString(o, z.Host)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "process"
 			o = append(o, 0xa7, 0x70, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
 			o = msgp.AppendUint32(o, z.Process)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "operator"
 			o = append(o, 0xa8, 0x6f, 0x70, 0x65, 0x72, 0x61, 0x74, 0x6f, 0x72)
 			o = msgp.AppendBool(o, z.Operator)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "resends"
 			o = append(o, 0xa7, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x64, 0x73)
 			o = msgp.AppendBool(o, z.Resends)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "receipts"
 			o = append(o, 0xa8, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73)
 			o = msgp.AppendBool(o, z.Receipts)
@@ -489,6 +498,12 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "number":
+			z.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Number")
+				return
+			}
 		case "cluster_version":
 			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -545,7 +560,7 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize
+	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"os"
+	"syscall"
 	"time"
 )
 
@@ -31,11 +32,11 @@ func (*Poller) Close() {}
 
 type polled struct{}
 
-func (*polled) watch(bool)            {}
-func (*polled) write([]byte) int      { return 0 }
-func (*polled) shutdown(int)          {}
-func (*polled) control(func(uintptr)) {}
-func (*polled) duplicate() *os.File   { return nil }
+func (*polled) watch(bool)                        {}
+func (*polled) write([]byte) (int, syscall.Errno) { return 0, 0 }
+func (*polled) shutdown(int)                      {}
+func (*polled) control(func(uintptr))             {}
+func (*polled) duplicate() *os.File               { return nil }
 
 // CanPoll says that Pollers take no connections on this system.
 const CanPoll = false

@@ -54,6 +54,7 @@ func (r *recorder) awaitClosed(t *testing.T) {
 type pair struct {
 	conn   *Conn
 	far    net.Conn
+	rawFar *net.TCPConn
 	seen   *recorder
 	writer *Writer
 	budget *Budget
@@ -69,7 +70,7 @@ func connect(t *testing.T, polled, secure bool) *pair {
 	require.NoError(t, far.SetDeadline(time.Now().Add(maxWait)))
 	near, err := listener.Accept()
 	require.NoError(t, err)
-	p := &pair{conn: New(near), far: far, seen: &recorder{closed: make(chan struct{})}, budget: &Budget{Limit: 1 << 30}}
+	p := &pair{conn: New(near), far: far, rawFar: far.(*net.TCPConn), seen: &recorder{closed: make(chan struct{})}, budget: &Budget{Limit: 1 << 30}}
 	if secure {
 		p.shakeHands(t)
 	}

@@ -42,6 +42,7 @@ type transport struct {
 	budget      *Budget // nil while writes block
 
 	closed       atomic.Bool
+	endedBy      atomic.Uint32 // see ending.go
 	isPaused     atomic.Bool
 	backlogBytes atomic.Int64
 	awaitsReader atomic.Bool // see Conn.AwaitReader
@@ -155,13 +156,15 @@ func (t *transport) writeOrKeep(p []byte) {
 
 // writeNow returns how much of p the kernel took without waiting. Errors are left
 // for drain to meet.
-func (t *transport) writeNow(p []byte) int {
+func (t *transport) writeNow(p []byte) (n int) {
+	var errno syscall.Errno
 	if t.polled != nil {
-		return t.polled.write(p)
+		n, errno = t.polled.write(p)
+	} else if t.raw != nil {
+		_ = t.raw.Control(func(fd uintptr) { n, errno = tcpio.Send(fd, p) })
 	}
-	n := 0
-	if t.raw != nil {
-		_ = t.raw.Control(func(fd uintptr) { n, _ = tcpio.Send(fd, p) })
+	if errno != 0 {
+		t.noteError(errno)
 	}
 	return n
 }
@@ -205,7 +208,7 @@ func (t *transport) writeChunk(out deadlineWriter, chunk []byte) bool {
 	for stalled := crowdedStallTime; !t.closed.Load(); stalled += crowdedStallTime {
 		_ = out.SetWriteDeadline(time.Now().Add(crowdedStallTime)) // Write reports the same failures
 		n, err := out.Write(chunk)
-		if !os.IsTimeout(err) {
+		if t.noteError(err); !os.IsTimeout(err) {
 			return err == nil
 		}
 		chunk = chunk[n:]
@@ -264,6 +267,7 @@ func (t *transport) Close() error {
 	if t.closed.Swap(true) {
 		return nil
 	}
+	t.endedBy.CompareAndSwap(stillOpen, givenUp)
 	t.resumed.Broadcast()
 	if t.polled == nil {
 		return t.Conn.Close()

@@ -33,6 +33,9 @@ type client struct {
 	dead   bool
 	// offlineUntil keeps it from connecting.
 	offlineUntil time.Duration
+	// connections numbers its Hellos, unless it is unnumbered, as the libraries of release 0.3 are.
+	connections uint32
+	unnumbered  bool
 	// only, if set, is the one node that it knows.
 	only *server
 	// cannotResend makes it a client that follows no resends.
@@ -274,6 +277,9 @@ func (c *client) reconnect() {
 		}
 	})
 	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend, Machine: c.machine}
+	if c.connections++; !c.unnumbered {
+		hello.Number = c.connections
+	}
 	conn.toServer(func() {
 		var welcome wire.Welcome
 		conn.gateway, welcome = n.Gateway().Connect(conn, hello)

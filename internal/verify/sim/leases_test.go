@@ -135,9 +135,14 @@ func TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway(t *testing.T) {
 			l.other.Kill()
 			l.replaceLeader(claim.Shard)
 			l.pass(4 * testLease)
-			l.expectEndBetween(4*testLease, 2*limits.LostGatewayLeases*testLease)
+			if versionAt(l.first) == wire.Version3 {
+				l.expectEndBetween(4*testLease, 2*limits.LostGatewayLeases*testLease)
+			} else { // The old connection's number shows that it says nothing of the worker, so the six leases run from the death.
+				l.expectEndBetween(2*testLease, (2*limits.LostGatewayLeases-3)*testLease)
+			}
 		},
-		"the worker dies before the old gateway sees that end": func(l *leaseScript, _ wire.ClaimID) {
+		"the worker has no numbers, and dies before the old gateway sees that end": func(l *leaseScript, _ wire.ClaimID) {
+			l.worker.unnumbered = true
 			l.worker.conn.up = l.Now() + 2*testLease
 			l.worker.moveTo(l.other)
 			l.pass(testLease)
@@ -164,6 +169,17 @@ func TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway(t *testing.T) {
 			l.worker.moveTo(l.first)
 			l.pass(10 * testLease)
 			l.worker.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
+		},
+		"it comes back before either gateway sees it go, and then that one and the leader die": func(l *leaseScript, claim wire.ClaimID) {
+			l.worker.conn.up = l.Now() + time.Minute
+			l.worker.moveTo(l.other)
+			l.pass(2 * testLease)
+			l.worker.conn.up = l.Now() + 3*testLease
+			l.worker.moveTo(l.first)
+			l.pass(testLease)
+			l.first.Kill()
+			l.replaceLeader(claim.Shard)
+			l.expectEndBetween(limits.LostGatewayLeases*testLease, 3*limits.LostGatewayLeases*testLease)
 		},
 		"a connection that the worker gave up reaches its gateway last": func(l *leaseScript, claim wire.ClaimID) {
 			late := &connection{client: l.worker, server: l.first, life: l.first.Life()}
@@ -253,6 +269,7 @@ func TestAJobClaimedByAStalledFinishReturnsWhenItsWorkerIsLost(t *testing.T) {
 func TestAWorkerThatKeepsMovingKeepsItsJob(t *testing.T) {
 	t.Parallel()
 	playLeaseScript(t, 3, func(l *leaseScript) {
+		l.worker.unnumbered = l.worker.id%4 == 1
 		claim := l.claim(wire.Lease{Millis: uint64(testLease.Milliseconds()), Tries: 1})
 		for range 40 {
 			l.task.Sleep(600*time.Millisecond, 2*testLease)

@@ -97,6 +97,8 @@ type Answer struct {
 	Stalled bool `msg:"stalled,omitempty"`
 	// Expects marks a Dry notice which says that the call waits for an overdue shipment from Outcome.Shard.
 	Expects bool `msg:"expects,omitempty"`
+	// Spared marks a Dry notice which tells a Reserve that Starved would bring back matches that silent workers hold.
+	Spared bool `msg:"spared,omitempty"`
 	// Others are the outcomes of a Settle's requests after the first, or those of a Try.
 	Others []Outcome `msg:"others,omitempty"`
 	// Versions answer a BagVersions, or a Read that has WantVersion.

@@ -11,8 +11,8 @@ import (
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -78,25 +78,29 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Others == nil {
+	if z.Spared == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Versions == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Epoch == 0 {
+	if z.Versions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Wide == nil {
+	if z.Epoch == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Shown == nil {
+	if z.Wide == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Shown == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -203,6 +207,11 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Expects)
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "spared"
+			o = append(o, 0xa6, 0x73, 0x70, 0x61, 0x72, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Spared)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "others"
 			o = append(o, 0xa6, 0x6f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -214,7 +223,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -225,12 +234,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Versions[za0006].Live)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "epoch"
 			o = append(o, 0xa5, 0x65, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendUint64(o, z.Epoch)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "wide"
 			o = append(o, 0xa4, 0x77, 0x69, 0x64, 0x65)
 			if z.Wide == nil {
@@ -243,7 +252,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "shown"
 			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
 			if z.Shown == nil {
@@ -432,6 +441,12 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Expects")
 				return
 			}
+		case "spared":
+			z.Spared, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared")
+				return
+			}
 		case "others":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -543,7 +558,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Stayed) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Stayed) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0005 := range z.Others {
 		s += z.Others[za0005].Msgsize()
 	}

@@ -15,7 +15,10 @@ func (z *Assign) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Assignments {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Assignments[za0001].Connection)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Assignments[za0001].Standing.Latest))
+		o = msgp.AppendUint32(o, z.Assignments[za0001].Standing.SparedUntil)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Assignments[za0001].Claims)))
 		for za0002 := range z.Assignments[za0001].Claims {
 			o = msgp.AppendUint64(o, z.Assignments[za0001].Claims[za0002])
@@ -58,21 +61,40 @@ func (z *Assign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
 			return
 		}
-		z.Assignments[za0001].Connection, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Assignments", za0001, "Connection")
-			return
-		}
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Assignments", za0001, "Standing")
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Assignments", za0001, "Standing", "Latest")
+				return
+			}
+			z.Assignments[za0001].Standing.Latest = ConnectionKey(zb0005)
+		}
+		z.Assignments[za0001].Standing.SparedUntil, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Assignments", za0001, "Standing", "SparedUntil")
+			return
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Assignments", za0001, "Claims")
 			return
 		}
-		if cap(z.Assignments[za0001].Claims) >= int(zb0004) {
-			z.Assignments[za0001].Claims = (z.Assignments[za0001].Claims)[:zb0004]
+		if cap(z.Assignments[za0001].Claims) >= int(zb0006) {
+			z.Assignments[za0001].Claims = (z.Assignments[za0001].Claims)[:zb0006]
 		} else {
-			z.Assignments[za0001].Claims = make([]uint64, zb0004)
+			z.Assignments[za0001].Claims = make([]uint64, zb0006)
 		}
 		for za0002 := range z.Assignments[za0001].Claims {
 			z.Assignments[za0001].Claims[za0002], bts, err = msgp.ReadUint64Bytes(bts)
@@ -90,7 +112,7 @@ func (z *Assign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Assign) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Assignments {
-		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Assignments[za0001].Claims) * (msgp.Uint64Size))
+		s += 1 + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Assignments[za0001].Claims) * (msgp.Uint64Size))
 	}
 	return
 }
@@ -100,7 +122,10 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Connection)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Standing.Latest))
+	o = msgp.AppendUint32(o, z.Standing.SparedUntil)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
 	for za0001 := range z.Claims {
 		o = msgp.AppendUint64(o, z.Claims[za0001])
@@ -120,21 +145,40 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	z.Connection, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Connection")
-		return
-	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Standing")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Standing", "Latest")
+			return
+		}
+		z.Standing.Latest = ConnectionKey(zb0003)
+	}
+	z.Standing.SparedUntil, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Standing", "SparedUntil")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Claims")
 		return
 	}
-	if cap(z.Claims) >= int(zb0002) {
-		z.Claims = (z.Claims)[:zb0002]
+	if cap(z.Claims) >= int(zb0004) {
+		z.Claims = (z.Claims)[:zb0004]
 	} else {
-		z.Claims = make([]uint64, zb0002)
+		z.Claims = make([]uint64, zb0004)
 	}
 	for za0001 := range z.Claims {
 		z.Claims[za0001], bts, err = msgp.ReadUint64Bytes(bts)
@@ -149,7 +193,7 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Assignment) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size))
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size))
 	return
 }
 
@@ -178,6 +222,34 @@ func (z *ClaimSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ClaimSource) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ConnectionKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ConnectionKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ConnectionKey(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ConnectionKey) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }
 
@@ -276,9 +348,11 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Connection)
+	o = msgp.AppendUint64(o, z.Client)
+	o = msgp.AppendUint32(o, z.Number)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint8(o, uint8(z.Source))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -296,13 +370,23 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Connection, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Connection")
+		return
+	}
+	z.Client, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
 		return
 	}
 	{
@@ -347,7 +431,7 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holding) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size))
 	return
 }
 
@@ -419,5 +503,91 @@ func (z *Report) Msgsize() (s int) {
 	for za0001 := range z.Holdings {
 		s += z.Holdings[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Standing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Latest))
+	o = msgp.AppendUint32(o, z.SparedUntil)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest")
+			return
+		}
+		z.Latest = ConnectionKey(zb0002)
+	}
+	z.SparedUntil, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SparedUntil")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Standing) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Starved) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Query.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Query")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Starved) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	bts, err = z.Query.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Starved) Msgsize() (s int) {
+	s = 1 + z.Query.Msgsize()
 	return
 }

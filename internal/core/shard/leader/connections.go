@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,39 +10,33 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
-// A worker that reconnects has several connections for a while, and each gateway can speak only of its own. The
-// claim lasts while any is open, and only the end of the latest one says that the worker is gone. The latest is the
-// one that the shard heard of last. That is logged, since its gateway may be dead when the next leader needs to know.
+// A worker that reconnects has several connections for a while, and each gateway can speak only of its own. Only the end
+// of the latest one says that the worker is gone. A client numbers its connections, since the shard may hear of them in
+// any order. Without numbers, the claim lasts as long as any connection would keep it. The latest is logged, since its
+// gateway may be dead when the next leader needs to know.
 //
 // A report of a move or an end is answered only once the log has it, so the gateway never has to repeat it.
 // models/leases.pml checks all of this.
 
 const never = time.Duration(math.MaxInt64)
 
-// counts is false if the gateway has not been heard since before a later connection, which has come and gone.
-func (t *timer) counts(a attachment) bool { return a.reporter.heardAt >= t.supersededAt }
-
 // isKept reports whether a live gateway has a connection of the claim's worker.
 func (t *timer) isKept() bool { return t.leaseEnd() == never }
-
-// awaitsHeartbeat reports whether a gateway's next heartbeat would keep the claim, and wake no timer.
-func (t *timer) awaitsHeartbeat() bool {
-	return slices.ContainsFunc(t.attachments, func(a attachment) bool { return !t.counts(a) && !a.reporter.isSilent })
-}
 
 // leaseEnd is when the lease runs out unless something changes.
 func (t *timer) leaseEnd() time.Duration {
 	end := t.deadline
 	for _, a := range t.attachments {
-		switch r := a.reporter; {
-		case !t.counts(a):
-		case !r.isSilent:
-			return never
-		default:
-			end = max(end, r.heardAt+r.excused+limits.LostGatewayLeases*t.lease())
-		}
+		end = max(end, t.keptUntil(a))
 	}
 	return end
+}
+
+func (t *timer) keptUntil(a attachment) time.Duration {
+	if r := a.reporter; r.isSilent {
+		return r.heardAt + r.excused + limits.LostGatewayLeases*t.lease()
+	}
+	return never
 }
 
 func (t *timer) findAttachment(connection uint64) int {
@@ -78,19 +71,19 @@ func (l *leader) serveReport(c *call, report *command.Report) {
 				c.report.ended = append(c.report.ended, h.Connection, secret)
 				continue
 			}
-			latest := t.latest
+			before := t.standing
 			if h.State == command.ConnectionOpen {
 				l.noteOpen(t, r, h)
 			} else {
 				l.noteClosed(t, c.ticket.Caller(), h)
 			}
-			if t.latest != latest {
-				assign.Add(t.latest, secret)
+			if t.standing != before {
+				assign.Add(t.standing, secret)
 			}
 			if h.State != command.ConnectionOpen || t.noted.LeaseLeft > 0 {
 				l.noteUsage(t, &used)
 			}
-			isLogged = isLogged || t.latest != latest || h.State != command.ConnectionOpen || h.Source != command.ClaimKnown
+			isLogged = isLogged || t.standing != before || h.State != command.ConnectionOpen || h.Source != command.ClaimKnown
 		}
 	}
 	if l.logUsages(&used); isLogged {
@@ -103,63 +96,119 @@ func (l *leader) serveReport(c *call, report *command.Report) {
 
 func (l *leader) answerReport(c *call) { c.answerGateway(c.report.token, c.report.ended) }
 
-func (l *leader) assignApplied(c *call, _ result) { l.answerReport(c) }
+func (l *leader) assignApplied(c *call, r result) {
+	if c.report != nil {
+		l.answerReport(c)
+	} else {
+		l.leaseCommandApplied(c, r)
+	}
+}
 
 func (l *leader) noteOpen(t *timer, r *reporter, h *command.Holding) {
-	if t.findAttachment(h.Connection) >= 0 {
-		return
-	}
-	t.attach(r, h.Connection, l.now())
-	if h.Source != command.ClaimKnown || t.latest == command.NoConnection {
-		t.latest = h.Connection
-	}
-	if t.orphaned = false; !t.running {
+	key, latest := h.Key(t.claim.Client()), t.standing.Latest
+	if !t.running {
 		l.restartTimer(t, l.now())
 	}
+	if t.findAttachment(h.Connection) >= 0 || latest.Follows(key) {
+		return
+	}
+	switch isFirst := latest == command.FirstConnection; {
+	case key == latest, isFirst && h.Source == command.ClaimKnown:
+	case key.Follows(latest), isFirst && h.Source == command.ClaimRetried:
+		t.detachAll()
+		t.standing.Latest, t.followedAt = key, l.now()
+	case latest.HasEnded():
+		t.standing.Latest = key
+	default:
+		if latest != command.SeveralConnections && !t.hasHeardOfLatest() {
+			t.unheardUntil = t.deadline
+		}
+		t.standing.Latest = command.SeveralConnections
+		l.lookAgainBy(t, l.now()+t.lease())
+	}
+	t.attach(r, h.Connection, key)
+	t.orphaned = false
+	l.stopSparing(t)
+}
+
+// hasHeardOfLatest reports whether the latest connection has been reported as open to this leader.
+func (t *timer) hasHeardOfLatest() bool {
+	return slices.ContainsFunc(t.attachments, func(a attachment) bool {
+		return a.key == t.standing.Latest || t.standing.Latest == command.FirstConnection
+	})
 }
 
 func (l *leader) noteClosed(t *timer, gateway topology.NodeID, h *command.Holding) {
 	if !t.running {
 		l.restartTimer(t, l.now())
 	}
-	isLatest := t.latest == h.Connection || t.latest == command.FirstConnection && h.Source != command.ClaimListed
-	i := t.findAttachment(h.Connection)
-	if i >= 0 {
-		if isLatest {
-			t.supersededAt = max(t.supersededAt, t.attachments[i].since)
-		}
+	key, latest := h.Key(t.claim.Client()), t.standing.Latest
+	if i := t.findAttachment(h.Connection); i >= 0 {
 		t.detach(i)
 	}
 	w := &t.worker
-	w.holders = slices.DeleteFunc(w.holders, func(other holder) bool { return other.gateway == gateway || other.last < t.supersededAt })
+	w.holders = slices.DeleteFunc(w.holders, func(other holder) bool { return other.gateway == gateway || other.last < t.followedAt })
+	if latest.Follows(key) {
+		return
+	}
 
-	// A worker is not dead if it has left for a connection that this leader has yet to hear of. Nor is one that was
-	// sent away and has yet to find a node that reaches this shard.
-	knowsLatest, isSentAway := isLatest || t.findAttachment(t.latest) >= 0, h.State == command.ConnectionSentAway
-	deadline := l.now() + t.lease()
-	if i >= 0 && !knowsLatest || isSentAway && (isLatest || h.Source != command.ClaimKnown) {
+	// A worker that was sent away is not dead. It may be long in finding a node that reaches this shard.
+	mayBeLatest := latest == key || latest == command.SeveralConnections || latest == command.FirstConnection && h.Source != command.ClaimListed
+	deadline, isSentAway := l.now()+t.lease(), h.State == command.ConnectionSentAway
+	if isSentAway && (mayBeLatest || h.Source != command.ClaimKnown) {
 		deadline = l.now() + limits.LostGatewayLeases*t.lease()
+		if latest == command.SeveralConnections {
+			t.unheardUntil = deadline
+		}
 	}
 	for _, other := range w.holders {
 		deadline = max(deadline, other.last+limits.LostGatewayLeases*t.lease())
 	}
-	if isLatest {
-		t.passOnLatest(isSentAway)
+	if mayBeLatest {
+		if l.stopSparing(t); h.State != command.ConnectionLost {
+			t.standing.SparedUntil = command.NotSpared
+		}
+		if !isSentAway {
+			t.passOnLatest(l.now())
+		}
 	}
-	if knowsLatest || deadline > t.deadline {
-		l.setDeadline(t, deadline)
+	if mayBeLatest || t.hasHeardOfLatest() || deadline > t.deadline {
+		l.setDeadline(t, max(deadline, t.unheardUntil))
 	}
 	l.lookAgainBy(t, l.leases.nextCheck)
 }
 
-// passOnLatest follows the end of the claim's latest connection.
-func (t *timer) passOnLatest(isSentAway bool) {
+// passOnLatest follows the end of a connection that may have been the latest.
+func (t *timer) passOnLatest(now time.Duration) {
 	switch {
-	case len(t.attachments) > 0:
-		t.latest = slices.MaxFunc(t.attachments, func(a, b attachment) int { return cmp.Compare(a.reporter.heardAt, b.reporter.heardAt) }).connection
+	case t.narrow(now):
 	case len(t.worker.holders) > 0: // They have no ID, so the next end counts.
-		t.latest = command.FirstConnection
-	case !isSentAway:
-		t.latest, t.orphaned = command.NoConnection, true
+		t.standing.Latest = command.FirstConnection
+	default:
+		t.standing.Latest, t.orphaned = t.standing.Latest.Ended(), true
+	}
+}
+
+// narrow reports whether the worker may still have a connection. If it can have only one, that becomes the latest.
+func (t *timer) narrow(now time.Duration) (mayBeConnected bool) {
+	count, key := 0, command.SeveralConnections
+	for _, a := range t.attachments {
+		if t.keptUntil(a) > now {
+			count, key = count+1, a.key
+		}
+	}
+	if count == 1 && now >= t.unheardUntil {
+		t.standing.Latest = key
+	}
+	return count > 0 || now < t.unheardUntil
+}
+
+// reviewStanding brings up to date what the passing of time, or a gateway's return, has changed.
+func (l *leader) reviewStanding(t *timer) {
+	if t.standing.Latest == command.SeveralConnections {
+		t.narrow(l.now())
+	}
+	if t.isKept() && !t.standing.Latest.HasEnded() {
+		l.stopSparing(t)
 	}
 }

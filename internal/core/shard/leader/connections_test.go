@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const beatGap = 200 * time.Millisecond
@@ -15,12 +16,15 @@ const beatGap = 200 * time.Millisecond
 // gatewayRig is a gateway with one connection.
 type gatewayRig struct {
 	*rig
-	connection, token, serial uint64
+	connection, client, token, serial uint64
+	// number is the connection's, or 0.
+	number uint32
 }
 
 func (g *gatewayRig) report(state command.ConnectionState, source command.ClaimSource, claims ...uint64) *command.Report {
 	g.serial++
-	report := &command.Report{Token: g.token, Serial: g.serial, Holdings: []command.Holding{{Connection: g.connection, State: state, Source: source, Claims: claims}}}
+	holding := command.Holding{Connection: g.connection, Client: g.client, Number: g.number, State: state, Source: source, Claims: claims}
+	report := &command.Report{Token: g.token, Serial: g.serial, Holdings: []command.Holding{holding}}
 	if g.token = g.do(report).Token; g.token != report.Token {
 		return g.report(state, source, claims...)
 	}
@@ -32,6 +36,31 @@ func (g *gatewayRig) beatFor(d time.Duration) {
 		g.pass(beatGap, beatGap)
 		require.Equal(g.t, g.token, g.do(&command.Heartbeat{Token: g.token}).Token)
 	}
+}
+
+// claimAtGateway claims a job on a client's first connection.
+func (r *rig) claimAtGateway(lease wire.Lease) (uint64, *gatewayRig) {
+	claim := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), IfNone: command.Probe, Lease: &lease})).Outcome.Secret
+	g := &gatewayRig{rig: r, connection: r.Random(), client: r.seq, number: 1}
+	g.report(command.ConnectionOpen, command.ClaimKnown, claim)
+	return claim, g
+}
+
+// next returns another gateway, with the client's next connection.
+func (g *gatewayRig) next() *gatewayRig {
+	return &gatewayRig{rig: g.rig, connection: g.connection + 1, client: g.client, number: g.number + 1}
+}
+
+// reportAbandoned has the worker leave g for a gateway that dies. Only then does a third tell of a connection in between.
+func (g *gatewayRig) reportAbandoned(abandoned *gatewayRig, claim uint64, number, lastNumber uint32, meanwhile func()) {
+	last := abandoned.next()
+	abandoned.number, last.number = number, lastNumber
+	g.report(command.ConnectionClosed, command.ClaimKnown, claim)
+	last.report(command.ConnectionOpen, command.ClaimListed, claim)
+	meanwhile()
+	g.pass(beatGap/2, beatGap/2)
+	abandoned.report(command.ConnectionOpen, command.ClaimListed, claim)
+	abandoned.report(command.ConnectionClosed, command.ClaimKnown, claim)
 }
 
 func (r *rig) requireClaimLasts(d time.Duration) {
@@ -93,12 +122,33 @@ func TestOnlyTheEndOfTheLatestConnectionMeansThatTheWorkerIsGone(t *testing.T) {
 			require.Equal(a.t, []uint64{claim}, a.do(&command.Hold{Orphans: []uint64{claim}}).Moved)
 		}, six},
 		"an abandoned connection comes and goes": {func(a, b *gatewayRig, claim uint64) {
+			b.number = 0
 			a.pass(beatGap, beatGap)
 			b.report(open, listed, claim)
 			b.report(closed, known, claim)
 			a.beatFor(3 * beatGap)
 			a.restart()
 		}, six},
+		"an abandoned connection is heard of after its successor's gateway has died": {func(a, b *gatewayRig, claim uint64) {
+			a.reportAbandoned(b, claim, 2, 3, func() {})
+		}, six},
+		"the same under a new leader":                  {func(a, b *gatewayRig, claim uint64) { a.reportAbandoned(b, claim, 2, 3, a.restart) }, six},
+		"the same without numbers":                     {func(a, b *gatewayRig, claim uint64) { a.reportAbandoned(b, claim, 0, 0, func() {}) }, six},
+		"the same without numbers, under a new leader": {func(a, b *gatewayRig, claim uint64) { a.reportAbandoned(b, claim, 0, 0, a.restart) }, six},
+		"it has no numbers, moves and dies": {func(a, b *gatewayRig, claim uint64) {
+			b.number = 0
+			b.report(open, listed, claim)
+			a.report(closed, known, claim)
+			b.report(closed, known, claim)
+		}, one},
+		"it has no numbers, and dies long after its first gateway": {func(a, b *gatewayRig, claim uint64) {
+			b.number = 0
+			b.report(open, listed, claim)
+			b.beatFor(six + one)
+			a.restart()
+			b.report(closed, known, claim)
+		}, one},
+		"it falls silent": {func(a, _ *gatewayRig, claim uint64) { a.report(command.ConnectionLost, known, claim) }, one},
 		"a new leader hears only of an abandoned connection": {func(a, b *gatewayRig, claim uint64) {
 			a.restart()
 			b.report(closed, listed, claim)
@@ -119,10 +169,10 @@ func TestOnlyTheEndOfTheLatestConnectionMeansThatTheWorkerIsGone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
-			claim, first := r.startCampaign(1, 1)[0], &gatewayRig{rig: r, connection: 2}
-			first.report(open, known, claim)
+			r.startCampaign(1, 0)
+			claim, first := r.claimAtGateway(wire.Lease{Millis: uint64(one.Milliseconds())})
 			first.beatFor(one)
-			c.script(first, &gatewayRig{rig: r, connection: 3}, claim)
+			c.script(first, first.next(), claim)
 			r.requireClaimLasts(c.lasts)
 		})
 	}

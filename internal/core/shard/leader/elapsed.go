@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -29,12 +30,12 @@ func (t *timer) maxAge() time.Duration {
 
 // nextNote is when the timer should be looked at again, if it does not end before.
 func (t *timer) nextNote(now time.Duration) time.Duration {
-	switch {
-	case t.awaitsHeartbeat():
-		return now + leaseCheckEvery
-	case t.isKept() && t.maxAge() == 0:
+	switch isStill := t.isKept() || t.spared != nil && t.leaseEnd() <= now; {
+	case t.standing.Latest == command.SeveralConnections:
+		return now + noteEvery(min(t.lease(), cmp.Or(t.maxAge(), never)))
+	case isStill && t.maxAge() == 0:
 		return never
-	case t.isKept():
+	case isStill:
 		return now + noteEvery(t.maxAge())
 	case t.maxAge() > 0:
 		return now + noteEvery(min(t.lease(), t.maxAge()))

@@ -53,7 +53,7 @@ func (l *leader) serveHold(c *call, report *command.Hold) {
 		if t == nil {
 			continue
 		}
-		hasMovedOn := t.latest != command.FirstConnection
+		hasMovedOn := t.standing.Latest != command.FirstConnection
 		if hasMovedOn {
 			l.noteClosed(t, gateway, &command.Holding{State: command.ConnectionClosed})
 		} else {

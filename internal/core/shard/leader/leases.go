@@ -25,7 +25,7 @@ var expiriesAtOnce = threshold.Of(4096, 2)
 // The budget that starting or looking at a timer uses up, and that which an expiry adds.
 const timerCost, expiryCost = 8, 24
 
-// leaseCommandsAhead is how many Expires and Elapses may be unapplied before the work on timers waits for them.
+// leaseCommandsAhead is how many of the leader's own commands about leases may be unapplied before the work on timers waits for them.
 const leaseCommandsAhead = 8
 
 type leases struct {
@@ -36,7 +36,7 @@ type leases struct {
 	untimed []startedSecrets
 	// inherited is over the claims that the leader found. It is nil once it has ended.
 	inherited *machine.ClaimWalk
-	// unapplied counts Expires and Elapses, and isQueued says that a step will go on with the timers.
+	// unapplied counts the leader's own commands about leases, and isQueued says that a step will go on with the timers.
 	unapplied int
 	isQueued  bool
 	// timers are listed by the secrets of their claims.
@@ -46,6 +46,7 @@ type leases struct {
 	reporters []*reporter
 	// retrying has the time at which a heartbeat last named each client.
 	retrying map[uint64]time.Duration
+	sparing  sparing
 
 	lastCheck, nextCheck time.Duration
 	// Only claims whose time was over at the horizon may end. It is the last check, unless a round of pauses is behind.
@@ -76,11 +77,15 @@ type timer struct {
 	place int
 	// A timer that is not running starts again at the next check.
 	running, orphaned, expiring bool
-	// attachments, latest and supersededAt are explained in connections.go, and worker in holders.go.
-	attachments  []attachment
-	latest       uint64
-	supersededAt time.Duration
-	worker       whereabouts
+	// attachments and standing are explained in connections.go, and worker in holders.go.
+	attachments []attachment
+	standing    command.Standing
+	worker      whereabouts
+	// followedAt is when the worker was last known to have left its earlier connections. Up to unheardUntil,
+	// it may have one that has not been reported to this leader.
+	followedAt, unheardUntil time.Duration
+	// spared is nil unless the claim has outlasted its lease; see sparing.go.
+	spared *spared
 	// noted is the latest usage that was proposed, and everNoted is set once any had a LeaseLeft.
 	// The deadline is inherited while it is the one that an earlier leader left.
 	noted                command.Usage
@@ -174,7 +179,8 @@ func (s *leases) dropTimer(secret uint64) {
 func (s *leases) isOfDroppedSpace(t *timer) bool { return s.machine.Dropped(t.claim.Bag().Space()) }
 
 func (s *leases) removeTimer(t *timer) {
-	t.detachEnded()
+	t.detachAll()
+	s.sparing.remove(t)
 	delete(s.timers, t.claim.Secret())
 	if !t.expiring {
 		heap.Remove(&s.queue, t.place)
@@ -190,12 +196,18 @@ func (l *leader) timerOf(secret uint64) *timer {
 	if claim == nil {
 		return nil
 	}
-	t := &timer{claim: claim, due: l.leases.nextCheck, latest: claim.Connection(), orphaned: claim.Connection() == command.NoConnection}
+	t := &timer{claim: claim, due: l.leases.nextCheck, standing: claim.Standing(), orphaned: claim.Standing().Latest.HasEnded()}
 	l.leases.timers[secret] = t
 	claim.MarkTimed()
 	heap.Push(&l.leases.queue, t)
 	if usage := claim.Usage(); usage != (command.Usage{}) {
 		l.resumeTimer(t, usage)
+	}
+	if t.standing.Latest == command.SeveralConnections {
+		if !t.running {
+			l.restartTimer(t, l.now())
+		}
+		t.unheardUntil = t.deadline
 	}
 	return t
 }
@@ -213,10 +225,14 @@ func (t *timer) tooOldAt() (at time.Duration, ok bool) {
 }
 
 func (t *timer) end() time.Duration {
-	if at, ok := t.tooOldAt(); ok {
-		return max(min(at, t.leaseEnd()), t.graceUntil)
+	end := t.leaseEnd()
+	if t.spared != nil {
+		end = max(end, t.spared.until)
 	}
-	return max(t.leaseEnd(), t.graceUntil)
+	if at, ok := t.tooOldAt(); ok {
+		end = min(end, at)
+	}
+	return max(end, t.graceUntil)
 }
 
 // restartTimer gives a claim its whole time from a moment on. A connected worker's gateway
@@ -299,19 +315,20 @@ func (l *leader) checkLeases() {
 	s.advanceHorizon()
 	l.expireClaims(&budget)
 	l.pauseLeasesOfFinishes(&budget)
+	s.sparing.beginSweep()
 	l.queueLeaseWork()
 }
 
 // queueLeaseWork has what the last check left over done in steps.
 func (l *leader) queueLeaseWork() {
 	s := &l.leases
-	if s.isQueued || s.inherited == nil && len(s.untimed) == 0 && !s.round.isUnderWay() && !s.mayLookAtTimer() && !s.hasUnwoken() {
+	if s.isQueued || s.inherited == nil && len(s.untimed) == 0 && !s.round.isUnderWay() && !s.mayLookAtTimer() && !s.hasUnwoken() && s.sparing.unswept == 0 {
 		return
 	}
 	s.isQueued = true
 	l.queueSearch(func() {
 		// Each kind gets a part, so that no flood of new claims keeps old ones from ending.
-		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.wakeTimers, l.expireClaims, l.continuePauses} {
+		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.wakeTimers, l.sweepSpared, l.expireClaims, l.continuePauses} {
 			budget := stepBudget
 			work(&budget)
 			l.spend(stepBudget - budget)
@@ -358,6 +375,7 @@ func (l *leader) startTimers(budget *int) {
 func (l *leader) expireClaims(budget *int) {
 	var charged, orphans []uint64
 	var used command.Elapse
+	var assign command.Assign
 	queue, now := &l.leases.queue, l.now()
 	for *budget > 0 && l.leases.mayLookAtTimer() {
 		t := (*queue)[0]
@@ -370,7 +388,12 @@ func (l *leader) expireClaims(budget *int) {
 			l.restartTimer(t, now)
 		}
 		l.leases.awaitRetry(t)
-		if t.end() > l.leases.horizon {
+		before := t.standing
+		l.reviewStanding(t)
+		if l.spareIfDue(t); t.end() > l.leases.horizon {
+			if t.standing != before {
+				assign.Add(t.standing, t.claim.Secret())
+			}
 			l.noteUsage(t, &used)
 			t.due = min(t.end(), t.nextNote(now))
 			heap.Fix(queue, t.place)
@@ -378,13 +401,16 @@ func (l *leader) expireClaims(budget *int) {
 		}
 		t.expiring, *budget = true, *budget-expiryCost-len(t.claim.Tuple)/bytesPerCost
 		heap.Remove(queue, t.place)
-		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || l.leases.horizon < at) {
+		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || l.leases.horizon < at || t.spared != nil) {
 			orphans = append(orphans, t.claim.Secret())
 		} else {
 			charged = append(charged, t.claim.Secret())
 		}
 	}
 	l.logUsages(&used)
+	if len(assign.Assignments) > 0 {
+		l.proposeForLeases(&assign)
+	}
 	slices.Sort(charged)
 	slices.Sort(orphans)
 	l.host.Stats.Expired += uint64(len(charged) + len(orphans))

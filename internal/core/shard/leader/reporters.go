@@ -32,7 +32,7 @@ type reporter struct {
 	// timers has one entry for each attachment. The first unwoken have yet to be looked at again.
 	timers  []*timer
 	unwoken int
-	// ended are pairs of a connection and a claim. The gateway has heard of endedBefore earlier ones.
+	// ended are pairs of a connection and a claim that it no longer holds. The gateway has heard of endedBefore earlier ones.
 	ended       []uint64
 	endedBefore uint64
 }
@@ -41,13 +41,13 @@ type reporter struct {
 type attachment struct {
 	reporter   *reporter
 	connection uint64
-	since      time.Duration
+	key        command.ConnectionKey
 	// place is the index in the reporter's timers.
 	place int
 }
 
-func (t *timer) attach(r *reporter, connection uint64, now time.Duration) {
-	t.attachments = append(t.attachments, attachment{r, connection, now, len(r.timers)})
+func (t *timer) attach(r *reporter, connection uint64, key command.ConnectionKey) {
+	t.attachments = append(t.attachments, attachment{r, connection, key, len(r.timers)})
 	r.timers = append(r.timers, t)
 }
 
@@ -60,13 +60,12 @@ func (t *timer) detach(i int) {
 			a.place = place
 		}
 	}
-	r.timers[place], r.timers[last] = moved, nil
-	r.timers, r.unwoken = r.timers[:last], min(r.unwoken, last)
+	r.timers, r.unwoken = swapOut(r.timers, place), min(r.unwoken, last)
 	t.attachments = slices.Delete(t.attachments, i, i+1)
 }
 
-// detachEnded has the gateways told that the claim has ended.
-func (t *timer) detachEnded() {
+// detachAll has the gateways told that their connections no longer hold the claim.
+func (t *timer) detachAll() {
 	for len(t.attachments) > 0 {
 		a := t.attachments[0]
 		a.reporter.ended = append(a.reporter.ended, a.connection, t.claim.Secret())

@@ -52,6 +52,10 @@ type group struct {
 	needProgress        []*call
 	isQueuedForProgress bool
 
+	// wantedUntil is how long it brings spared jobs back, and sweep is the last that has looked at its takers; see sparing.go.
+	wantedUntil time.Duration
+	sweep       uint64
+
 	// users counts the group's waiters and reservations.
 	users                     int
 	isAwake, isIdle, isUnsure bool
@@ -218,6 +222,20 @@ type matchVisitor = func(g *group, match []byte, skipped uint64)
 
 // eachMatch visits, at least once, each group that matches a tuple of a batch.
 func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit matchVisitor) {
+	w.eachClass(bag, func(class *class) {
+		switch {
+		case class.pattern.Ranged != 0:
+			w.eachRanged(class, batch, visit)
+		case !class.pattern.Selective():
+			visit(class.groups[""], batch, 0)
+		default:
+			w.eachSelective(class, batch, visit)
+		}
+	})
+}
+
+// eachClass visits the classes whose patterns may match a bag's tuples.
+func (w *waiters) eachClass(bag store.BagKey, visit func(*class)) {
 	if len(w.families) == 0 {
 		return
 	}
@@ -226,14 +244,8 @@ func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit matchVisitor) 
 	anyFirst := appendFamily(scratch[:0], bag.Space(), bag.Area(), int(signature[0]))
 	for _, family := range [...][]byte{anyFirst, append(anyFirst, signature.First()...)} {
 		for _, class := range w.families[string(family)] {
-			switch {
-			case !class.pattern.AdmitsShape(signature.Shape()) || class.area.Excludes(bag.Priority()):
-			case class.pattern.Ranged != 0:
-				w.eachRanged(class, batch, visit)
-			case !class.pattern.Selective():
-				visit(class.groups[""], batch, 0)
-			default:
-				w.eachSelective(class, batch, visit)
+			if class.pattern.AdmitsShape(signature.Shape()) && !class.area.Excludes(bag.Priority()) {
+				visit(class)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -37,12 +38,12 @@ type batch struct {
 
 // capturedClaim has a copy of what may change in a claim's record.
 type capturedClaim struct {
-	claim      *Claim
-	alone      bool
-	connection uint64
+	claim    *Claim
+	alone    bool
+	standing command.Standing
 }
 
-func (c *Claim) capture() capturedClaim { return capturedClaim{c, c.alone, c.connection} }
+func (c *Claim) capture() capturedClaim { return capturedClaim{c, c.alone, c.standing} }
 
 type numberedMessage struct {
 	postedMessage
@@ -166,7 +167,7 @@ func (c capturedClaim) record() claimRecord {
 	return claimRecord{
 		Secret: claim.Secret(), Space: claim.Bag().Space(), Tuple: claim.Tuple,
 		Lease: claim.run.leaseOf(c.alone), Note: claim.Note(), Comebacks: claim.comebacks, Priority: claim.Bag().Priority(),
-		Connection: c.connection,
+		Latest: uint32(c.standing.Latest), SparedUntil: c.standing.SparedUntil,
 	}
 }
 
@@ -174,5 +175,5 @@ func (c capturedClaim) record() claimRecord {
 func (c capturedClaim) follows(previous capturedClaim) bool {
 	x, y := previous.claim, c.claim
 	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && x.Note() == y.Note() && x.comebacks == y.comebacks &&
-		x.client == y.client && previous.connection == c.connection
+		x.client == y.client && previous.standing == c.standing
 }

@@ -124,7 +124,7 @@ func (r *savingRig) change(random *rand.Rand) {
 	case choice < 40 || claim == nil:
 		r.claim(1+random.Uint64N(40), 1+random.Uint64N(6), random.IntN(20_000)*(random.IntN(10)/9))
 	case choice < 44:
-		r.assign(&command.Assign{Assignments: []command.Assignment{{Connection: random.Uint64N(4), Claims: []uint64{claim.Secret()}}}})
+		r.assign(&command.Assign{Assignments: []command.Assignment{{Standing: command.Standing{Latest: command.ConnectionKey(random.Uint32N(4)), SparedUntil: random.Uint32N(2)}, Claims: []uint64{claim.Secret()}}}})
 	case choice < 50:
 		r.renew(&command.Renew{Request: command.Request{Space: 1}, Claim: claim.Secret(), Alone: true})
 	case choice < 55:

@@ -131,7 +131,7 @@ func (m *Machine) assign(c *command.Assign) {
 	for _, assigned := range c.Assignments {
 		for _, secret := range assigned.Claims {
 			if claim := m.claims.get(secret); claim != nil {
-				claim.connection = assigned.Connection
+				claim.standing = assigned.Standing
 				m.unsave(claim)
 			}
 		}

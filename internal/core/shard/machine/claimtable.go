@@ -18,13 +18,12 @@ import (
 const runBits = 10
 
 // Claim is a tuple that was removed under a lease. Once the command that made it has run, only
-// alone, ended, saved, usage and connection may change, because checkpoints read the rest off the loop.
+// alone, ended, saved, usage and standing may change, because checkpoints read the rest off the loop.
 type Claim struct {
-	Tuple  []byte
-	run    *claimRun
-	client uint64
-	// connection is the latest one of its worker.
-	connection uint64
+	Tuple    []byte
+	run      *claimRun
+	client   uint64
+	standing command.Standing
 	// note is nil for a job that has never failed or been lost.
 	note  *wire.Note
 	index uint16
@@ -61,8 +60,8 @@ func (c *Claim) MarkTimed() { c.run.timed = true }
 // Usage is what the log last said of the claim's time.
 func (c *Claim) Usage() command.Usage { return c.usage }
 
-// Connection is the latest that the log knows of the claim's worker.
-func (c *Claim) Connection() uint64 { return c.connection }
+// Standing is what the log knows of the claim's worker.
+func (c *Claim) Standing() command.Standing { return c.standing }
 
 // Note is what has gone wrong with the job so far.
 func (c *Claim) Note() wire.Note {

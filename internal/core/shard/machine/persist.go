@@ -149,7 +149,7 @@ func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 			m.claims.setNote(claim, record.Note)
 		}
 		claim.comebacks, claim.saved, claim.usage = record.Comebacks, true, unknownUsage
-		claim.connection = record.Connection
+		claim.standing = command.Standing{Latest: command.ConnectionKey(record.Latest), SparedUntil: record.SparedUntil}
 		weight += claim.weight()
 	}
 	return weight

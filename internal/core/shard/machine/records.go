@@ -51,8 +51,9 @@ type claimRecord struct {
 	Note      wire.Note  `msg:"n"`
 	Comebacks uint8      `msg:"b,omitempty"`
 	Priority  uint8      `msg:"p,omitempty"`
-	// Connection is the one of the last Assign.
-	Connection uint64 `msg:"w,omitempty"`
+	// Latest and SparedUntil are from the last Assign.
+	Latest      uint32 `msg:"w,omitempty"`
+	SparedUntil uint32 `msg:"u,omitempty"`
 	// Client and Stamp are a claimOrigin. Only packs have them.
 	Client uint64 `msg:"c,omitempty"`
 	Stamp  uint64 `msg:"z,omitempty"`

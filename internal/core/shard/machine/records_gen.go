@@ -417,8 +417,8 @@ func (z bucketValue) Msgsize() (s int) {
 func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Comebacks == 0 {
 		zb0001Len--
@@ -428,21 +428,25 @@ func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Connection == 0 {
+	if z.Latest == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Client == 0 {
+	if z.SparedUntil == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Stamp == 0 {
+	if z.Client == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.More == 0 {
+	if z.Stamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.More == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -485,19 +489,24 @@ func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
-			o = msgp.AppendUint64(o, z.Connection)
+			o = msgp.AppendUint32(o, z.Latest)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendUint32(o, z.SparedUntil)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendUint64(o, z.Client)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "z"
 			o = append(o, 0xa1, 0x7a)
 			o = msgp.AppendUint64(o, z.Stamp)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendInt(o, z.More)
@@ -567,9 +576,15 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "w":
-			z.Connection, bts, err = msgp.ReadUint64Bytes(bts)
+			z.Latest, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Connection")
+				err = msgp.WrapError(err, "Latest")
+				return
+			}
+		case "u":
+			z.SparedUntil, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SparedUntil")
 				return
 			}
 		case "c":
@@ -604,7 +619,7 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *claimRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size + 2 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.IntSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size + 2 + msgp.Uint8Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.IntSize
 	return
 }
 

@@ -37,7 +37,7 @@ var leaderBugs = []Bug{
 	},
 	{
 		Name:   "renewal-ignored",
-		edits:  []edit{{"internal/core/shard/leader/leases.go", "\tl.restartTimer(t, l.now())\n", ""}},
+		edits:  []edit{{"internal/core/shard/leader/leases.go", "\tl.restartTimer(t, l.now())\n\tt.noted", "\tt.noted"}},
 		faults: "", breaks: []verdict.Promise{verdict.FullLease, verdict.Linearizable},
 	},
 	{

@@ -36,7 +36,7 @@ var shortcutBugs = []Bug{
 	},
 	{
 		Name:  "any-connections-end-counts",
-		edits: []edit{{"internal/core/shard/leader/connections.go", "isLatest := t.latest == h.Connection ||", "isLatest := true ||"}},
+		edits: []edit{{"internal/core/shard/leader/connections.go", "if latest.Follows(key) {", "if latest = key; false {"}},
 		test:  goTest{"./internal/core/shard/leader", "TestOnlyTheEndOfTheLatestConnectionMeansThatTheWorkerIsGone", "the claim ended early"},
 	},
 	{

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import itertools
 import os
 import socket
 import time
@@ -28,6 +29,8 @@ _REDIRECT_TRIES = 4
 _LEAST_WAIT = 0.5
 _MOST_WAIT = 16.0
 _TRIAL_WAIT = 5.0
+# The kernel repeats a try to connect ever more seldom, and would be late to see a cut link return.
+_CONNECT_WAIT = 2.5
 # A node gets at least this long for its welcome, once its TLS handshake has shown that it is alive.
 _WELCOME_WAIT = 2.0
 # Moves that are closer together than this are one search for a node that can serve.
@@ -140,6 +143,8 @@ class Dialer:
         # Any node resumes another's handshake.
         self._tls_session: ssl.SSLSession | None = None
         self._wait = _LEAST_WAIT
+        # A trial's greeting has no number, since the client may stay where it is.
+        self._numbers, self.is_trial = itertools.count(1), False
         # How long the last connection took to open.
         self.greeting_seconds = 0.0
 
@@ -186,7 +191,7 @@ class Dialer:
     def for_trial(self) -> Dialer:
         """Return a dialer that another thread may use to try a node of the same cluster."""
         trial = copy.copy(self)
-        trial.socket, trial._wait = None, _TRIAL_WAIT
+        trial.socket, trial._wait, trial.is_trial = None, _TRIAL_WAIT, True
         return trial
 
     def first_to_answer(self, addresses: Sequence[str], hello: wire.Message) -> str:
@@ -224,6 +229,8 @@ class Dialer:
     def _greet(self, address: str, hello: wire.Message) -> tuple[socket.socket, wire.Message]:
         if self._target.token and self._tls is not None:  # no node takes one in the clear
             hello = {**hello, "token": self._target.token}
+        if not self.is_trial:
+            hello = {**hello, "number": next(self._numbers)}
         sock = self._connect(address)
         try:
             if self._checks_owner:
@@ -260,8 +267,9 @@ class Dialer:
         for family, kind, _, _, where in found:
             sock = self.socket = socket.socket(family, kind)
             try:
-                sock.settimeout(self._wait)
+                sock.settimeout(min(self._wait, _CONNECT_WAIT))
                 sock.connect(where)
+                sock.settimeout(self._wait)
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             except OSError as error:
                 sock.close()

@@ -315,7 +315,7 @@ class Link:
             self._start_trial(address, stream)
         else:
             self._disconnect("the node advised another")
-            self._dialer = self._trial_dialer
+            self._dialer, self._trial_dialer.is_trial = self._trial_dialer, False
             self._connected(hello, *opened)
 
     def _head_toward(self, addresses: list[str]) -> None:

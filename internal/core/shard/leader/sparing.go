@@ -1,0 +1,182 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A silent worker may be behind a cut link, and still at work. While other jobs wait, nobody gains if its own come back.
+// So a claim whose default lease has run out is spared, until limits.SpareTime has passed or its job is wanted.
+// That only ever adds to a lease, so none of this can end a claim early.
+//
+// After each check of leases, a sweep looks for takers that wait for a spared job. It costs little for each bag, unless
+// some do. A pool's Reserve waits at every shard that has no match, although others may have plenty. So it only gets a
+// notice, and its gateway answers with Starved if a taker has nowhere else to turn.
+
+const (
+	// wantedFor outlasts a sweep, so that all the matches come back although the first have served the taker.
+	wantedFor = time.Second
+	// No claim is spared while a shard has crowdedClaims, since it would take the room of a live worker's.
+	crowdedClaims = limits.ShardClaims - limits.ShardClaims/16
+)
+
+// sparing is the claims that have outlasted their leases.
+type sparing struct {
+	byBag map[store.BagKey]*sparedBag
+	// The first unswept bags are still to come in the sweep with this number.
+	bags    []*sparedBag
+	unswept int
+	sweep   uint64
+}
+
+type sparedBag struct {
+	key   store.BagKey
+	place int
+	// The first unswept timers are still to come, while the sweep is at this bag.
+	timers  []*timer
+	unswept int
+}
+
+// spared is a timer's part in that.
+type spared struct {
+	until time.Duration
+	bag   *sparedBag
+	place int
+}
+
+func (s *sparing) add(t *timer, until time.Duration) {
+	key := t.claim.Bag()
+	bag := s.byBag[key]
+	if bag == nil {
+		if s.byBag == nil {
+			s.byBag = map[store.BagKey]*sparedBag{}
+		}
+		bag = &sparedBag{key: key, place: len(s.bags)}
+		s.byBag[key], s.bags = bag, append(s.bags, bag)
+	}
+	t.spared, bag.timers = &spared{until, bag, len(bag.timers)}, append(bag.timers, t)
+}
+
+func (s *sparing) remove(t *timer) {
+	if t.spared == nil {
+		return
+	}
+	bag, place := t.spared.bag, t.spared.place
+	bag.timers[len(bag.timers)-1].spared.place = place
+	bag.timers, t.spared = swapOut(bag.timers, place), nil
+	if bag.unswept = min(bag.unswept, len(bag.timers)); len(bag.timers) == 0 {
+		s.bags[len(s.bags)-1].place = bag.place
+		s.bags = swapOut(s.bags, bag.place)
+		s.unswept = min(s.unswept, len(s.bags))
+		delete(s.byBag, bag.key)
+	}
+}
+
+// swapOut puts a list's last item in the place of the i'th.
+func swapOut[T any](list []*T, i int) []*T {
+	last := len(list) - 1
+	list[i], list[last] = list[last], nil
+	return list[:last]
+}
+
+// spareIfDue begins to spare a claim whose lease has run out, or goes on where an earlier leader has begun.
+func (l *leader) spareIfDue(t *timer) {
+	lease, until := t.claim.Lease(), t.standing.SparedUntil
+	// A gateway from before cluster version 4 cannot say how a connection has ended.
+	mayHaveClosed := until == command.NotSpared || t.orphaned && !t.standing.Latest.HasEnded()
+	if t.spared != nil || t.leaseEnd() > l.leases.horizon || lease.Millis != 0 || lease.Detached || t.claim.Bag().Priority() > 0 ||
+		mayHaveClosed || l.logVersion() < wire.Version4 {
+		return
+	}
+	now, left := uint32(l.host.links.Clock.Now()/1000), limits.SpareTime
+	if until == 0 {
+		t.standing.SparedUntil = max(now+uint32(left/time.Second), command.NotSpared+1)
+	} else {
+		left = min(left, time.Duration(int32(until-now))*time.Second)
+	}
+	l.leases.sparing.add(t, l.now()+left)
+}
+
+// stopSparing follows news of the worker, whose next silence then gets the whole time again.
+func (l *leader) stopSparing(t *timer) {
+	t.standing.SparedUntil = 0
+	if t.spared != nil {
+		l.leases.sparing.remove(t)
+		l.lookAgainBy(t, l.leases.nextCheck)
+	}
+}
+
+func (s *sparing) beginSweep() {
+	if s.unswept == 0 {
+		s.unswept, s.sweep = len(s.bags), s.sweep+1
+	}
+}
+
+// sweepSpared makes the claims due whose jobs are wanted.
+func (l *leader) sweepSpared(budget *int) {
+	isCrowded := l.host.memory.claimsFull || l.machine.ClaimCount() >= crowdedClaims
+	for s := &l.leases.sparing; s.unswept > 0 && *budget > 0; {
+		bag := s.bags[s.unswept-1]
+		if *budget -= timerCost; bag.unswept == 0 && (isCrowded || l.mayBeWanted(bag, budget)) {
+			bag.unswept = len(bag.timers)
+		}
+		for ; bag.unswept > 0 && *budget > 0; *budget -= timerCost {
+			bag.unswept--
+			t, isWanted := bag.timers[bag.unswept], isCrowded
+			l.waiters.eachMatch(bag.key, t.claim.Tuple, func(g *group, _ []byte, _ uint64) { isWanted = isWanted || l.wants(g) })
+			if isWanted {
+				t.spared.until = 0
+				l.lookAgainBy(t, l.leases.horizon)
+			}
+		}
+		if bag.unswept == 0 {
+			s.unswept--
+		}
+	}
+}
+
+// mayBeWanted is false if no taker waits for any of a bag's spared jobs, and that is cheaper to see than to match them all.
+func (l *leader) mayBeWanted(bag *sparedBag, budget *int) (may bool) {
+	l.waiters.eachClass(bag.key, func(c *class) {
+		switch {
+		case !c.pattern.Selective():
+			may = may || l.wants(c.groups[""])
+		case len(c.groups) > len(bag.timers):
+			may = true
+		default:
+			*budget -= len(c.groups)
+			for _, g := range c.groups {
+				may = may || g.takers.Len() > 0 || l.now() < g.wantedUntil
+			}
+		}
+	})
+	return may
+}
+
+// wants is for a group that a spared job matches. It also gives the pools that wait there their notices.
+func (l *leader) wants(g *group) bool {
+	if sweep := l.leases.sparing.sweep; g.sweep != sweep && g.free.exhausted() {
+		g.sweep = sweep
+		for place := g.takers.Front(); place != nil && l.now() >= g.wantedUntil; place = place.Next() {
+			switch c := place.Value.(*call); {
+			case !c.blocked:
+			case c.Kind == command.KindReserve && !c.isQueued:
+				c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Spared: true})
+			default:
+				g.wantedUntil = l.now() + wantedFor
+			}
+		}
+	}
+	return l.now() < g.wantedUntil
+}
+
+func (l *leader) serveStarved(c *call) {
+	l.groupOf(c.Space, c.Area, c.Pattern).wantedUntil = l.now() + wantedFor
+	l.leases.sparing.beginSweep()
+	l.queueLeaseWork()
+	c.answer(command.Outcome{Status: command.Done})
+}
