@@ -52,7 +52,7 @@ Let disks A, B and C be cloned while the cluster is stopped. Take two stories.
 2. A rehearsal runs on the three clones. Later the untouched originals A and B start beside the clone of C. They must not catch up with it.
 
 Let both stories have the same requests, addresses and random numbers. Every byte on the three disks that meet, and so every message, is then the same. Which set was the real one is known only to the operator.
-So any program fails in one story, and the promise on old disks decides which.
+So any program fails in one story. The first has two old disks, which no promise covers, so the nodes now [wait in both](open/93-clones.md#disputes). With one old disk, the promise decides.
 
 That proves it only for an original that has committed nothing since the cloning. A tester who wrote none of it checked the argument, and showed that it goes no further: an original that has
 confirmed writes since has entries that no old disk of the clones' history can have. There a node can decide, and [landmarks](open/93-clones.md) now do for most.

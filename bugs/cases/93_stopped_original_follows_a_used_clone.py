@@ -1,7 +1,10 @@
-"""What no node can tell from old disks; see journal/open/93-clones.md. A rehearsal runs on block-level
-clones of a stopped cluster, on its own machines and at its addresses. At the original's first start
-after that, one used clone runs in place of its third disk. Right: the original keeps exactly its own
-tuples (P1, P5, P103). CONTROL=1 starts the third disk."""
+"""What no node can tell from one old disk; see journal/open/93-clones.md. A rehearsal runs on block-level
+clones of two of a stopped cluster's three disks, on its own machines and at its addresses. At the
+original's first start after that, one used clone runs in place of its third disk. Right: the original
+keeps exactly its own tuples (P1, P5, P103). CONTROL=1 starts the third disk.
+
+No disk shows that the first node was left out of a rehearsal. It may as well have been down while
+the others confirmed real writes, after which the second disk alone was put back from a snapshot."""
 
 import os
 import shutil
@@ -11,11 +14,11 @@ from harness.cluster import Cluster, verdict
 from harness.rehearsal import census, rehearse, write
 
 RIGHT = {"job": 100, "rehearsed": 0}
-NODES = range(3)
+NODES, CLONED = range(3), (1, 2)
 
 
-def power_off(c):
-    for i in NODES:
+def power_off(c, nodes):
+    for i in nodes:
         c.kill(i)
         shutil.rmtree(c.dir / f"mem{i}")
 
@@ -35,17 +38,20 @@ def attach_original(c, i):
 
 with Cluster(shards=8) as c:
     write(c.http(), "job", 100)
-    power_off(c)
-    for i in NODES:
+    power_off(c, NODES)
+    for i in CLONED:
         shutil.copytree(c.folder(i), c.dir / f"original{i}")
-    boot(c)
-    rehearse(c.http())
-    power_off(c)
-    for i in NODES if os.environ.get("CONTROL") else (0, 1):
+        c.start(i)
+    time.sleep(2)
+    for i in CLONED:
+        c.cli("node", "vouch", c.addrs[i])
+    rehearse(c.http(1))
+    power_off(c, CLONED)
+    for i in CLONED if os.environ.get("CONTROL") else (1,):
         attach_original(c, i)
     boot(c)
     time.sleep(2)
-    power_off(c)
+    power_off(c, NODES)
     attach_original(c, 2)
     boot(c)
     found = census(c.http(), RIGHT)

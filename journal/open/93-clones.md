@@ -54,16 +54,41 @@ Those two then stop serving until the third has its own disk, since the clone's 
 
 **A wrong guess.** I let the checksum have any length. The simulation fixes the lengths of entries but not all their bytes, so one seed no longer replayed exactly.
 
+## Disputes
+
+The bug's first case was not story 2. Its rehearsal ran on all three clones, so C had heard starts of both A and B that their own disks never had. That is two disks gone back, which no promise covers, and so the nodes may refuse.
+An independent reviewer saw that. `consensus/ancestry.go` has the proof, `consensus/disputes.go` what follows from it, and `models/clones.pml` checks both.
+
+| Way | What closes it | Test in `cluster/disputes_test.go` |
+|---|---|---|
+| The rehearsal ran on most of a group's other nodes too | Nobody is vouched for if one account proves most voters older. | `TestAnIdleOriginalIsNotOverwritten…` |
+| The original's last write was followed by a power cut, so no disk says that it is committed | Most voters hold it in its own term, which commits it. Answers bring the landmarks up to their last entry. | `TestAWriteJustBeforeAPowerCut…` |
+| The clone had run on since the rehearsal, and passed on its catalog | It tells an unwitnessed node nothing while most of one of its groups are unwitnessed or silent. | `TestAnIdleOriginalIsNotOverwritten…` |
+| The rehearsal moved replicas, and the clone told the originals to delete theirs | A disk that is proved older keeps them until the group shows that it runs without them. | `TestAnOriginalKeepsTheReplicas…` |
+
+| Option for the proof | Why not, or why |
+|---|---|
+| Compare each disk's last start that was vouched for, as the reviewer proposed | An original that has booted once has a start of the same count, which is the higher one half the time (`ALWAYS_ANEW`). And a rehearsal in which some shard waits leaves no node wholly vouched for. |
+| Save the index that all voters have | It needs a write whenever a group falls idle, and stops any two disks that lose a write. |
+| Let the clone refuse to answer | The first original has its answer before the second one asks. So the asker must decide, from all the answers. |
+| **Keep each disk's last 16 starts, and of each peer the last start that descended from the one before** | Chosen. |
+
+**What it costs.** Most of a shard's disks, put back to before a reboot, used to catch up, and now wait for `recover`. With no reboot since their snapshots they still catch up, and so does any one disk.
+A node whose old disk has mended in only some of its shards counts as old in all of them if it reboots again. Answers grow by about 1 KB, and a peer's new start costs one more record in the log.
+
+**Wrong guesses.** I expected `TestTwoOldDisksFromBeforeWholeRestartsCatchUp` to need a change, but its restarts keep their starts. Holding the catalog back only from nodes that had asked lost a race with their first pull in 1 of 60 seeds.
+And I read a node's own record as a start that it had witnessed, so after a second reboot the clone held itself for older, and saw no dispute.
+
 ## What stays open
 
-All of these need clones that look like their originals, or a rehearsal that founded no branch because it left a node out. The argument above covers only the first row.
+All of these need clones that look like their originals, or a rehearsal that founded no branch because it left a node out.
 
-| The original is not protected if | Why |
+| The original of a group is not protected if | Why no program can do better |
 |---|---|
-| It has committed nothing since in any group that the clone holds | Proved. That an entry is committed reaches the disk only with the next write or checkpoint, so one write just before a power cut may not show either. |
-| In one of those groups it has committed nothing, and that group's other nodes share no written shard with the clone | They have no proof. They could wait until all the clone's groups have vouched for it, but then one shard that waits would stop others that have their majority. |
-| No shard has a second replica | Nobody has anything to compare. |
-| One history has had over 64 elections more than the other | Their landmarks do not overlap. Any bounded record has such a limit. |
+| It has committed nothing there since, and only a minority of the disks that meet are proved older. So the rehearsal left a node out, or most of those disks are clones, or the clones were of running machines with their memory. | The argument above. The bug's case is now this one. |
+| Only nodes outside the group have a proof | To the group's own nodes that is the first row, with those others cut off. It has its majority, so it must serve. |
+| It has one replica | Nobody has anything to compare. |
+| A rehearsal left a node out, and one history has had over 64 elections more than the other | Their landmarks do not overlap, so the disks that meet are again those of one old disk. Only a record that grows with every election could tell. |
 
 ## Ideas that were not built
 
@@ -71,7 +96,7 @@ All of these need clones that look like their originals, or a rehearsal that fou
 |---|---|
 | A random part in each term | Vouching's fence needs terms to rise by one. And log matching only finds the fork: Raft then overwrites the shorter side. |
 | Found a branch whenever all nodes have rebooted | It would expose most clones of all disks, though not those of the argument. But after each power cut nothing would serve until every node was up, and an older disk could no longer catch up. |
-| Have idle groups commit an entry on a timer | It narrows the first two rows for an original that keeps running, and makes every idle shard write for ever. |
+| Have idle groups commit an entry on a timer | It narrows the first two rows above for an original that keeps running, and makes every idle shard write for ever. |
 | Take back a catalog that came from a shunned node | A space's tuples are deleted as soon as the news comes, which may be before any proof. |
 | Keep aside what a snapshot or an emptied space replaces | A node cannot tell these from the ordinary ones, so it would keep all, and emptying a space would free no disk. |
 
@@ -83,16 +108,7 @@ Found as 442, by the tester of this fix. A node believes the clone's word that i
 ## An independent try at refuting the argument
 
 It stands. Story 1 has one bad disk, so the promises demand that it mends by itself, and nothing on a disk, a machine or a client differs in story 2.
-A machine's ID, a disk's serial number and a second file outside the folder all fail for that reason. Two ideas would narrow the bug, and neither is built.
+A machine's ID, a disk's serial number and a second file outside the folder all fail for that reason. That reviewer proposed the disputes above, and one idea that is not built.
 
-**Refuse when most of a group's disks are proved older.** The bug's case is not quite story 2, since its rehearsal runs on all three clones. So C has seen starts of both A and B that their disks do not descend from.
-That is two disks gone back, which no promise covers, and so the nodes may refuse.
-
-1. An ask to be vouched for names the last start that was vouched for on that disk. Each node also keeps each peer's last start that it has heard as vouched.
-2. If the peer's is later, the disk is proved older. An ordinary reboot never gives that proof.
-3. If that holds for a majority of a group, nobody is vouched for. `status` names both remedies: start the third node on its own disk, or run `recover` to go on from it.
-
-It needs a new record and message, and a model beside `twins.pml`. It also stops two restored disks beside a sound one, which mend by themselves today. A rehearsal that leaves a node out still passes.
-
-**Keep a checkpoint of a disk that is proved older.** The table above says that a node cannot tell these replacements from ordinary ones. With the same proof it can, even in story 2, where B is proved older.
+**Keep a checkpoint of a disk that is proved older.** The table above says that a node cannot tell these replacements from ordinary ones. With the proof it can, even in story 2, where B is proved older.
 B would link its store and copy its log to `other-branch-*` before it is vouched for. The answers would still be wrong, but the original's tuples could be had back. Every restored disk would then hold its old data until someone deleted it.

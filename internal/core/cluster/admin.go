@@ -229,6 +229,8 @@ func (c *Cluster) vouch(body []byte) error {
 		return errcode.New(errcode.Invalid, "%s", c.halted().Message)
 	case c.forked() != "":
 		return errcode.New(errcode.Invalid, "this node and %s have confirmed different writes, so one of them runs on a used clone of its disk; stop that one first", c.forked())
+	case c.dispute() != "":
+		return errcode.New(errcode.Invalid, "%s", c.dispute())
 	case older > 0:
 		return errcode.New(errcode.Invalid, "this node's data folder is known to be damaged or out of date, so %d of its replicas may lack "+
 			"confirmed writes. Start the missing nodes, which have them. If their disks are gone for good, restore a backup, "+

@@ -75,6 +75,10 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		say("%s and %s have confirmed different writes, so they ignore each other. One of them may run on a clone of its disk that was used elsewhere. "+
 			"Stop that one, and start it on its own disk. If that is gone, vouch for the others once the clone has stopped, or run `shardline recover` if they refuse.", members[i].Addr, members[i].Forked)
 	}
+	disputed := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Dispute != "" })
+	if disputed >= 0 {
+		say("%s.", members[disputed].Dispute)
+	}
 	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
 	restart := "Start it again with `shardline serve --data DIR`"
 	if catalog.Base(state.Version) != 0 {
@@ -85,7 +89,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	each(func(m surveyed) bool { return m.condition != nil && lastMajorities[m.Addr] },
 		"Do not reboot %s until the missing nodes are back or rebuilt, since shards would then stop until those return. "+
 			"Restarting `shardline serve` alone stops them only while it is down.")
-	if leaderless > 0 || catalogDown {
+	if (leaderless > 0 || catalogDown) && disputed < 0 {
 		each(func(m surveyed) bool { return m.condition != nil && m.Unvouched > 0 && m.Older == 0 },
 			"Waiting after a reboot to check its disk against the other replicas: %s. Start the missing nodes; "+
 				"if they are gone for good and this disk was not restored from a copy, run `shardline node vouch ADDR` for each node named here.")

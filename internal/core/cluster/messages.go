@@ -160,6 +160,8 @@ type condition struct {
 	Stranger string
 	// Forked is the address of a member that is shunned for its other history.
 	Forked string
+	// Dispute says why nobody is vouched for in one of the node's groups, if that is so.
+	Dispute string
 	// Unsettled says why a node that may be a copy is waiting, if it is.
 	Unsettled string
 	// Sickness is why the node is slow, if it is.

@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
+	// map header, size 19
 	// string "ID"
-	o = append(o, 0xde, 0x0, 0x12, 0xa2, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x13, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -260,6 +260,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Forked"
 	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
 	o = msgp.AppendString(o, z.Forked)
+	// string "Dispute"
+	o = append(o, 0xa7, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65)
+	o = msgp.AppendString(o, z.Dispute)
 	// string "Unsettled"
 	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
 	o = msgp.AppendString(o, z.Unsettled)
@@ -381,6 +384,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Forked")
 				return
 			}
+		case "Dispute":
+			z.Dispute, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dispute")
+				return
+			}
 		case "Unsettled":
 			z.Unsettled, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -441,7 +450,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
+	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 8 + msgp.StringPrefixSize + len(z.Dispute) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
 	return
 }
 

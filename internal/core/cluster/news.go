@@ -133,8 +133,9 @@ func (c *Cluster) mayPassOn() bool {
 	return c.copy.accepted
 }
 
+// offerNews holds back in a dispute too, since this node may be a clone that has run on since its rehearsal.
 func (c *Cluster) offerNews(to NodeID, version uint64) {
-	if version < c.state.Version && c.mayPassOn() {
+	if version < c.state.Version && c.mayPassOn() && !c.host.MayDispute(to) {
 		c.post(to, envelope.News, c.newsSince(version))
 	}
 }

@@ -69,7 +69,7 @@ func (r *recoverer) report(reply func(any, error)) {
 	c := r.c
 	report := &recovery.Report{
 		Member: c.me.Member(), Boot: c.boot, Branch: *c.me.OwnBranch(), Pause: c.me.Pause, Catalog: c.encodedState(),
-		Holdings: c.host.Holdings(), Leads: slices.Concat(c.me.Join, c.gate.Leads(), []string{r.unlisted}), Forked: c.forked(),
+		Holdings: c.host.Holdings(), Leads: slices.Concat(c.me.Join, c.gate.Leads(), []string{r.unlisted}), Forked: c.forked(), Dispute: c.dispute(),
 		Removed: c.host.RemovedReplicas(), LeaderTerms: map[uint32]uint64{},
 	}
 	for group, guess := range c.leaders.groups {

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
@@ -100,7 +102,7 @@ func (c *Cluster) condition(id uint64) *condition {
 		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.peers.Sickness(), Boot: c.boot,
 	}
 	m.Unsettled, m.Stranger = c.gate.Obstacle(), c.gate.Stranger()
-	m.Forked, m.HeldBack = c.forked(), c.describeHoldup()
+	m.Forked, m.Dispute, m.HeldBack = c.forked(), c.dispute(), c.describeHoldup()
 	return m
 }
 
@@ -110,6 +112,22 @@ func (c *Cluster) forked() string {
 		return c.state.Members[i].Addr
 	}
 	return ""
+}
+
+// dispute explains why nobody is vouched for in one of the node's groups, if that is so.
+func (c *Cluster) dispute() string {
+	d := c.host.Dispute()
+	if d == nil {
+		return ""
+	}
+	var behind []string
+	for _, id := range d.Behind {
+		behind = append(behind, c.addrOf(id))
+	}
+	slices.SortFunc(behind, compareAddrs)
+	return fmt.Sprintf("%s has a later history than the disks of %s, which are most of a shard, so that shard waits. "+
+		"If %[1]s runs on a clone of its disk that was used elsewhere, start it on its own disk. "+
+		"If the others were put back from snapshots, stop them, and run `shardline recover` on %[1]s", c.addrOf(d.Ahead), strings.Join(behind, " and "))
 }
 
 func (c *Cluster) onCondition(from NodeID, m *condition) {

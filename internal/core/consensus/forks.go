@@ -51,33 +51,51 @@ func (r *replica) landmarks(upTo uint64) []landmark {
 	return marks[max(len(marks)-mostLandmarks, 0):]
 }
 
-// lineage is the body of a msgAsk: the sender's term, its commit index and its landmarks.
-func (r *replica) lineage() []byte {
-	b := binary.AppendUvarint(binary.AppendUvarint(nil, r.state.Term), r.state.Commit)
-	for _, m := range r.landmarks(r.state.Commit) {
+// lineage is the body of a msgAsk. Only the marks up to commit are known to be committed.
+type lineage struct {
+	term, commit uint64
+	marks        []landmark
+}
+
+func (r *replica) lineage(upTo uint64) lineage {
+	return lineage{r.state.Term, r.state.Commit, r.landmarks(upTo)}
+}
+
+func (r *replica) committedLineage() lineage { return r.lineage(r.state.Commit) }
+
+func (l lineage) encode() []byte {
+	b := binary.AppendUvarint(binary.AppendUvarint(nil, l.term), l.commit)
+	for _, m := range l.marks {
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, m.Term), m.Index), uint64(m.Sum))
 	}
 	return b
 }
 
-// forksFrom reports whether a peer with this lineage and this replica have committed different entries at one index.
-func (r *replica) forksFrom(lineage []byte) bool {
-	d := decoder{rest: lineage}
-	term, commit := d.number(), d.number()
-	var theirs []landmark
+func decodeLineage(b []byte) lineage {
+	d := decoder{rest: b}
+	l := lineage{term: d.number(), commit: d.number()}
 	for len(d.rest) > 0 {
-		theirs = append(theirs, landmark{d.number(), d.number(), uint32(d.number())})
+		l.marks = append(l.marks, landmark{d.number(), d.number(), uint32(d.number())})
 	}
-	ours := r.landmarks(r.state.Commit)
-	if d.bad || len(ours) == 0 || len(theirs) == 0 {
+	if d.bad {
+		return lineage{}
+	}
+	return l
+}
+
+// contradicts reports whether two replicas have committed different entries at one index.
+func (l lineage) contradicts(other lineage) bool {
+	if len(l.marks) == 0 || len(other.marks) == 0 {
 		return false
 	}
-	if skipped := max(term, r.state.Term)-min(ours[0].Term, theirs[0].Term) >= mostLostTerms; skipped {
+	if skipped := max(l.term, other.term)-min(l.marks[0].Term, other.marks[0].Term) >= mostLostTerms; skipped {
 		return false
 	}
-	from, to := max(ours[0].Index, theirs[0].Index), min(commit, r.state.Commit)
-	outside := func(m landmark) bool { return m.Index < from || m.Index > to }
-	return !slices.Equal(slices.DeleteFunc(ours, outside), slices.DeleteFunc(theirs, outside))
+	from, to := max(l.marks[0].Index, other.marks[0].Index), min(l.commit, other.commit)
+	shared := func(marks []landmark) []landmark {
+		return slices.DeleteFunc(slices.Clone(marks), func(m landmark) bool { return m.Index < from || m.Index > to })
+	}
+	return !slices.Equal(shared(l.marks), shared(other.marks))
 }
 
 // shunning is of one start, so that the node is heard at once when it is back on its own disk.
@@ -88,7 +106,7 @@ type shunning struct {
 
 // checkLineage shuns the sender of an ask that proves a fork.
 func (h *Host) checkLineage(from NodeID, ask *message) {
-	if r := h.replicas[ask.group]; r == nil || !r.forksFrom(ask.body) {
+	if r := h.replicas[ask.group]; r == nil || !r.committedLineage().contradicts(decodeLineage(ask.body)) {
 		return
 	}
 	if !h.Shuns(from) {

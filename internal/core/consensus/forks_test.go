@@ -95,24 +95,24 @@ func TestAnOriginalThatHasWrittenSinceDoesNotFollowAUsedClone(t *testing.T) {
 func TestAnAcceptedLossIsNoFork(t *testing.T) {
 	w, original, clones := rehearse(t, false, 5)
 	w.boot(clones)
-	lost := w.nodes[2].host.replicas[0].lineage()
+	lost := w.nodes[2].host.replicas[0].committedLineage()
 	w.boot(original)
 	h := w.nodes[0].host
-	require.True(t, h.replicas[0].forksFrom(lost))
+	require.True(t, h.replicas[0].committedLineage().contradicts(lost))
 	w.nodes[0].skipLostTerms()
-	require.False(t, h.replicas[0].forksFrom(lost))
+	require.False(t, h.replicas[0].committedLineage().contradicts(lost))
 }
 
 func TestOldDisksOfOneHistoryAreNoFork(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 1)
-	var lineages [][]byte
+	var lineages []lineage
 	for round := range mostLandmarks {
 		w.write(0, round%3, 10_000)
 		w.until("a leader", 5*time.Second, w.settled)
 		for _, n := range w.nodes {
 			r := n.host.replicas[0]
-			require.False(t, slices.ContainsFunc(lineages, r.forksFrom), "round %d", round)
-			lineages = append(lineages, r.lineage())
+			require.False(t, slices.ContainsFunc(lineages, r.committedLineage().contradicts), "round %d", round)
+			lineages = append(lineages, r.committedLineage())
 		}
 		leader := w.leader(0)
 		leader.cutPower()

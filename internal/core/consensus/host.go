@@ -138,6 +138,9 @@ func (h *Host) settleDirty() {
 		r.isDirty = false
 		r.settle()
 	}
+	if h.unvouched == 0 {
+		h.setMending(false)
+	}
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]
 }

@@ -49,6 +49,8 @@ const (
 	msgGoal
 	// msgLostAnswer follows a lost replica's empty msgAnswer, with its last entry; see lost_voter.go.
 	msgLostAnswer
+	// msgPast belongs to no group, and goes just before an ask or an answer; see disputes.go.
+	msgPast
 )
 
 // The tokens of a heartbeat's response; see message.
@@ -79,8 +81,8 @@ type message struct {
 	body                         []byte
 	// entries follow index.
 	entries []*pb.Entry
-	// starts is the body of a msgStarts that must be in the same packet.
-	starts []byte
+	// starts and past are the bodies of a msgStarts and a msgPast that must be in the same packet.
+	starts, past []byte
 }
 
 func fromRaft(group uint32, m *pb.Message) message {
@@ -105,8 +107,8 @@ func (m *message) reply(kind pb.MessageType) message {
 
 func (m *message) maxSize() int {
 	size := messageOverhead + len(m.body)
-	if len(m.starts) > 0 {
-		size += messageOverhead + len(m.starts)
+	if extra := len(m.starts) + len(m.past); extra > 0 {
+		size += 2*messageOverhead + extra
 	}
 	for _, e := range m.entries {
 		size += entryOverhead + len(e.Data)
@@ -117,6 +119,9 @@ func (m *message) maxSize() int {
 func (m *message) append(b []byte) []byte {
 	if len(m.starts) > 0 {
 		b = (&message{kind: msgStarts, body: m.starts}).append(b)
+	}
+	if len(m.past) > 0 {
+		b = (&message{kind: msgPast, body: m.past}).append(b)
 	}
 	var flag uint64
 	if m.flag {
@@ -198,6 +203,17 @@ func (d *decoder) bytes() []byte {
 
 // next returns nil at the end of the packet, or if it is bad.
 func (d *decoder) next() *message {
+	m := d.one()
+	if m != nil && m.kind == msgPast {
+		past := m.body
+		if m = d.one(); m != nil {
+			m.past = past
+		}
+	}
+	return m
+}
+
+func (d *decoder) one() *message {
 	if len(d.rest) == 0 {
 		return nil
 	}

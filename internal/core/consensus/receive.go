@@ -28,6 +28,9 @@ func (h *Host) receive(from NodeID, m *message) {
 	if h.Shuns(from) {
 		return
 	}
+	if m.kind == msgAsk || m.kind == msgAnswer {
+		h.witnessIfDescended(from, decodePast(m.past).ancestry)
+	}
 	switch m.kind {
 	case msgPing:
 		h.send(from, m.reply(msgPong))
@@ -49,6 +52,11 @@ func (h *Host) receive(from NodeID, m *message) {
 	}
 	r := h.awake(m.group)
 	switch {
+	case r != nil && r.id < m.to && r.vouching != nil && !m.isFromLeader():
+		// The sender may be a used clone, so the replica stays until the group shows a leader.
+		if m.kind == msgAsk {
+			h.answerEmpty(from, m)
+		}
 	case r != nil && r.id < m.to:
 		// The group has given this node a newer replica, so it has removed this one.
 		if !r.suspectsLostTime(m) {
@@ -63,7 +71,7 @@ func (h *Host) receive(from NodeID, m *message) {
 		h.receiveOffer(from, m)
 	case h.storeBusy[m.group]:
 	case m.kind == msgAsk && r == nil && !h.wasRemoved(m.group, m.to):
-		h.send(from, m.reply(msgAnswer))
+		h.answerEmpty(from, m)
 		h.answerIfLost(from, m)
 	case m.kind == pb.MsgHeartbeat || m.kind == pb.MsgApp || m.kind == msgHello,
 		h.lost[m.group] && (m.kind == pb.MsgPreVote || m.kind == pb.MsgVote):
@@ -86,7 +94,9 @@ func (r *replica) receive(from NodeID, m *message) {
 	if _, ok := r.members.byID(m.from); !ok {
 		if m.from <= r.applied.index && !LossBetween(r.applied.term, m.term) {
 			// The entry that added it has been applied here, and so has its removal.
-			r.tellRemoved(from, m.from)
+			if r.mayTellRemoved(from) {
+				r.tellRemoved(from, m.from)
+			}
 			return
 		}
 		r.meet(Member{ID: m.from, Node: from}, m)

@@ -42,7 +42,7 @@ const (
 	// firstStartRecord is the first of the group numbers under which the log keeps starts, one
 	// for each node. Such a State has the node in Replica and its start in Term. It is marked
 	// Removed, so that it is never taken for a replica. Doubt says that this node was superseded.
-	// Commit is the Config.StartsSince under which it was written.
+	// Commit is the Config.StartsSince under which it was written. A peer's has the witnessed start in Vote.
 	firstStartRecord = 1 << 31
 	// contestTicks is the least that a process waits before it stops, if it is superseded
 	// just as its predecessor was. Meanwhile its rival can be vouched for.
@@ -68,11 +68,14 @@ type starts struct {
 	contested bool
 	// stopAt is the tick at which a superseded process stops, or zero.
 	stopAt int
+	// ancestry is this disk's. mending is set from a proof that it is older until no replica is in doubt.
+	ancestry ancestry
+	mending  bool
 }
 
 type startRecord struct {
-	number uint32
-	start  Start
+	number           uint32
+	start, witnessed Start
 }
 
 // openStarts reads the starts from the log, and chooses this process's.
@@ -80,22 +83,27 @@ func (h *Host) openStarts() {
 	s := &h.starts
 	s.latest, s.nextNumber = map[NodeID]startRecord{}, firstStartRecord
 	s.doubt = uint8(h.log.Trust())
+	var own wal.State
 	for _, number := range h.log.Groups() {
 		if number < firstStartRecord {
 			continue
 		}
 		state, _ := h.log.State(number)
-		if NodeID(state.Replica) != h.config.Self && state.Commit != h.config.StartsSince {
-			state.Term = 0
+		if NodeID(state.Replica) == h.config.Self {
+			own, state.Vote = state, 0
+		} else if state.Commit != h.config.StartsSince {
+			state.Term, state.Vote = 0, 0
 		}
-		s.latest[NodeID(state.Replica)], s.nextNumber = startRecord{number, Start(state.Term)}, number+1
+		s.latest[NodeID(state.Replica)], s.nextNumber = startRecord{number: number, start: Start(state.Term), witnessed: Start(state.Vote)}, number+1
 		if state.Doubt != trusted {
 			s.doubt, s.contested = state.Doubt, true
 		}
 	}
 	s.own = h.StartOf(h.config.Self)
+	s.ancestry, s.mending = h.readAncestry(own)
 	if lacksLog := h.log.Sequence() == 0; !h.newborn && (s.doubt != trusted || lacksLog) {
 		s.own = (s.own>>startChanceBits+1)<<startChanceBits | Start(h.env.Random()>>(64-startChanceBits))
+		s.ancestry = s.ancestry.with(s.own)
 		h.recordStart(h.config.Self, s.own, trusted)
 	}
 }
@@ -107,8 +115,13 @@ func (h *Host) recordStart(node NodeID, start Start, doubt uint8) {
 		record.number = s.nextNumber
 		s.nextNumber++
 	}
-	s.latest[node] = startRecord{record.number, start}
-	h.log.SetState(record.number, wal.State{Replica: uint64(node), Term: uint64(start), Commit: h.config.StartsSince, Doubt: doubt, Removed: true})
+	record.start = start
+	s.latest[node] = record
+	vote := uint64(record.witnessed)
+	if node == h.config.Self {
+		vote = h.saveAncestry()
+	}
+	h.log.SetState(record.number, wal.State{Replica: uint64(node), Term: uint64(start), Vote: vote, Commit: h.config.StartsSince, Doubt: doubt, Removed: true})
 	s.written = h.log.Sequence()
 }
 
@@ -196,15 +209,23 @@ func (h *Host) attachStarts(m *message) {
 	if r == nil {
 		return
 	}
-	var nodes []NodeID
+	for _, node := range r.otherNodes() {
+		if start := h.StartOf(node); start != 0 {
+			m.starts = binary.AppendUvarint(binary.AppendUvarint(m.starts, uint64(node)), uint64(start))
+		}
+	}
+}
+
+// otherNodes returns the other nodes of every membership that the replica knows.
+func (r *replica) otherNodes() (nodes []NodeID) {
 	for _, membership := range append(r.knownMemberships(), r.members) {
 		for _, member := range membership.Members {
-			if start := h.StartOf(member.Node); start != 0 && member.Node != h.config.Self && !slices.Contains(nodes, member.Node) {
+			if member.Node != r.host.config.Self && !slices.Contains(nodes, member.Node) {
 				nodes = append(nodes, member.Node)
-				m.starts = binary.AppendUvarint(binary.AppendUvarint(m.starts, uint64(member.Node)), uint64(start))
 			}
 		}
 	}
+	return nodes
 }
 
 func (h *Host) receiveStarts(m *message) {

@@ -37,6 +37,8 @@ import (
 // committed, and for any later one in somebody's log. Whoever tells of a membership
 // also raises the floor to it, which stands for all that earlier voters committed.
 //
+// Answers that show more old disks than the group can spare vouch for nobody (disputes.go).
+//
 // A node that has never had its replica, or has forgotten it, gives an empty answer, which
 // counts as one in doubt. A sole voter has nobody to ask. It trusts its disk unless the
 // mirror says it is older, or it has been superseded (starts.go), or a recovery has founded its group (refound.go).
@@ -67,6 +69,8 @@ type vouching struct {
 	// memberships are the newest one committed, and then those in some log after it.
 	memberships        []Membership
 	ticks, wait, tries int
+	// disputed is set if the answers were enough, but showed a dispute.
+	disputed bool
 }
 
 type answer struct {
@@ -77,6 +81,7 @@ type answer struct {
 	// last is a voter's last entry, or a learner's last committed one.
 	last        entryID
 	memberships []Membership
+	past
 }
 
 // Unvouched counts the replicas that hold back because the disk may be older. It
@@ -177,7 +182,10 @@ func (v *vouching) ask() {
 		committed := !m.Learner || m.ID <= v.memberships[0].Index
 		if committed && !slices.Contains(asked, m.ID) {
 			asked = append(asked, m.ID)
-			r.host.send(m.Node, message{kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token, body: r.lineage()})
+			r.host.send(m.Node, message{
+				kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token,
+				body: r.committedLineage().encode(), past: r.host.barePast(),
+			})
 		}
 	}
 }
@@ -216,15 +224,23 @@ func (r *replica) answer(to NodeID, ask *message) {
 		last = entryID{r.log.term(r.state.Commit), r.state.Commit}
 	}
 	reply.logTerm, reply.index = last.term, last.index
+	reply.past = r.past(to).encode()
 	reply.body, _ = json.Marshal(known) // It holds only numbers and booleans.
 	r.host.whenDurable(max(r.written, r.host.starts.written), func() { r.host.send(to, reply) })
+}
+
+// answerEmpty is for an ask of a replica that this node does not have.
+func (h *Host) answerEmpty(to NodeID, ask *message) {
+	reply := ask.reply(msgAnswer)
+	reply.past = h.barePast()
+	h.send(to, reply)
 }
 
 func (v *vouching) receive(from NodeID, m *message) {
 	if m.token != v.token {
 		return
 	}
-	a := answer{node: from, term: m.term, sound: m.flag, last: entryID{m.logTerm, m.index}}
+	a := answer{node: from, term: m.term, sound: m.flag, last: entryID{m.logTerm, m.index}, past: decodePast(m.past)}
 	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
 		return
 	}
@@ -232,14 +248,13 @@ func (v *vouching) receive(from NodeID, m *message) {
 		a.memberships = nil // They are older than this replica's, or of the lost time.
 	}
 	v.answers[m.from] = a
+	if h := v.r.host; h.starts.ancestry.lacks(a.witnessed[h.config.Self]) {
+		h.setMending(true)
+	}
 	before := v.memberships[0].Index
 	v.gatherMemberships()
 	if v.memberships[0].Index > before {
 		v.wait = 0
-	}
-	if v.r.removedIn(v.memberships[0]) {
-		v.r.remove()
-		return
 	}
 	v.decide()
 }
@@ -247,7 +262,7 @@ func (v *vouching) receive(from NodeID, m *message) {
 // accounts returns this replica's account of itself, and then the answers.
 func (v *vouching) accounts() []answer {
 	r := v.r
-	accounts := []answer{{term: r.state.Term, last: r.log.last(), memberships: r.knownMemberships()}}
+	accounts := []answer{{node: r.host.config.Self, term: r.state.Term, last: r.log.last(), memberships: r.knownMemberships(), past: r.past(r.host.config.Self)}}
 	for _, id := range slices.Sorted(maps.Keys(v.answers)) {
 		accounts = append(accounts, v.answers[id])
 	}
@@ -310,6 +325,12 @@ func (v *vouching) expectsMore() bool {
 
 func (v *vouching) decide() {
 	r, unfenced := v.r, false
+	if r.removedIn(v.memberships[0]) {
+		if v.believesRemoval() {
+			r.remove()
+		}
+		return
+	}
 	for _, membership := range v.memberships {
 		enough, needsFence := v.weigh(membership)
 		if !enough {
@@ -317,8 +338,12 @@ func (v *vouching) decide() {
 		}
 		unfenced = unfenced || needsFence && v.fence == 0
 	}
+	accounts := v.accounts()
+	if v.disputed = v != r.recheck && v.dispute(accounts) != nil; v.disputed {
+		return
+	}
 	term, floor := v.fence, entryID{}
-	for _, a := range v.accounts() {
+	for _, a := range accounts {
 		term = max(term, a.term)
 		if a.last.compare(floor) > 0 {
 			floor = a.last

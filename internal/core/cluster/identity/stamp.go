@@ -53,6 +53,9 @@ func (g *Gate) admitStart(addr string, e envelope.Header, s envelope.Stamp) bool
 	if e.Kind != envelope.Raft && g.node.Host().Shuns(e.From) {
 		return false
 	}
+	if s.Vouched {
+		g.node.Host().HearVouched(e.From)
+	}
 	p.Addr, p.Start, p.Vouched = addr, s.From, s.Vouched
 	p.Heard, p.Closed = max(g.node.Awake(), 1), false
 	return true

@@ -39,6 +39,8 @@ type Report struct {
 	Hears []string `json:"hears,omitempty"`
 	// Forked is the address of a member that has confirmed other writes than this one.
 	Forked string `json:"forked,omitempty"`
+	// Dispute says why nobody is vouched for in one of the node's groups, if that is so.
+	Dispute string `json:"dispute,omitempty"`
 }
 
 // PauseOrder is the body of admin.PauseNode. The node must be this one, and still in this branch.

@@ -173,6 +173,9 @@ func (s *Survey) refuseUnclearNodes() error {
 		if r.Forked != "" {
 			return fmt.Errorf("%s and %s have confirmed different writes, so one of them runs on a used clone of its disk; stop that one", r.Member.Addr, r.Forked)
 		}
+		if r.Dispute != "" {
+			return errors.New(r.Dispute)
+		}
 	}
 	switch {
 	case s.Catalog.Unreplicated() > 0:
