@@ -16,15 +16,28 @@ var startBugs = []Bug{
 		faults: "moved-folder", breaks: splitBrain,
 	},
 	{
-		Name: "starts-forgotten-at-restart",
-		edits: []edit{{
-			"internal/core/consensus/starts.go", "h.recordStart(node, start, trusted)", "h.starts.latest[node] = startRecord{start: start}",
-		}},
+		Name:   "starts-forgotten-at-restart",
+		edits:  []edit{{"internal/core/consensus/starts.go", "} else if state.Commit != h.config.StartsSince {", "} else {"}},
 		faults: "running-copy", breaks: splitBrain,
 	},
 	{
 		Name:   "copied-mirror-trusted",
 		edits:  []edit{{"internal/core/wal/mirror.go", "copied := n == mirrorBytes &&", "copied := false &&"}},
 		faults: "running-copy", breaks: splitBrain,
+	},
+	{
+		Name:  "older-majority-is-vouched-for",
+		edits: []edit{{"internal/core/consensus/disputes.go", "\t\tcheck(ahead, ahead.provesOlder)\n", ""}},
+		test:  goTest{"./internal/core/cluster", "TestAnIdleOriginalIsNotOverwrittenFromAUsedClone", "have a leader"},
+	},
+	{
+		Name:  "last-write-is-no-fork",
+		edits: []edit{{"internal/core/consensus/disputes.go", "whole.commit = a.last.index; ", ""}},
+		test:  goTest{"./internal/core/cluster", "TestAWriteJustBeforeAPowerCutShowsUpAUsedClone", "has a later history"},
+	},
+	{
+		Name:  "running-clone-passes-on-its-catalog",
+		edits: []edit{{"internal/core/cluster/news.go", " && !c.host.MayDispute(to)", ""}},
+		test:  goTest{"./internal/core/cluster", "TestAnIdleOriginalIsNotOverwrittenFromAUsedClone", "the other side's catalog"},
 	},
 }
