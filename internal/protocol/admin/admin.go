@@ -124,7 +124,7 @@ type ShardStatus struct {
 
 // Bags is what the shard leaders hold, summed. It is not one consistent point.
 type Bags struct {
-	// Bags are the keyed signatures of each shard, and the largest of the others.
+	// Bags are the keyed and wide bags of each shard, and the largest of the others.
 	Bags []Bag `json:"bags"`
 	// Blocked are the patterns with the most waiters.
 	Blocked []Blocked `json:"blocked"`

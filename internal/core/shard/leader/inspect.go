@@ -20,11 +20,11 @@ import (
 const (
 	inspectedBags = 512
 	reportedRows  = 32
-	// A keyed bag has a part on every shard, and its sum is wrong if one of them leaves it out.
-	reportedKeyedRows = 1024
-	reportedBytes     = 512 // longer patterns are left out
-	inspectedQueue    = 4096
-	reportedLoads     = 256
+	// A keyed or wide bag has parts on many shards, and its sum is wrong if one of them leaves it out.
+	reportedSpreadRows = 1024
+	reportedBytes      = 512 // longer patterns are left out
+	inspectedQueue     = 4096
+	reportedLoads      = 256
 	// markerBytes has room for a load's name and the longest path.
 	markerBytes = 8 << 10
 )
@@ -148,7 +148,7 @@ func (l *leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 	}
 	for bag, removed := range l.machine.Removed() {
 		// Every bag that was ever taken from has this count, which alone does not earn a row.
-		if bag.Area() == wire.Parked || rows[bag.Plain()] == nil && !l.isKeyed(bag.Plain()) {
+		if bag.Area() == wire.Parked || rows[bag.Plain()] == nil && !l.isSpread(bag.Plain()) {
 			continue
 		}
 		row(bag).Removed += removed
@@ -169,12 +169,12 @@ func (l *leader) measure(bag store.BagKey, r *admin.Bag) {
 
 // largest returns the bags to report.
 func (l *leader) largest(rows map[store.BagKey]*admin.Bag) []store.BagKey {
-	var plain, keyed []store.BagKey
+	var plain, spread []store.BagKey
 	for _, bag := range slices.Sorted(maps.Keys(rows)) {
 		switch {
 		case len(bag) > reportedBytes:
-		case l.isKeyed(bag):
-			keyed = append(keyed, bag)
+		case l.isSpread(bag):
+			spread = append(spread, bag)
 		default:
 			plain = append(plain, bag)
 		}
@@ -183,7 +183,7 @@ func (l *leader) largest(rows map[store.BagKey]*admin.Bag) []store.BagKey {
 		r := rows[bag]
 		return r.Waiting + r.Claimed + r.Done + r.Parked + r.Written
 	}
-	return slices.Concat(top(plain, reportedRows, size), top(keyed, reportedKeyedRows, size))
+	return slices.Concat(top(plain, reportedRows, size), top(spread, reportedSpreadRows, size))
 }
 
 func (l *leader) report(x *inspection) {
@@ -214,14 +214,15 @@ func (l *leader) report(x *inspection) {
 	}
 }
 
-func (l *leader) isKeyed(bag store.BagKey) bool {
+// isSpread reports whether a bag is keyed or wide.
+func (l *leader) isSpread(bag store.BagKey) bool {
 	view := l.host.links.View()
 	if view == nil {
 		return false
 	}
 	space, _ := view.SpaceByID(bag.Space())
 	placement := tuple.Placement{Keys: space.Keys}
-	return len(space.Keys) > 0 && placement.KeyField(tuple.Fields(bag.Signature().Pattern(), nil)) > 0
+	return view.IsListed(bag.Space(), bag.Signature()) || len(space.Keys) > 0 && placement.KeyField(tuple.Fields(bag.Signature().Pattern(), nil)) > 0
 }
 
 func holdsMergeNotices(bag store.BagKey) bool {
