@@ -133,12 +133,13 @@ func (s *space) briefly() context.Context {
 	return ctx
 }
 
-// routes runs test with a pattern for ("job", int) that is directed, open, and open by its key.
+// routes runs test with a pattern for ("job", int) that is directed, open, open by its key, and that of a wide bag.
 func routes(t *testing.T, test func(t *testing.T, s *space, jobs sl.Pattern)) {
 	t.Parallel()
 	t.Run("directed", func(t *testing.T) { test(t, newSpace(t, nil), sl.Pattern{"job", sl.Int}) })
 	t.Run("open", func(t *testing.T) { test(t, newSpace(t, nil), sl.Pattern{sl.String, sl.Any}) })
 	t.Run("keyed", func(t *testing.T) { test(t, newSpace(t, map[string]int{"job": 1}), sl.Pattern{"job", sl.Int}) })
+	t.Run("wide", func(t *testing.T) { test(t, newSpace(t, nil).widen(), anyJob) })
 }
 
 func job(id int) sl.Tuple { return sl.Tuple{"job", int64(id)} }
