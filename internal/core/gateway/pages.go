@@ -17,13 +17,10 @@ type count struct {
 }
 
 func (o *count) start() {
-	switch isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; {
-	case !isOneBag:
-		o.inTurn(search, o.askShards)
-	case o.knownSpan().Len() > 1:
+	if isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; isOneBag {
 		o.inTurn(tally, o.askShards)
-	default:
-		o.askShards()
+	} else {
+		o.inTurn(search, o.askShards)
 	}
 }
 

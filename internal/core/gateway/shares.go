@@ -18,7 +18,7 @@ const (
 	largePage costlyKind = iota
 	search
 	largeTop
-	// A tally is the count of one bag on many shards, and a listing that of all bags.
+	// A tally is the count of one bag, and a listing that of all bags.
 	tally
 	listing
 	costlyKinds

@@ -34,13 +34,13 @@ type demand struct {
 }
 
 // One unit of cost is about as much work for a leader as each of these.
-const bytesPerCost, claimsPerCost, tuplesPerCost = 1 << 10, 4, 64
+const bytesPerCost, claimsPerCost = 1 << 10, 4
 
 // bulkBytes is the size from which an out counts as a load.
 var bulkBytes = threshold.Of(64<<10, 2<<10)
 
-// demandOf gives no cost to the calls that keep leases, reservations, probes and outboxes going. Their senders bound them.
-// A probe starts again if it is slow, and is shared by clients, so it must not wait for any one turn.
+// demandOf gives no cost to the calls that keep leases, reservations, probes, counts and outboxes going. Their senders bound them.
+// A probe or a count has had its turn at its gateway, and would otherwise wait for another at each of its shards.
 func demandOf(c command.Command, bytes int) demand {
 	cost := 1 + bytes/bytesPerCost
 	switch c := c.(type) {
@@ -63,7 +63,7 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Plain}
 	case *command.Take:
 		return demandOfTake(c)
-	case *command.Update, *command.Renew, *command.Read, *command.Count, *command.Home:
+	case *command.Update, *command.Renew, *command.Read, *command.Home:
 		return demand{cost: cost, class: Plain, mayPark: true}
 	case *command.Scan, *command.Top, *command.Held, *command.Ship, *command.Requeue:
 		return demand{cost: cost, class: Bulk, mayPark: true}
@@ -72,10 +72,12 @@ func demandOf(c command.Command, bytes int) demand {
 	}
 }
 
+// demandOfTake charges nothing for the tuples that a collector asks for. It asks for far more than it usually
+// gets, and the leader paces large takes by what they find.
 func demandOfTake(take *command.Take) demand {
-	d := demand{cost: 1 + int(take.Max)/tuplesPerCost, class: Plain, mayPark: true}
+	d := demand{cost: 1, class: Plain, mayPark: true}
 	if take.Lease != nil {
-		d.cost = 1 + int(take.Max)/claimsPerCost
+		d.cost += int(take.Max) / claimsPerCost
 	}
 	switch isCollector := take.Lease == nil && take.Max > 1; {
 	case take.Token != 0: // Its reservation would run out.
