@@ -42,7 +42,9 @@ func (o *heldList) resumeAt(cursor []byte) bool {
 	return len(cursor) == 0 || wire.Decode(cursor, &o.after) == nil
 }
 
-func (o *heldList) start() {
+func (o *heldList) start() { o.inTurn(largePage, o.findPage) }
+
+func (o *heldList) findPage() {
 	o.endBy = o.gateway.env.Now() + longestPage
 	o.walk.start(errHeldCursor, o.askShard)
 }

@@ -44,7 +44,7 @@ func (r *Request) queryKey() queryKey {
 }
 
 func (r *Request) probeScope() probeScope {
-	return probeScope{key: r.queryKey(), stages: []stage{{r.text, r.knownSpan()}}}
+	return probeScope{key: r.queryKey(), stages: []stage{{r.Area, r.text, r.knownSpan()}}}
 }
 
 // query shares the pattern with the key, since each shard's call keeps it. Nothing may change it.

@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/probe"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Requests with one pattern share a probe that starts after they came. Package probe has the rounds.
@@ -43,14 +44,15 @@ type probeScope struct {
 
 // stage is a pattern and its span. A probe starts from the latest span that the gateway has heard of.
 type stage struct {
+	area    wire.Area
 	pattern string
 	span    span.Span
 }
 
 // include widens the scope to the matches of another pattern.
-func (s *probeScope) include(pattern string, where span.Span) {
+func (s *probeScope) include(area wire.Area, pattern string, where span.Span) {
 	s.key.pattern += pattern // an encoded pattern shows where it ends, so the key stays unique
-	s.stages = append(s.stages, stage{pattern, where})
+	s.stages = append(s.stages, stage{area, pattern, where})
 }
 
 // sharedProbe is one probe and the requests that wait for it.
@@ -201,7 +203,7 @@ func (p *sharedProbe) startRounds() {
 	p.rounds = &probe.Probe{Links: g.links, Shards: shards, UntilMatch: p.follower != nil, Pace: p.pace, Done: p.answered}
 	p.rounds.Watch = func(i int) *command.Watch {
 		key := p.key
-		key.pattern = stages[i].pattern
+		key.area, key.pattern = stages[i].area, stages[i].pattern
 		return &command.Watch{Query: key.query(), InProgress: key.mode == probeWork}
 	}
 	if p.follower == nil {

@@ -22,12 +22,12 @@ const waitPollEvery, waitPollGap = 100 * time.Millisecond, 500 * time.Microsecon
 const firstWaitPause, earlyPollGap = 4 * time.Millisecond, 4 * time.Millisecond
 
 // wait ends when, at one instant, no stage has a match that is waiting or in progress, and no load
-// of a stage's tuples is unfinished just before or just after that. The stages are the request's
+// of a stage's tuples is unfinished. The stages are the request's
 // pattern and those of its After.
 type wait struct {
 	readOnly
-	work, loads probeScope
-	seat        probeSeat
+	scope probeScope
+	seat  probeSeat
 	// pause is the last that it has asked for.
 	pause time.Duration
 }
@@ -36,15 +36,14 @@ func (o *wait) check(p *preparer) error {
 	if len(o.After) > limits.Stages {
 		return errcode.New(errcode.TooLarge, "%d earlier stages are over the limit of %d", len(o.After), limits.Stages)
 	}
-	o.work.key = queryKey{space: o.Space, area: o.Area}
-	o.loads.key = queryKey{space: o.Space, area: wire.Loading}
+	o.scope.key = queryKey{space: o.Space, area: o.Area}
 	o.awaitLoadsOf(admin.AnyName)
 	for _, pattern := range append(slices.Clip(o.After), o.Pattern) {
 		stage, err := p.routeOf(pattern, &o.placement)
 		if err != nil {
 			return err
 		}
-		o.work.include(stage.text, spanIn(o.Area, stage.span))
+		o.scope.include(o.Area, stage.text, spanIn(o.Area, stage.span))
 		if first := &stage.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
 			o.awaitLoadsOf(first.Value())
 		} else {
@@ -58,7 +57,7 @@ func (o *wait) check(p *preparer) error {
 // No load can have a marker if the name is too long to fit in one.
 func (o *wait) awaitLoadsOf(name any) {
 	if marker, err := tuple.Append(nil, "loading", name, tuple.String); err == nil {
-		o.loads.include(string(marker), spanIn(wire.Loading, span.Of(tuple.MustParsePattern(marker), &o.placement)))
+		o.scope.include(wire.Loading, string(marker), spanIn(wire.Loading, span.Of(tuple.MustParsePattern(marker), &o.placement)))
 	}
 }
 
@@ -67,10 +66,15 @@ func (o *wait) leave() { o.seat.leave() }
 func (o *wait) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }
 
 func (o *wait) start() {
-	o.whenNone(o.loads, func() {
-		o.whenNone(o.work, func() {
-			o.whenNone(o.loads, func() { o.reply(&wire.Reply{}) })
-		})
+	o.gateway.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
+		switch outcome.Status {
+		case command.None:
+			o.reply(&wire.Reply{})
+		case command.Done:
+			o.lookAgain()
+		default:
+			o.conclude(0, outcome)
+		}
 	})
 }
 
@@ -84,22 +88,4 @@ func (o *wait) lookAgain() {
 	}
 	g.lastWaitPoll = max(g.lastWaitPoll+waitPollGap, now+waitPollEvery)
 	o.after(g.lastWaitPoll-now, o.start)
-}
-
-// whenNone goes on with next if the scope has no match, and waits anew otherwise.
-func (o *wait) whenNone(scope probeScope, next func()) {
-	if len(scope.stages) == 0 {
-		next()
-		return
-	}
-	o.gateway.probeFor(&o.seat, scope, probeWork, func(outcome *command.Outcome) {
-		switch outcome.Status {
-		case command.None:
-			next()
-		case command.Done:
-			o.lookAgain()
-		default:
-			o.conclude(0, outcome)
-		}
-	})
 }

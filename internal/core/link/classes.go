@@ -14,7 +14,7 @@ const (
 	Ending Class = iota
 	// Plain is new claims, and every other small request.
 	Plain
-	// Bulk is loads, scans and moves.
+	// Bulk is loads and moves.
 	Bulk
 	// Classes is how many there are.
 	Classes
@@ -39,8 +39,8 @@ const bytesPerCost, claimsPerCost = 1 << 10, 4
 // bulkBytes is the size from which an out counts as a load.
 var bulkBytes = threshold.Of(64<<10, 2<<10)
 
-// demandOf gives no cost to the calls that keep leases, reservations, probes, counts and outboxes going. Their senders bound them.
-// A probe or a count has had its turn at its gateway, and would otherwise wait for another at each of its shards.
+// demandOf gives no cost to the calls that keep leases, reservations, probes and outboxes going. Their senders bound them.
+// Nor does it to counts, tops and pages. Those have had a turn at their gateway, and would otherwise wait for another at each shard.
 func demandOf(c command.Command, bytes int) demand {
 	cost := 1 + bytes/bytesPerCost
 	switch c := c.(type) {
@@ -65,7 +65,7 @@ func demandOf(c command.Command, bytes int) demand {
 		return demandOfTake(c)
 	case *command.Update, *command.Renew, *command.Read, *command.Home:
 		return demand{cost: cost, class: Plain, mayPark: true}
-	case *command.Scan, *command.Top, *command.Held, *command.Ship, *command.Requeue:
+	case *command.Ship, *command.Requeue:
 		return demand{cost: cost, class: Bulk, mayPark: true}
 	default:
 		return demand{}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // newFullNetwork returns a network in which reads fill a's window for b.
@@ -126,6 +127,24 @@ func TestTheCallsOfOpenPatternsNeverWait(t *testing.T) {
 	n := newFullNetwork(t)
 	for _, shared := range []command.Command{&command.Watch{}, &command.Recheck{}, &command.Reserve{}} {
 		require.False(t, n.a.send(shared).HeldBack(), "%T", shared)
+	}
+}
+
+func TestReadsThatHadATurnAtTheirGatewayWaitForNoOther(t *testing.T) {
+	n := newFullNetwork(t)
+	for range usualWindow {
+		for _, read := range []command.Command{&command.Count{}, &command.Top{}, &command.Scan{}, &command.Held{}} {
+			require.False(t, n.a.send(read).HeldBack(), "%T", read)
+		}
+	}
+}
+
+func TestACollectorThatAsksForMuchLeavesTheWindowToOthers(t *testing.T) {
+	n := newNetwork(t)
+	n.connect()
+	n.a.send(&command.Take{Max: limits.BatchTuples})
+	for range usualWindow - 1 {
+		require.False(t, n.a.call("plain").HeldBack())
 	}
 }
 
