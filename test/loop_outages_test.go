@@ -90,7 +90,11 @@ func TestALoopRepeatsEveryRequestWhoseErrorWillPass(t *testing.T) {
 
 // The request stands for one that has gone to a shard which is down.
 func TestALoopGoesOnWhileARequestForJobsIsUnanswered(t *testing.T) {
-	for name, withFinishes := range map[string]bool{"alone": false, "with finishes": true} {
+	for name, isChosen := range map[string]func(*wire.Request) bool{
+		"one finish":    func(r *wire.Request) bool { return r.Op == wire.OpFinish },
+		"alone":         func(r *wire.Request) bool { return r.Op == wire.OpSettle && len(r.Groups) == 0 },
+		"with finishes": func(r *wire.Request) bool { return len(r.Groups) > 0 },
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSpace(t, nil)
 			require.NoError(t, s.OutMany(s.ctx, manyJobs(plenty)))
@@ -98,7 +102,7 @@ func TestALoopGoesOnWhileARequestForJobsIsUnanswered(t *testing.T) {
 			var late atomic.Pointer[func()]
 			var isOver atomic.Bool
 			remote := s.screened(func(r *wire.Request, pass func(), _ func(errcode.Code)) {
-				if r.Op == wire.OpSettle && r.Max > 0 && (len(r.Groups) > 0) == withFinishes {
+				if r.Pattern != nil && isChosen(r) {
 					held.CompareAndSwap(nil, r)
 				}
 				if h := held.Load(); h != nil && h.Slot == r.Slot && h.Seq == r.Seq {

@@ -50,9 +50,9 @@ func TestABrokenWorkerLeavesALoneJobToAWorkerThatWaits(t *testing.T) {
 	workers.Go(func() error {
 		return s.Work(ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) { return sl.Effects{}, errPoison }, sl.WithSlots(slots))
 	})
-	s.awaitWaiters(slots)
+	s.awaitWaiters(1)
 	workers.Go(func() error { return s.Work(ctx, intJobs, succeed) })
-	s.awaitWaiters(slots + 1)
+	s.awaitWaiters(2)
 	s.out("job", 0)
 	require.NoError(t, s.Wait(s.ctx, intJobs))
 	stop()

@@ -163,8 +163,12 @@ def test_only_a_loop_that_keeps_going_passes_over_a_claim_that_ran_out(space, ke
     assert space.count("result", int).waiting == 0
 
 
-@pytest.mark.parametrize("finishes", [False, True], ids=["alone", "with finishes"])
-def test_work_goes_on_while_a_request_for_jobs_is_unanswered(space, proxy, behind_proxy, finishes):
+@pytest.mark.parametrize(
+    ("op", "has_groups"),
+    [(wire.FINISH, False), (wire.SETTLE, False), (wire.SETTLE, True)],
+    ids=["one finish", "alone", "with finishes"],
+)
+def test_work_goes_on_while_a_request_for_jobs_is_unanswered(space, proxy, behind_proxy, op, has_groups):
     """The request stands for one that has gone to a shard which is down."""
     jobs, held = 1000, []
     space.out_many(("job", n) for n in range(jobs))
@@ -172,8 +176,8 @@ def test_work_goes_on_while_a_request_for_jobs_is_unanswered(space, proxy, behin
 
     def hold_one(request):
         name = request.get("slot"), request.get("seq")
-        asks = request.get("op") == wire.SETTLE and "pattern" in request
-        if asks and ("groups" in request) == finishes and not held:
+        asks = request.get("op") == op and "pattern" in request
+        if asks and ("groups" in request) == has_groups and not held:
             held.append(name)
             is_holding.set()
         return {} if name in held else None

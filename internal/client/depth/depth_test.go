@@ -27,12 +27,14 @@ func TestTheDepthFollowsTheJobs(t *testing.T) {
 		"a limit":        {trained(1, 3, time.Microsecond, 500), 3},
 		"large results":  {trained(1, Most, time.Microsecond, 1<<20), 7},
 		"short jobs":     {trained(1, Most, 10*time.Millisecond, 500), 3},
-		"several slots":  {trained(8, Most, 10*time.Millisecond, 500), 21},
+		"several slots":  {trained(8, Most, 10*time.Millisecond, 500), 25},
 		"long jobs":      {trained(1, Most, time.Second, 500), 1},
 		"long, in slots": {trained(8, Most, time.Second, 500), 2},
 		"very long jobs": {trained(1, Most, time.Minute, 500), 0},
+		"a machine":      {trained(64, Most, 10*time.Second, 500), 5},
+		"a slow machine": {trained(64, Most, 5*time.Minute, 500), 0},
 	} {
-		require.Equal(t, test.depth, test.gauge.Depth(), name)
+		require.Equal(t, test.depth, test.gauge.Amounts().Depth, name)
 		require.Less(t, test.gauge.Hold(), time.Second, name)
 	}
 }
@@ -53,33 +55,21 @@ func TestOneLongJobDoesNotPutOffTheNextClaim(t *testing.T) {
 func TestQuickRefusalsDoNotDeepenTheLoop(t *testing.T) {
 	g := trained(1, Most, time.Microsecond, 500)
 	for range 100 {
-		g.Grant(g.Depth(), 0, 0)
+		g.Grant(g.Amounts().Depth, 0, 0)
 		g.Reply(time.Millisecond, 0)
 	}
-	require.Equal(t, leastWindow, g.Depth())
-}
-
-func TestALoopThatOutrunsItsClusterEndsAndReplacesItsJobsInOneRequest(t *testing.T) {
-	slow, fast := trained(1, 16, time.Millisecond, 500), trained(1, 16, time.Microsecond, 500)
-	halfway := State{Stock: 8, Gathered: 8, MayAsk: true}
-	require.Equal(t, Step{Send: true, Ask: 8}, slow.Plan(&halfway, 0))
-	require.Zero(t, fast.Plan(&halfway, 0))
-	require.Equal(t, Step{Send: true, Ask: 16}, fast.Plan(&State{Gathered: 16, SlotWaits: true, MayAsk: true}, 0))
-
-	inALongJob := State{Gathered: 15, MayAsk: true}
-	require.Equal(t, linger, fast.Deadline(&inALongJob, 0))
-	require.True(t, fast.Plan(&inALongJob, linger).Send)
+	require.Equal(t, leastWindow, g.Amounts().Depth)
 }
 
 func TestTheDepthDoesNotDrift(t *testing.T) {
 	g, now := trained(1, Most, time.Microsecond, 500), time.Duration(0)
 	load := func(replies int) int {
 		for range replies {
-			latency := 2*time.Millisecond + time.Duration(g.Depth())*100*time.Microsecond // a full cluster queues
+			latency := 2*time.Millisecond + time.Duration(g.Amounts().Depth)*100*time.Microsecond // a full cluster queues
 			now += latency
 			g.Reply(latency, now)
 		}
-		return g.Depth()
+		return g.Amounts().Depth
 	}
 	settled := load(100)
 	require.InDelta(t, 220, settled, 5)
@@ -98,7 +88,7 @@ func TestLoopsThatStartTogetherDoNotDeepenTheirOwnQueue(t *testing.T) {
 		g.Job(time.Microsecond, 500)
 		g.Reply(200*time.Millisecond, i*200*time.Millisecond)
 	}
-	require.Equal(t, leastWindow, g.Depth())
+	require.Equal(t, leastWindow, g.Amounts().Depth)
 }
 
 func TestADistantClusterGetsADeeperWindow(t *testing.T) {
@@ -106,5 +96,5 @@ func TestADistantClusterGetsADeeperWindow(t *testing.T) {
 	for i := range time.Duration(400) {
 		g.Reply(60*time.Millisecond, i*60*time.Millisecond)
 	}
-	require.Equal(t, Most, g.Depth())
+	require.Equal(t, Most, g.Amounts().Depth)
 }

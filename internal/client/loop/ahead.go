@@ -8,23 +8,17 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
-	"github.com/shardline/shardline/internal/client/depth"
+	"github.com/shardline/shardline/internal/client/supply"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A loop that works ahead has a pipeline: a stock of unstarted jobs on the way in, and
-// settlements on the way out. One request carries a settlement and asks for more stock.
-// Every event takes the lock, changes the state and calls advance, which alone sends what
-// package depth plans. The pipeline has no goroutine of its own: the slots, the connection's reader and one timer drive it.
-//
-// Only one request at a time asks for jobs, and none while jobs are on their way back, so
-// that a lone worker still runs its jobs in the order of the bag.
+// settlements on the way out. Every event takes the lock, tells the planner of package supply and calls advance,
+// which alone makes requests. The slots, the connection's reader and one timer drive it. Only a claim that blocks has a goroutine.
 
 const (
 	// oldestStart is how long after its arrival a job may still start while its shard is silent.
 	oldestStart = 1900 * time.Millisecond
-	// haltLength is how long a loop holds one job at a time after something needed its stock back.
-	haltLength = time.Second
 	// backlogBytes bounds the finishes that are not yet stored and reported. Each counts
 	// at least finishBytes, which bounds their number too.
 	backlogBytes, finishBytes = 16 << 20, 4 << 10
@@ -39,49 +33,39 @@ func clock() time.Duration { return time.Since(loopEpoch) }
 type pipeline struct {
 	loop *loop
 
-	mu sync.Mutex
-	// changed wakes the slots that wait, of which there are waiting.
-	changed sync.Cond
-	waiting int
-	gauge   depth.Gauge
+	mu      sync.Mutex
+	planner *supply.Planner[*claimed.Job]
+	// waiting has the slots without a job, in the order of their coming.
+	waiting []*Slot
 
-	// terms and shard say where to claim. terms is nil until working ahead can begin.
-	terms *claimed.Terms
-	shard uint32
-	// stock is the unstarted jobs, oldest first, and asked is how many more may be on their way.
-	stock []*claimed.Job
-	asked int
-	// asking is the request for those. overdue counts the unanswered ones that have been given up, and isAstray is set
-	// from then until the loop has a shard to claim on again. See overdue.go.
-	asking   *settlement
-	overdue  int
-	isAstray bool
+	// terms and shard say where to ask, once a claim has brought a job. priority is that of the last jobs to come.
+	terms    *claimed.Terms
+	shard    uint32
+	priority int
+	// asking is the request whose jobs the planner expects.
+	asking *settlement
 	// queued counts the unstarted jobs that have left the stock for a slot's queue.
 	queued atomic.Int64
-	// probing is set while the shard of a stale job is asked whether it answers.
-	probing bool
 
-	// unsettled is the settlements whose effects may not be stored yet. It includes open, which is not sent yet.
-	unsettled []*settlement
-	open      *settlement
-	backlog   int
+	// unsettled is the settlements whose effects may not be stored yet. It includes open, which are not sent yet.
+	unsettled, open []*settlement
+	// Of those, returning hand jobs back, and refused are being repeated.
+	returning, refused int
+	backlog            int
 	// unflushed is set while the connection has requests that it has not been told to send.
 	unflushed bool
 
 	// hasRoom is set while the pipeline takes room in the crew, so that a suspect waits for it to empty.
 	hasRoom bool
-	// failing is set from a failure to the next finish.
-	failing                bool
-	lastStart, haltedUntil time.Duration
 
 	timer *time.Timer
 	due   time.Duration
 }
 
 func newPipeline(l *loop, limit int) *pipeline {
-	p := &pipeline{loop: l, gauge: depth.New(l.Slots, limit), due: depth.Never}
-	p.changed.L = &p.mu
-	p.timer = time.AfterFunc(depth.Never, func() { p.update(func(time.Duration) { p.due = depth.Never }) })
+	p := &pipeline{loop: l, due: supply.Never}
+	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit})
+	p.timer = time.AfterFunc(supply.Never, func() { p.update(func(time.Duration) { p.due = supply.Never }) })
 	return p
 }
 
@@ -92,13 +76,6 @@ func (p *pipeline) update(event func(now time.Duration)) {
 	now := clock()
 	event(now)
 	p.advance(now)
-	p.flushLater()
-	if p.waiting > 0 {
-		p.changed.Broadcast()
-	}
-}
-
-func (p *pipeline) flushLater() {
 	if p.unflushed {
 		p.unflushed = false
 		p.loop.space.Session.Flush(false)
@@ -115,130 +92,21 @@ func (p *pipeline) unlockAndFlush() {
 	}
 }
 
-// resume notes the start of a job that came with a slot's own finish. That shows that jobs are
-// waiting on its shard, so the loop may begin to claim ahead there.
-func (p *pipeline) resume(claim *claimed.Job) {
-	p.update(func(now time.Duration) {
-		p.terms, p.shard, p.lastStart, p.isAstray = claim.Terms, claim.ID.Shard, now, false
-	})
-}
-
-// finish takes a copy of a job's effects, to store them in the background. The slot must call
-// nextInSlot. If there is no job to go on with, finish reports false and leaves the effects to the slot.
-func (p *pipeline) finish(claim *claimed.Job, effects claimed.Effects, run jobRun, hasQueued bool) (taken bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.failing = false
-	p.gauge.Job(run.took, claim.Size+effects.Size())
-	if !hasQueued && len(p.stock)+p.asked+p.overdue == 0 && (p.open == nil || !p.gauge.InBursts()) {
-		return false
-	}
-	p.add(ending{claim, wire.EndFinish, effects, run})
-	return true
-}
-
-// next returns an unstarted job. It waits for one that was asked for, and otherwise returns nil.
-func (p *pipeline) next() *claimed.Job {
-	p.mu.Lock()
-	defer p.unlockAndFlush()
-	for {
-		now := clock()
-		p.returnUnfit(now)
-		full := p.backlog >= backlogBytes
-		if len(p.stock) > 0 && !full {
-			claim := p.pop()
-			p.lastStart = now
-			p.advance(now)
-			return claim
-		}
-		p.waiting++
-		p.advance(now)
-		expecting := (full || p.asked > 0) && p.loop.claiming.Err() == nil
-		if expecting {
-			p.flushLater()
-			p.changed.Wait()
-		}
-		p.waiting--
-		if !expecting {
-			return nil
-		}
-	}
-}
-
-func (p *pipeline) pop() *claimed.Job {
-	claim := p.stock[0]
-	p.stock[0], p.stock = nil, p.stock[1:]
-	return claim
-}
-
-// halted reports whether the loop must hold no stock.
-func (p *pipeline) halted(now time.Duration) bool {
-	return now < p.haltedUntil || p.loop.claiming.Err() != nil || p.loop.crew.closed()
-}
-
-// returnUnfit hands back the jobs that must not start.
-func (p *pipeline) returnUnfit(now time.Duration) {
-	if len(p.stock) > 0 && (p.halted(now) || now-p.stock[0].Arrived >= p.loop.startLimit) {
-		p.returnStock()
-	}
-}
-
-func (p *pipeline) returnStock() {
-	for len(p.stock) > 0 {
-		p.addReturn(p.pop())
-	}
-}
-
-func (p *pipeline) addReturn(claim *claimed.Job) {
-	p.add(ending{claim: claim, kind: wire.EndReturn})
-	p.open.urgent, p.open.returns = true, true
-}
-
 // advance sends what is due, and sets the timer for what will be.
 func (p *pipeline) advance(now time.Duration) {
-	p.watchAsk(now)
-	p.returnUnfit(now)
-	state := p.state(now)
-	if step := p.gauge.Plan(&state, now); step != (depth.Step{}) {
-		p.take(step)
-		state = p.state(now)
-	}
-	if p.hasRoom && len(p.stock)+len(p.unsettled) == 0 {
+	p.wakeAt(p.planner.Advance(now), now)
+	if p.planner.Stock()+len(p.unsettled) > 0 {
+		p.takeRoom() // without it the crew is closed, and the stock goes back
+	} else if p.hasRoom {
 		p.hasRoom = false
 		p.loop.crew.room.Release(1)
 	}
-	if due := min(p.watchStock(now), p.watchAsk(now), p.gauge.Deadline(&state, now)); due < p.due {
+}
+
+func (p *pipeline) wakeAt(due, now time.Duration) {
+	if due < p.due {
 		p.due = due
 		p.timer.Reset(due - now)
-	}
-}
-
-func (p *pipeline) state(now time.Duration) depth.State {
-	state := depth.State{Stock: len(p.stock) + p.queuedOverLimit(), Asked: p.asked, SlotWaits: p.waiting > 0, LastStart: p.lastStart, MayAsk: p.asked == 0 && p.mayAsk(now)}
-	if s := p.open; s != nil {
-		state.Gathered, state.GatheredAt, state.Urgent = len(s.endings), s.opened, s.urgent
-	}
-	return state
-}
-
-func (p *pipeline) mayAsk(now time.Duration) bool {
-	return p.terms != nil && !p.isAstray && !p.failing && p.backlog < backlogBytes && !p.halted(now) && p.loop.blocked.Load() == 0 &&
-		!slices.ContainsFunc(p.unsettled, func(s *settlement) bool { return s.returns })
-}
-
-// take sends the requests of a step.
-func (p *pipeline) take(step depth.Step) {
-	switch gathered := p.open; {
-	case step.Ask == 0 || !p.takeRoom():
-	case !step.Apart && p.overdue == 0 && gathered.space == p.terms.Space && gathered.shard == p.shard:
-		gathered.asked = step.Ask
-	default:
-		p.begin(p.terms.Space, p.shard).asked = step.Ask
-		p.send()
-		p.open = gathered
-	}
-	if step.Send {
-		p.send()
 	}
 }
 
@@ -247,43 +115,132 @@ func (p *pipeline) takeRoom() bool {
 	return p.hasRoom
 }
 
-// watchStock starts to return jobs that have waited too long, and returns when to look again.
-// It first asks their shard a question. During an election a returned job would help
-// nobody, and this worker would lose the job that carries it through.
-func (p *pipeline) watchStock(now time.Duration) time.Duration {
-	if len(p.stock) == 0 {
-		return depth.Never
+// Conditions is for the planner, as are the pipeline's other exported methods.
+func (p *pipeline) Conditions() supply.Conditions {
+	l := p.loop
+	return supply.Conditions{
+		IsStopped: l.claiming.Err() != nil || l.working.Err() != nil, IsAlone: l.crew.closed(),
+		IsFull: p.backlog >= backlogBytes, IsReturning: p.returning > 0, Queued: int(p.queued.Load()),
 	}
-	oldest, hold := p.stock[0], p.gauge.Hold()
-	if now < oldest.Arrived+hold {
-		return oldest.Arrived + hold
-	}
-	if !p.probing {
-		p.probing = true
-		p.loop.background.Go(func() {
-			_, _ = oldest.Call(p.loop.claiming, &wire.Request{Op: wire.OpRenew}) // any answer will do
-			p.update(func(now time.Duration) {
-				p.probing = false
-				if len(p.stock) > 0 && now >= p.stock[0].Arrived+hold {
-					p.returnStock()
-				}
-			})
-		})
-	}
-	return oldest.Arrived + p.loop.startLimit
 }
 
-// halt hands the stock back, and takes no more for a while.
-func (p *pipeline) halt(now time.Duration) { p.haltedUntil = now + haltLength }
+// gather takes a copy of a finish, to store it in the background. It reports false, and leaves the finish to its slot, if a
+// suspect is to run alone or the cluster is refusing results. The slot then meets that refusal itself, and slows down.
+func (p *pipeline) gather(e ending, now time.Duration) bool {
+	if p.refused > 0 || p.loop.resultsRefused.Load() || !p.takeRoom() {
+		return false
+	}
+	// The order of successes and failures tells bad jobs from a broken worker, so a success must not wait with its finish.
+	if !e.run.isNoted && p.loop.resultsStored.Load() {
+		p.loop.noteSuccess(e.claim, &e.run)
+	}
+	p.add(e)
+	if p.planner.Gather(now); e.claim.Priority > p.priority {
+		p.planner.Hurry()
+	}
+	return true
+}
 
-// drain halts, and waits until the pipeline holds no claim or ctx ends.
+// finish is gather for a job that has just ended. It also returns the slot's next job, if it wants one and one is in stock.
+func (p *pipeline) finish(e ending, wantsNext bool) (next *claimed.Job, taken bool) {
+	p.mu.Lock()
+	defer p.unlockAndFlush()
+	now := clock()
+	p.planner.Succeeded(e.run.took, e.claim.Size+e.effects.Size())
+	if !p.gather(e, now) {
+		return nil, false
+	}
+	if wantsNext {
+		if _, ok := p.planner.Next(now); !ok {
+			// The slot will wait in a moment, and one request then serves for both. It may have a child to start first.
+			p.wakeAt(now+time.Millisecond, now)
+			return nil, true
+		}
+		next = p.planner.Take(now)
+	}
+	p.advance(now)
+	return next, true
+}
+
+// next waits for a job. It returns nil once the loop has stopped claiming.
+func (p *pipeline) next(slot *Slot) *claimed.Job {
+	p.mu.Lock()
+	if p.loop.claiming.Err() != nil {
+		p.mu.Unlock()
+		return nil
+	}
+	p.waiting = append(p.waiting, slot)
+	now := clock()
+	p.planner.Wait(now)
+	p.advance(now)
+	p.unlockAndFlush()
+	return <-slot.given
+}
+
+func (p *pipeline) Start(job *claimed.Job) {
+	p.waiting[0].given <- job
+	p.waiting = p.waiting[1:]
+}
+
+// dismiss ends the waits of a loop that has stopped claiming.
+func (p *pipeline) dismiss(time.Duration) {
+	for p.planner.Dismiss(); len(p.waiting) > 0; {
+		p.Start(nil)
+	}
+}
+
+func (p *pipeline) Claim(jobs int) {
+	p.loop.background.Go(func() {
+		sentAt := clock()
+		claims := p.loop.claimUpTo(jobs)
+		p.update(func(now time.Duration) {
+			p.planner.Claimed(jobs, len(claims), now-sentAt)
+			if len(claims) > 0 {
+				p.terms, p.shard = claims[0].Terms, claims[0].ID.Shard
+				p.restock(claims, now)
+			}
+		})
+	})
+}
+
+func (p *pipeline) restock(claims []claimed.Job, now time.Duration) {
+	for i := range claims {
+		p.priority = claims[i].Priority
+		p.planner.Receive(&claims[i], claims[i].Arrived, now)
+	}
+}
+
+func (p *pipeline) Probe(job *claimed.Job) {
+	p.loop.background.Go(func() {
+		_, _ = job.Call(p.loop.claiming, &wire.Request{Op: wire.OpRenew}) // any answer will do
+		p.update(p.planner.Probed)
+	})
+}
+
+// release hands back a job that the loop's stop has cut short, together with the others.
+func (p *pipeline) release(claim *claimed.Job) {
+	p.update(func(now time.Duration) {
+		p.add(ending{claim: claim, kind: wire.EndRelease})
+		p.planner.Gather(now)
+	})
+}
+
+func (p *pipeline) hasOverdue() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.planner.HasOverdue()
+}
+
+// drain halts, and waits until the pipeline holds none of the claims that it has now or has asked for ahead, or until ctx ends.
+// It does not wait for later finishes, since a busy loop always has some.
 func (p *pipeline) drain(ctx context.Context) error {
-	for {
+	for chosen := func(*settlement) bool { return true }; ; chosen = (*settlement).hidesJobs {
 		var stored []chan struct{}
 		p.update(func(now time.Duration) {
-			p.halt(now)
-			p.returnUnfit(now)
-			stored = p.hurry(func(*settlement) bool { return true })
+			p.planner.Halt(now)
+			p.planner.Hurry()
+			p.advance(now)
+			stored = p.hurry(chosen)
 		})
 		if len(stored) == 0 {
 			return nil
@@ -291,5 +248,16 @@ func (p *pipeline) drain(ctx context.Context) error {
 		if err := awaitAll(ctx, stored); err != nil {
 			return err
 		}
+	}
+}
+
+// forget notes that s will change nothing more.
+func (p *pipeline) forget(s *settlement) {
+	p.unsettled = slices.DeleteFunc(p.unsettled, func(other *settlement) bool { return other == s })
+	if s.returns {
+		p.returning--
+	}
+	if s.stored != nil {
+		close(s.stored)
 	}
 }

@@ -39,7 +39,12 @@ func (l *loop) finish(claim *claimed.Job, effects claimed.Effects, claimNext boo
 			patience = l.ending
 		}
 		if !l.passing(err) || patience.Err() != nil {
-			return l.receive(next, sentAt), afterEarlierTry(err, unknown)
+			if next != nil {
+				claims := []claimed.Job{*next}
+				l.receive(claims, sentAt)
+				next = &claims[0]
+			}
+			return next, afterEarlierTry(err, unknown)
 		}
 		if heldUp := err; tries == 0 {
 			// The observer's own calls may wait for this very finish.
@@ -66,12 +71,16 @@ func (l *loop) conclude(claim *claimed.Job, run jobRun, err error) (health.Verdi
 		return l.blame(claim, run, err, "its results were refused")
 	}
 	if !run.isNoted {
-		l.noteSuccess(claim, run)
+		l.noteSuccess(claim, &run)
+	}
+	if !l.resultsStored.Load() {
+		l.resultsStored.Store(true)
 	}
 	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
 }
 
-func (l *loop) noteSuccess(claim *claimed.Job, run jobRun) {
+func (l *loop) noteSuccess(claim *claimed.Job, run *jobRun) {
+	run.isNoted = true
 	l.health.Finished(health.Success{
 		Job: func() uint64 { return hashJob(claim.Tuple) }, Streak: claim.Streak, Started: run.started, Took: run.took,
 	})
@@ -117,6 +126,15 @@ func (l *loop) ifLasting(err error) error {
 
 func (l *loop) release(claim *claimed.Job, cause error) error {
 	return l.ended(claim, JobReleased, cause, l.insistOnRelease(claim))
+}
+
+// releaseOnStop hands back a job that the loop's stop has cut short.
+func (l *loop) releaseOnStop(claim *claimed.Job) error {
+	if l.ahead == nil {
+		return l.release(claim, nil)
+	}
+	l.ahead.release(claim)
+	return nil
 }
 
 func (l *loop) insistOnRelease(claim *claimed.Job) error {

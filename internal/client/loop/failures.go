@@ -44,7 +44,7 @@ func describeFailure(cause error) string {
 // charge ends the claim of a job that failed, at the cost that the worker's record calls for.
 func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdict, error) {
 	if l.ahead != nil {
-		l.ahead.update(func(time.Duration) { l.ahead.failing = true })
+		l.ahead.update(func(time.Duration) { l.ahead.planner.Failed() })
 	}
 	failure := l.noteFailure(claim, run, cause)
 	verdict := l.health.Failed(failure, l.census)

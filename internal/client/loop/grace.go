@@ -44,8 +44,7 @@ func (l *loop) finishAfterGrace(claim *claimed.Job, effects claimed.Effects, run
 	run.deferring = nil // a refusal of its results need not wait again
 	// The order of successes and failures tells bad jobs from a broken worker, so a success counts at once, as a failure does.
 	if !l.resultsRefused.Load() {
-		l.noteSuccess(claim, run)
-		run.isNoted = true
+		l.noteSuccess(claim, &run)
 	}
 	d := &deferral{job: claim.Tuple, effects: cloneEffects(effects)}
 	finish := func() error {
@@ -60,14 +59,15 @@ func (l *loop) finishAfterGrace(claim *claimed.Job, effects claimed.Effects, run
 		defer func() { slot.readsFrom = clock() }()
 	} else if l.deferInBackground(slot, claim, d, run, finish) {
 		if l.ahead != nil {
-			l.ahead.noteDeferred(claim, effects, run)
+			l.ahead.update(func(time.Duration) { l.ahead.planner.Succeeded(run.took, claim.Size+effects.Size()) })
+			slot.awaitRoom()
 		}
-		return l.nextInSlot(slot), health.Verdict{}, nil
+		return nil, health.Verdict{}, nil
 	}
 	if !l.outlastsGrace(run) {
-		return nil, health.Verdict{}, l.release(claim, nil)
+		return nil, health.Verdict{}, l.releaseOnStop(claim)
 	}
-	return l.finishInSlot(slot, claim, effects, run)
+	return l.finishInSlot(claim, effects, run)
 }
 
 // feedsReads reports whether a later job's reads could find these effects. Its slot then waits for them.
@@ -87,7 +87,7 @@ func (l *loop) failAfterGrace(claim *claimed.Job, run jobRun, cause error, delay
 	case l.outlastsGrace(run):
 		return fail()
 	default:
-		return l.release(claim, nil)
+		return l.releaseOnStop(claim)
 	}
 }
 
@@ -108,7 +108,7 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 		if l.outlastsGrace(run) {
 			l.stopOn(end())
 		} else {
-			l.stopOn(l.release(claim, nil))
+			l.stopOn(l.releaseOnStop(claim))
 		}
 		slot.deferrals.Delete(d)
 		close(d.stored)
@@ -118,26 +118,13 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 	return true
 }
 
-// noteDeferred is what finish and resume are for other jobs.
-func (p *pipeline) noteDeferred(claim *claimed.Job, effects claimed.Effects, run jobRun) {
-	p.mu.Lock()
-	p.failing = false
-	p.gauge.Job(run.took, claim.Size+effects.Size())
-	hasBegun := p.terms != nil && len(p.stock)+p.asked+p.overdue > 0
-	p.mu.Unlock()
-	if !hasBegun {
-		p.resume(claim)
-	}
-}
-
 // storeDeferred lets a finish that has outlasted its grace share a request with others, and waits until that is settled.
-// It reports false if the pipeline is halted, since whoever waits for it to empty must not be kept waiting by new finishes.
+// It reports what gather does.
 func (p *pipeline) storeDeferred(e ending) bool {
 	var stored chan struct{}
 	p.update(func(now time.Duration) {
-		if !p.halted(now) {
-			p.add(e)
-			stored = p.open.whenStored()
+		if p.gather(e, now) {
+			stored = p.openOn(e.claim.Terms.Space, e.claim.ID.Shard).whenStored()
 		}
 	})
 	if stored != nil {

@@ -63,6 +63,8 @@ type Slot struct {
 	// Index counts a loop's slots from 0.
 	Index int
 	loop  *loop
+	// given gets the job that the slot is waiting for.
+	given chan *claimed.Job
 	// queue has the jobs that follow the running one; see queue.go.
 	queue []*claimed.Job
 	// meanLength is that of the jobs which have run with others queued behind them.

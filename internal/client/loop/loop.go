@@ -4,7 +4,7 @@
 // This file has the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
 // settle.go, queue.go and visibility.go, and the wait for a late signal in grace.go.
 // The policy is in failures.go, suspects.go and done.go. Decisions that need
-// neither a clock nor a connection are in packages depth and health, where the simulation can drive them.
+// neither a clock nor a connection are in packages supply, depth, losses and health, where the simulation can drive them.
 package loop
 
 import (
@@ -79,13 +79,15 @@ type loop struct {
 	unclaimed context.Context
 	noteClaim context.CancelFunc
 
-	blocked     atomic.Int64 // the slots that wait for a claim
+	blocked     atomic.Int64 // the claims that are unanswered
 	running     atomic.Int64 // the slots that are in the handler
 	heldUp      atomic.Int64 // those of them with a call that waits for the pipeline
 	callbacks   callbacks
 	lastFailure atomic.Pointer[error]
 	// resultsRefused is set from a finish that was refused until one that is not.
 	resultsRefused atomic.Bool
+	// resultsStored is set once a finish has succeeded.
+	resultsStored atomic.Bool
 
 	mu   sync.Mutex
 	held int64 // the claims that have not ended
@@ -144,7 +146,7 @@ func (l *loop) run(ctx context.Context) error {
 	if l.ahead != nil {
 		defer l.ahead.timer.Stop()
 		defer l.space.pipelines.add(l.ahead)()
-		context.AfterFunc(l.claiming, func() { l.ahead.update(l.ahead.halt) })
+		context.AfterFunc(l.claiming, func() { l.ahead.update(l.ahead.dismiss) })
 	}
 	l.hold(0)
 	defer l.hold(1) // which stops the idle timer
@@ -197,18 +199,12 @@ func (l *loop) drain(ctx context.Context) {
 
 // serve runs one job after another in a slot.
 func (l *loop) serve(index int) {
-	slot := &Slot{Index: index, loop: l}
+	slot := &Slot{Index: index, loop: l, given: make(chan *claimed.Job, 1)}
 	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) {
-		claim, err := l.claim()
-		switch {
-		case err == nil:
-			l.stopOn(l.runChain(claim, slot))
-		case l.claiming.Err() != nil:
-			return
-		case l.passing(err):
-			pace.Sleep(l.claiming, retryPause)
-		case !l.spaceWasEmptied(err):
-			l.stopOn(err)
+		if l.ahead != nil {
+			l.stopOn(l.runChain(l.ahead.next(slot), slot))
+		} else if claims := l.claimUpTo(1); len(claims) > 0 {
+			l.stopOn(l.runChain(&claims[0], slot))
 		}
 	}
 }
@@ -245,17 +241,25 @@ func (l *loop) nextLease() *wire.Lease {
 	return &lease
 }
 
-// claim returns a job from the stock, or waits for one from the bag.
-func (l *loop) claim() (*claimed.Job, error) {
-	if l.ahead != nil {
-		if claim := l.ahead.next(); claim != nil {
-			return claim, nil
-		}
+// claimUpTo waits for jobs from the bag. After an error it returns none, and has paused or stopped the loop.
+func (l *loop) claimUpTo(jobs int) []claimed.Job {
+	claims, err := l.claim(jobs)
+	switch {
+	case err == nil || l.claiming.Err() != nil:
+	case l.passing(err):
+		pace.Sleep(l.claiming, retryPause)
+	case !l.spaceWasEmptied(err):
+		l.stopOn(err)
 	}
+	return claims
+}
+
+func (l *loop) claim(jobs int) ([]claimed.Job, error) {
 	l.blocked.Add(1)
 	defer l.blocked.Add(-1)
 	terms := &claimed.Terms{Session: l.space.Session, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
 	request, sentAt := terms.Request(wire.OpClaim), clock()
+	request.Max = uint32(jobs)
 	reply, err := l.space.callAtOnce(l.claiming, &request)
 	if err != nil {
 		return nil, err
@@ -266,10 +270,8 @@ func (l *loop) claim() (*claimed.Job, error) {
 		return nil, err
 	}
 	l.noteClaim()
-	if l.ahead != nil {
-		l.ahead.resumeIfAstray(&claims[0])
-	}
-	return l.receive(&claims[0], sentAt), nil
+	l.receive(claims, sentAt)
+	return claims, nil
 }
 
 // arrival returns the time from which to reckon the age of claims that have just come. A request
@@ -282,13 +284,16 @@ func (l *loop) arrival(sentAt time.Duration) time.Duration {
 	return now
 }
 
-// receive counts a claim that has just reached a slot.
-func (l *loop) receive(claim *claimed.Job, sentAt time.Duration) *claimed.Job {
-	if claim != nil {
-		claim.Requested, claim.Arrived = sentAt, l.arrival(sentAt)
-		l.hold(1)
+// receive counts claims that have just come.
+func (l *loop) receive(claims []claimed.Job, sentAt time.Duration) {
+	if len(claims) == 0 {
+		return
 	}
-	return claim
+	arrived := l.arrival(sentAt)
+	for i := range claims {
+		claims[i].Requested, claims[i].Arrived = sentAt, arrived
+	}
+	l.hold(int64(len(claims)))
 }
 
 // runChain runs a job, and each job that its slot has at hand afterwards.
@@ -398,20 +403,26 @@ func (l *loop) runJob(claim *claimed.Job, slot *Slot, started time.Duration) (ne
 		return nil, verdict, err
 	case slot.defers && (l.SignalGrace > 0 || l.feedsReads(encoded)):
 		return l.finishAfterGrace(claim, encoded, run)
-	case l.ahead != nil && l.ahead.finish(claim, encoded, run, len(slot.queue) > 0):
-		return l.nextInSlot(slot), verdict, nil
 	default:
-		return l.finishInSlot(slot, claim, encoded, run)
+		return l.store(slot, ending{claim, wire.EndFinish, encoded, run})
 	}
 }
 
-// finishInSlot stores a job's effects before its slot goes on. It returns what runJob does.
-func (l *loop) finishInSlot(slot *Slot, claim *claimed.Job, effects claimed.Effects, run jobRun) (*claimed.Job, health.Verdict, error) {
-	next, err := l.finish(claim, effects, len(slot.queue) == 0 && !l.isAtLimit())
-	verdict, err := l.conclude(claim, run, err)
-	if l.ahead != nil && next != nil && next.Losses < losses.Suspect {
-		l.ahead.resume(next)
+// store sees to the finish of a job that has just ended. It returns what runJob does.
+func (l *loop) store(slot *Slot, e ending) (*claimed.Job, health.Verdict, error) {
+	if l.ahead != nil {
+		if next, taken := l.ahead.finish(e, len(slot.queue) == 0); taken {
+			slot.awaitRoom()
+			return next, health.Verdict{}, nil
+		}
 	}
+	return l.finishInSlot(e.claim, e.effects, e.run)
+}
+
+// finishInSlot stores a job's effects before its slot goes on. Without a pipeline, the same request claims the slot's next job.
+func (l *loop) finishInSlot(claim *claimed.Job, effects claimed.Effects, run jobRun) (*claimed.Job, health.Verdict, error) {
+	next, err := l.finish(claim, effects, l.ahead == nil && !l.isAtLimit())
+	verdict, err := l.conclude(claim, run, err)
 	return next, verdict, err
 }
 
@@ -444,7 +455,7 @@ func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause err
 	case interrupted || errors.Is(l.working.Err(), context.DeadlineExceeded):
 		return verdict, l.interrupt(claim, cause)
 	case l.working.Err() != nil:
-		return verdict, l.release(claim, nil)
+		return verdict, l.releaseOnStop(claim)
 	case aborted:
 		return verdict, cmp.Or(l.release(claim, nil), cause)
 	case excused || isClustersTrouble(cause):

@@ -35,18 +35,19 @@ func (s *Slot) Queue() []*claimed.Job {
 	p.mu.Lock()
 	defer p.unlockAndFlush()
 	now := clock()
-	if p.gauge.Mean() == 0 || p.failing || p.halted(now) || p.backlog >= backlogBytes {
+	mean := p.planner.Mean()
+	if mean == 0 || p.planner.IsFailing() {
 		return nil
 	}
-	full := min(mostQueued, int(queuedWork/(p.gauge.Mean()+1)))
+	full := min(mostQueued, int(queuedWork/(mean+1)))
 	if before > full/2 {
 		return nil
 	}
-	for range min(full-before, len(p.stock)/s.loop.Slots) {
-		if !s.mayStartUnchecked(p.stock[0], now+QueueWait) {
+	for range min(full-before, p.planner.Stock()/s.loop.Slots) {
+		if job, ok := p.planner.Next(now); !ok || !s.mayStartUnchecked(job, now+QueueWait) {
 			break
 		}
-		s.queue, s.queuedAt, p.lastStart = append(s.queue, p.pop()), now, now
+		s.queue, s.queuedAt = append(s.queue, p.planner.Take(now)), now
 	}
 	p.queued.Add(int64(len(s.queue) - before))
 	p.advance(now)
@@ -88,7 +89,7 @@ func (s *Slot) nextQueued() (job *claimed.Job) {
 // drainQueues is drain for a handler's call, which must also find the jobs that are queued. They have been sent
 // to another process, so it waits until they have started or expired.
 func (p *pipeline) drainQueues(ctx context.Context) error {
-	for p.update(p.halt); p.queued.Load() > 0; p.update(p.halt) {
+	for p.update(p.planner.Halt); p.queued.Load() > 0; p.update(p.planner.Halt) {
 		if !pace.Sleep(ctx, QueueWait/10) {
 			return session.TimedOut(ctx.Err())
 		}
@@ -96,22 +97,10 @@ func (p *pipeline) drainQueues(ctx context.Context) error {
 	return p.drain(ctx)
 }
 
-// nextInSlot returns an unstarted job for a slot, unless it has a queued one or there is none.
-func (l *loop) nextInSlot(slot *Slot) *claimed.Job {
-	switch {
-	case l.ahead == nil:
-	case len(slot.queue) > 0:
-		slot.awaitRoom()
-	default:
-		return l.ahead.next()
-	}
-	return nil
-}
-
 // awaitRoom takes in no answer while the backlog is full, until the queued jobs have expired. That holds up the
 // process which runs them, so that a deep queue cannot add results without bound.
 func (s *Slot) awaitRoom() {
-	for p, mustWait := s.loop.ahead, false; ; {
+	for p, mustWait := s.loop.ahead, false; len(s.queue) > 0; {
 		p.update(func(now time.Duration) { mustWait = p.backlog >= backlogBytes && now < s.queuedAt+QueueWait })
 		if !mustWait || !pace.Sleep(s.loop.working, time.Millisecond) {
 			return
@@ -119,19 +108,11 @@ func (s *Slot) awaitRoom() {
 	}
 }
 
-// queuedOverLimit counts the queued jobs for which the limit on unstarted jobs has no room beside a full stock.
-func (p *pipeline) queuedOverLimit() int {
-	if queued := int(p.queued.Load()); queued > 0 {
-		return max(queued+p.gauge.Depth()-p.loop.aheadLimit(), 0)
-	}
-	return 0
-}
-
 // handBack returns jobs that have left the stock, and were never started.
 func (p *pipeline) handBack(jobs ...*claimed.Job) {
-	p.update(func(time.Duration) {
+	p.update(func(now time.Duration) {
 		for _, job := range jobs {
-			p.addReturn(job)
+			p.planner.Return(job, now)
 		}
 	})
 }

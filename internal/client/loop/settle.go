@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/supply"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -15,7 +16,7 @@ import (
 // within the limit on tuples, which take two bytes at least.
 const settlementBytes = 2 * limits.RequestTuples
 
-// ending is the end of one claim: a finish or a return.
+// ending is the end of one claim: a finish, a return or a release.
 type ending struct {
 	claim   *claimed.Job
 	kind    wire.Ending
@@ -23,19 +24,17 @@ type ending struct {
 	run     jobRun
 }
 
-// settlement is one settle request: the endings of claims of one shard, and how many jobs it asks for.
+// settlement is one request: the endings of claims of one shard, and an ask for more jobs there.
 type settlement struct {
 	space   uint64
 	shard   uint32
 	endings []ending
-	asked   int
+	ask     supply.Ask
 	// terms are those of the jobs that it asks for.
-	terms          *claimed.Terms
-	opened, sentAt time.Duration
-	// urgent is set if it must be sent at once, and returns if it hands jobs back.
-	urgent, returns bool
-	// isOverdue is set once the loop no longer expects its jobs.
-	isOverdue bool
+	terms  *claimed.Terms
+	sentAt time.Duration
+	// returns is set if it hands unstarted jobs back, and isOverdue once the loop no longer expects its jobs.
+	returns, isOverdue bool
 	// backlog is its share of the pipeline's.
 	backlog int
 	// stored is made for whoever waits, and closed once the endings have taken effect or never will.
@@ -60,9 +59,11 @@ func (s *settlement) recycle() {
 	settlements.Put(s)
 }
 
+// hidesJobs reports whether unstarted jobs may be claimed until s is answered.
+func (s *settlement) hidesJobs() bool { return s.returns || s.ask.IsAhead() }
+
 func (s *settlement) fits(e *ending) bool {
-	return s.space == e.claim.Terms.Space && s.shard == e.claim.ID.Shard &&
-		len(s.endings) < limits.BatchClaims && len(s.updates)+len(e.effects.Updates) <= limits.BatchClaims &&
+	return len(s.endings) < limits.BatchClaims && len(s.updates)+len(e.effects.Updates) <= limits.BatchClaims &&
 		len(s.tuples)+len(s.operands)+e.effects.Size() <= settlementBytes
 }
 
@@ -94,84 +95,169 @@ func keep(memory *[]byte, part []byte) []byte {
 	return (*memory)[len(*memory)-len(part):]
 }
 
-// begin opens a settlement.
+// request returns what s sends. One finish goes as such, unless it asks ahead, since every node merges those.
+func (s *settlement) request() wire.Request {
+	request := wire.Request{Op: wire.OpSettle}
+	if s.ask.Jobs > 0 {
+		request = s.terms.Request(wire.OpSettle)
+	}
+	request.Space, request.Tuples, request.Updates = s.space, s.tuples, s.updates
+	if s.isLoneFinish() {
+		request.Op, request.Claim = wire.OpFinish, &s.endings[0].claim.ID
+		return request
+	}
+	if s.ask.IsAhead() {
+		request.Lease = new(*request.Lease)
+		request.Lease.Ahead = true
+	}
+	request.Shard, request.Groups, request.Max = s.shard, s.groups, uint32(s.ask.Jobs)
+	return request
+}
+
+func (s *settlement) isLoneFinish() bool {
+	return len(s.endings) == 1 && s.endings[0].kind == wire.EndFinish && s.ask.Jobs <= 1 && !s.ask.IsAhead()
+}
+
+// begin makes a settlement, which the loop's end will wait for.
 func (p *pipeline) begin(space uint64, shard uint32) *settlement {
 	s := settlements.Get().(*settlement)
-	s.space, s.shard, s.opened = space, shard, clock()
-	p.open, p.unsettled = s, append(p.unsettled, s)
+	s.space, s.shard = space, shard
+	p.unsettled = append(p.unsettled, s)
+	p.loop.background.Add(1)
 	return s
 }
 
-// add puts an ending in the open settlement, after sending one that it does not fit in.
-func (p *pipeline) add(e ending) {
-	if p.open != nil && !p.open.fits(&e) {
-		p.send()
+// openOn returns the latest unsent settlement of a shard, or nil.
+func (p *pipeline) openOn(space uint64, shard uint32) *settlement {
+	for _, s := range slices.Backward(p.open) {
+		if s.space == space && s.shard == shard {
+			return s
+		}
 	}
-	if p.open == nil {
-		p.begin(e.claim.Terms.Space, e.claim.ID.Shard)
+	return nil
+}
+
+// add puts an ending in an unsent settlement, and returns that. The caller tells the planner.
+func (p *pipeline) add(e ending) *settlement {
+	s := p.openOn(e.claim.Terms.Space, e.claim.ID.Shard)
+	if s == nil || !s.fits(&e) {
+		if s != nil {
+			p.planner.Hurry()
+		}
+		s = p.begin(e.claim.Terms.Space, e.claim.ID.Shard)
+		p.open = append(p.open, s)
 	}
-	p.open.add(e)
+	s.add(e)
 	if e.kind == wire.EndFinish {
 		size := max(e.effects.Size(), finishBytes)
-		p.open.backlog += size
+		s.backlog += size
 		p.backlog += size
+	}
+	return s
+}
+
+func (p *pipeline) Return(job *claimed.Job) {
+	if s := p.add(ending{claim: job, kind: wire.EndReturn}); !s.returns {
+		s.returns = true
+		p.returning++
 	}
 }
 
-// send sends the open settlement. Requests leave in the order of their jobs.
-func (p *pipeline) send() {
-	s, terms := p.open, p.terms
-	request := wire.Request{Op: wire.OpSettle}
-	if s.asked > 0 {
-		lease := *terms.Lease
-		lease.Ahead = true
-		request = terms.Request(wire.OpSettle)
-		request.Max, request.Lease, p.asking = uint32(s.asked), &lease, s
+func (p *pipeline) Send(ask supply.Ask) {
+	if ask.Jobs > 0 {
+		if s := p.openOn(p.terms.Space, p.shard); s != nil {
+			s.ask = ask
+		} else {
+			p.Ask(ask)
+		}
 	}
-	request.Space, request.Shard, request.Groups, request.Tuples, request.Updates = s.space, s.shard, s.groups, s.tuples, s.updates
-	p.open = nil
-	p.asked += s.asked
-	s.terms, s.sentAt, p.unflushed = terms, clock(), true
-	p.loop.background.Add(1)
+	for _, s := range p.open {
+		p.send(s)
+	}
+	p.open = p.open[:0]
+}
+
+func (p *pipeline) Ask(ask supply.Ask) {
+	s := p.begin(p.terms.Space, p.shard)
+	s.ask = ask
+	p.send(s)
+}
+
+func (p *pipeline) send(s *settlement) {
+	if s.ask.Jobs > 0 {
+		s.terms, p.asking = p.terms, s
+	}
+	s.sentAt, p.unflushed = clock(), true
+	request := s.request()
 	p.loop.space.Session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
+}
+
+func (p *pipeline) GiveUp() {
+	s := p.asking
+	if s.isOverdue = true; len(s.endings) == 0 { // only the loop's end waits for it, and not for long
+		p.forget(s)
+		p.loop.background.Done()
+	}
 }
 
 // settle takes in a settlement's reply. It runs on the connection's reader, so it leaves
 // whatever may block to another goroutine.
 func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
-	if done := p.hearAsk(s, reply); done {
-		return
-	}
 	l := p.loop
 	var claims []claimed.Job
 	if len(reply.Claims) > 0 {
 		var malformed error
 		claims, malformed = s.terms.Decode(reply)
 		l.stopOn(malformed)
-		l.hold(int64(len(claims)))
 	}
 	refusals, refused := reply.Refusals, err != nil || len(reply.Refusals) > 0
-	p.update(func(now time.Duration) {
-		p.restock(s, claims, reply.Hint, now)
-		if refused {
-			p.halt(now) // what befell these claims has probably befallen the stock
-			return
+	for i := range s.endings {
+		if e := &s.endings[i]; !refused && e.kind == wire.EndFinish && !e.run.isNoted {
+			l.noteSuccess(e.claim, &e.run) // before the next job can fail
 		}
-		p.gauge.Reply(now-s.sentAt, now)
-		p.forget(s)
+	}
+	var isForgotten bool
+	p.update(func(now time.Duration) {
+		p.hear(s, reply, claims, refused, now)
+		switch isForgotten = s.isOverdue && len(s.endings) == 0; {
+		case isForgotten:
+		case refused:
+			p.refused++
+		default:
+			p.forget(s)
+		}
 	})
 	switch {
+	case isForgotten:
 	case refused:
 		go func() {
 			errs := p.endRefused(s, refusals, err)
 			p.update(func(time.Duration) { p.forget(s) })
 			p.conclude(s, errs)
+			p.update(func(time.Duration) { p.refused-- })
 		}()
 	case l.Observe != nil:
 		go p.conclude(s, nil)
 	default:
 		p.conclude(s, nil)
 	}
+}
+
+// hear gives the planner a reply and its jobs.
+func (p *pipeline) hear(s *settlement, reply *wire.Reply, claims []claimed.Job, refused bool, now time.Duration) {
+	l := p.loop
+	p.planner.Replied(supply.Reply{
+		Ask: s.ask, Granted: len(claims), IsDiverted: reply.Hint != nil && len(s.endings) > 0, IsRefused: refused, Took: now - s.sentAt,
+	}, now)
+	if reply.Hint != nil && !s.isOverdue {
+		p.shard = reply.Hint.Shard
+	}
+	if s.isOverdue && l.claiming.Err() != nil { // the loop may have ended
+		l.space.Session.Abandon(s.space, reply.Claims)
+		return
+	}
+	l.receive(claims, s.sentAt)
+	p.restock(claims, now)
 }
 
 // conclude accounts for each ending of a settlement. They all succeeded if errs is nil.
@@ -192,31 +278,6 @@ func (p *pipeline) conclude(s *settlement, errs []error) {
 	s.recycle()
 	if wasFull {
 		p.update(func(time.Duration) {})
-	}
-}
-
-// restock takes in the jobs that s was granted.
-func (p *pipeline) restock(s *settlement, claims []claimed.Job, hint *wire.Attempt, now time.Duration) {
-	p.asked -= s.asked
-	arrived := p.loop.arrival(s.sentAt)
-	for i := range claims {
-		claims[i].Requested, claims[i].Arrived = s.sentAt, arrived
-		p.stock = append(p.stock, &claims[i])
-	}
-	if hint != nil {
-		p.shard = hint.Shard
-	}
-	// With a hint, the node may not have looked for jobs here.
-	if s.asked > 0 && (len(claims) > 0 || hint == nil || len(s.endings) == 0) {
-		p.gauge.Grant(s.asked, len(claims), now)
-	}
-}
-
-// forget notes that s will change nothing more.
-func (p *pipeline) forget(s *settlement) {
-	p.unsettled = slices.DeleteFunc(p.unsettled, func(other *settlement) bool { return other == s })
-	if s.stored != nil {
-		close(s.stored)
 	}
 }
 
@@ -244,6 +305,9 @@ func (p *pipeline) endRefused(s *settlement, refusals []wire.Refusal, whole erro
 
 // concludeInBackground accounts for an ending whose request returned err. An error is the loop's.
 func (l *loop) concludeInBackground(e ending, err error) error {
+	if e.kind == wire.EndRelease {
+		return l.ended(e.claim, JobReleased, nil, err)
+	}
 	if e.kind == wire.EndReturn {
 		l.letGo(e.claim, err)
 		if claimIsGone(err) {
@@ -253,7 +317,7 @@ func (l *loop) concludeInBackground(e ending, err error) error {
 	}
 	verdict, err := l.conclude(e.claim, e.run, err)
 	if err != nil || !verdict.Broken {
-		return err // the pipeline has halted, so the slots will meet the next failures, and pause, themselves
+		return err // the slots will meet the next failures, and pause, themselves
 	}
 	l.background.Go(func() { l.stopOn(l.obey(verdict)) })
 	return nil

@@ -121,7 +121,10 @@ func (p *pipeline) awaitVisible(ctx context.Context, request *wire.Request, enco
 func (p *pipeline) hurry(chosen func(*settlement) bool) (stored []chan struct{}) {
 	for _, s := range p.unsettled {
 		if chosen(s) {
-			s.urgent, stored = true, append(stored, s.whenStored())
+			stored = append(stored, s.whenStored())
+			if slices.Contains(p.open, s) {
+				p.planner.Hurry()
+			}
 		}
 	}
 	return stored

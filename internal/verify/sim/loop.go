@@ -6,16 +6,16 @@ import (
 
 	"github.com/shardline/shardline/internal/client/depth"
 	"github.com/shardline/shardline/internal/client/losses"
+	"github.com/shardline/shardline/internal/client/supply"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// These are the rules of docs/workers.md that packages depth and losses do not decide.
+// These are the rules of docs/workers.md that packages supply and losses do not decide.
 const (
 	loopLease   = time.Second
-	haltLength  = time.Second
 	spreadDelay = time.Second
 )
 
@@ -23,9 +23,9 @@ const (
 // pipeline.go its unstarted jobs and background requests.
 type loop struct {
 	pipeline
-	// running counts the slots that have a job's turn, and suspects those that run alone or wait to.
-	running, suspects int
-	spread            losses.Spread
+	// running counts the slots that have a job's turn.
+	running int
+	spread  losses.Spread
 }
 
 // loopJob is a job that a loop holds.
@@ -38,14 +38,15 @@ type loopJob struct {
 // runLoop is the life of one worker, which ends when it dies or has stopped and holds nothing.
 func (sc *screening) runLoop(t *world.Task) {
 	s := sc.s
-	slots, limit := world.Pick(s.World, 1, 1, 3), world.Pick(s.World, 1, 8, depth.Most, depth.Most)
+	slots, limit := world.Pick(s.World, 1, 1, 3, 16, 48), world.Pick(s.World, 1, 8, depth.Most, depth.Most)
 	l := &loop{pipeline: pipeline{
-		sc: sc, c: s.newClient(), gauge: depth.New(slots, limit), limit: limit, due: depth.Never,
+		sc: sc, c: s.newClient(), due: supply.Never,
 		terms: wire.Request{
 			Space: s.space, Pattern: encode("job", tuple.Int), Reads: jobReads,
 			Lease: &wire.Lease{Millis: uint64(loopLease.Milliseconds()), Tries: screeningTries, Shared: true},
 		},
 	}}
+	l.planner = supply.New(&l.pipeline, supply.Config{Slots: slots, Limit: limit, StartLimit: loopLease})
 	l.spread.Slots = slots
 	s.After(s.Between(0, 5*time.Second), l.befall)
 	for range slots {
@@ -55,11 +56,12 @@ func (sc *screening) runLoop(t *world.Task) {
 		})
 	}
 	t.Await(forever, func() bool { return slots == 0 })
+	l.planner.Hurry()
 	l.advance()
-	t.Await(forever, func() bool { return l.unsettled == 0 })
+	t.Await(forever, func() bool { return l.unsettled+l.claims == 0 })
 }
 
-// befall cuts the worker off for about a lease, kills it or tells it to stop. A stopped
+// befall cuts the worker off for about a lease, or preempts it with or without notice. A stopped
 // worker stays connected, so a claim that it kept would never run out.
 func (l *loop) befall() {
 	switch s := l.sc.s; {
@@ -78,45 +80,22 @@ func (l *loop) befall() {
 }
 
 func (l *loop) die() {
-	l.sc.s.counts["unstarted jobs lost with their loop"] += len(l.stock)
+	l.sc.s.counts["unstarted jobs lost with their loop"] += l.planner.Stock()
 	l.c.die()
+	l.advance()
 }
 
 func (l *loop) serve(t *world.Task) {
 	for !l.isOver() {
-		job := l.next(t)
-		if job == nil {
-			job = l.claim(t)
-		}
-		for job != nil {
-			job = l.run(t, job)
+		t.Await(forever, func() bool { return l.suspects == 0 })
+		if job := l.next(t); job != nil {
+			l.run(t, job)
 		}
 	}
 }
 
-// claim waits for a job from the bag.
-func (l *loop) claim(t *world.Task) *loopJob {
-	t.Await(forever, func() bool { return l.suspects == 0 })
-	if l.isOver() {
-		return nil
-	}
-	l.blocked++
-	defer func() { l.blocked-- }()
-	request := l.terms
-	request.Op = wire.OpClaim
-	before, sentAt := l.sc.s.known(), l.sc.s.Now()
-	return firstOf(l.receive(&request, before, sentAt, l.c.start(request, time.Second).wait(t)))
-}
-
-func firstOf(jobs []*loopJob) *loopJob {
-	if len(jobs) == 0 {
-		return nil
-	}
-	return jobs[0]
-}
-
-// run runs a job if it may start, and returns the next job if it has one at hand.
-func (l *loop) run(t *world.Task, job *loopJob) *loopJob {
+// run runs a job if it may start. Its slot must then call next, which sends what is due.
+func (l *loop) run(t *world.Task, job *loopJob) {
 	s, isSuspect := l.sc.s, job.losses >= losses.Suspect
 	if isSuspect {
 		l.suspects++
@@ -126,13 +105,13 @@ func (l *loop) run(t *world.Task, job *loopJob) *loopJob {
 	l.running++
 	defer func() { l.running-- }()
 	if !l.mayStart(t, job, isSuspect) {
-		return nil
+		return
 	}
 	if !l.spread.Enter(int(job.losses)) {
 		s.counts["often lost jobs postponed"]++
 		l.end(t, job, wire.Request{Op: wire.OpRelease, DelayMillis: uint64(spreadDelay.Milliseconds())})
 		l.c.forget(job.heldJob)
-		return nil
+		return
 	}
 
 	began := s.Now()
@@ -141,13 +120,16 @@ func (l *loop) run(t *world.Task, job *loopJob) *loopJob {
 	if slices.Contains(l.sc.killers, job.number) {
 		l.die()
 	}
-	switch {
+	const jobBytes = 100
+	switch l.planner.Succeeded(s.Now()-began, jobBytes); {
 	case l.c.dead:
-		return nil
-	case l.finishLater(job, s.Now()-began):
-		return l.next(t)
+	case l.stopped && s.Chance(0.5):
+		s.counts["jobs cut short by a notice"]++
+		l.gather(job, wire.EndRelease)
+	case l.suspects > 0:
+		l.finish(t, job)
 	default:
-		return l.finish(t, job)
+		l.gather(job, wire.EndFinish)
 	}
 }
 
@@ -157,7 +139,9 @@ func (l *loop) awaitTurn(t *world.Task, isSuspect bool) {
 		if !isSuspect {
 			return l.suspects == 0
 		}
-		l.halt()
+		l.planner.Halt(l.sc.s.Now())
+		l.planner.Hurry()
+		l.advance()
 		return l.running == 0 && l.unsettled == 0
 	})
 }
@@ -178,25 +162,13 @@ func (l *loop) mayStart(t *world.Task, job *loopJob, isSuspect bool) bool {
 	return l.end(t, job, wire.Request{Op: wire.OpRenew, Alone: isSuspect}).Code == ""
 }
 
-// finish waits for a job's finish, which claims the next job unless the loop is over.
-func (l *loop) finish(t *world.Task, job *loopJob) *loopJob {
-	s, request := l.sc.s, l.terms
-	if l.isOver() {
-		request = wire.Request{}
-	}
-	request.Op = wire.OpFinish
-	r, before, sentAt := s.addRun(&request, job.number), s.known(), s.Now()
+// finish waits for a job's finish.
+func (l *loop) finish(t *world.Task, job *loopJob) {
+	s, request := l.sc.s, wire.Request{Op: wire.OpFinish}
+	r, before := s.addRun(&request, job.number), s.known()
 	reply := l.end(t, job, request)
 	l.c.forget(job.heldJob)
 	s.endRun(r, reply.Code, &before)
-	if !r.accepted {
-		return nil
-	}
-	next := firstOf(l.receive(&request, before, sentAt, reply))
-	if next != nil && next.losses < losses.Suspect {
-		l.resume(next)
-	}
-	return next
 }
 
 // end makes a request about one claim, which only the claim's loss may refuse.

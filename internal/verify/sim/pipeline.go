@@ -4,40 +4,44 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/client/depth"
+	"github.com/shardline/shardline/internal/client/supply"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// longestGathering is the promised limit on how long a finish waits for others.
-const longestGathering = 40 * time.Millisecond
+// These are the promised limits on how long a finish waits for others, and for the reply to a request for jobs.
+const longestGathering, longestGatheringBehindAsk = 875 * time.Millisecond, 5 * time.Second
 
-// pipeline is a loop's unstarted jobs and background requests. The Go library's own gauge decides what it sends and when.
+// pipeline is a loop's unstarted jobs and background requests. The libraries' own planner decides what it sends and when.
 type pipeline struct {
-	sc    *screening
-	c     *client
-	gauge depth.Gauge
-	limit int
-	// terms are those of every claim. shard is where to claim ahead, once hasSource is set.
-	terms     wire.Request
-	shard     uint32
-	hasSource bool
+	sc      *screening
+	c       *client
+	planner *supply.Planner[*loopJob]
+	// terms are those of every claim, and shard is where to ask.
+	terms wire.Request
+	shard uint32
 
-	stock []*loopJob
-	asked int
-	// gathered is not sent yet. unsettled counts it and the unanswered batches, of which returning hand jobs back.
-	gathered             *loopBatch
+	// open are not sent yet. unsettled counts them and the unanswered batches, of which returning hand jobs back.
+	open                 []*loopBatch
 	unsettled, returning int
+	// asked counts the jobs that are expected ahead, and asks and claims the unanswered requests for jobs.
+	asked, asks, claims int
+	lastAskEnd          time.Duration
 
-	// waiting are the slots that expect a job from the stock, and blocked counts those that claim their own.
-	waiting                     []*world.Task
-	blocked                     int
-	probing, stopped            bool
-	lastStart, haltedUntil, due time.Duration
+	waiting []*idleSlot
+	// suspects counts the slots whose jobs run alone or wait to.
+	suspects int
+	stopped  bool
+	due      time.Duration
 }
 
-// loopBatch is one settle. It has a group and a run for each job, and the run of a returned job is nil.
+type idleSlot struct {
+	task *world.Task
+	job  *loopJob
+}
+
+// loopBatch is one settle. It has a group and a run for each job, and the run of a job that goes back is nil.
 type loopBatch struct {
 	request wire.Request
 	jobs    []*loopJob
@@ -48,69 +52,96 @@ type loopBatch struct {
 
 func (p *pipeline) isOver() bool { return p.stopped || p.c.dead || p.sc.s.jobs.over }
 
-func (p *pipeline) isHalted() bool { return p.isOver() || p.sc.s.Now() < p.haltedUntil }
-
-func (p *pipeline) halt() {
-	p.haltedUntil = p.sc.s.Now() + haltLength
-	p.advance()
+func (p *pipeline) Conditions() supply.Conditions {
+	return supply.Conditions{IsStopped: p.isOver(), IsAlone: p.suspects > 0, IsReturning: p.returning > 0}
 }
 
-// resume begins to claim ahead where a slot's own finish has found a job.
-func (p *pipeline) resume(job *loopJob) {
-	p.shard, p.hasSource, p.lastStart = job.claim.Shard, true, p.sc.s.Now()
-	p.advance()
-}
-
-// next returns an unstarted job. It waits for one that was asked for, and otherwise returns nil.
+// next waits for a job. It returns nil once the loop is over.
 func (p *pipeline) next(t *world.Task) *loopJob {
-	for {
-		p.returnUnfit()
-		if len(p.stock) > 0 {
-			job := p.stock[0]
-			p.stock, p.lastStart = p.stock[1:], p.sc.s.Now()
-			p.sc.s.counts["jobs started from a stock"]++
-			p.advance()
-			return job
-		}
-		p.waiting = append(p.waiting, t)
-		p.advance()
-		if p.asked == 0 {
-			p.waiting = p.waiting[:len(p.waiting)-1]
-			return nil
-		}
+	now := p.sc.s.Now()
+	if _, ok := p.planner.Next(now); ok {
+		p.sc.s.counts["jobs started from a stock"]++
+		defer p.advance()
+		return p.planner.Take(now)
+	}
+	slot := &idleSlot{}
+	p.waiting = append(p.waiting, slot)
+	p.planner.Wait(now)
+	if p.advance(); slices.Contains(p.waiting, slot) {
+		slot.task = t
 		t.Park()
 	}
+	return slot.job
 }
 
-// finishLater gathers a job's finish, unless the slot has no job to go on with. The slot must then call next.
-func (p *pipeline) finishLater(job *loopJob, took time.Duration) bool {
-	const jobBytes = 100
-	p.gauge.Job(took, jobBytes)
-	if len(p.stock)+p.asked == 0 && (p.gathered == nil || !p.gauge.InBursts()) {
-		return false
+func (p *pipeline) Start(job *loopJob) {
+	slot := p.waiting[0]
+	if slot.job, p.waiting = job, p.waiting[1:]; slot.task != nil {
+		slot.task.Wake(0)
 	}
-	p.gather(job, wire.EndFinish)
-	return true
 }
 
+// advance sends what is due, and sets a timer for what will be.
+func (p *pipeline) advance() {
+	s := p.sc.s
+	if p.isOver() {
+		for p.planner.Dismiss(); len(p.waiting) > 0; {
+			p.Start(nil)
+		}
+	}
+	due := p.planner.Advance(s.Now())
+	if p.planner.Stock()+p.asked > p.planner.Limit {
+		s.Failf("a loop with a limit of %d has %d unstarted jobs, and has asked for %d", p.planner.Limit, p.planner.Stock(), p.asked)
+	}
+	if due < p.due {
+		p.due = due
+		s.After(due-s.Now(), func() {
+			if p.due == due {
+				p.due = supply.Never
+				p.advance()
+			}
+		})
+	}
+}
+
+// gather keeps the ending of a job that has run.
 func (p *pipeline) gather(job *loopJob, ending wire.Ending) {
-	if p.gathered != nil && p.gathered.request.Shard != job.claim.Shard {
-		p.sendGathered(0)
+	p.add(job, ending)
+	if p.planner.Gather(p.sc.s.Now()); p.isOver() {
+		p.advance()
 	}
-	if p.gathered == nil {
-		p.gathered = p.begin(job.claim.Shard)
+}
+
+func (p *pipeline) Return(job *loopJob) {
+	p.sc.s.counts["unstarted jobs returned"]++
+	if b := p.add(job, wire.EndReturn); !b.returns {
+		b.returns = true
+		p.returning++
 	}
-	b := p.gathered
+}
+
+func (p *pipeline) add(job *loopJob, ending wire.Ending) *loopBatch {
+	b := p.openOn(job.claim.Shard)
 	tuples, updates := len(b.request.Tuples), len(b.request.Updates)
 	var r *run
 	if ending == wire.EndFinish {
 		r = p.sc.s.addRun(&b.request, job.number)
 	}
-	b.jobs, b.runs, b.returns = append(b.jobs, job), append(b.runs, r), b.returns || r == nil
+	b.jobs, b.runs = append(b.jobs, job), append(b.runs, r)
 	b.request.Groups = append(b.request.Groups, wire.Group{
 		Ending: ending, Claims: []uint64{job.claim.Secret},
 		TupleBytes: uint32(len(b.request.Tuples) - tuples), Updates: uint32(len(b.request.Updates) - updates),
 	})
+	return b
+}
+
+// openOn returns a shard's unsent batch, which may be new.
+func (p *pipeline) openOn(shard uint32) *loopBatch {
+	if i := slices.IndexFunc(p.open, func(b *loopBatch) bool { return b.request.Shard == shard }); i >= 0 {
+		return p.open[i]
+	}
+	p.open = append(p.open, p.begin(shard))
+	return p.open[len(p.open)-1]
 }
 
 func (p *pipeline) begin(shard uint32) *loopBatch {
@@ -118,115 +149,91 @@ func (p *pipeline) begin(shard uint32) *loopBatch {
 	return &loopBatch{request: wire.Request{Op: wire.OpSettle, Space: p.terms.Space, Shard: shard}, opened: p.sc.s.Now()}
 }
 
-func (p *pipeline) returnUnfit() {
-	if len(p.stock) > 0 && (p.isHalted() || p.sc.s.Now()-p.stock[0].arrived >= loopLease) {
-		p.returnStock()
-	}
-}
-
-func (p *pipeline) returnStock() {
-	p.sc.s.counts["unstarted jobs returned"] += len(p.stock)
-	for ; len(p.stock) > 0; p.stock = p.stock[1:] {
-		p.gather(p.stock[0], wire.EndReturn)
-	}
-}
-
-func (p *pipeline) state() *depth.State {
-	state := &depth.State{
-		Stock: len(p.stock), Asked: p.asked, SlotWaits: len(p.waiting) > 0, LastStart: p.lastStart,
-		MayAsk: p.hasSource && !p.isHalted() && p.blocked == 0 && p.returning == 0,
-	}
-	if b := p.gathered; b != nil {
-		state.Gathered, state.GatheredAt, state.Urgent = len(b.jobs), b.opened, b.returns || p.isHalted()
-		state.MayAsk = state.MayAsk && !b.returns
-	}
-	return state
-}
-
-// advance sends what is due, and sets a timer for what will be.
-func (p *pipeline) advance() {
+func (p *pipeline) Send(ask supply.Ask) {
 	s := p.sc.s
-	p.returnUnfit()
-	step := p.gauge.Plan(p.state(), s.Now())
-	if step.Ask > 0 && (step.Apart || p.gathered.request.Shard != p.shard) {
-		p.send(p.begin(p.shard), step.Ask)
-		step.Ask = 0
+	var asking *loopBatch
+	if ask.Jobs > 0 {
+		asking = p.openOn(p.shard)
 	}
-	if step.Send {
-		p.sendGathered(step.Ask)
+	for _, b := range p.open {
+		waited, wasBehindAsk := s.Now()-b.opened, p.asks > 0 || p.lastAskEnd > b.opened
+		if waited > longestGatheringBehindAsk || waited > longestGathering && !wasBehindAsk {
+			s.Failf("a loop kept a finish for %v", waited)
+		}
+		if b == asking {
+			p.send(b, ask)
+		} else {
+			p.send(b, supply.Ask{})
+		}
 	}
-	if len(p.stock)+p.asked > p.limit {
-		s.Failf("a loop with a limit of %d has %d unstarted jobs, and has asked for %d", p.limit, len(p.stock), p.asked)
-	}
-	if due := min(p.watchStock(), p.gauge.Deadline(p.state(), s.Now())); due < p.due {
-		p.due = due
-		s.After(due-s.Now(), func() {
-			if p.due == due {
-				p.due = depth.Never
-				p.advance()
-			}
-		})
-	}
+	p.open = nil
 }
 
-// watchStock returns jobs that have waited too long, once their shard has answered a question. It says when to look again.
-func (p *pipeline) watchStock() time.Duration {
-	if len(p.stock) == 0 {
-		return depth.Never
-	}
-	s, oldest, hold := p.sc.s, p.stock[0], p.gauge.Hold()
-	if s.Now() < oldest.arrived+hold {
-		return oldest.arrived + hold
-	}
-	if !p.probing {
-		p.probing = true
-		s.Spawn(func(t *world.Task) {
-			p.end(t, oldest, wire.Request{Op: wire.OpRenew})
-			p.probing = false
-			if len(p.stock) > 0 && s.Now() >= p.stock[0].arrived+hold {
-				p.returnStock()
-			}
-			p.advance()
-		})
-	}
-	return oldest.arrived + loopLease
+func (p *pipeline) Ask(ask supply.Ask) { p.send(p.begin(p.shard), ask) }
+
+func (p *pipeline) GiveUp() {
+	p.sc.s.counts["asks given up"]++
+	p.asked = 0
 }
 
-func (p *pipeline) sendGathered(ask int) {
-	s, b := p.sc.s, p.gathered
-	if waited := s.Now() - b.opened; waited > longestGathering {
-		s.Failf("a loop kept a finish for %v", waited)
-	}
-	p.gathered = nil
-	p.send(b, ask)
-}
-
-func (p *pipeline) send(b *loopBatch, ask int) {
+func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 	s, request := p.sc.s, &b.request
-	p.asked += ask
-	if ask > 0 {
-		request.Pattern, request.Reads, request.Max, request.Lease = p.terms.Pattern, p.terms.Reads, uint32(ask), new(*p.terms.Lease)
-		request.Lease.Ahead = true
-	}
-	if b.returns {
-		p.returning++
+	if ask.Jobs > 0 {
+		request.Pattern, request.Reads, request.Max, request.Lease = p.terms.Pattern, p.terms.Reads, uint32(ask.Jobs), new(*p.terms.Lease)
+		request.Lease.Ahead, p.asked = ask.IsAhead(), ask.Jobs-ask.Needed
+		p.asks++
 	}
 	before, sentAt := s.known(), s.Now()
 	s.Spawn(func(t *world.Task) {
 		reply := p.c.insist(t, *request)
-		p.sc.checkSurplus(len(reply.Claims), before)
+		if ask.IsAhead() {
+			p.sc.checkSurplus(len(reply.Claims), before)
+		}
+		if ask.Jobs > 0 {
+			p.asks, p.asked, p.lastAskEnd = p.asks-1, 0, s.Now()
+		}
 		p.conclude(b, reply, &before)
-		p.restock(b, p.receive(request, before, sentAt, reply), reply.Hint)
-		if len(reply.Refusals) > 0 {
-			p.haltedUntil = s.Now() + haltLength // what befell these claims has probably befallen the stock
-		} else {
-			p.gauge.Reply(s.Now()-sentAt, s.Now())
+		p.planner.Replied(supply.Reply{
+			Ask: ask, Granted: len(reply.Claims), IsDiverted: reply.Hint != nil && len(b.jobs) > 0, IsRefused: len(reply.Refusals) > 0, Took: s.Now() - sentAt,
+		}, s.Now())
+		if reply.Hint != nil {
+			p.shard = reply.Hint.Shard
 		}
+		p.restock(p.receive(request, before, sentAt, reply))
+	})
+}
+
+// Claim gives up after a second, so that a loop which is over need not cancel it.
+func (p *pipeline) Claim(jobs int) {
+	s, request := p.sc.s, p.terms
+	request.Op, request.Max = wire.OpClaim, uint32(jobs)
+	p.claims++
+	before, sentAt := s.known(), s.Now()
+	s.Spawn(func(t *world.Task) {
+		granted := p.receive(&request, before, sentAt, p.c.start(request, time.Second).wait(t))
+		p.claims--
+		if p.planner.Claimed(jobs, len(granted), s.Now()-sentAt); len(granted) > 0 {
+			p.shard = granted[0].claim.Shard
+		}
+		if len(granted) > 1 {
+			s.counts["claims for several slots"]++
+		}
+		p.restock(granted)
+	})
+}
+
+func (p *pipeline) restock(jobs []*loopJob) {
+	for _, job := range jobs {
+		p.planner.Receive(job, job.arrived, p.sc.s.Now())
+	}
+	p.advance()
+}
+
+func (p *pipeline) Probe(job *loopJob) {
+	p.sc.s.Spawn(func(t *world.Task) {
+		p.end(t, job, wire.Request{Op: wire.OpRenew})
+		p.planner.Probed(p.sc.s.Now())
 		p.advance()
-		for _, slot := range p.waiting {
-			slot.Wake(0)
-		}
-		p.waiting = nil
 	})
 }
 
@@ -250,16 +257,5 @@ func (p *pipeline) conclude(b *loopBatch, reply *wire.Reply, before *knowledge) 
 	p.unsettled--
 	if b.returns {
 		p.returning--
-	}
-}
-
-func (p *pipeline) restock(b *loopBatch, jobs []*loopJob, hint *wire.Attempt) {
-	asked := int(b.request.Max)
-	p.asked, p.stock = p.asked-asked, append(p.stock, jobs...)
-	if hint != nil {
-		p.shard = hint.Shard
-	}
-	if asked > 0 && (len(jobs) > 0 || hint == nil || len(b.jobs) == 0) {
-		p.gauge.Grant(asked, len(jobs), p.sc.s.Now())
 	}
 }

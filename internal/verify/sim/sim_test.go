@@ -35,7 +35,7 @@ func TestSimulation(t *testing.T) {
 func TestLoopsThatWorkAhead(t *testing.T) {
 	playSeeds(t, sim.RunLoops,
 		"jobs started from a stock", "unstarted jobs returned", "unstarted jobs lost with their loop", "background endings refused",
-		"loops stopped", "suspects run alone", "killers parked", "reads checked")
+		"loops stopped", "jobs cut short by a notice", "claims for several slots", "asks given up", "suspects run alone", "killers parked", "reads checked")
 }
 
 // playSeeds plays the seeds that the flags name. Together, enough of them must reach each rare event.

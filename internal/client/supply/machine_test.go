@@ -1,0 +1,134 @@
+package supply_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/depth"
+	"github.com/shardline/shardline/internal/client/supply"
+)
+
+// machine is a loop of many slots and its cluster, in simulated time. A job is the time at which it arrived.
+type machine struct {
+	planner           *supply.Planner[time.Duration]
+	random            *rand.Rand
+	length, roundTrip time.Duration
+	// free counts the jobs in the bag, and isRationed makes the cluster grant none ahead.
+	free       int
+	isRationed bool
+	isStopped  bool
+
+	now, due time.Duration
+	events   []event
+	// idleSince has a time for each idle slot, and gathered one for each unsent ending.
+	idleSince, gathered []time.Duration
+	totals
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+type totals struct {
+	jobs, requests, returned, blocked     int
+	idle, longestUnstarted, longestUnsent time.Duration
+}
+
+func newMachine(slots int, length, roundTrip time.Duration) *machine {
+	m := &machine{random: rand.New(rand.NewPCG(1, 2)), length: length, roundTrip: roundTrip, free: math.MaxInt}
+	m.planner = supply.New(m, supply.Config{Slots: slots, Limit: depth.Most, StartLimit: 1900 * time.Millisecond})
+	for range slots {
+		m.after(0, m.wait)
+	}
+	return m
+}
+
+func (m *machine) after(wait time.Duration, do func()) {
+	i, _ := slices.BinarySearchFunc(m.events, m.now+wait+1, func(e event, at time.Duration) int { return int(e.at - at) })
+	m.events = slices.Insert(m.events, i, event{m.now + wait, do})
+}
+
+// run returns the totals of this much more time.
+func (m *machine) run(length time.Duration) totals {
+	m.totals = totals{}
+	for end := m.now + length; ; m.due = m.planner.Advance(m.now) {
+		switch {
+		case len(m.events) > 0 && m.events[0].at <= min(m.due, end):
+			e := m.events[0]
+			m.now, m.events = e.at, m.events[1:]
+			e.do()
+		case m.due <= end:
+			m.now = max(m.now, m.due)
+		default:
+			m.now = end
+			return m.totals
+		}
+	}
+}
+
+func (m *machine) wait() {
+	m.idleSince = append(m.idleSince, m.now)
+	m.planner.Wait(m.now)
+}
+
+func (m *machine) Conditions() supply.Conditions { return supply.Conditions{IsStopped: m.isStopped} }
+
+func (m *machine) Start(arrived time.Duration) {
+	m.idle, m.idleSince = m.idle+m.now-m.idleSince[0], m.idleSince[1:]
+	m.longestUnstarted = max(m.longestUnstarted, m.now-arrived)
+	took := time.Duration(float64(m.length) * math.Exp(0.6*m.random.NormFloat64()-0.18))
+	m.after(took, func() {
+		m.jobs, m.gathered = m.jobs+1, append(m.gathered, m.now)
+		m.planner.Succeeded(took, 500)
+		m.planner.Gather(m.now)
+		m.wait()
+	})
+}
+
+func (m *machine) Return(arrived time.Duration) {
+	m.returned, m.longestUnstarted = m.returned+1, max(m.longestUnstarted, m.now-arrived)
+	m.gathered = append(m.gathered, m.now)
+}
+
+func (m *machine) Send(ask supply.Ask) {
+	m.longestUnsent, m.gathered = max(m.longestUnsent, m.now-m.gathered[0]), nil
+	m.Ask(ask)
+}
+
+func (m *machine) Ask(ask supply.Ask) {
+	m.requests++
+	granted := min(ask.Jobs, m.free)
+	if ask.IsAhead() && m.isRationed {
+		granted = 0
+	}
+	m.grant(granted, func() { m.planner.Replied(supply.Reply{Ask: ask, Granted: granted, Took: m.roundTrip}, m.now) })
+}
+
+func (m *machine) Claim(jobs int) {
+	if m.requests++; m.free == 0 {
+		m.blocked++
+		return
+	}
+	granted := min(jobs, m.free)
+	m.grant(granted, func() { m.planner.Claimed(jobs, granted, m.roundTrip) })
+}
+
+func (m *machine) grant(jobs int, reply func()) {
+	m.free -= jobs
+	m.after(m.roundTrip, func() {
+		reply()
+		for range jobs {
+			m.planner.Receive(m.now, m.now, m.now)
+		}
+	})
+}
+
+func (m *machine) Probe(time.Duration) {
+	m.requests++
+	m.after(m.roundTrip, func() { m.planner.Probed(m.now) })
+}
+
+func (m *machine) GiveUp() {}

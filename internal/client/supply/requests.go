@@ -1,0 +1,246 @@
+package supply
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/client/depth"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+const (
+	// leastAskLinger is how long endings may always wait for the reply that lets them travel with the next ask.
+	leastAskLinger = 40 * time.Millisecond
+	// stopLinger is how long a stopped loop gathers, so that all its jobs go back in one request.
+	stopLinger = 100 * time.Millisecond
+)
+
+// Ask is a request for jobs that does not block. It goes to the shard on which the loop last found some.
+type Ask struct {
+	// Jobs is how many it is for, of which Needed are for idle slots.
+	Jobs, Needed int
+	number       uint64
+}
+
+// IsAhead reports whether the cluster should grant jobs only while it has plenty.
+func (a Ask) IsAhead() bool { return a.Jobs > a.Needed }
+
+// requests is what a planner knows of those that are unsent or unanswered.
+type requests struct {
+	// gathered counts the endings that are not yet sent, of which the first came at gatheredAt.
+	gathered   int
+	gatheredAt time.Duration
+	// isUrgent is set if those must be sent at once, and hasReturns if they hand jobs back.
+	isUrgent, hasReturns bool
+
+	// ask is the unanswered one, unless it is for no jobs. overdue counts those that have been given up.
+	ask                Ask
+	askedAt, repliedAt time.Duration
+	asks               uint64
+	overdue            int
+	// claiming counts the jobs that the blocking claims are for.
+	claiming int
+
+	// hasShard is set while the loop knows where to ask.
+	hasShard bool
+	// mustClaim is set once an ask has left slots idle. isDry lasts until idle slots get their jobs without a wait.
+	mustClaim, isDry bool
+	// hasPlenty is set if the last ask for jobs ahead got them all.
+	hasPlenty bool
+}
+
+// Gather notes that the loop has another ending to send.
+func (r *requests) Gather(now time.Duration) {
+	if r.gathered++; r.gathered == 1 {
+		r.gatheredAt = now
+	}
+}
+
+// Hurry makes the gathered endings due.
+func (r *requests) Hurry() { r.isUrgent = r.gathered > 0 }
+
+// HasOverdue reports whether an ask that was given up may yet bring jobs.
+func (r *requests) HasOverdue() bool { return r.overdue > 0 }
+
+// request sends what is due, and returns when something next will be.
+func (p *Planner[J]) request(c *Conditions, now time.Duration) time.Duration {
+	amounts := p.gauge.Amounts()
+	ask := p.wanted(c, amounts.Depth, now)
+	isDue := p.gathered > 0 && now >= p.sendTime(c, amounts)
+	switch {
+	case ask.Needed > 0 && !p.asksFor(c, ask):
+		p.claim(ask.Needed)
+		p.send(Ask{}, now)
+	case ask.Needed == 0 && !isDue && (ask.Jobs < min(amounts.Batch, limits.BatchClaims) || amounts.InBursts && p.gathered > 0):
+	case p.gathered == 0:
+		p.askApart(ask, now)
+	case p.overdue > 0 || ask.Jobs >= depth.FullBatch && p.gathered >= depth.FullBatch/2:
+		// These endings may take long to store, and the next jobs need not wait for that.
+		if p.askApart(ask, now); now >= p.sendTime(c, amounts) {
+			p.send(Ask{}, now)
+		}
+	default:
+		p.send(ask, now)
+	}
+	if p.gathered > 0 {
+		return p.sendTime(c, amounts)
+	}
+	if due := p.lastStart + p.gauge.Delay(); due > now && amounts.Depth > 0 {
+		return due // when a long job's successor is claimed
+	}
+	return Never
+}
+
+// wanted returns what the loop would ask for now.
+func (p *Planner[J]) wanted(c *Conditions, depth int, now time.Duration) Ask {
+	if p.ask.Jobs > 0 || c.IsFull || c.IsStopped {
+		return Ask{}
+	}
+	needed, ahead := min(max(p.idle-p.claiming, 0), limits.BatchClaims), 0
+	if p.mayAskAhead(c, now) {
+		ahead = max(min(depth, p.Limit-c.Queued)-len(p.stock), 0)
+	}
+	return Ask{Jobs: min(needed+ahead, limits.BatchClaims), Needed: needed}
+}
+
+func (p *Planner[J]) mayAskAhead(c *Conditions, now time.Duration) bool {
+	switch {
+	case !p.hasShard || p.isDry || p.claiming > 0 || p.isFailing || p.isHalted(c, now) || p.gauge.IsPaused(now) || p.isOutOfOrder(c):
+		return false
+	case p.idle > 0:
+		// A refusal costs idle slots a round trip. Several slots must risk that, since under load one of them is always idle.
+		return p.hasPlenty || p.Slots > 1
+	default:
+		running := now - p.lastStart
+		return running >= p.gauge.Delay() && running <= p.gauge.OverdueAfter()
+	}
+}
+
+// isOutOfOrder reports whether an ask would pass jobs that are on their way back. A lone slot runs its jobs in the order of the bag.
+func (p *Planner[J]) isOutOfOrder(c *Conditions) bool {
+	return p.Slots == 1 && (p.hasReturns || c.IsReturning)
+}
+
+// asksFor reports whether idle slots should get their jobs by an ask, rather than a claim.
+func (p *Planner[J]) asksFor(c *Conditions, ask Ask) bool {
+	switch {
+	case !p.hasShard || p.mustClaim && p.mayClaim(ask.Needed):
+		return false
+	case ask.IsAhead():
+		return true
+	default:
+		return p.gathered > 0 && p.overdue == 0 && !p.isOutOfOrder(c)
+	}
+}
+
+// mayClaim allows a further claim only if it is as large as all that are blocked. So a loop has few, and yet one that
+// is stuck on a shard which is down does not stop the other slots.
+func (p *Planner[J]) mayClaim(jobs int) bool { return jobs >= min(p.claiming, limits.BatchClaims) }
+
+func (p *Planner[J]) claim(jobs int) {
+	for ; jobs > 0 && p.mayClaim(jobs); jobs = min(p.idle-p.claiming, limits.BatchClaims) {
+		p.claiming, p.mustClaim = p.claiming+jobs, false
+		p.loop.Claim(jobs)
+	}
+}
+
+// Claimed notes the end of a claim, which took this long. Its jobs go to Receive.
+func (p *Planner[J]) Claimed(asked, granted int, took time.Duration) {
+	p.claiming -= asked
+	if granted > 0 {
+		p.hasShard, p.isDry = true, granted < asked || took > 2*p.gauge.Lead()
+	}
+}
+
+// sendTime returns when the gathered endings should be sent, even if the loop wants no jobs.
+func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duration {
+	switch {
+	case p.isUrgent || p.gathered >= min(max(amounts.Batch, depth.FullBatch), 2*depth.FullBatch):
+		return 0
+	case c.IsStopped:
+		return p.gatheredAt + stopLinger
+	case p.hasReturns || c.IsFull:
+		return 0
+	case p.ask.Jobs > 0:
+		return p.gatheredAt + max(p.gauge.Linger(), 2*p.gauge.Latency(), leastAskLinger)
+	case len(p.stock) == 0 && p.idle > 0, !amounts.InBursts && (p.gathered >= amounts.Batch || len(p.stock) == 0):
+		return 0
+	case amounts.InBursts: // the jobs that have just come will be over in a moment
+		return max(p.gatheredAt, p.repliedAt) + p.gauge.Linger()
+	default:
+		return p.gatheredAt + p.gauge.Linger()
+	}
+}
+
+func (p *Planner[J]) send(ask Ask, now time.Duration) {
+	if p.gathered > 0 {
+		p.gathered, p.isUrgent, p.hasReturns = 0, false, false
+		p.loop.Send(p.expect(ask, now))
+	}
+}
+
+func (p *Planner[J]) askApart(ask Ask, now time.Duration) {
+	if ask.Jobs > 0 {
+		p.loop.Ask(p.expect(ask, now))
+	}
+}
+
+func (r *requests) expect(ask Ask, now time.Duration) Ask {
+	if ask.Jobs > 0 {
+		r.asks++
+		ask.number = r.asks
+		r.ask, r.askedAt = ask, now
+	}
+	return ask
+}
+
+// watchAsk gives up on jobs that are overdue, and returns when to look again. An ask waits while its shard is down,
+// or the shard of a result that travels with it. Other shards may have jobs, and a claim will find them.
+func (p *Planner[J]) watchAsk(now time.Duration) time.Duration {
+	if p.ask.Jobs == 0 {
+		return Never
+	}
+	if due := p.askedAt + p.gauge.Patience(); now < due {
+		return due
+	}
+	p.ask, p.hasShard = Ask{}, false
+	p.overdue++
+	p.loop.GiveUp()
+	return Never
+}
+
+// Reply is the answer to a request of Send or Ask.
+type Reply struct {
+	Ask Ask
+	// Granted counts its jobs, which go to Receive.
+	Granted int
+	// IsDiverted is set if the node may not have looked for jobs, because it wants the loop on another shard.
+	IsDiverted bool
+	// IsRefused is set if the request, or one of its endings, did not succeed.
+	IsRefused bool
+	Took      time.Duration
+}
+
+// Replied notes a reply.
+func (p *Planner[J]) Replied(r Reply, now time.Duration) {
+	if r.Granted > 0 {
+		p.repliedAt = now
+	}
+	switch ask := r.Ask; {
+	case ask.Jobs == 0:
+	case ask != p.ask:
+		p.overdue--
+	case !ask.IsAhead():
+		p.ask, p.mustClaim, p.isDry = Ask{}, r.Granted < ask.Needed, r.Granted < ask.Needed
+	default:
+		p.ask, p.mustClaim = Ask{}, r.Granted < ask.Needed
+		if r.Granted > 0 || !r.IsDiverted {
+			p.hasPlenty = r.Granted == ask.Jobs
+			p.gauge.Grant(ask.Jobs-ask.Needed, max(r.Granted-ask.Needed, 0), now)
+		}
+	}
+	if r.IsRefused {
+		p.Halt(now) // what befell these claims has probably befallen the stock
+	} else {
+		p.gauge.Reply(r.Took, now)
+	}
+}

@@ -1,0 +1,88 @@
+package supply_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const ms = time.Millisecond
+
+func (t totals) jobsPerRequest() float64 { return float64(t.jobs) / float64(t.requests) }
+
+// The test prints the table of journal/many-slots.md.
+func TestAMachineIsBusyAndBatches(t *testing.T) {
+	for _, c := range []struct {
+		slots             int
+		length, roundTrip time.Duration
+		mostIdlePercent   float64
+		leastBatch        float64
+	}{
+		{16, 10 * time.Second, 10 * ms, 0.1, 0.95},
+		{64, 10 * time.Second, 10 * ms, 0.1, 3.5},
+		{192, 10 * time.Second, 10 * ms, 0.1, 10},
+		{64, 10 * time.Second, 80 * ms, 0.1, 3},
+		{64, 10 * time.Second, 500 * ms, 1, 4},
+		{16, time.Second, 10 * ms, 0.1, 3.5},
+		{64, time.Second, 10 * ms, 0.1, 14},
+		{16, 250 * ms, 240 * ms, 2, 14},
+		{192, 250 * ms, 240 * ms, 2, 150},
+		{64, 2 * time.Minute, 10 * ms, 0.1, 0.95},
+		{64, time.Hour, 80 * ms, 0.1, 0.95},
+	} {
+		m := newMachine(c.slots, c.length, c.roundTrip)
+		m.run(20 * c.length)
+		got := m.run(200 * c.length)
+		idlePercent := 100 * float64(got.idle) / float64(200*c.length) / float64(c.slots)
+		t.Logf("| %d | %v | %v | %.3f | %.1f | %.2f |", c.slots, c.length, c.roundTrip, idlePercent, got.jobsPerRequest(), float64(got.returned)/float64(got.jobs))
+		assert.Less(t, idlePercent, c.mostIdlePercent, c)
+		assert.Greater(t, got.jobsPerRequest(), c.leastBatch, c)
+		assert.LessOrEqual(t, got.longestUnstarted, 800*ms+3*c.roundTrip, c)
+		assert.LessOrEqual(t, got.longestUnsent, max(min(c.length/2, 875*ms), 2*c.roundTrip), c)
+	}
+}
+
+func TestBatchesGrowAsRepliesSlowDown(t *testing.T) {
+	for _, isRationed := range []bool{false, true} {
+		m, last := newMachine(64, time.Second, 0), 0.0
+		m.isRationed = isRationed
+		for _, m.roundTrip = range []time.Duration{10 * ms, 400 * ms, time.Second, 5 * time.Second} {
+			m.run(time.Minute)
+			batch := m.run(5 * time.Minute).jobsPerRequest()
+			assert.Greater(t, batch, min(last, 30), "replies take %v", m.roundTrip)
+			last = batch
+		}
+	}
+}
+
+func TestOneClaimServesAllSlotsAtBoot(t *testing.T) {
+	m := newMachine(192, time.Hour, 10*ms)
+	require.Equal(t, totals{requests: 1, idle: 192 * 10 * ms}, m.run(time.Second))
+}
+
+func TestAFirstResultWaitsForNoOther(t *testing.T) {
+	m := newMachine(64, 10*time.Second, 10*ms)
+	for m.jobs == 0 {
+		m.run(ms)
+	}
+	require.Empty(t, m.gathered)
+}
+
+func TestACampaignsTailDelaysNoResultAndBlocksFewClaims(t *testing.T) {
+	m := newMachine(192, 10*time.Second, 10*ms)
+	m.run(time.Minute)
+	m.free = 0
+	blocked := m.run(2 * time.Second).blocked
+	tail := m.run(5 * time.Minute)
+	require.Len(t, m.idleSince, 192)
+	require.LessOrEqual(t, tail.longestUnsent, 10*ms)
+	require.LessOrEqual(t, blocked+tail.blocked, 8)
+}
+
+func TestALoopThatOutrunsItsClusterEndsAndReplacesItsJobsInOneRequest(t *testing.T) {
+	m := newMachine(1, time.Microsecond, 200*ms)
+	m.run(5 * time.Second)
+	require.InDelta(t, 17, m.run(time.Minute).jobsPerRequest(), 1)
+}
