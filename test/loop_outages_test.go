@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,6 +87,27 @@ func TestALoopRepeatsEveryRequestWhoseErrorWillPass(t *testing.T) {
 			s.requireDoneOnce(1)
 		})
 	}
+}
+
+func TestABatchThatMeetsAnOverloadIsRepeatedWhole(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(plenty)))
+	var refused []wire.Group
+	var isRepeated atomic.Bool
+	remote := s.screened(func(r *wire.Request, pass func(), refuse func(errcode.Code)) {
+		if refused == nil && len(r.Groups) > 1 {
+			refused = r.Groups
+			refuse(errcode.Overloaded)
+			return
+		}
+		if refused != nil && reflect.DeepEqual(r.Groups, refused) {
+			isRepeated.Store(true)
+		}
+		pass()
+	})
+	require.NoError(t, remote.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
+	require.True(t, isRepeated.Load())
+	s.requireDoneOnce(plenty)
 }
 
 // The request stands for one that has gone to a shard which is down.

@@ -71,6 +71,29 @@ func TestAStoppedLoopHandsBackTheJobOfALateClaim(t *testing.T) {
 	s.requireCounts(intJobs, sl.Counts{Waiting: 1})
 }
 
+func TestAMachineClaimsAndHandsBackItsJobsTogether(t *testing.T) {
+	const slots = 64
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(2*slots)))
+	var requests atomic.Int64
+	remote := s.screened(func(r *wire.Request, pass func(), _ func(errcode.Code)) {
+		if r.Op.Writes() {
+			requests.Add(1)
+		}
+		pass()
+	})
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	meet := meeting(slots)
+	require.NoError(t, remote.Work(ctx, intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+		_ = meet(ctx)
+		stop()
+		return sl.Effects{}, context.Canceled
+	}, sl.WithSlots(slots)))
+	s.requireCounts(intJobs, sl.Counts{Waiting: 2 * slots})
+	require.Less(t, requests.Load(), int64(slots/4), "it takes two, unless slots are held up for a tenth of a second")
+}
+
 func TestAStoppedLoopThatMayStillHoldAJobSaysSo(t *testing.T) {
 	s := newSpace(t, nil)
 	var scenes sync.WaitGroup // each waits out a stopped loop's patience

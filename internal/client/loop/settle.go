@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 // settlementBytes bounds the effects of jobs that share a request. It keeps any request
@@ -34,7 +35,7 @@ type settlement struct {
 	terms  *claimed.Terms
 	sentAt time.Duration
 	// returns is set if it hands unstarted jobs back, and isOverdue once the loop no longer expects its jobs.
-	returns, isOverdue bool
+	returns, isOverdue, isRepeated bool
 	// backlog is its share of the pipeline's.
 	backlog int
 	// stored is made for whoever waits, and closed once the endings have taken effect or never will.
@@ -216,19 +217,24 @@ func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
 			l.noteSuccess(e.claim, &e.run) // before the next job can fail
 		}
 	}
+	isRepeated := errcode.Is(err, errcode.Overloaded) && len(s.endings) > 1
 	var isForgotten bool
 	p.update(func(now time.Duration) {
 		p.hear(s, reply, claims, refused, now)
 		switch isForgotten = s.isOverdue && len(s.endings) == 0; {
-		case isForgotten:
+		case isForgotten || isRepeated:
 		case refused:
-			p.refused++
+			if p.refused++; !l.passing(err) {
+				p.planner.Halt(now) // what befell these claims has probably befallen the stock
+			}
 		default:
 			p.forget(s)
 		}
 	})
 	switch {
 	case isForgotten:
+	case isRepeated:
+		go p.repeat(s, err)
 	case refused:
 		go func() {
 			errs := p.endRefused(s, refusals, err)
@@ -243,12 +249,29 @@ func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
 	}
 }
 
+// repeat sends a settlement again that met an overload. A request for each ending would add to the load.
+func (p *pipeline) repeat(s *settlement, heldUp error) {
+	l := p.loop
+	for _, e := range s.endings {
+		if e.kind == wire.EndFinish && !s.isRepeated {
+			l.background.Go(func() { l.report(e.claim, JobHeldUp, heldUp) })
+		}
+	}
+	pace.Sleep(l.ending, retryPause)
+	p.update(func(time.Duration) {
+		s.ask, s.isOverdue, s.isRepeated = supply.Ask{}, false, true
+		p.send(s)
+	})
+}
+
 // hear gives the planner a reply and its jobs.
 func (p *pipeline) hear(s *settlement, reply *wire.Reply, claims []claimed.Job, refused bool, now time.Duration) {
 	l := p.loop
-	p.planner.Replied(supply.Reply{
-		Ask: s.ask, Granted: len(claims), IsDiverted: reply.Hint != nil && len(s.endings) > 0, IsRefused: refused, Took: now - s.sentAt,
-	}, now)
+	heard := supply.Reply{Ask: s.ask, Granted: len(claims), IsDiverted: reply.Hint != nil && len(s.endings) > 0}
+	if !refused {
+		heard.Took = now - s.sentAt
+	}
+	p.planner.Replied(heard, now)
 	if reply.Hint != nil && !s.isOverdue {
 		p.shard = reply.Hint.Shard
 	}

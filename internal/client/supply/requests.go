@@ -215,9 +215,8 @@ type Reply struct {
 	Granted int
 	// IsDiverted is set if the node may not have looked for jobs, because it wants the loop on another shard.
 	IsDiverted bool
-	// IsRefused is set if the request, or one of its endings, did not succeed.
-	IsRefused bool
-	Took      time.Duration
+	// Took is 0 if the request, or one of its endings, was refused.
+	Took time.Duration
 }
 
 // Replied notes a reply.
@@ -238,9 +237,7 @@ func (p *Planner[J]) Replied(r Reply, now time.Duration) {
 			p.gauge.Grant(ask.Jobs-ask.Needed, max(r.Granted-ask.Needed, 0), now)
 		}
 	}
-	if r.IsRefused {
-		p.Halt(now) // what befell these claims has probably befallen the stock
-	} else {
+	if r.Took > 0 {
 		p.gauge.Reply(r.Took, now)
 	}
 }

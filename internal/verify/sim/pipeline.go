@@ -194,8 +194,11 @@ func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 		}
 		p.conclude(b, reply, &before)
 		p.planner.Replied(supply.Reply{
-			Ask: ask, Granted: len(reply.Claims), IsDiverted: reply.Hint != nil && len(b.jobs) > 0, IsRefused: len(reply.Refusals) > 0, Took: s.Now() - sentAt,
+			Ask: ask, Granted: len(reply.Claims), IsDiverted: reply.Hint != nil && len(b.jobs) > 0, Took: s.Now() - sentAt,
 		}, s.Now())
+		if len(reply.Refusals) > 0 {
+			p.planner.Halt(s.Now())
+		}
 		if reply.Hint != nil {
 			p.shard = reply.Hint.Shard
 		}
