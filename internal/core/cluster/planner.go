@@ -15,6 +15,8 @@ const (
 	planGap, planGapPerMember = 250 * time.Millisecond, 500 * time.Microsecond
 	// steadyTime is how long a node must be up before it is handed leaderships.
 	steadyTime = 3 * time.Second
+	// awayTime is longer than most restarts take.
+	awayTime = 5 * time.Second
 	// busyPinTime is how long a busy shard's leader stays after a move.
 	busyPinTime = 30 * time.Second
 	// A load is level once it has stayed within levelFactor of one value for levelTime. One that has ended is not, since it halves each second.
@@ -96,6 +98,7 @@ func (o *catalogLeadership) health() map[uint64]placement.Health {
 		up := o.isUp(id)
 		health[member.ID] = placement.Health{
 			Up: up, Steady: up && c.awake-a.steadySince >= steadyTime, DiskFull: a.diskFull,
+			Away: c.awake-a.heard > awayTime,
 			Lost: c.awake-a.heard > c.config.RebuildAfter+missedReports*c.reportGap(),
 		}
 	}

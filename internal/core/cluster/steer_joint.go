@@ -21,9 +21,22 @@ func (r *replica) promote(node NodeID, status *consensus.Status, m *move) error 
 		}
 		return consensus.ErrBehind
 	case m.voters > 1 && m.voters%2 == 1 && len(m.extra) > 0:
-		return c.host.Swap(r.group, node, c.predecessor(node, m.extra))
+		old := c.predecessor(node, m.extra)
+		if c.answeringVoters(status, old) <= m.voters/2 { // The group would need the successor. See placement.relieve.
+			return consensus.ErrUnsafe
+		}
+		return c.host.Swap(r.group, node, old)
 	}
 	return c.host.Promote(r.group, node)
+}
+
+func (c *Cluster) answeringVoters(status *consensus.Status, except NodeID) (count int) {
+	for _, member := range status.Members {
+		if member.Node != except && c.worth(member) >= useful {
+			count++
+		}
+	}
+	return count
 }
 
 // predecessor picks the unwanted voter whose place a node takes. Of those with the least worth, it

@@ -73,6 +73,38 @@ func TestAShardOutlivesADeadNodesSpareAtAnyStage(t *testing.T) {
 	})
 }
 
+func drainBesideDeadVoter(t *testing.T, lasting time.Duration) shardRoles {
+	r := foundWithSpare(t)
+	r.staying.Kill()
+	r.Run(2 * time.Second)
+	r.drain()
+	r.Run(lasting)
+	return r
+}
+
+func TestADrainBesideADeadVoterDoesNotNeedTheSuccessor(t *testing.T) {
+	for _, lasting := range []time.Duration{2 * time.Second, 15 * time.Second} {
+		t.Run(lasting.String(), func(t *testing.T) {
+			r := drainBesideDeadVoter(t, lasting)
+			r.spare.PowerOff()
+			r.Run(2 * time.Second)
+			require.EqualValues(t, 2, r.count(0))
+		})
+	}
+}
+
+func TestADrainBesideADeadVoterReplacesThatOneFirst(t *testing.T) {
+	r := drainBesideDeadVoter(t, 15*time.Second)
+	r.leaving.Kill()
+	r.Run(2 * time.Second)
+	require.EqualValues(t, 2, r.count(0))
+
+	r.leaving.Start()
+	r.add(func(c *cluster.Config) { c.Join = []string{r.leader.Addr()} })
+	r.Run(time.Second)
+	r.within(time.Minute, "the drain ends", func() bool { return r.leaving.Stats().Replicas == 0 })
+}
+
 func TestAShardOutlivesAZoneAtAnyStageOfAMoveWithinIt(t *testing.T) {
 	for leaving := range 3 { // One of them leads.
 		t.Run(fmt.Sprint("zone ", leaving), func(t *testing.T) {

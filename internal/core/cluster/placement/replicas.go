@@ -12,9 +12,9 @@ import (
 
 // Health is what the catalog's leader knows of a member.
 type Health struct {
-	// Up members were heard from just now. Lost ones have been silent for so long that
-	// their replicas should be rebuilt elsewhere.
-	Up, Lost bool
+	// Up members were heard from just now. Those that are Away have been silent for some seconds, and
+	// Lost ones for so long that their replicas should be rebuilt elsewhere.
+	Up, Away, Lost bool
 	// Steady members have been up for long enough to be handed leaderships.
 	Steady   bool
 	DiskFull bool
@@ -34,7 +34,7 @@ type node struct {
 	host, zone int // numbered from 1; zone 0 is none
 	// keeps is false if the node's replicas must go, and takes if it can be given none.
 	keeps, takes      bool
-	up                bool
+	up, away          bool
 	replicas          int
 	arriving, leaving int
 }
@@ -58,7 +58,7 @@ func newLayout(members []catalog.Member, health func(id uint64) Health) *layout 
 		member, h := &members[i], health(members[i].ID)
 		host, _, _ := net.SplitHostPort(member.Addr) // an odd address counts as the unnamed host
 		n := &node{
-			id: member.ID, host: number(host), zone: number(member.Zone), up: h.Up,
+			id: member.ID, host: number(host), zone: number(member.Zone), up: h.Up, away: h.Away || h.Lost,
 			keeps: member.Stores() && !h.Lost, takes: member.Stores() && h.Up && !h.DiskFull,
 		}
 		l.nodes, l.byID[n.id] = append(l.nodes, n), n
@@ -131,7 +131,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 
 	var changes []catalog.Change
 	moved := make([]bool, len(s.Groups))
-	for _, choose := range []func(*catalog.Group, []*node) (int, *node){l.repair, l.improve} {
+	for _, choose := range []func(*catalog.Group, []*node) (int, *node){l.repair, l.relieve, l.improve} {
 		for _, g := range order {
 			group := &s.Groups[g]
 			// A catalog that was rebuilt from an old copy may not know where a group has gone.
@@ -142,7 +142,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 			}
 			voters := l.lookUp(group.Voters)
 			place, to := choose(group, voters)
-			if to == nil || to.arriving >= maxArriving {
+			if to == nil || to.arriving >= maxArriving && !group.Holds(to.id) {
 				continue
 			}
 			voters[place].replicas--
@@ -203,6 +203,21 @@ func (l *layout) repair(_ *catalog.Group, voters []*node) (place int, to *node) 
 	}
 	to, _ = l.best(without(voters, place), voters[place])
 	return place, to
+}
+
+// relieve is for a move that waits, because its group would need the successor while another voter is silent. If that
+// voter or the one that is leaving must go, the latter stays for now, so that the successor takes the silent one's place.
+func (l *layout) relieve(group *catalog.Group, voters []*node) (place int, to *node) {
+	if l.haveMajority(group, func(id uint64) bool { return group.SettledOn(id) && slices.Contains(group.Voters, id) }) {
+		return 0, nil
+	}
+	for _, leaving := range l.lookUp(group.Leaving) {
+		place = slices.IndexFunc(voters, func(n *node) bool { return n.away && (!n.keeps || !leaving.keeps) })
+		if place >= 0 && leaving.up && group.SettledOn(leaving.id) {
+			return place, leaving
+		}
+	}
+	return 0, nil
 }
 
 func (l *layout) improve(group *catalog.Group, voters []*node) (place int, to *node) {

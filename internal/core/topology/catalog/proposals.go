@@ -22,7 +22,7 @@ func (s *State) Outdates(c *Change) bool {
 	}
 	return c.Kind == Retarget && slices.ContainsFunc(c.Voters, func(id uint64) bool {
 		member := s.Member(id)
-		return !slices.Contains(s.Groups[c.Group].Voters, id) && (member == nil || !member.Stores())
+		return !s.Groups[c.Group].Holds(id) && (member == nil || !member.Stores())
 	})
 }
 
