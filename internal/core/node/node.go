@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/core/gateway"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/leader"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 )
 
 // Config is a node's settings.
@@ -112,6 +113,11 @@ func (n *Node) Cluster() *cluster.Cluster { return n.back.Cluster }
 
 // Gateway is where clients connect.
 func (n *Node) Gateway() *gateway.Gateway { return n.front.gateway }
+
+// WatchEntries sets leader.Host.OnApplied.
+func (n *Node) WatchEntries(watch func(shard uint32, index uint64, m *machine.Machine)) {
+	n.back.host.OnApplied = watch
+}
 
 // Stats returns the node's counters.
 func (n *Node) Stats() Stats { return Stats{n.back.Stats(), n.front.gateway.Stats, n.back.host.Stats} }

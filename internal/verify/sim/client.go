@@ -52,6 +52,8 @@ type client struct {
 	hint             *wire.Attempt
 	hintFor          string
 	hintAt           time.Duration
+	// tokens are those of wide bags, by space.
+	tokens map[uint64]uint64
 }
 
 // call is a request in a slot.
@@ -108,6 +110,7 @@ func (c *client) start(request wire.Request, maxWait time.Duration) *call {
 		slot, c.calls = len(c.calls), append(c.calls, &call{})
 	}
 	request.Slot, request.Seq = uint32(slot), c.calls[slot].request.Seq+1
+	c.s.noteBags(&request)
 	next := &call{client: c, request: request, began: c.s.Now()}
 	c.calls[slot] = next
 	if c.dead {
@@ -199,6 +202,7 @@ func (c *client) send(call *call) {
 			r.Attempt, r.Fresh, c.hint = c.hint, r.Op == wire.OpClaim, nil
 			c.s.counts["hints used"]++
 		}
+		c.useWideBags(r)
 	}
 	c.conn.write(&call.request)
 	call.request.Fresh = false
@@ -218,7 +222,8 @@ func (c *client) receive(reply *wire.Reply) {
 	case !call.open() || call.request.Seq != reply.Seq:
 	case reply.Final():
 		c.claims = append(c.claims, reply.Claims...)
-		if reply.Hint != nil {
+		c.noteToken(&call.request, reply)
+		if reply.Hint != nil && call.request.Op != wire.OpOut {
 			c.hint, c.hintFor, c.hintAt = reply.Hint, hintKey(&call.request), c.s.Now()
 		}
 		call.end(reply)

@@ -188,7 +188,7 @@ func (s *simulation) writeMark(t *world.Task, c *client) (m mark, confirmed bool
 // of them then finishes the work. The absent machines come back for a while, and are then emptied. It returns the listed shards.
 func (s *simulation) recoverWithout(t *world.Task, absent []*server) (listed map[uint32]bool) {
 	present := slices.DeleteFunc(s.shuffledServers(), func(v *server) bool { return slices.Contains(absent, v) })
-	listed = map[uint32]bool{}
+	listed, s.spans.isRecovering = map[uint32]bool{}, true
 	t.Sleep(2*time.Second, 3*time.Second)
 	s.together(t, present[:min(2, len(present))], func(t *world.Task, v *server) {
 		t.Sleep(0, 100*time.Millisecond)

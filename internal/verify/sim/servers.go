@@ -69,6 +69,9 @@ func (s *simulation) found(t *world.Task) {
 		logBytes:     world.Pick[int64](s.World, 16<<10, 64<<10, 1<<20),
 		rebuildAfter: world.Pick(s.World, 500*time.Millisecond, 3*time.Second, time.Minute),
 	}
+	if s.isWide() {
+		s.shape.shards, s.shape.keyed = max(s.shape.shards, 3), false
+	}
 	s.startServers()
 	if s.Chance(0.2) {
 		s.strike(t, time.Second, passingFaults)
@@ -124,6 +127,9 @@ func (v *server) open(e env.Env) (world.Process, error) {
 	n, err := node.Open(e, config)
 	if err != nil {
 		return nil, err
+	}
+	if s.isWide() {
+		n.WatchEntries(v.checkSpans)
 	}
 	v.countStats()
 	if id := n.Cluster().Self(); v.id != 0 && id != v.id {
@@ -254,7 +260,7 @@ func (s *simulation) mend(t *world.Task) {
 		mended = t.Await(left, isMended) && brokenAt+steadyTime <= healedAt+mendTime
 	}
 	s.require(mended, "the cluster did not mend", func() string { return fmt.Sprintf("%+v", status) })
-	s.nemesis = nemesis{}
+	s.nemesis, s.spans.isRecovering = nemesis{}, false
 }
 
 // followAdvice is the operator, who is needed only after a disk was lost: to vouch for the

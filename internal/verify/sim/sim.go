@@ -73,13 +73,16 @@ type simulation struct {
 	jobs      campaign
 	hot       hotTuples
 	schedules schedules
+	widths    widths
+	spans     spans
+	wideWork  wideWork
 }
 
 // Run plays one seed, and tells its story to log unless that is nil.
 func Run(seed uint64, log io.Writer) (Report, error) { return perform(seed, log, (*simulation).play) }
 
 func perform(seed uint64, log io.Writer, script func(*simulation, *world.Task)) (report Report, err error) {
-	s := &simulation{World: world.New(seed, log), counts: map[string]int{}}
+	s := &simulation{World: world.New(seed, log), counts: map[string]int{}, spans: newSpans()}
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.Failf("panic: %v\n%s", cause, debug.Stack())
@@ -88,6 +91,9 @@ func perform(seed uint64, log io.Writer, script func(*simulation, *world.Task)) 
 		}
 		report, err = Report{s.Trace(), s.Now(), s.counts}, s.Err()
 	}()
+	if s.isWide() {
+		s.Spawn(s.changeWidths)
+	}
 	done := false
 	s.Spawn(func(t *world.Task) {
 		script(s, t)
@@ -107,6 +113,7 @@ func (s *simulation) play(t *world.Task) {
 		keys := map[string]int{"job": 1, "result": 1, "a": 1, "steady": 1}
 		s.space = operator.createSpace(t, admin.Space{Name: "keyed", Keys: keys}).ID
 	}
+	s.startWideWork(t, operator)
 	s.startBag()
 	s.startSchedules(t, operator)
 	s.startCampaign()
@@ -133,6 +140,7 @@ func (s *simulation) play(t *world.Task) {
 	s.auditFlood(t, operator)
 	s.auditCampaign(t, operator)
 	s.auditHotTuples(t, operator)
+	s.auditWideWork(t, operator)
 	var bags admin.Bags
 	s.require(t.Await(progressTime, func() bool {
 		bags = admin.Bags{}

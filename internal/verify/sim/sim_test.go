@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/verify/sim"
 )
 
@@ -69,6 +70,11 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), ra
 	t.Logf("%d seeds, %v of simulated time", *seeds, simulated.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[name], name)
+	}
+	if threshold.RestlessSpans && *seeds >= 12 {
+		for _, usual := range []string{"bags widened", "parts closed", "entries beside tuples in a part"} {
+			require.Positive(t, counts[usual], "no run reached: %s", usual)
+		}
 	}
 	if *seeds >= 60 {
 		for _, rare := range rareEvents {

@@ -10,13 +10,22 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// A process chooses its thresholds as it starts, so this runs the tests again in another.
 func TestWithSmallThresholds(t *testing.T) {
-	if threshold.Small {
-		t.Skip("every test of this process has them")
+	runAgainWith(t, threshold.Variable, "TestSimulation|TestLoopsThatWorkAhead|TestAWorker.*|TestAJob.*|FuzzFrames", "-first=1001", "-seeds=12")
+}
+
+func TestWithRestlessSpans(t *testing.T) {
+	runAgainWith(t, threshold.RestlessVariable, "TestSimulation|TestLoopsThatWorkAhead|TestAnUpgradeUnderFaults|TestARecovery.*",
+		"-first=2001", "-seeds=12", "-upgrades=2", "-recoveries=2")
+}
+
+// A process chooses its thresholds as it starts, so runAgainWith runs tests in another.
+func runAgainWith(t *testing.T, variable, names string, flags ...string) {
+	if threshold.Small || threshold.RestlessSpans {
+		t.Skip("this process has thresholds of its own")
 	}
-	tests := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^(TestSimulation|TestLoopsThatWorkAhead|TestAWorker.*|TestAJob.*|FuzzFrames)$", "-first=1001", "-seeds=12")
-	tests.Env = append(os.Environ(), threshold.Variable+"=1")
+	tests := exec.CommandContext(t.Context(), os.Args[0], append(flags, "-test.run=^("+names+")$")...)
+	tests.Env = append(os.Environ(), variable+"=1")
 	output, err := tests.CombinedOutput()
-	require.NoError(t, err, "replay with %s=1:\n%s", threshold.Variable, output)
+	require.NoError(t, err, "replay with %s=1:\n%s", variable, output)
 }
