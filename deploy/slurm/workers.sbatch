@@ -3,14 +3,14 @@
 #   sbatch --array=1-100 workers.sbatch DIR '("job", ?int, ?string)' ./dock.sh
 #
 # DIR is the one given to cluster.sbatch. The workers exit once no job is waiting, claimed or
-# being loaded, and wait 30 s for the first. SIGTERM makes them hand their jobs back.
+# being loaded, and wait 30 s for the first. Two minutes before the time limit they start no more jobs.
 # Parked jobs do not fail the array. `shardline wait PATTERN` exits with 5 if there are any.
 #SBATCH --job-name=shardline-workers
 #SBATCH --cpus-per-task=8
 #SBATCH --time=12:00:00
-#SBATCH --signal=B:TERM@30
+#SBATCH --signal=B:USR1@120
 set -euo pipefail
 
 usage="usage: sbatch workers.sbatch DIR PATTERN PROGRAM [ARGUMENT...]"
 export SHARDLINE_CREDENTIALS=${1:?$usage}/credentials/worker.json
-exec shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done --allow-parked -- "${3:?$usage}" "${@:4}"
+exec shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done --allow-parked --grace 90s -- "${3:?$usage}" "${@:4}"

@@ -371,6 +371,15 @@ def test_a_stop_event_lets_the_running_job_finish(space, tmp_path):
     assert space.count("job", int) == (100_000 - len(stored), 0, 0)
 
 
+def test_stop_after_hands_back_a_job_that_outlasts_its_grace(space):
+    load(space, 3)
+    options = {"stop_after": 1, "grace": 0, "tries": 1}
+    space.work(lambda job: time.sleep(600), "job", int, **options)
+    with pytest.raises(shardline.Unfinished, match="stop_after"):
+        space.work(lambda job: time.sleep(600), "job", int, until_done=True, **options)
+    assert space.count("job", int) == (3, 0, 0)
+
+
 def test_on_finish_hears_of_stored_and_lost_results(space):
     def dock(job):
         if job.tuple[1] == 1 and not job.failures:

@@ -31,8 +31,10 @@ type Config struct {
 	IdleLimit time.Duration
 	// Limit ends the loop with [ErrLimit] once this many jobs have run, unless it is 0.
 	Limit int64
-	// Drain, when it is closed, ends the loop with [ErrDrained] once the running jobs have ended.
-	Drain <-chan struct{}
+	// Notice, when it is closed, ends the loop with [ErrDrained] once the running jobs have ended.
+	Notice <-chan struct{}
+	// Grace is how long they then have before they are stopped, unless it is 0.
+	Grace time.Duration
 	// SignalGrace is how long an ending waits after [Slot.Defer].
 	SignalGrace time.Duration
 }

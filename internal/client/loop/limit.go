@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 // The reasons for which a loop starts no more jobs, and ends once the running ones have.
@@ -17,11 +18,15 @@ func (l *loop) stopSoftly(reason error) {
 	l.stopStarting()
 }
 
-func (l *loop) awaitDrain() {
+// awaitNotice drains the loop when it gets notice, and cuts the running jobs short once their grace is over.
+func (l *loop) awaitNotice() {
 	select {
-	case <-l.Drain:
-		l.stopSoftly(ErrDrained)
-	case <-l.claiming.Done():
+	case <-l.Notice:
+	case <-l.working.Done():
+		return
+	}
+	if l.stopSoftly(ErrDrained); l.Grace > 0 && pace.Sleep(l.working, l.Grace) {
+		l.stopWorking()
 	}
 }
 

@@ -162,8 +162,11 @@ func (l *loop) run(ctx context.Context) error {
 	if l.UntilDone {
 		others.Go(func() { l.stopClaiming(cmp.Or(l.awaitDone(l.claiming), errDone)) })
 	}
-	if l.Drain != nil {
-		others.Go(l.awaitDrain)
+	select {
+	case <-l.Notice: // no job may start
+		l.stopSoftly(ErrDrained)
+	default:
+		go l.awaitNotice()
 	}
 	for slot := 1; slot < l.Slots; slot++ {
 		others.Go(func() { l.serve(slot) })
@@ -181,13 +184,19 @@ func (l *loop) run(ctx context.Context) error {
 		return cmp.Or(l.checkRecord(), cause)
 	case errors.Is(cause, ErrWorkerBroken):
 		return cause
-	case ctx.Err() != nil && l.UntilDone:
-		return fmt.Errorf("stopped before the campaign was done: %w", errcode.OfLaterStep(session.TimedOut(ctx.Err())))
 	case ctx.Err() != nil:
-		return nil
+		return l.Stopped(ctx)
 	default:
 		return cause
 	}
+}
+
+// Stopped returns the error of a loop that the end of ctx has stopped.
+func (c *Config) Stopped(ctx context.Context) error {
+	if !c.UntilDone {
+		return nil
+	}
+	return fmt.Errorf("stopped before the campaign was done: %w", errcode.OfLaterStep(session.TimedOut(ctx.Err())))
 }
 
 // drain waits until the loop holds no claim but those of its slots, or until ctx ends.

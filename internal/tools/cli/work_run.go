@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,9 +25,13 @@ func newGuardCommand() *cobra.Command {
 	}
 }
 
-// untilDrain returns a context that SIGUSR1 ends. Further ones do nothing.
-func untilDrain() (context.Context, context.CancelFunc) {
+// untilNotice returns a context that SIGUSR1 ends, and so does stopAfter unless it is 0. Further signals do nothing.
+// SIGTERM is no notice, since the programs may have had it too, and what they print from then on cannot be trusted.
+func untilNotice(stopAfter time.Duration) (context.Context, context.CancelFunc) {
 	ctx, drain := context.WithCancel(context.Background())
+	if stopAfter > 0 {
+		time.AfterFunc(stopAfter, drain)
+	}
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGUSR1)
 	go func() { <-signals; drain() }()
@@ -41,14 +46,14 @@ func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithCancel(cancelOnSignal(ctx, syscall.SIGHUP))
 }
 
-func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config) error {
-	draining, drain := untilDrain()
+func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfter time.Duration) error {
+	draining, drain := untilNotice(stopAfter)
 	defer drain()
 	pattern := c.Loop.Stages[len(c.Loop.Stages)-1]
 	stopExplaining := flags.explainLater(cmd, pattern)
 	ctx, cancel := untilHangUp(cmd.Context())
 	defer cancel()
-	c.Loop.Drain = draining.Done()
+	c.Loop.Notice = draining.Done()
 	var totals worker.Totals
 	client, err := flags.connectUnlessDrained(ctx, draining)
 	if err == nil {
@@ -86,13 +91,13 @@ func reportWork(cmd *cobra.Command, flags *clientFlags, totals worker.Totals, er
 }
 
 // runLaunchedWorker tells a launcher how the worker has ended, and so returns an error only if it cannot.
-func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, descriptor int) (err error) {
+func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfter time.Duration, descriptor int) (err error) {
 	if c.Launcher, err = worker.NewLauncher(descriptor); err != nil {
 		return err
 	}
-	draining, drain := untilDrain()
+	draining, drain := untilNotice(stopAfter)
 	defer drain()
-	c.Loop.Drain = draining.Done()
+	c.Loop.Notice = draining.Done()
 	ctx, cancel := untilHangUp(cmd.Context())
 	defer cancel()
 	var totals worker.Totals

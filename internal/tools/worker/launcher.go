@@ -214,7 +214,9 @@ func reasonOf(ctx context.Context, err error) string {
 		return "limit"
 	case errors.Is(err, shardline.ErrOutcomeUnknown):
 		return "error"
-	case errors.Is(err, loop.ErrDrained), ctx.Err() != nil && (err == nil || errors.Is(err, context.Canceled)):
+	case errors.Is(err, loop.ErrDrained):
+		return "drained"
+	case ctx.Err() != nil && (err == nil || errors.Is(err, context.Canceled)):
 		return "stopped"
 	case err == nil:
 		return "done"

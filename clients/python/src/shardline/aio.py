@@ -245,6 +245,8 @@ class Space:
         progress: bool | None = None,
         on_finish: Callable[[Finish], object] | None = None,
         stop_event: Event | None = None,
+        stop_after: float | None = None,
+        grace: float | None = None,
         until_done: bool = False,
         allow_parked: bool = False,
         after: Stages = (),
@@ -262,7 +264,7 @@ class Space:
         options = check_options(
             self.name, pattern, terms, reads, limit, idle_timeout, until_done, after, allow_parked
         )
-        arguments = work_arguments(options, processes, time_limit, ahead)
+        arguments = work_arguments(options, processes, time_limit, ahead, grace, stop_after)
         run = Launcher(self._client, options, progress, on_finish, stop_event)
         try:
             run.start(function, setup, arguments)

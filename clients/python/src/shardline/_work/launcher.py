@@ -38,6 +38,7 @@ _ERRORS = {
     "jobs_left": errors.JobsLeft,
     "no_jobs": errors.NoJobs,
 }
+_CAUSES = {"idle": "idle_timeout passed", "drained": "stop_after passed or SIGUSR1 came"}
 _OUTCOMES = {
     "failed": "failed",
     "parked": "failed and is parked",
@@ -234,9 +235,9 @@ class Launcher:
             raise _ERRORS[reason](text)
         if reason == "stopped" and not self._is_draining:
             raise errors.Closed("the shardline program was stopped by a signal")
-        if reason in ("stopped", "idle") and self._options.until_done:
-            cause = "idle_timeout passed" if reason == "idle" else "stop_event was set"
+        if reason in ("stopped", "drained", "idle") and self._options.until_done:
+            cause = "stop_event was set" if self._is_draining else _CAUSES[reason]
             raise errors.Unfinished(f"{cause} before the campaign was done")
-        if reason not in ("done", "limit", "stopped", "idle"):
+        if reason not in ("done", "limit", "stopped", "drained", "idle"):
             code = end.get("code", errors.WorkerFailing.code)
             raise _ERRORS[code](text) if code in _ERRORS else errors.from_code(code, text)

@@ -19,7 +19,12 @@ _PAST_MAX_AGE_SECONDS = 5.0
 
 
 def work_arguments(
-    options: Options, processes: int, time_limit: float | None, ahead: int | None
+    options: Options,
+    processes: int,
+    time_limit: float | None,
+    ahead: int | None,
+    grace: float | None,
+    stop_after: float | None,
 ) -> list[str]:
     terms = options.terms
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
@@ -33,6 +38,8 @@ def work_arguments(
         "limit": None if options.limit > sys.maxsize else options.limit,
         "time-limit": None if limit == math.inf else duration(limit),
         "timeout": None if options.idle_timeout is None else duration(options.idle_timeout),
+        "grace": _at_least_a_moment("grace", grace),
+        "stop-after": _at_least_a_moment("stop_after", stop_after),
         "lease": f"{terms['ms']}ms" if "ms" in terms else None,
         "max-age": f"{terms.get('max_age_ms', 0)}ms",
         "tries": terms.get("tries"),
@@ -47,6 +54,12 @@ def work_arguments(
         *(f"--after={pattern_to_json(decode_pattern(stage))}" for stage in options.after),
         *(f"--read={_template_to_json(template)}" for template in options.reads.templates),
     ]
+
+
+def _at_least_a_moment(name: str, value: float | None) -> str | None:
+    """To the program, 0 means no limit."""
+    limit = math.inf if value is None else seconds(name, value)
+    return None if limit == math.inf else duration(max(limit, 0.001))
 
 
 def _template_to_json(template: Fields) -> str:
