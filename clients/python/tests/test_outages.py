@@ -168,7 +168,9 @@ def test_only_a_loop_that_keeps_going_passes_over_a_claim_that_ran_out(space, ke
     [(wire.FINISH, False), (wire.SETTLE, False), (wire.SETTLE, True)],
     ids=["one finish", "alone", "with finishes"],
 )
-def test_work_goes_on_while_a_request_for_jobs_is_unanswered(space, proxy, behind_proxy, op, has_groups):
+def test_work_goes_on_while_a_request_for_jobs_is_unanswered(
+    space, proxy, behind_proxy, op, has_groups
+):
     """The request stands for one that has gone to a shard which is down."""
     jobs, held = 1000, []
     space.out_many(("job", n) for n in range(jobs))

@@ -112,7 +112,7 @@ func launcherControls(c child) {
 	require.Contains(c, c.ok("claim", jobs, "--lease", "1h", "--json"), `"failures":1`)
 	l := c.launchWork(plainStart(), "--until-done")
 	l.send(message{"type": "drain"})
-	l.ends("stopped")
+	l.ends("drained")
 }
 
 // killedLauncher keeps the socket open, as a fork of the launcher would.

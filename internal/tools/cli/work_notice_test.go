@@ -49,8 +49,9 @@ func jobOutlastsItsGrace(s *shell) {
 
 func allocationEnds(s *shell) {
 	s.add("a", "b", "c")
-	s.fails(3, "stopped before the campaign was done",
-		"work", jobs, "--until-done", "--stop-after", "1s", "--grace", "100ms", "--", s.script(patientScript))
+	worker := s.start("work", jobs, "--until-done", "--stop-after", "1s", "--grace", "100ms", "--", s.script(patientScript))
+	worker.exits(3)
+	require.Contains(s, worker.stderr.String(), "stopped before the campaign was done")
 	s.isUntouched(3)
 }
 
