@@ -34,7 +34,7 @@ func (o *settle) check(p *preparer) error {
 	}
 	o.setWideBagsApart(p)
 	o.findCandidates()
-	if o.Op == wire.OpSettle || o.effectBytes() > mergedRequestBytes {
+	if len(o.groups) == 0 || len(o.groups) > mergedRequestGroups || o.effectBytes() > mergedRequestBytes {
 		o.packed = o.pack(&p.packer, len(o.candidates))
 	}
 	return nil
