@@ -35,6 +35,8 @@ type Job struct {
 	Size int
 	// Requested is when a loop asked for the job, and Arrived is when it got it. The reads were made in between.
 	Requested, Arrived time.Duration
+	// Waited is how long after the request they began at the earliest, by the node's clock.
+	Waited time.Duration
 }
 
 // Terms is what a chain of claims has in common.
@@ -62,6 +64,7 @@ func (t *Terms) Decode(reply *wire.Reply) (claims []Job, err error) {
 		note := notes.Next(i)
 		claims[i] = Job{Failures: int(note.Failures), Priority: int(reply.Priority), ID: id, Terms: t, Losses: int(note.Losses)}
 		claims[i].Streak, claims[i].PassedOver = note.Streak, note.PassedOver
+		claims[i].Waited = time.Duration(reply.WaitedMillis) * time.Millisecond
 		before := len(batch)
 		if claims[i].Tuple, batch, err = tuple.Decode(batch); err != nil {
 			return nil, err

@@ -9,7 +9,8 @@ import (
 )
 
 // A job starts with reads that are at most two seconds old. Their age counts from the request,
-// since a reply may lie in the socket of a suspended worker for any time.
+// since a reply may lie in the socket of a suspended worker for any time. The request's wait at a busy node is
+// left out, or each job would add a read to that node's load.
 const freshReads = oldestStart
 
 // mostRereads is how often a job's reads are made again because making them took too long.
@@ -19,7 +20,7 @@ const mostRereads = 2
 func (s *Slot) missingReads(c *claimed.Job, at time.Duration) claimed.ReadSet {
 	missing := c.Unread
 	for i, read := range c.Reads {
-		if read == nil || at-c.Requested > freshReads || c.Requested < s.readsFrom {
+		if read == nil || at-c.Requested-c.Waited > freshReads || c.Requested < s.readsFrom {
 			missing |= 1 << i
 		}
 	}
@@ -28,7 +29,7 @@ func (s *Slot) missingReads(c *claimed.Job, at time.Duration) claimed.ReadSet {
 
 // awaitReads gives a job that is about to start a fresh match for each of its reads.
 func (s *Slot) awaitReads(ctx context.Context, c *claimed.Job, now time.Duration) error {
-	all, readAt := claimed.ReadSet(1<<len(c.Reads)-1), c.Requested
+	all, readAt := claimed.ReadSet(1<<len(c.Reads)-1), c.Requested+c.Waited
 	c.Unread = s.missingReads(c, now)
 	for round := 0; c.Unread != 0; round++ {
 		asked := c.Unread

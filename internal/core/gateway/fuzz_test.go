@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -82,7 +83,7 @@ func FuzzRequest(f *testing.F) {
 				tupleBytes, updates = tupleBytes+int(g.TupleBytes), updates+int(g.Updates)
 			}
 			requireRouted(t, &r.placement, allParcels(t, o.pack(&p.packer, 0)), tupleBytes, updates)
-			requireRouted(t, &r.placement, allParcels(t, o.packed), tupleBytes, updates-len(o.candidates))
+			requireRouted(t, &r.placement, allParcels(t, cmp.Or(o.packed, o.pack(&p.packer, len(o.candidates)))), tupleBytes, updates-len(o.candidates))
 		}
 	})
 }

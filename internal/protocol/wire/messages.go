@@ -359,6 +359,8 @@ type Reply struct {
 	Past uint8 `msg:"past,omitempty"`
 	// Priority is that of all the tuples of a take or claim.
 	Priority uint8 `msg:"priority,omitempty"`
+	// WaitedMillis is how long the node had the request before it began the reads. It is left out if that was brief.
+	WaitedMillis uint32 `msg:"waited_ms,omitempty"`
 	// Reads answers Request.Reads. If it is empty, none of them was made. See reads.go.
 	Reads []byte `msg:"reads,omitempty,zerocopy"`
 	// Refusals are the groups of an OpSettle that changed nothing, and ParkedGroups the

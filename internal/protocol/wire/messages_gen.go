@@ -1167,8 +1167,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1266,49 +1266,53 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Reads == nil {
+	if z.WaitedMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Refusals == nil {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.ParkedGroups == nil {
+	if z.Refusals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Later == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Walked == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.FromLoad == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.TakenBack == false {
+	if z.FromLoad == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Held == nil {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Addrs == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
+	}
+	if z.Receipt == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1474,11 +1478,16 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint8(o, z.Priority)
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "waited_ms"
+			o = append(o, 0xa9, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint32(o, z.WaitedMillis)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "reads"
 			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
 			o = msgp.AppendBytes(o, z.Reads)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "refusals"
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
@@ -1516,7 +1525,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "parked_groups"
 			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -1524,7 +1533,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0005])
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -1532,22 +1541,22 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0006])
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "walked"
 			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Walked)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "from_load"
 			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendBool(o, z.FromLoad)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -1559,7 +1568,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1567,12 +1576,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0008])
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
@@ -1871,6 +1880,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Priority")
 				return
 			}
+		case "waited_ms":
+			z.WaitedMillis, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaitedMillis")
+				return
+			}
 		case "reads":
 			z.Reads, bts, err = msgp.ReadBytesZC(bts)
 			if err != nil {
@@ -2071,7 +2086,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0003 := range z.Notes {
 		s += z.Notes[za0003].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 5 + msgp.Uint8Size + 9 + msgp.Uint8Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 9 + msgp.ArrayHeaderSize
+	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 5 + msgp.Uint8Size + 9 + msgp.Uint8Size + 10 + msgp.Uint32Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 9 + msgp.ArrayHeaderSize
 	for za0004 := range z.Refusals {
 		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0004].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0004].Message)
 	}

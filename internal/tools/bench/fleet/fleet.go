@@ -39,8 +39,8 @@ type trial struct {
 	machines  int
 	processes []*process
 	start     time.Time
-	// elections is nil if the nodes did not say.
-	elections *int
+	// These are the nodes' metrics at the start, after the warm-up and at the end. The last two are nil if the nodes did not say.
+	atStart, whenWarm, atEnd map[string]float64
 
 	mu           sync.Mutex
 	account      *account
@@ -151,8 +151,8 @@ func (t *trial) work(ctx context.Context) error {
 	lives, machines := t.plan()
 	t.machines, t.processes, t.account = machines, t.divide(lives, machines), newAccount(t.Config)
 	t.logf("loaded %d jobs; starting %d machines in %d processes", t.loaded, machines, len(t.processes))
-	electionsBefore, err := t.servers.unplannedElections()
-	if err != nil {
+	var err error
+	if t.atStart, err = t.servers.metrics(); err != nil {
 		return err
 	}
 	t.start = time.Now().Add(leadTime + time.Duration(len(t.processes))*leadPerProcess)
@@ -182,10 +182,10 @@ func (t *trial) work(ctx context.Context) error {
 	group.Go(func() error { return t.strike(ctx) })
 	group.Go(func() error { return t.grow(ctx) })
 
+	t.sleepUntil(ctx, t.WarmUp)
+	t.whenWarm, _ = t.servers.metrics()
 	t.sleepUntil(ctx, t.Duration)
-	if elections, err := t.servers.unplannedElections(); err == nil {
-		t.elections = new(max(elections-electionsBefore, 0))
-	}
+	t.atEnd, _ = t.servers.metrics()
 	for slices.ContainsFunc(t.processes, func(p *process) bool { return !p.isSettled.Load() }) && pace.Sleep(over, pollEvery) {
 	}
 	end()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/localcluster"
 )
 
 const (
@@ -92,6 +93,19 @@ func (s *siteAccount) report(w *Work) bench.Report {
 	return r
 }
 
+// requests says how many of each common kind the nodes answered after the warm-up, and how fast.
+func (t *trial) requests() bench.Report {
+	r, seconds := bench.Report{}, (t.Duration - t.WarmUp).Seconds()
+	rise := func(name string) float64 { return t.atEnd["shardline_"+name] - t.whenWarm["shardline_"+name] }
+	for _, op := range []string{"claim", "finish", "settle", "renew", "rd"} {
+		if count := rise(`request_duration_seconds_count{op="` + op + `"}`); count > 0 {
+			r[op+"_per_s"], r[op+"_mean_ms"] = round(count/seconds), round(1000*rise(`request_duration_seconds_sum{op="`+op+`"}`)/count)
+		}
+	}
+	r["log_entries_per_s"] = round(rise("entries_total") / seconds)
+	return r
+}
+
 func (t *trial) report() bench.Report {
 	a := t.account
 	between := func(from, to time.Duration) bench.Report {
@@ -119,8 +133,11 @@ func (t *trial) report() bench.Report {
 		"seconds": (t.Duration - t.WarmUp).Seconds(), "jobs": a.runs[stored], "worker_errors": t.workerErrors,
 		"max_wait_ms": round(t.longestWait.Seconds() * 1000), "largest_node_mib": t.servers.mostMemory >> 20,
 	})
-	if t.elections != nil {
-		r["unplanned_elections"] = *t.elections
+	if t.atEnd != nil {
+		r["unplanned_elections"] = max(int(t.atEnd[localcluster.UnplannedElectionsMetric]-t.atStart[localcluster.UnplannedElectionsMetric]), 0)
+	}
+	if t.whenWarm != nil && t.atEnd != nil && t.Fault.Kind == "" {
+		maps.Copy(r, t.requests())
 	}
 	for name, at := range map[string]time.Duration{"join": t.JoinAt, "fault": t.Fault.At} {
 		if worst, ok := a.worstRate(at, t.Duration); ok {

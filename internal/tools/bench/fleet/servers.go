@@ -116,15 +116,15 @@ func (s *servers) strike(ctx context.Context, kind string, node int) (mend func(
 	return func() error { defer note(""); return s.first.Signal(node, syscall.SIGCONT) }, s.first.Signal(node, syscall.SIGSTOP)
 }
 
-// unplannedElections leaves out a node that is away.
-func (s *servers) unplannedElections() (int, error) {
+// metrics leaves out a node that is away.
+func (s *servers) metrics() (map[string]float64, error) {
 	var addrs []string
 	s.mu.Lock()
 	for _, group := range s.groups {
 		addrs = append(addrs, slices.DeleteFunc(group.Addrs(), func(addr string) bool { return addr == s.struck })...)
 	}
 	s.mu.Unlock()
-	return localcluster.UnplannedElectionsBy(s.getMetrics, addrs)
+	return localcluster.SumMetrics(s.getMetrics, addrs)
 }
 
 // sample notes the usage at the next step.
