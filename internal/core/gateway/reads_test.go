@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,6 +102,19 @@ func TestAClaimIsHeldWhileItsReadIsSlowAndThenComesWithoutIt(t *testing.T) {
 	require.Len(t, reply.Claims, 1)
 	require.Equal(t, wire.AppendNotRead(nil), reply.Reads)
 	require.True(t, call.withdrawn)
+}
+
+func TestAReplySaysHowLongItsRequestWaitedBeforeItsReads(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Reads: paramOfJob})
+	_, call := expectCall[*command.Take](r)
+	r.pass(3 * time.Second)
+	call.answer(command.Answer{Outcome: granted(70, encode("job", 7))})
+	_, call = expectCall[*command.Read](r)
+	r.pass(readTimeout / 2)
+	call.answer(command.Answer{Outcome: granted(0, oldParam)})
+	require.EqualValues(t, (3*time.Second - noticeLife).Milliseconds(), w.expectReply().WaitedMillis)
 }
 
 func TestReadsNeverCostAClaim(t *testing.T) {

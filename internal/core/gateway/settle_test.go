@@ -124,6 +124,28 @@ func TestATurnsFinishesShareACommandIfTheirResultsShareAShard(t *testing.T) {
 	require.Equal(t, []uint64{3}, again.Claims, "a request that was not run is sent alone")
 }
 
+func TestSmallSettlesShareACommandAndKeepTheirOwnRefusals(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	var workers []*worker
+	for i, second := range [][]byte{encode("result", 1), encode("elsewhere"), nil} {
+		first, w := encode("result", 0), r.connect(uint64(i+1))
+		w.send(wire.Request{Op: wire.OpSettle, Shard: r.shardOf(anyJob), Pattern: anyJob, Max: 2, Tuples: slices.Concat(first, second), Groups: []wire.Group{
+			{Ending: wire.EndFinish, Claims: []uint64{uint64(2 * i)}, TupleBytes: uint32(len(first))},
+			{Ending: wire.EndFinish, Claims: []uint64{uint64(2*i + 1)}, TupleBytes: uint32(len(second))},
+		}})
+		workers = append(workers, w)
+	}
+	merged, call := expectCall[*command.Settle](r)
+	require.Equal(t, []uint64{0, 1, 4, 5}, merged.Claims, "the wrong finishes were merged")
+	expectCall[*command.Settle](r)
+
+	call.answer(command.Answer{Outcome: granted(70, encode("job", 7)), Others: []command.Outcome{{Status: command.Done, LostGroups: []uint32{1}}}})
+	require.Empty(t, workers[0].expectReply().Refusals)
+	refusals := workers[2].expectReply().Refusals
+	require.Len(t, refusals, 1)
+	require.EqualValues(t, 1, refusals[0].Index)
+}
+
 func TestOnlyOneTokensHeldClaimsGetConsecutiveSecrets(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	for i, c := range []struct {

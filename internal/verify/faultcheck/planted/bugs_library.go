@@ -49,17 +49,17 @@ var libraryBugs = []Bug{
 	},
 	{
 		Name:  "unstarted-job-costs-a-try",
-		edits: []edit{{loopDir + "ahead.go", "kind: wire.EndReturn}", "kind: wire.EndFail}"}, {loopDir + "settle.go", "if e.kind == wire.EndReturn {", "if e.kind != wire.EndFinish {"}},
+		edits: []edit{{loopDir + "settle.go", "job, kind: wire.EndReturn}", "job, kind: wire.EndFail}"}, {loopDir + "settle.go", "if e.kind == wire.EndReturn {", "if e.kind != wire.EndFinish {"}},
 		flags: aheadBriefly, breaks: []verdict.Promise{verdict.FairTries},
 	},
 	{
 		Name:  "loop-starts-a-lost-job",
-		edits: []edit{{loopDir + "ahead.go", " || now-p.stock[0].Arrived >= p.loop.startLimit", ""}, {loopDir + "suspects.go", " || clock()-claim.Arrived > l.startLimit", ""}},
+		edits: []edit{{"internal/client/supply/supply.go", " || now-p.stock[0].arrived >= p.StartLimit", ""}, {loopDir + "suspects.go", " || clock()-claim.Arrived > l.startLimit", ""}},
 		test:  goTest{"./test", "TestAWorkerThatIsCutOffStartsNoLostJob", "started after another worker had done it"},
 	},
 	{
 		Name:  "finish-waits-behind-a-long-job",
-		edits: []edit{{"internal/client/depth/plan.go", "return g.sendTime(s, g.Depth())", "return Never"}},
+		edits: []edit{{"internal/client/supply/requests.go", "return p.sendTime(c, amounts)", "return Never"}},
 		test:  inSimulatedLoops("a loop kept a finish for"),
 	},
 	{

@@ -17,7 +17,7 @@ var (
 var outageBugs = []Bug{
 	{
 		Name:  "loop-sent-to-a-dead-shard",
-		edits: append([]edit{{loopDir + "overdue.go", "overdueAfter = 2 * time.Second", "overdueAfter = time.Hour"}}, blindTours...),
+		edits: append([]edit{{"internal/client/depth/depth.go", "leastPatience = 2 * time.Second", "leastPatience = time.Hour"}}, blindTours...),
 		test:  goTest{scenarios, "TestALoopDoesTheHealthyShardsJobsWhileOthersAreDown", "a loop has stopped"},
 	},
 	{

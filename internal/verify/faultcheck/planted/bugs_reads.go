@@ -81,7 +81,7 @@ var readBugs = []Bug{
 	},
 	{
 		Name:  "finish-waits-for-an-unneeded-shard",
-		edits: []edit{{gatewayDir + "merge.go", "free[0], free = shard+1, free[1:]", "free = free[1:]"}},
+		edits: []edit{{gatewayDir + "merge.go", "k.destinations[i] = shard + 1", "_ = i"}},
 		test:  goTest{gatewayPackage, "TestATurnsFinishesShareACommandIfTheirResultsShareAShard", "the wrong finishes were merged"},
 	},
 	{
