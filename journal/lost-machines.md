@@ -13,7 +13,7 @@ With 64 slots and p = 0.02, two losses cost 13% of the fleet. With p = 0.2, as f
 A deterministic model plays machines of 64 slots second by second, with the loop's own rule: `go test ./internal/client/losses -run - -bench . -benchtime 1x`. Lost jobs return after 10 s, at the front of the bag.
 The first two rows give the idle share of 100 machines. The others are whole campaigns of one-minute jobs with ten killers, which would take 6,000 s if no time were lost. They give the length, and how often a healthy job ran alone.
 
-| Scene | Alone at 2, as before | Alone at 5 | Alone at 8 | Spread from 5, alone at 8 |
+| Scene | Alone at 2, as before | Alone at 5 | Alone at 8 | Spread from 5 by quarters, alone at 8 |
 |---|--:|--:|--:|--:|
 | 30% go in three minutes, jobs of 10 s | 2.9% | 0 | 0 | 0 |
 | 20% go each minute, jobs of a minute | 25% | 0.03% | 0 | 0 |
@@ -23,7 +23,19 @@ The first two rows give the idle share of 100 machines. The others are whole cam
 | Workers that each killer kills | 7 | 10 | 13 | 13 |
 
 A higher threshold alone mends preemption, but not killers. A killer's neighbours return with it and are claimed together again, so their losses rise with its own, to any threshold. They must be parted.
-So from the fifth loss on, such jobs may fill a quarter of a loop's slots, and each further loss divides that by four. This was chosen. It needs no change in the servers.
+So from the fifth loss on, such jobs may fill a quarter of a loop's slots, and each further loss divided that by four. It needs no change in the servers.
+
+That still failed the model's test, which allows ten runs alone by healthy jobs in the last scene: one of its three seeds had 11. The test was loosened at first, and has been restored.
+A sixteenth at six losses left a killer three neighbours, who were then one preemption from running alone. These are 60 seeds of that scene, and one of each other.
+
+| Share at 5, 6 and 7 losses | Healthy runs alone: mean, most | Seeds over ten | Length, s | Killers on one machine, s | On 20, s |
+|---|--:|--:|--:|--:|--:|
+| 1/4, 1/16, 1/64 | 8.0, 25 | 16 | 8,584 | 17,591 | 6,842 |
+| 1/4, 1/32, 1/64 | 7.3, 20 | 11 | 8,400 | 18,047 | 6,546 |
+| **1/4, 1/64, 1/64**, chosen | 5.2, 13 | 4 | 8,319 | 21,094 | 6,690 |
+| 1/8, 1/64, 1/64 | 5.2, 16 | 5 | 8,345 | 22,555 | 6,957 |
+
+So the bound holds for the test's seeds, and for 56 of 60. A ninth loss before a job runs alone should lower it further, but each killer would cost one more worker. That was not tried.
 
 These were rejected without being built:
 

@@ -22,12 +22,16 @@ type Spread struct {
 	taken atomic.Int64
 }
 
-// weight is how many slots a job counts for among the often lost ones. Each loss multiplies it by four.
+// weight is how many slots a job counts for among the often lost ones.
 func (s *Spread) weight(losses int) int64 {
-	if losses <= Free || losses >= Suspect {
+	switch {
+	case losses <= Free || losses >= Suspect:
 		return 0
+	case losses == Free+1:
+		return int64(min(4, s.Slots))
+	default:
+		return int64(min(64, s.Slots))
 	}
-	return int64(min(1<<(2*(losses-Free)), s.Slots))
 }
 
 // Enter reports whether a job with these losses may start. If so, Leave must follow its run.

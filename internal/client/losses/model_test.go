@@ -37,8 +37,8 @@ type fleet struct {
 	lost, postponed map[int][]*job
 
 	left, deaths, paid, busy int
-	// ranAlone has a healthy job once for each such run.
-	ranAlone []*job
+	// ranAlone counts only healthy jobs.
+	ranAlone int
 	parked   []*job
 }
 
@@ -123,7 +123,7 @@ func (f *fleet) step(m *machine) {
 	if running == 0 && len(m.held) > 0 {
 		suspect := m.held[0]
 		if suspect.end, running = f.now+suspect.length, 1; !suspect.isKiller {
-			f.ranAlone = append(f.ranAlone, suspect)
+			f.ranAlone++
 		}
 	}
 	f.paid, f.busy = f.paid+m.spread.Slots, f.busy+running
@@ -153,8 +153,3 @@ func (f *fleet) claim(m *machine) {
 }
 
 func (f *fleet) idlePercent() float64 { return 100 - 100*float64(f.busy)/float64(f.paid) }
-
-// ordinary returns the healthy jobs, but for those so long that machines often fail to outlive them. No rule can tell such a job from a killer.
-func (f *fleet) ordinary(jobs []*job) []*job {
-	return slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.isKiller || f.meanLife > 0 && j.length > f.meanLife/2 })
-}
