@@ -149,3 +149,19 @@ def test_reads_in_a_reply_that_was_held_up_are_made_again(
     space.out_many([("version", 1), *(("job", n) for n in range(3))])
     loop(behind_proxy)
     assert space.read("result", late_job, int) == ("result", late_job, 2)
+
+
+def test_each_version_of_a_large_parameter_is_sent_once(behind_proxy, proxy, space):
+    sizes = []
+    proxy.on_reply = lambda reply: sizes.append(len(reply.get("tuples", b""))) or True
+    for version in "ab":
+        parameter = ("param", 7, version * 100_000)
+        space.try_take("param", 7, str)
+        space.out_many([parameter, *(("job", number, 7) for number in range(8))])
+        jobs = behind_proxy.claim_many("job", int, int, limit=3, reads=[PARAMETER])
+        assert [job.reads for job in jobs] == [(parameter,)] * 3
+        behind_proxy.finish_many(jobs)
+        for job in behind_proxy.jobs("job", int, int, reads=[PARAMETER], until_done=True):
+            with job:
+                assert job.reads == (parameter,)
+    assert sum(size > 100_000 for size in sizes) == 2

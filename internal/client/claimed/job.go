@@ -27,6 +27,8 @@ type Job struct {
 	Terms *Terms
 	// Unread is the reads that the node left to the library.
 	Unread ReadSet
+	// lacked has the digests that the node gave for some of those. It is nil if there is none.
+	lacked []*wire.Digest
 	// Losses is how often the job was lost beside others.
 	Losses int
 	// Streak last passed the job over, when the cluster's clock read PassedOver. It is 0 if none has.
@@ -50,7 +52,7 @@ type Terms struct {
 
 // Request returns a request that claims on these terms.
 func (t *Terms) Request(op wire.Op) wire.Request {
-	return wire.Request{Op: op, Space: t.Space, Pattern: t.Pattern, Lease: t.Lease, Reads: t.Reads.Encoded()}
+	return wire.Request{Op: op, Space: t.Space, Pattern: t.Pattern, Lease: t.Lease, Reads: t.Reads.Encoded(), Digests: t.Reads != nil}
 }
 
 // Decode returns the claims of a reply that should have some.
@@ -71,7 +73,7 @@ func (t *Terms) Decode(reply *wire.Reply) (claims []Job, err error) {
 		}
 		claims[i].Size = before - len(batch)
 	}
-	return claims, t.Reads.decode(reply.Reads, claims)
+	return claims, t.Reads.decode(reply.Reads, claims, &t.Session.Kept)
 }
 
 // Notes walks a reply's notes beside its tuples.

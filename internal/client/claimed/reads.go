@@ -6,8 +6,9 @@ import (
 	"slices"
 
 	"github.com/tinylib/msgp/msgp"
+	"golang.org/x/sync/errgroup"
 
-	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/client/kept"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -114,8 +115,10 @@ func (r *ReadPlan) Encoded() [][]byte {
 // ReadSet has bit i set for a claim's read i.
 type ReadSet uint16
 
-// decode gives each claim its share of a reply's reads, and notes those that the node did not make.
-func (r *ReadPlan) decode(encoded []byte, claims []Job) (err error) {
+var errMalformedRead = errcode.New(errcode.Invalid, "the node answered with a malformed read")
+
+// decode gives each claim its share of a reply's reads, and notes those that the node did not make, or whose tuples the client lacks.
+func (r *ReadPlan) decode(encoded []byte, claims []Job, cache *kept.Cache) (err error) {
 	if r == nil {
 		return nil
 	}
@@ -124,7 +127,7 @@ func (r *ReadPlan) decode(encoded []byte, claims []Job) (err error) {
 	for i := range reads {
 		claim, position := &claims[i/each], i%each
 		claim.Reads = reads[i-position : i+1 : i+1]
-		unread := false
+		unread, digest := false, (*wire.Digest)(nil)
 		switch msgp.NextType(encoded) {
 		case msgp.InvalidType:
 			unread = true
@@ -134,21 +137,49 @@ func (r *ReadPlan) decode(encoded []byte, claims []Job) (err error) {
 			encoded = encoded[1:]
 		case msgp.ArrayType:
 			reads[i], encoded, err = tuple.Decode(encoded)
+		case msgp.BinType:
+			digest = new(wire.Digest)
+			if encoded, err = msgp.ReadExactBytes(encoded, digest[:]); err != nil {
+				return errMalformedRead
+			}
+			reads[i] = cache.Find(*digest)
+			unread = reads[i] == nil
 		default:
 			var earlier uint
 			if earlier, encoded, err = msgp.ReadUintBytes(encoded); err != nil || earlier >= uint(i) {
-				return errcode.New(errcode.Invalid, "the node answered with a malformed read")
+				return errMalformedRead
 			}
-			reads[i], unread = slices.Clone(reads[earlier]), claims[int(earlier)/each].Unread&(1<<(int(earlier)%each)) != 0
+			first, at := &claims[int(earlier)/each], int(earlier)%each
+			reads[i], unread, digest = slices.Clone(reads[earlier]), first.Unread&(1<<at) != 0, first.lackedDigest(at)
 		}
 		if err != nil {
 			return err
 		}
 		if unread {
-			claim.Unread |= 1 << position
+			claim.noteUnread(position, digest)
 		}
 	}
 	return nil
+}
+
+// noteUnread takes a digest, or nil.
+func (c *Job) noteUnread(position int, digest *wire.Digest) {
+	if c.Unread |= 1 << position; digest != nil {
+		c.lacked = append(append(c.lacked, make([]*wire.Digest, position-len(c.lacked))...), digest)
+	}
+}
+
+func (c *Job) lackedDigest(position int) *wire.Digest {
+	if position < len(c.lacked) {
+		return c.lacked[position]
+	}
+	return nil
+}
+
+// wantedRead is one pattern, and where its match goes.
+type wantedRead struct {
+	likely *wire.Digest
+	into   []*[]any
 }
 
 // CompleteReads makes the reads that the claims still lack, all at once and each distinct one once. Op is rd or rdp.
@@ -156,7 +187,7 @@ func (t *Terms) CompleteReads(ctx context.Context, op wire.Op, claims []Job) err
 	if !slices.ContainsFunc(claims, func(c Job) bool { return c.Unread != 0 }) {
 		return nil
 	}
-	wanted := map[string][]*[]any{}
+	wanted := map[string]wantedRead{}
 	for i := range claims {
 		claim := &claims[i]
 		for position, p := range t.Reads.patterns {
@@ -167,8 +198,9 @@ func (t *Terms) CompleteReads(ctx context.Context, op wire.Op, claims []Job) err
 			if err != nil {
 				return fmt.Errorf("read %d: %w", position, err)
 			}
-			wanted[string(pattern)] = append(wanted[string(pattern)], &claim.Reads[position])
+			wanted[string(pattern)] = wantedRead{claim.lackedDigest(position), append(wanted[string(pattern)].into, &claim.Reads[position])}
 		}
+		clear(claim.lacked) // The caller may have a copy of the job.
 		claim.Unread = 0
 	}
 	if t.Lease != nil && t.Lease.Detached { // the caller cannot renew claims that it has not got yet
@@ -178,24 +210,18 @@ func (t *Terms) CompleteReads(ctx context.Context, op wire.Op, claims []Job) err
 		}
 		defer t.Session.KeepRenewing(ctx, t.Space, t.Lease, ids)()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	started := make(map[string]session.Awaited, len(wanted))
-	for pattern := range wanted {
-		started[pattern] = t.Session.Start(ctx, wire.Request{Op: op, Space: t.Space, Pattern: []byte(pattern)})
+	reading, ctx := errgroup.WithContext(ctx)
+	for pattern, read := range wanted {
+		reading.Go(func() error {
+			found, err := t.Session.Kept.Read(ctx, t.Session.Call, wire.Request{Op: op, Space: t.Space, Pattern: []byte(pattern)}, read.likely)
+			if err != nil {
+				return err
+			}
+			for _, into := range read.into {
+				*into = slices.Clone(found)
+			}
+			return nil
+		})
 	}
-	for pattern, await := range started {
-		reply, err := await()
-		var found []any
-		if err == nil && reply.Count > 0 {
-			found, _, err = tuple.Decode(reply.Tuples)
-		}
-		if err != nil {
-			return err
-		}
-		for _, read := range wanted[pattern] {
-			*read = slices.Clone(found)
-		}
-	}
-	return nil
+	return reading.Wait()
 }

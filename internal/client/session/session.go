@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/client/kept"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/dial"
@@ -38,6 +39,9 @@ var ErrClosed = errcode.New(errcode.Unavailable, "the client is closed")
 
 // Session is one client of one cluster. It is safe for concurrent use.
 type Session struct {
+	// Kept has the large tuples that the client's jobs have read.
+	Kept kept.Cache
+
 	config Config
 	id     uint64
 	// stop ends reconnection.

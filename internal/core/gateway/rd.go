@@ -15,7 +15,7 @@ func (o *directedRead) start() {
 		o.runAs(new(openRead))
 		return
 	}
-	o.read = read{reader: o, lookup: o.gateway.reads.lookups.find(o.query(), &o.placement), blocks: !o.probes()}
+	o.read = read{reader: o, lookup: o.gateway.reads.lookups.find(o.query(), &o.placement), blocks: !o.probes(), takesDigest: o.Digests}
 	o.gateway.reads.start(&o.read)
 }
 
@@ -23,7 +23,7 @@ func (o *directedRead) heard(r *read) {
 	if r.outcome.Status == command.Wide {
 		o.runAs(new(openRead))
 	} else {
-		o.conclude(0, r.outcome)
+		o.concludeRead(r.outcome)
 	}
 }
 
@@ -42,7 +42,7 @@ func (o *openRead) start() {
 	if o.probes() {
 		mode = probeOnce
 	}
-	o.gateway.probeFor(&o.seat, o.probeScope(), mode, func(outcome *command.Outcome) { o.conclude(0, outcome) })
+	o.gateway.probeFor(&o.seat, o.probeScope(), mode, func(outcome *command.Outcome) { o.concludeRead(&readOutcome{Outcome: *outcome}) })
 }
 
 func (o *openRead) leave() { o.seat.leave() }

@@ -33,6 +33,8 @@ const (
 	// The reads in a reply may take ReadBytes, and ClaimReadBytes more for each claim.
 	ReadBytes      = 16 << 10
 	ClaimReadBytes = 1 << 10
+	// KeptBytes is how much a client keeps of the large tuples that its jobs have read.
+	KeptBytes = 256 << 20
 )
 
 // Schedules of tuples.

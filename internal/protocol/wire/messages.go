@@ -153,6 +153,8 @@ type Request struct {
 	Body    []byte   `msg:"body,omitempty,zerocopy"`
 	// Reads are templates of the reads that each claimed job brings. See reads.go and templates.go.
 	Reads Templates `msg:"reads,omitempty,omitzero"`
+	// Digests lets a Digest stand for a large tuple, in the answer to Reads, an OpRd or an OpRdp. Nodes before release 0.4 ignore it.
+	Digests bool `msg:"digests,omitempty"`
 	// Shard holds all the claims of an OpSettle, and Groups say how they end.
 	Shard  uint32  `msg:"shard,omitempty"`
 	Groups []Group `msg:"groups,omitempty,limit=1024"`
@@ -363,6 +365,8 @@ type Reply struct {
 	WaitedMillis uint32 `msg:"waited_ms,omitempty"`
 	// Reads answers Request.Reads. If it is empty, none of them was made. See reads.go.
 	Reads []byte `msg:"reads,omitempty,zerocopy"`
+	// Digest may come in place of the Tuples of an OpRd or OpRdp that has Digests.
+	Digest []byte `msg:"digest,omitempty,zerocopy"`
 	// Refusals are the groups of an OpSettle that changed nothing, and ParkedGroups the
 	// indexes of those whose failure parked a job.
 	Refusals     []Refusal `msg:"refusals,omitempty"`

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/tinylib/msgp/msgp"
+import (
+	"crypto/sha256"
+
+	"github.com/tinylib/msgp/msgp"
+)
 
 // A read's template is a pattern in which a field may stand for one of the claimed job's.
 // Such a field is three bytes: these two, and the number of the job's field.
@@ -31,3 +35,12 @@ func AppendNotRead(reads []byte) []byte { return msgp.AppendBool(reads, false) }
 
 // AppendSameRead repeats an earlier value of the same reply, counted from 0.
 func AppendSameRead(reads []byte, earlier int) []byte { return msgp.AppendUint(reads, uint(earlier)) }
+
+// Digest names a tuple by its encoding.
+type Digest [sha256.Size]byte
+
+// DigestOf returns the Digest of one encoded tuple.
+func DigestOf(encoded []byte) Digest { return sha256.Sum256(encoded) }
+
+// AppendDigest stands for the tuple that was read, which the client may have already.
+func AppendDigest(reads []byte, digest *Digest) []byte { return msgp.AppendBytes(reads, digest[:]) }

@@ -1,9 +1,11 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -36,7 +38,12 @@ func newLine(l *link, machine int, mayBeCut bool, fail func(error)) *line {
 }
 
 func (l *line) dial(ctx context.Context, addr string) (net.Conn, error) {
-	if !l.await(ctx) || l.oneWay > 0 && !pace.Sleep(ctx, 2*l.oneWay) {
+	// On a cut line the kernel tries again after a second, and the library's own dialer gives up before the next try.
+	if l.isCut() && (!pace.Sleep(ctx, time.Second) || l.isCut()) {
+		pace.Sleep(ctx, 1500*time.Millisecond)
+		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	if l.oneWay > 0 && !pace.Sleep(ctx, 2*l.oneWay) {
 		return nil, ctx.Err()
 	}
 	conn, err := l.dialer.DialContext(ctx, "tcp4", addr)
@@ -46,6 +53,12 @@ func (l *line) dial(ctx context.Context, addr string) (net.Conn, error) {
 	socket := conn.(*net.TCPConn)
 	l.change(func() { l.sockets[socket] = false })
 	return newSlowConn(socket, l), nil
+}
+
+func (l *line) isCut() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.cuts > 0
 }
 
 func (l *line) hangUp(socket *net.TCPConn) { l.change(func() { l.sockets[socket] = true }) }

@@ -94,7 +94,7 @@ def wanted(pattern: bytes, limit: int, terms: Message, reads: Reads | None) -> M
     if limit != 1:
         keys["max"] = operations.positive("limit", limit, wire.MAX_BATCH_CLAIMS)
     if reads is not None and reads.encoded:
-        keys["reads"] = reads.encoded
+        keys["reads"], keys["digests"] = reads.encoded, True
     return keys
 
 

@@ -11,12 +11,12 @@ from typing import Literal
 
 import msgpack
 
-from .._requests import operations
 from .._requests.fields import Tuple, as_fields, decode_all, encode_pattern
 from .._requests.operations import Fields
 from .._transport import wire
 from .._transport.call import Call, Steps, T
 from ..errors import Invalid, TooLarge
+from . import kept
 from .retry import insist
 
 # Older reads are made again, so that a job starts before they are 2 s old.
@@ -60,8 +60,11 @@ class Reads:
         found = []
         for pattern, answer in self._with_patterns(job, answers):
             if answer is False:
-                answer = yield _until(deadline, operations.probe(space, wire.RDP, pattern))
-            found.append(answer or None)
+                found.append(
+                    (yield from kept.read(space, wire.RDP, pattern, partial(_until, deadline)))
+                )
+            else:
+                found.append(answer)
         return tuple(found)
 
     def await_matches(
@@ -94,9 +97,11 @@ class Reads:
     ) -> Steps[tuple[Tuple, ...]]:
         found: list[Tuple] = []
         for pattern, answer in self._with_patterns(job, answers):
-            found.append(
-                answer or (yield _until(deadline, operations.match(space, wire.RD, pattern)))
+            match = answer or (
+                yield from kept.read(space, wire.RD, pattern, partial(_until, deadline))
             )
+            assert match is not None
+            found.append(match)
         return tuple(found)
 
     def _with_patterns(self, job: Tuple, answers: Sequence[Answer]) -> list[tuple[Fields, Answer]]:
@@ -119,7 +124,10 @@ def decode(encoded: bytes, jobs: int) -> list[tuple[Answer, ...]]:
     """Return each job's answers from a reply's `reads`."""
     answers: list[Answer] = []
     for value in decode_all(encoded):
-        answers.append(answers[value] if type(value) is int else value)
+        if type(value) is bytes:
+            answers.append(kept.find(value) or False)
+        else:
+            answers.append(answers[value] if type(value) is int else value)
     each = len(answers) // jobs
     return [tuple(answers[job * each : (job + 1) * each]) for job in range(jobs)]
 
