@@ -14,7 +14,7 @@ else
 fi
 
 cd "$(dirname "$0")/.."
-cp -r --parents internal/tools/bench/{fleet,ledger,screen} internal/tools/localcluster/{elections,grow}.go internal/tools/cli/bench_{fleet,report}.go "$tree"
+cp -r --parents internal/sys/deaf internal/tools/bench/{fleet,ledger,screen} internal/tools/localcluster/{elections,grow}.go internal/tools/cli/bench_{fleet,report}.go "$tree"
 cd "$tree"
 
 replace() {

@@ -5,6 +5,7 @@ import threading
 import pytest
 
 from shardline._jobs import reads
+from shardline._requests import operations
 from shardline._transport import wire
 from support import eventually
 
@@ -42,8 +43,8 @@ def test_a_detached_claim_is_renewed_while_its_reads_are_made(space, monkeypatch
         space.out("param", 1)
 
     monkeypatch.setattr(reads, "decode", lambda _, jobs: [()] * jobs)
-    match = reads.operations.match
-    monkeypatch.setattr(reads.operations, "probe", lambda s, _, p: match(s, wire.RD, p))
+    match = operations.match
+    monkeypatch.setattr(operations, "probe", lambda s, _, p: match(s, wire.RD, p))
     space.out("job", 1)
     writer = threading.Thread(target=write_after_two_leases)
     writer.start()

@@ -5,16 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/sys/deaf"
 )
 
 func TestOnlyTheOtherSidesOwnEndCountsAsClosedThere(t *testing.T) {
 	vanish := func(t *testing.T, p *pair) {
-		raw, err := p.rawFar.SyscallConn()
-		require.NoError(t, err)
-		require.NoError(t, raw.Control(func(fd uintptr) { // No packet has this time to live, so all are dropped.
-			require.NoError(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MINTTL, 255))
-		}))
+		require.NoError(t, deaf.Set(p.rawFar, true))
 		p.conn.setRetransmitLimit(time.Millisecond)
 	}
 	for name, c := range map[string]struct {

@@ -11,6 +11,20 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
+func TestSites(t *testing.T) {
+	t.Parallel()
+	counts := map[string]int{}
+	for seed := range 2 * *leaseSeeds {
+		report, err := RunSites(seed+1, nil)
+		require.NoError(t, err, "seed %d", seed+1)
+		for name, count := range report.Counts {
+			counts[name] += count
+		}
+	}
+	require.Positive(t, counts["runs kept through a cut"])
+	require.Positive(t, counts["digests read"])
+}
+
 func TestAJobSurvivesACutLinkAndADeadServer(t *testing.T) {
 	t.Parallel()
 	playLeaseScriptFrom(t, wire.LatestVersion, 3, func(l *leaseScript) {

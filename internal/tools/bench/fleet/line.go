@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/sys/deaf"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
@@ -85,7 +86,7 @@ func (l *line) change(event func()) {
 	defer l.mu.Unlock()
 	event()
 	for socket, hasHungUp := range l.sockets {
-		if err := setDeaf(socket, l.cuts > 0); err != nil {
+		if err := deaf.Set(socket, l.cuts > 0); err != nil {
 			l.fail(err)
 		}
 		if hasHungUp && l.cuts == 0 {

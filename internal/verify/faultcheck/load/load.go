@@ -59,6 +59,7 @@ var workloads = map[string]workload{
 	"wake":       startWake,
 	"deep":       startDeep,
 	"parameters": startParameters,
+	"kept":       startKept,
 	"contests":   startContests,
 	"drains":     startDrains,
 	"drops":      startDrops,

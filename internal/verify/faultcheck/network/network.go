@@ -6,10 +6,14 @@
 package network
 
 import (
+	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/shardline/shardline/internal/sys/deaf"
 )
 
 // Link is one direction between two hosts.
@@ -73,6 +77,20 @@ func (n *Network) Set(from, to []netip.Addr, state State) {
 func (n *Network) Cut(a, b []netip.Addr) {
 	n.Set(a, b, State{Cut: true})
 	n.Set(b, a, State{Cut: true})
+}
+
+// Silence is Cut for connections from callers to nodes, whose kernels then get no acknowledgements either. Nodes take
+// those callers for lost machines, and end the connections. It lasts for those that exist now.
+func (n *Network) Silence(callers, nodes []netip.Addr) (err error) {
+	n.Cut(callers, nodes)
+	n.change(func() {
+		for c := range n.connections {
+			if c.callee != nil && slices.Contains(callers, c.link.From) && slices.Contains(nodes, c.link.To) {
+				err = errors.Join(err, deaf.Set(c.callee.(*net.TCPConn), true))
+			}
+		}
+	})
+	return err
 }
 
 // Reset breaks the connections between two sides and drops what they hold.

@@ -41,6 +41,7 @@ var Bugs = slices.Concat(
 	scheduleBugs,
 	settleBugs,
 	shortcutBugs,
+	siteBugs,
 	storeBugs,
 	undoBugs,
 	versionBugs,

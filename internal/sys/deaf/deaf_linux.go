@@ -1,4 +1,4 @@
-package fleet
+package deaf
 
 import (
 	"cmp"
@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// setDeaf makes the kernel drop all that reaches a socket, without acknowledging it. Nodes tell a lost machine from
+// Set makes the kernel drop all that reaches a socket, without acknowledging it. Nodes tell a lost machine from
 // a busy one only by that. It takes no privilege: the socket asks for a time to live that no packet has.
-func setDeaf(socket *net.TCPConn, isDeaf bool) error {
+func Set(socket *net.TCPConn, isDeaf bool) error {
 	leastTTL := 0
 	if isDeaf {
 		leastTTL = 255
