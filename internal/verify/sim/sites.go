@@ -62,8 +62,8 @@ func (s *simulation) playSites(t *world.Task) {
 	}
 	t.Sleep(3*time.Second, 5*time.Second)
 
-	// A clock that jumps ahead may cut the sparing short, and a troubled client is seen to hang up.
-	faults := slices.DeleteFunc(slices.Clone(passingFaults), func(m mishap) bool { return m.name == "clock jump" || m.name == "client trouble" })
+	// A troubled client is seen to hang up.
+	faults := slices.DeleteFunc(slices.Clone(passingFaults), func(m mishap) bool { return m.name == "client trouble" })
 	cut := s.Between(40*time.Second, 80*time.Second)
 	machines[0].cutLink(forever)
 	machines[1].cutLink(cut)

@@ -58,7 +58,11 @@ const (
 )
 
 // Assign tells later leaders what is known of each claim's worker. It changes no outcome.
-type Assign struct{ Assignments []Assignment }
+type Assign struct {
+	Assignments []Assignment
+	// SpareClock, unless it is 0, is a reading of the clock by which the shard spares claims.
+	SpareClock uint32
+}
 
 // Assignment gives claims their Standing.
 type Assignment struct {
@@ -70,7 +74,7 @@ type Assignment struct {
 type Standing struct {
 	// Latest is the connection whose end says that the worker is gone.
 	Latest ConnectionKey
-	// SparedUntil is the second of the cluster's clock up to which the claim may outlast its lease. It is 0 until the lease has run out.
+	// SparedUntil is the reading of the SpareClock up to which the claim may outlast its lease. It is 0 until the lease has run out.
 	SparedUntil uint32
 }
 
@@ -129,4 +133,4 @@ type Starved struct{ Query }
 func (*Heartbeat) Kind() Kind { return KindHeartbeat }
 func (*Report) Kind() Kind    { return KindReport }
 func (*Assign) Kind() Kind    { return KindAssign }
-func (*Starved) Kind() Kind    { return KindStarved }
+func (*Starved) Kind() Kind   { return KindStarved }

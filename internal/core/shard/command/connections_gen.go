@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Assign) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Assignments)))
 	for za0001 := range z.Assignments {
 		// array header, size 2
@@ -24,6 +24,7 @@ func (z *Assign) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Assignments[za0001].Claims[za0002])
 		}
 	}
+	o = msgp.AppendUint32(o, z.SpareClock)
 	return
 }
 
@@ -35,8 +36,8 @@ func (z *Assign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -104,6 +105,11 @@ func (z *Assign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	z.SpareClock, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SpareClock")
+		return
+	}
 	o = bts
 	return
 }
@@ -114,6 +120,7 @@ func (z *Assign) Msgsize() (s int) {
 	for za0001 := range z.Assignments {
 		s += 1 + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Assignments[za0001].Claims) * (msgp.Uint64Size))
 	}
+	s += msgp.Uint32Size
 	return
 }
 

@@ -63,7 +63,7 @@ const (
 	KindHeartbeat   Kind = 78
 	KindReport      Kind = 79
 	KindUrgency     Kind = 80
-	KindStarved      Kind = 85
+	KindStarved     Kind = 85
 	KindShip        Kind = 90
 	KindArrivals    Kind = 91
 	KindTurn        Kind = 92
@@ -137,7 +137,7 @@ var kinds = [Kinds]struct {
 	KindInquire:     {empty[Inquire], wire.Version4},
 	KindHeartbeat:   {empty[Heartbeat], wire.Version4},
 	KindReport:      {empty[Report], wire.Version4},
-	KindStarved:      {empty[Starved], wire.Version4},
+	KindStarved:     {empty[Starved], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindShip:        {empty[Ship], wire.Version3},
 	KindArrivals:    {empty[Arrivals], wire.Version3},

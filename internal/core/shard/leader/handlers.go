@@ -77,7 +77,7 @@ func init() {
 		command.KindHold:      {serve: typed(l.serveHold), confirmed: typed(l.answerHold)},
 		command.KindHeartbeat: {serve: typed(l.serveHeartbeat)},
 		command.KindReport:    {serve: typed(l.serveReport), confirmed: l.answerReport},
-		command.KindStarved:    {serve: l.serveStarved},
+		command.KindStarved:   {serve: l.serveStarved},
 		command.KindAssign:    {applied: l.assignApplied},
 		command.KindExpire:    {applied: l.leaseCommandApplied},
 		command.KindElapse:    {applied: l.leaseCommandApplied},

@@ -117,6 +117,7 @@ func (q *timerQueue) Pop() any {
 // startLeases times the claims that a new leader finds.
 func (l *leader) startLeases() {
 	l.leases = leases{machine: l.machine, timers: map[uint64]*timer{}, retrying: map[uint64]time.Duration{}, lastCheck: -1, horizon: -1, nextCheck: l.now()}
+	l.leases.sparing.zeroAt = l.now() - time.Duration(l.machine.SpareClock())*spareStep
 	l.leases.inherited = l.machine.WalkClaims(func(store.BagKey) bool { return true }, func(claim *machine.Claim) {
 		fresh := l.leases.fresh
 		switch last := len(fresh) - 1; {
@@ -408,9 +409,7 @@ func (l *leader) expireClaims(budget *int) {
 		}
 	}
 	l.logUsages(&used)
-	if len(assign.Assignments) > 0 {
-		l.proposeForLeases(&assign)
-	}
+	l.logAssign(&assign)
 	slices.Sort(charged)
 	slices.Sort(orphans)
 	l.host.Stats.Expired += uint64(len(charged) + len(orphans))

@@ -18,6 +18,8 @@ import (
 // notice, and its gateway answers with Starved if a taker has nowhere else to turn.
 
 const (
+	// spareStep is the unit of the clock by which claims are spared, and about the most that an election adds.
+	spareStep = 500 * time.Millisecond
 	// wantedFor outlasts a sweep, so that all the matches come back although the first have served the taker.
 	wantedFor = time.Second
 	// No claim is spared while a shard has crowdedClaims, since it would take the room of a live worker's.
@@ -31,6 +33,9 @@ type sparing struct {
 	bags    []*sparedBag
 	unswept int
 	sweep   uint64
+	// zeroAt is when the clock would have read 0, and logged is its last reading in the log.
+	zeroAt time.Duration
+	logged uint32
 }
 
 type sparedBag struct {
@@ -92,13 +97,25 @@ func (l *leader) spareIfDue(t *timer) {
 		mayHaveClosed || l.logVersion() < wire.Version4 {
 		return
 	}
-	now, left := uint32(l.host.links.Clock.Now()/1000), limits.SpareTime
+	s := &l.leases.sparing
 	if until == 0 {
-		t.standing.SparedUntil = max(now+uint32(left/time.Second), command.NotSpared+1)
-	} else {
-		left = min(left, time.Duration(int32(until-now))*time.Second)
+		t.standing.SparedUntil = s.clock(l.now()) + uint32(limits.SpareTime/spareStep)
 	}
-	l.leases.sparing.add(t, l.now()+left)
+	s.add(t, s.zeroAt+time.Duration(t.standing.SparedUntil)*spareStep)
+}
+
+// clock goes on from the last reading that an earlier leader has logged. No calendar has a part in it.
+func (s *sparing) clock(now time.Duration) uint32 { return uint32((now - s.zeroAt) / spareStep) }
+
+// logAssign also logs the clock, while any claim is spared.
+func (l *leader) logAssign(assign *command.Assign) {
+	s := &l.leases.sparing
+	if now := s.clock(l.now()); len(s.bags) > 0 && now > s.logged {
+		s.logged, assign.SpareClock = now, now
+	}
+	if len(assign.Assignments) > 0 || assign.SpareClock != 0 {
+		l.proposeForLeases(assign)
+	}
 }
 
 // stopSparing follows news of the worker, whose next silence then gets the whole time again.

@@ -41,10 +41,11 @@ func TestHowLongASilentWorkersClaimLasts(t *testing.T) {
 		"by default":              {lasts: one + spare},
 		"with a lease of its own": {lease: wire.Lease{Millis: uint64(one.Milliseconds())}, lasts: one},
 		"with a maximum age":      {lease: wire.Lease{MaxAgeMillis: uint64(six.Milliseconds())}, lasts: six},
-		"through elections and checkpoints": {script: func(g *gatewayRig, _ uint64) {
+		"through elections, wrong clocks and checkpoints": {script: func(g *gatewayRig, _ uint64) {
 			g.pass(2*one, beatGap)
-			for range 45 {
+			for i := range 45 {
 				g.pass(4*time.Second, beatGap)
+				g.skew = time.Duration(i%3-1) * time.Hour
 				g.restart()
 			}
 			g.checkpoint()
@@ -94,13 +95,16 @@ func TestAnUrgentJobIsNotSpared(t *testing.T) {
 	r.requireClaimLasts(limits.DefaultLease)
 }
 
-func TestSparedClaimsCostNoEntry(t *testing.T) {
-	r := newSparingRig(t, 1)
-	r.loseWorker(wire.Lease{})
+func TestSparedClaimsCostOnlyTheEntriesOfOneClock(t *testing.T) {
+	r := newSparingRig(t, 100)
+	for range 100 {
+		r.loseWorker(wire.Lease{})
+	}
 	r.pass(2*limits.DefaultLease, beatGap)
 	entries := len(r.log)
 	r.pass(limits.SpareTime/2, beatGap)
-	require.Len(t, r.log, entries)
+	require.LessOrEqual(t, len(r.log)-entries, 2*int(limits.SpareTime/2/time.Second))
+	require.Less(t, len(r.log[len(r.log)-1]), 32)
 }
 
 func TestASparedJobThatGrowsTooOldLosesNoTry(t *testing.T) {

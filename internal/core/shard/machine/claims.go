@@ -127,7 +127,11 @@ func (m *Machine) elapse(c *command.Elapse) {
 	}
 }
 
+// SpareClock is the latest that an Assign has had.
+func (m *Machine) SpareClock() uint32 { return m.ledger.spareClock }
+
 func (m *Machine) assign(c *command.Assign) {
+	m.ledger.spareClock = max(m.ledger.spareClock, c.SpareClock)
 	for _, assigned := range c.Assignments {
 		for _, secret := range assigned.Claims {
 			if claim := m.claims.get(secret); claim != nil {

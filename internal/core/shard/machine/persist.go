@@ -34,11 +34,12 @@ const (
 
 // ledger is the state that is always in memory, other than slots, claims and messages.
 type ledger struct {
-	version  uint32
-	floor    uint64
-	clock    uint64
-	dropped  map[uint64]bool
-	received map[uint32]uint64
+	version    uint32
+	floor      uint64
+	clock      uint64
+	spareClock uint32
+	dropped    map[uint64]bool
+	received   map[uint32]uint64
 	// losses are oldest first.
 	losses []lossRecord
 	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
@@ -96,6 +97,7 @@ func (m *Machine) Save() {
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
+	record.SpareClock = m.ledger.spareClock
 	if m.ledger.time != (command.ShardTime{}) {
 		record.Time = new(m.ledger.time)
 	}
@@ -200,6 +202,7 @@ func (m *Machine) loadLedger() {
 	for _, delays := range record.Delays {
 		m.ledger.delayed[delays.Space], m.ledger.timers[delays.Space] = delays.Tuples, delays.Timers
 	}
+	m.ledger.spareClock = record.SpareClock
 	if record.Time != nil {
 		m.ledger.time = *record.Time
 	}

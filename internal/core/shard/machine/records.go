@@ -108,6 +108,8 @@ type ledgerRecord struct {
 	Time       *command.ShardTime `msg:"c,omitempty"`
 	// Clock is 0 before version 3.
 	Clock uint64 `msg:"ck,omitempty"`
+	// SpareClock is 0 before version 4.
+	SpareClock uint32 `msg:"sc,omitempty"`
 	// Replacers is empty before version 3.
 	Replacers []replacerRecord `msg:"rp,omitempty"`
 	// ClaimingPatterns and FinishedValues are a pastValues, and so are empty before version 3.

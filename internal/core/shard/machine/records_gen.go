@@ -923,8 +923,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -962,53 +962,57 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Replacers == nil {
+	if z.SpareClock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.ClaimingPatterns == nil {
+	if z.Replacers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.FinishedValues == nil {
+	if z.ClaimingPatterns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Untallied == nil {
+	if z.FinishedValues == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Losses == nil {
+	if z.Untallied == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Announced == nil {
+	if z.Losses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Expected == nil {
+	if z.Announced == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Spans == nil {
+	if z.Expected == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Parts == nil {
+	if z.Spans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Respanned == 0 {
+	if z.Parts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Pending == nil {
+	if z.Respanned == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.LastPending == 0 {
+	if z.Pending == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.LastPending == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1162,6 +1166,11 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Clock)
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "sc"
+			o = append(o, 0xa2, 0x73, 0x63)
+			o = msgp.AppendUint32(o, z.SpareClock)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Replacers)))
@@ -1173,7 +1182,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Replacers[za0013].Times)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "cp"
 			o = append(o, 0xa2, 0x63, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClaimingPatterns)))
@@ -1181,7 +1190,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0014])
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "fv"
 			o = append(o, 0xa2, 0x66, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues)))
@@ -1198,7 +1207,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "ut"
 			o = append(o, 0xa2, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Untallied)))
@@ -1206,7 +1215,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Untallied[za0018])
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "ls"
 			o = append(o, 0xa2, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
@@ -1223,7 +1232,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "an"
 			o = append(o, 0xa2, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
@@ -1239,7 +1248,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expected)))
@@ -1251,7 +1260,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "sp"
 			o = append(o, 0xa2, 0x73, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
@@ -1263,7 +1272,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "pt"
 			o = append(o, 0xa2, 0x70, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -1275,12 +1284,12 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "rb"
 			o = append(o, 0xa2, 0x72, 0x62)
 			o = msgp.AppendUint64(o, z.Respanned)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
@@ -1298,7 +1307,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "lp"
 			o = append(o, 0xa2, 0x6c, 0x70)
 			o = msgp.AppendUint64(o, z.LastPending)
@@ -1737,6 +1746,12 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Clock")
 				return
 			}
+		case "sc":
+			z.SpareClock, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpareClock")
+				return
+			}
 		case "rp":
 			var zb0023 uint32
 			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2131,7 +2146,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	} else {
 		s += z.Time.Msgsize()
 	}
-	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
+	s += 3 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.ArrayHeaderSize
 	for za0013 := range z.Replacers {
 		s += 1 + msgp.StringPrefixSize + len(z.Replacers[za0013].Bag) + msgp.StringPrefixSize + len(z.Replacers[za0013].Pattern) + msgp.Uint64Size
 	}

@@ -79,10 +79,14 @@ func (n *Network) Cut(a, b []netip.Addr) {
 	n.Set(b, a, State{Cut: true})
 }
 
+// lastAckWait outlasts a delayed acknowledgement. A deaf socket that had missed one would go on repeating its data, and be heard.
+const lastAckWait = 500 * time.Millisecond
+
 // Silence is Cut for connections from callers to nodes, whose kernels then get no acknowledgements either. Nodes take
 // those callers for lost machines, and end the connections. It lasts for those that exist now.
 func (n *Network) Silence(callers, nodes []netip.Addr) (err error) {
 	n.Cut(callers, nodes)
+	time.Sleep(lastAckWait)
 	n.change(func() {
 		for c := range n.connections {
 			if c.callee != nil && slices.Contains(callers, c.link.From) && slices.Contains(nodes, c.link.To) {

@@ -13,7 +13,7 @@ var siteBugs = []Bug{
 	},
 	{
 		Name:  "new-leader-spares-nobody",
-		edits: []edit{{sparingFile, "left = min(left, time.Duration(int32(until-now))*time.Second)", "left = 0"}},
+		edits: []edit{{sparingFile, "until == command.NotSpared ||", "until >= command.NotSpared ||"}},
 		test:  goTest{"./internal/verify/sim", "TestSites", "discarded after a cut"},
 	},
 	{
