@@ -91,9 +91,9 @@ func idle(c *cluster) {
 	}
 	claiming.Wait()
 	time.Sleep(period) // A checkpoint saves the claims.
-	cpu, log := c.processorSeconds(), c.logBytes()
+	cpu, log := sum(c.processorSeconds()), c.logBytes()
 	time.Sleep(period)
-	cpu, log = c.processorSeconds()-cpu, c.logBytes()-log
+	cpu, log = sum(c.processorSeconds())-cpu, c.logBytes()-log
 	fmt.Printf("claimed=%d cores=%.3f log_bytes_per_s=%.0f\n", must(c.connect().Count(ctx, jobs)).Claimed, cpu/period.Seconds(), log/period.Seconds())
 }
 
@@ -123,9 +123,17 @@ func join(c *cluster) {
 	for range *joiners {
 		c.addNode()
 	}
-	after := rates(20)
-	usual := slices.Sorted(slices.Values(before))[len(before)/2]
-	fmt.Printf("jobs/s before: %v\njobs/s after: %v\nworst_percent=%d\n", before, after, 100*slices.Min(after)/max(usual, 1))
+	after := rates(int(30 * time.Second / period))
+	used := c.processorSeconds()
+	grown := rates(5)
+	var busy []float64
+	for i, seconds := range c.processorSeconds() {
+		busy = append(busy, (seconds-used[i])/(5*period.Seconds()))
+	}
+	median := func(rates []int64) float64 { return float64(max(slices.Sorted(slices.Values(rates))[len(rates)/2], 1)) }
+	fmt.Printf("jobs/s before: %v\njobs/s after: %v\njobs/s from 30 s on: %v\ncores of each node: %.2f\n", before, after, grown, busy)
+	fmt.Printf("worst_percent=%.0f gain=%.2f busiest_to_mean=%.2f\n",
+		100*float64(slices.Min(after))/median(before), median(grown)/median(before), slices.Max(busy)*float64(len(busy))/sum(busy))
 }
 
 type cluster struct {
@@ -171,15 +179,24 @@ func (c *cluster) load(count int) {
 	}
 }
 
-func (c *cluster) processorSeconds() (total float64) {
-	const ticksPerSecond = 100
-	for _, node := range c.nodes {
-		_, stat, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", node.Process.Pid)))), ") ")
-		for _, ticks := range strings.Fields(stat)[11:13] { // utime and stime
-			total += must(strconv.ParseFloat(ticks, 64)) / ticksPerSecond
-		}
+func sum(numbers []float64) (total float64) {
+	for _, number := range numbers {
+		total += number
 	}
 	return total
+}
+
+// processorSeconds returns what each node has used.
+func (c *cluster) processorSeconds() []float64 {
+	const ticksPerSecond = 100
+	seconds := make([]float64, len(c.nodes))
+	for i, node := range c.nodes {
+		_, stat, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", node.Process.Pid)))), ") ")
+		for _, ticks := range strings.Fields(stat)[11:13] { // utime and stime
+			seconds[i] += must(strconv.ParseFloat(ticks, 64)) / ticksPerSecond
+		}
+	}
+	return seconds
 }
 
 func (c *cluster) logBytes() (total float64) {
