@@ -1,4 +1,4 @@
-/* A wide bag whose span grows and narrows while a probe, a scan or a blocked take runs. Not built yet:
+/* A wide bag whose span grows and narrows while a probe, a scan or a blocked take runs.
  * journal/wide-bags.md has the design.
  *
  * Shard 0 is the bag's home. A shard is a linearizable log whose leader's memory can vanish at any time.

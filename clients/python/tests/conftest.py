@@ -14,8 +14,6 @@ from proxy import Proxy
 from shardline._jobs.process_jobs import neighbours
 from support import ROOT
 
-os.environ["SHARDLINE_TEST_WIDE_BAGS"] = "1"
-
 
 @pytest.fixture(autouse=True)
 def no_neighbours():

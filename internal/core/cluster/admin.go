@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster/backup"
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
-	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -192,8 +191,6 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 		reply(nil, errcode.New(errcode.Invalid, admin.UseRecover))
 	case admin.IsRecoveryCommand(command) && c.supports() >= wire.Version4:
 		c.recoverer.command(command, body, reply)
-	case command == admin.SetBag && !threshold.WideBags:
-		reply(nil, errcode.New(errcode.Invalid, "this build cannot set a bag's width"))
 	case command == admin.SetBag && c.version() < wire.Version4:
 		reply(nil, errWidthsTooNew)
 	default:

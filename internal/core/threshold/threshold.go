@@ -6,10 +6,7 @@
 // So a limit that decides what a logged command does must be a constant.
 package threshold
 
-import (
-	"os"
-	"testing"
-)
+import "os"
 
 // Variable is the environment variable that makes the thresholds small, if it is not empty.
 const Variable = "SHARDLINE_TEST_SMALL_THRESHOLDS"
@@ -19,19 +16,6 @@ const Variable = "SHARDLINE_TEST_SMALL_THRESHOLDS"
 // done at once, by a cost that was not measured. Turn them on only in tests. See
 // journal/checking-the-fast-paths.md.
 var Small = os.Getenv(Variable) != ""
-
-// WideBags lets bags widen. It is on only in tests, because a wide bag gives wrong answers until
-// every call knows of it. See journal/wide-bags.md.
-var WideBags = testing.Testing() || os.Getenv(wideBagsVariable) != ""
-
-const wideBagsVariable = "SHARDLINE_TEST_WIDE_BAGS"
-
-// The nodes that a test starts inherit the switch.
-func init() {
-	if WideBags {
-		_ = os.Setenv(wideBagsVariable, "1") // The name is valid.
-	}
-}
 
 // RestlessSpans makes bags widen at a few tuples or jobs, and narrow again at once, so that tests meet spans which keep changing.
 // It is apart from Small because a wide bag has no one order. Turn it on only in tests. See journal/wide-bags.md.

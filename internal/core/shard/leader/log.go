@@ -55,6 +55,13 @@ func (e *entry) isFull() bool { return e.isEnded || len(e.data) >= entryBytes }
 
 func (g *log) waiting() bool { return len(g.unsent) > 0 }
 
+// holds reports whether a command of this kind has been proposed and not applied.
+func (g *log) holds(kind command.Kind) bool {
+	return slices.ContainsFunc(slices.Concat(g.inFlight, g.unsent), func(e entry) bool {
+		return slices.ContainsFunc(e.calls, func(c *call) bool { return c.Kind == kind })
+	})
+}
+
 // endEntry has the next command start a new entry. Replicas can pause only between entries.
 func (g *log) endEntry() {
 	if g.waiting() {

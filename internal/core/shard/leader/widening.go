@@ -131,7 +131,7 @@ func (l *leader) tickWidening() {
 	w, view := &l.widening, l.host.links.View()
 	grown := w.grown
 	w.grown = nil
-	if view == nil || view.ClusterVersion < wire.Version4 || !threshold.WideBags {
+	if view == nil || view.ClusterVersion < wire.Version4 {
 		clear(w.inflows)
 		return
 	}

@@ -19,10 +19,10 @@ type widths struct {
 	chosen map[store.BagKey]string
 }
 
-// followChoices acts once on each width that an owner has chosen.
+// followChoices acts once on each width that an owner has chosen. It goes by the applied spans, so it waits for orders that are in the log.
 func (l *leader) followChoices() {
 	view := l.host.links.View()
-	if view == nil || view == l.widths.view {
+	if view == nil || view == l.widths.view || l.log.holds(command.KindEnlist) {
 		return
 	}
 	followed := l.widths.chosen
