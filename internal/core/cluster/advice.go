@@ -130,8 +130,8 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	}
 	busiest := slices.MaxFunc(shards, func(a, b admin.ShardStatus) int { return cmp.Compare(a.Load, b.Load) })
 	if busiest.Load >= bottleneckLoad && busiest.Load >= total*max(bottleneckShare, 2/float64(len(shards))) {
-		say("Shard %d runs %.0f%% of all commands, so it is the bottleneck that more nodes will not widen. To spread one kind of tuple "+
-			"over all shards, use a keyed space: `shardline space create NAME --key job:1`.", busiest.ID, 100*busiest.Load/total)
+		say("Shard %d runs %.0f%% of all commands, so it is the bottleneck that more nodes will not widen. To spread a bag's new tuples "+
+			"over all shards, run `shardline bag set PATTERN --wide`. A table that is looked up by one field needs a space with a key.", busiest.ID, 100*busiest.Load/total)
 	}
 	return advice
 }

@@ -91,6 +91,7 @@ type groupReport struct {
 	leader       NodeID
 	term, serial uint64
 	load         float64
+	isSpread     bool
 	heard        time.Duration
 	// pinnedUntil keeps the planner from moving the leader again. heir is where it last sent it.
 	pinnedUntil time.Duration
@@ -181,7 +182,7 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 		a.newSince = 0
 	}
 	for _, led := range m.LedGroups {
-		o.noteLeader(from, led)
+		o.noteLeader(from, led, slices.Contains(m.Spread, led.Group))
 	}
 	for _, settle := range m.Settles {
 		// A deposed leader's members may match the catalog's only because it has missed their changes.
@@ -220,7 +221,7 @@ func (o *catalogLeadership) isUp(id NodeID) bool {
 	return a != nil && o.c.awake-a.heard < missedReports*o.c.reportGap() && !o.c.peers.IsDown(id)
 }
 
-func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup) {
+func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup, isSpread bool) {
 	group := &o.groups[led.Group]
 	if led.Term < group.term {
 		return
@@ -235,6 +236,7 @@ func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup) {
 	}
 	group.heard = o.c.awake
 	if led.Load >= 0 {
+		group.isSpread = isSpread
 		group.noteLoad(float64(led.Load), o.c.awake)
 	}
 }

@@ -86,8 +86,8 @@ type App interface {
 	Deliver(from NodeID, payload []byte)
 	// LeaderChanged says that Leader(shard) now gives another answer.
 	LeaderChanged(shard uint32)
-	// Load counts the commands that the local leader of shard has applied.
-	Load(shard uint32) uint64
+	// Load counts the commands that the local leader of shard has applied, and those of them that any part of a wide bag could have had.
+	Load(shard uint32) (all, spread uint64)
 	// WideBags returns the bags that the local replica of shard knows to be wide, or will once it has applied these entries.
 	WideBags(shard uint32, unapplied [][]byte) []catalog.Bag
 	// Relocate asks some of the clients in the last SetCensus to move.

@@ -65,6 +65,8 @@ type report struct {
 	DiskFull  bool
 	Unsteady  bool // stuck, resigning or not vouched for
 	LedGroups []ledGroup
+	// Spread are those of them whose load is mostly a share of wide bags'.
+	Spread []uint32 `msg:",omitempty"`
 	// Settles are the moves that the sender has finished.
 	Settles []catalog.Change
 	// Supports is as in hello. Marked is the cluster version that the sender's folder demands.

@@ -1340,75 +1340,96 @@ func (z *relocation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
-	// string "Boot"
-	o = append(o, 0x8f, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
-	o = msgp.AppendUint64(o, z.Boot)
-	// string "Version"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "Cursor"
-	o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Cursor.Term)
-	o = msgp.AppendUint64(o, z.Cursor.Serial)
-	// string "Zone"
-	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.Zone)
-	// string "DiskFull"
-	o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x75, 0x6c, 0x6c)
-	o = msgp.AppendBool(o, z.DiskFull)
-	// string "Unsteady"
-	o = append(o, 0xa8, 0x55, 0x6e, 0x73, 0x74, 0x65, 0x61, 0x64, 0x79)
-	o = msgp.AppendBool(o, z.Unsteady)
-	// string "LedGroups"
-	o = append(o, 0xa9, 0x4c, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.LedGroups)))
-	for za0001 := range z.LedGroups {
-		o, err = z.LedGroups[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "LedGroups", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
+	_ = zb0001Mask
+	if z.Spread == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "Settles"
-	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Settles)))
-	for za0002 := range z.Settles {
-		o, err = z.Settles[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Settles", za0002)
-			return
-		}
-	}
-	// string "Supports"
-	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendUint32(o, z.Supports)
-	// string "Marked"
-	o = append(o, 0xa6, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x64)
-	o = msgp.AppendUint32(o, z.Marked)
-	// string "Crowds"
-	o = append(o, 0xa6, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Crowds)))
-	for za0003 := range z.Crowds {
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Boot"
+		o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+		o = msgp.AppendUint64(o, z.Boot)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "Cursor"
+		o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint16(o, z.Crowds[za0003].Machine)
-		o = msgp.AppendInt(o, z.Crowds[za0003].Clients)
+		o = msgp.AppendUint64(o, z.Cursor.Term)
+		o = msgp.AppendUint64(o, z.Cursor.Serial)
+		// string "Zone"
+		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.Zone)
+		// string "DiskFull"
+		o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x75, 0x6c, 0x6c)
+		o = msgp.AppendBool(o, z.DiskFull)
+		// string "Unsteady"
+		o = append(o, 0xa8, 0x55, 0x6e, 0x73, 0x74, 0x65, 0x61, 0x64, 0x79)
+		o = msgp.AppendBool(o, z.Unsteady)
+		// string "LedGroups"
+		o = append(o, 0xa9, 0x4c, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.LedGroups)))
+		for za0001 := range z.LedGroups {
+			o, err = z.LedGroups[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "LedGroups", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Spread"
+			o = append(o, 0xa6, 0x53, 0x70, 0x72, 0x65, 0x61, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Spread)))
+			for za0002 := range z.Spread {
+				o = msgp.AppendUint32(o, z.Spread[za0002])
+			}
+		}
+		// string "Settles"
+		o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Settles)))
+		for za0003 := range z.Settles {
+			o, err = z.Settles[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Settles", za0003)
+				return
+			}
+		}
+		// string "Supports"
+		o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendUint32(o, z.Supports)
+		// string "Marked"
+		o = append(o, 0xa6, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x64)
+		o = msgp.AppendUint32(o, z.Marked)
+		// string "Crowds"
+		o = append(o, 0xa6, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Crowds)))
+		for za0004 := range z.Crowds {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint16(o, z.Crowds[za0004].Machine)
+			o = msgp.AppendInt(o, z.Crowds[za0004].Clients)
+		}
+		// string "Relocating"
+		o = append(o, 0xaa, 0x52, 0x65, 0x6c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Relocating)
+		// string "Damaged"
+		o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Damaged)
+		// string "Newcomer"
+		o = append(o, 0xa8, 0x4e, 0x65, 0x77, 0x63, 0x6f, 0x6d, 0x65, 0x72)
+		o = msgp.AppendBool(o, z.Newcomer)
+		// string "OnlySlow"
+		o = append(o, 0xa8, 0x4f, 0x6e, 0x6c, 0x79, 0x53, 0x6c, 0x6f, 0x77)
+		o = msgp.AppendBool(o, z.OnlySlow)
 	}
-	// string "Relocating"
-	o = append(o, 0xaa, 0x52, 0x65, 0x6c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Relocating)
-	// string "Damaged"
-	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Damaged)
-	// string "Newcomer"
-	o = append(o, 0xa8, 0x4e, 0x65, 0x77, 0x63, 0x6f, 0x6d, 0x65, 0x72)
-	o = msgp.AppendBool(o, z.Newcomer)
-	// string "OnlySlow"
-	o = append(o, 0xa8, 0x4f, 0x6e, 0x6c, 0x79, 0x53, 0x6c, 0x6f, 0x77)
-	o = msgp.AppendBool(o, z.OnlySlow)
 	return
 }
 
@@ -1500,22 +1521,41 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Settles":
+		case "Spread":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spread")
+				return
+			}
+			if cap(z.Spread) >= int(zb0004) {
+				z.Spread = (z.Spread)[:zb0004]
+			} else {
+				z.Spread = make([]uint32, zb0004)
+			}
+			for za0002 := range z.Spread {
+				z.Spread[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spread", za0002)
+					return
+				}
+			}
+		case "Settles":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settles")
 				return
 			}
-			if cap(z.Settles) >= int(zb0004) {
-				z.Settles = (z.Settles)[:zb0004]
+			if cap(z.Settles) >= int(zb0005) {
+				z.Settles = (z.Settles)[:zb0005]
 			} else {
-				z.Settles = make([]catalog.Change, zb0004)
+				z.Settles = make([]catalog.Change, zb0005)
 			}
-			for za0002 := range z.Settles {
-				bts, err = z.Settles[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Settles {
+				bts, err = z.Settles[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settles", za0002)
+					err = msgp.WrapError(err, "Settles", za0003)
 					return
 				}
 			}
@@ -1532,36 +1572,36 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Crowds":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Crowds")
 				return
 			}
-			if cap(z.Crowds) >= int(zb0005) {
-				z.Crowds = (z.Crowds)[:zb0005]
+			if cap(z.Crowds) >= int(zb0006) {
+				z.Crowds = (z.Crowds)[:zb0006]
 			} else {
-				z.Crowds = make([]crowd, zb0005)
+				z.Crowds = make([]crowd, zb0006)
 			}
-			for za0003 := range z.Crowds {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0004 := range z.Crowds {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Crowds", za0003)
+					err = msgp.WrapError(err, "Crowds", za0004)
 					return
 				}
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 					return
 				}
-				z.Crowds[za0003].Machine, bts, err = msgp.ReadUint16Bytes(bts)
+				z.Crowds[za0004].Machine, bts, err = msgp.ReadUint16Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Crowds", za0003, "Machine")
+					err = msgp.WrapError(err, "Crowds", za0004, "Machine")
 					return
 				}
-				z.Crowds[za0003].Clients, bts, err = msgp.ReadIntBytes(bts)
+				z.Crowds[za0004].Clients, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Crowds", za0003, "Clients")
+					err = msgp.WrapError(err, "Crowds", za0004, "Clients")
 					return
 				}
 			}
@@ -1603,13 +1643,13 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint64Size + 8 + msgp.Uint64Size + 7 + 1 + msgp.Uint64Size + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Zone) + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
+	s = 3 + 5 + msgp.Uint64Size + 8 + msgp.Uint64Size + 7 + 1 + msgp.Uint64Size + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Zone) + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Settles {
-		s += z.Settles[za0002].Msgsize()
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Spread) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Settles {
+		s += z.Settles[za0003].Msgsize()
 	}
 	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize
 	return

@@ -103,7 +103,7 @@ func TestBusyLeadersSpreadAndThenStay(t *testing.T) {
 	advice := r.status(r.nodes[1]).Advice
 	require.Len(t, advice, 1)
 	assert.Contains(t, advice[0], fmt.Sprintf("Shard %d ", hot[2]))
-	assert.Contains(t, advice[0], "shardline space create NAME --key job:1")
+	assert.Contains(t, advice[0], "shardline bag set PATTERN --wide")
 }
 
 func TestReturningNodeGetsItsShareOfEvenLoad(t *testing.T) {

@@ -227,7 +227,7 @@ func (c *Cluster) tickNews() {
 		c.post(leader, envelope.Report, &report{
 			Boot: c.boot, Version: c.state.Version, Cursor: c.copy.cursor, Zone: c.me.Zone, DiskFull: c.disk.full,
 			Unsteady: c.replicas.resigning || unsound, OnlySlow: c.replicas.resigning && !unsound,
-			LedGroups: c.ledGroups(false), Settles: c.settles(),
+			LedGroups: c.ledGroups(false), Spread: c.spreadGroups(), Settles: c.settles(),
 			Supports: c.supports(), Marked: c.me.Marked, Crowds: c.reportedCrowds(), Relocating: c.census.Changing,
 			Damaged: len(c.host.Damaged()) > 0, Newcomer: c.isNewcomer(),
 		})

@@ -33,7 +33,7 @@ type planner struct {
 	idleShards  []placement.Shard
 }
 
-func (g *groupReport) isBusy() bool { return g.load >= placement.BusyLoad }
+func (g *groupReport) isBusy() bool { return g.load >= placement.BusyLoad && !g.isSpread }
 
 func (g *groupReport) noteLoad(load float64, now time.Duration) {
 	g.load = load
@@ -114,7 +114,7 @@ func (o *catalogLeadership) isSilent(g *groupReport) bool {
 func (o *catalogLeadership) shards() []placement.Shard {
 	shards := make([]placement.Shard, len(o.groups))
 	for i, group := range o.groups {
-		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil, Level: group.isLevel}
+		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil, Level: group.isLevel, Spread: group.isSpread}
 		shards[i].Silent = o.isSilent(&group)
 		if group.heir != 0 && shards[i].Pinned {
 			shards[i].Leader = uint64(group.heir)

@@ -45,9 +45,12 @@ type replica struct {
 	informed, reading bool
 	courtship         courtship
 
-	load      float64
-	commands  uint64
-	sampledAt time.Duration
+	load float64
+	// These are the shares of commands and load that wide bags have spread here.
+	spreadCommands uint64
+	spreadLoad     float64
+	commands       uint64
+	sampledAt      time.Duration
 }
 
 func (r *replica) Apply(index uint64, data []byte) {
@@ -228,15 +231,18 @@ func (r *replica) sampleLoad() {
 	if r.group == r.c.state.OwnGroup() {
 		return
 	}
-	commands, now := r.c.app.Load(r.group), r.c.env.Now()
+	now := r.c.env.Now()
+	commands, spread := r.c.app.Load(r.group)
 	if r.sampledAt != 0 && now > r.sampledAt && commands >= r.commands {
-		rate := float64(commands-r.commands) / (now - r.sampledAt).Seconds()
+		seconds := (now - r.sampledAt).Seconds()
+		rate, spreadRate := float64(commands-r.commands)/seconds, float64(spread-r.spreadCommands)/seconds
 		if r.load < 0 {
-			r.load = rate
+			r.load, r.spreadLoad = rate, spreadRate
 		}
 		r.load += (rate - r.load) / 2
+		r.spreadLoad += (spreadRate - r.spreadLoad) / 2
 	}
-	r.commands, r.sampledAt = commands, now
+	r.commands, r.spreadCommands, r.sampledAt = commands, spread, now
 }
 
 // handOver starts a transfer to the first of successors, from offset on, that can
@@ -299,6 +305,16 @@ func (c *Cluster) resign() (done bool) {
 		}
 	}
 	return done
+}
+
+// spreadGroups returns the led groups whose load is mostly a share of wide bags'.
+func (c *Cluster) spreadGroups() (groups []uint32) {
+	for _, r := range c.replicas.led {
+		if r.spreadLoad > max(r.load/2, 1) {
+			groups = append(groups, r.group)
+		}
+	}
+	return groups
 }
 
 // ledGroups describes what this node leads, with the groups' members if asked.

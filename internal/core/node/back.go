@@ -88,4 +88,4 @@ func (b *back) LeaderChanged(shard uint32) {
 	b.post(func() { b.front.leaderChanged(shard, leader) })
 }
 
-func (b *back) Load(shard uint32) uint64 { return b.host.Load(shard) }
+func (b *back) Load(shard uint32) (all, spread uint64) { return b.host.Load(shard) }

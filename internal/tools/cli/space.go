@@ -24,7 +24,7 @@ func newSpaceCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "create NAME",
 		Short:   "Make a space, unless it exists with the same keys",
-		Example: "  shardline space create screen --key job:1 --key result:1",
+		Example: "  shardline space create library --key molecule:1",
 		Args:    exactArgs(1),
 	}
 	flags, keys := addClientFlags(cmd), fieldsFlag{}

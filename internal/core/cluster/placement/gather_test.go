@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -63,4 +64,15 @@ func TestGatheredLeadersSettleAndPartWhenCrowded(t *testing.T) {
 		settle(200_000)
 		assert.NotEqual(t, shards[0].Leader, shards[1].Leader)
 	}
+}
+
+func TestTheSharesOfAWideBagMoveNoLeader(t *testing.T) {
+	s, shards := campaignAt(100_000, 100_000, 100_000)
+	shards[1].Leader, shards[3].Leader = shards[3].Leader, shards[1].Leader
+	movesBusy := func() bool {
+		return slices.ContainsFunc(MoveLeaders(s, healthy, shards), func(h Handover) bool { return h.Group < 2 })
+	}
+	assert.True(t, movesBusy())
+	shards[0].Spread, shards[1].Spread = true, true
+	assert.False(t, movesBusy())
 }

@@ -71,3 +71,24 @@ func (l *leader) tickParts() {
 		}
 	}
 }
+
+// isForAnyPart guesses whether c comes here only because a gateway has chosen this part of a wide bag.
+func (l *leader) isForAnyPart(c *call) bool {
+	if !l.machine.HasWideBags() {
+		return false
+	}
+	switch asked := c.Command.(type) {
+	case *command.Settle:
+		if len(asked.Claims) == 0 {
+			return asked.WantStock
+		}
+		claim := l.machine.ClaimIn(c.Space, asked.Claims[0])
+		return claim != nil && l.machine.IsOfWideBag(claim.Bag())
+	case *command.Out, *command.Take:
+		return c.request().Attempt > 0
+	case *command.Update, *command.Deliver, *command.Read, *command.BagVersions, *command.Queue:
+		return false
+	default: // Leases, offers and surveys follow the work.
+		return true
+	}
+}

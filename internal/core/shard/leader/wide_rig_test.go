@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -25,7 +26,16 @@ type wideRig struct {
 	links  *link.Links
 	shards []*ledShard
 	host   *leader.Host
+	// view is the catalog, or nil.
+	view *topology.View
 }
+
+type wideRouter struct {
+	selfRouter
+	rig *wideRig
+}
+
+func (r wideRouter) View() *topology.View { return r.rig.view }
 
 // ledShard is a log that commits when the rig settles, unless it is frozen.
 type ledShard struct {
@@ -61,7 +71,7 @@ func (w *wideRig) open() {
 	var err error
 	w.engine, err = store.Open(w.rig, store.Options{Dir: "wide", MemoryBytes: 8 << 20})
 	require.NoError(w.t, err)
-	w.links = link.New(w.rig, selfRouter{})
+	w.links = link.New(w.rig, wideRouter{rig: w})
 	never := func(uint32) bool { return false }
 	w.host = leader.NewHost(w.rig, w.links, func(shard uint32) bool { return w.shards[shard].diskFull }, never, never)
 	for i, s := range w.shards {

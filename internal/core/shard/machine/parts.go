@@ -38,6 +38,14 @@ func (m *Machine) IsOpen(space uint64, signature []byte) bool {
 	return m.Part(space, signature).Order == command.Open
 }
 
+// HasWideBags reports whether this shard is the home of any, or has had a part of one.
+func (m *Machine) HasWideBags() bool { return len(m.ledger.spans)+len(m.ledger.parts) > 0 }
+
+// IsOfWideBag reports whether tuples in this bag of the store belong to a wide one.
+func (m *Machine) IsOfWideBag(bag store.BagKey) bool {
+	return m.ledger.parts[bag.Plain()].Epoch != 0 || m.Span(bag.Space(), bag.Signature()) != nil
+}
+
 // Accepts reports whether this shard stores an Out's tuples. With an attempt they have one signature, and their parcel is addressed to its home.
 func (m *Machine) Accepts(c *command.Out) bool {
 	return c.Attempt == 0 || c.Parcel.Shard == m.shard || m.ledger.parts[m.BagOf(c.Space, wire.Waiting, c.Parcel.Runs[0].Tuples)].Order == command.Open
