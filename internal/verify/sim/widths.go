@@ -39,7 +39,7 @@ func (s *simulation) isWide() bool { return threshold.RestlessSpans }
 func (s *simulation) keepsOrder() bool { return !s.isWide() || s.widths.ordered }
 
 func (s *simulation) bagOf(space uint64, encoded []byte) *knownBag {
-	signature := tuple.Signature(tuple.AppendSignature(nil, tuple.Fields(encoded, nil)))
+	signature := tuple.AppendSignature(nil, tuple.Fields(encoded, nil))
 	i := slices.IndexFunc(s.widths.bags, func(b *knownBag) bool { return b.space == space && bytes.Equal(b.signature, signature) })
 	if i < 0 {
 		i, s.widths.bags = len(s.widths.bags), append(s.widths.bags, &knownBag{space: space, signature: signature})
