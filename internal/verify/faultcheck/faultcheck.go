@@ -77,7 +77,7 @@ func run(ctx context.Context, o Options, v *verdict.Verdict, stalls *verdict.Sta
 	var cluster *rig.Rig
 	if len(o.Load.Addrs) == 0 {
 		var err error
-		o.Rig.Dir = o.Dir
+		o.Rig.Dir, o.Rig.RestlessSpans = o.Dir, o.Load.Wide
 		v.Logf("seed %d, files in %s", o.Rig.Seed, o.Dir)
 		cluster, err = rig.Start(ctx, o.Rig, v, stalls)
 		if err != nil {

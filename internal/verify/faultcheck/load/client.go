@@ -57,6 +57,9 @@ func unknown(err error) bool { return errors.Is(err, shardline.ErrOutcomeUnknown
 // run is abandoned, it ends the goroutine, so that no caller draws a conclusion.
 func (c *client) try(maxWait time.Duration, op string, argument any, do request) (span, error) {
 	r := c.run
+	if r.Wide && c.space == r.plain[0].space {
+		r.seen.note(argument)
+	}
 	ctx := r.ctx
 	if maxWait > 0 {
 		var cancel func()

@@ -158,7 +158,7 @@ func (h *history) step(c *client, withClaims bool) {
 	case choice < 17:
 		got, s := c.rdp(h.fields(p))
 		h.add(c, s, h.answered(model.Op{Kind: model.Read, Pattern: p}, got))
-	case choice < 18:
+	case choice < 18 && (h.keyed || !h.run.Wide): // The count of a wide bag is not one instant.
 		call := h.run.Now()
 		n := c.count(h.fields(directed)).Waiting
 		h.add(c, span{call, h.run.Now()}, model.Op{Kind: model.Count, Pattern: directed, N: n})

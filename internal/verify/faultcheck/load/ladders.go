@@ -47,7 +47,7 @@ func startLadders(r *Run) (audit func()) {
 		l := &ladder{layout: layout, run: r, name: "ladder " + layout.kind, rungs: map[int64]*rung{}}
 		steps := []func(selection){l.take, l.take, l.read, l.read, l.claim, l.claim, l.count, l.top, l.top, l.move, l.grow, l.grow}
 		rate := r.OpsPerSecond / 100
-		if l.isOrdered() {
+		if l.kind == "directed" {
 			steps, rate = append(steps, l.update, l.scan), 3*rate
 		}
 		r.repeat(rate, func() {
@@ -64,7 +64,7 @@ func startLadders(r *Run) (audit func()) {
 }
 
 // isOrdered says that the order of matches is promised. An open take leaves others set aside for a moment.
-func (l *ladder) isOrdered() bool { return l.kind == "directed" }
+func (l *ladder) isOrdered() bool { return l.kind == "directed" && !l.run.Wide }
 
 // tuple has a payload that compresses, as results do.
 func (l *ladder) tuple(r *rung) shardline.Tuple {

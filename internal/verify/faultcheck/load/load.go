@@ -42,6 +42,8 @@ type Config struct {
 	Workers map[string][]string
 	// Program, if set, is the command that runs the command line.
 	Program []string
+	// Wide keeps changing the widths of the plain space's bags. Their one order is then not checked.
+	Wide bool
 	// Record receives a line for each request.
 	Record io.Writer
 }
@@ -101,6 +103,8 @@ type Run struct {
 	session *session.Session
 	// pinned has a client for each of Addrs that has answered.
 	pinned []atomic.Pointer[client]
+	// seen is nil unless the run is Wide.
+	seen *seenBags
 }
 
 // Start makes two fresh spaces and starts the workloads in them.
@@ -114,6 +118,9 @@ func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.St
 		return nil, err
 	}
 	r.pinClients()
+	if r.Wide {
+		r.startChangingWidths()
+	}
 	for _, name := range r.Workloads {
 		start, ok := workloads[name]
 		if !ok {

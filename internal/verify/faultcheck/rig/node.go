@@ -118,6 +118,9 @@ func (n *Node) start(flags []string, mayExit bool) error {
 	if r.SmallThresholds {
 		process.Env = append(process.Env, threshold.Variable+"=1")
 	}
+	if r.RestlessSpans {
+		process.Env = append(process.Env, threshold.RestlessVariable+"=1")
+	}
 	if _, err := process.StdinPipe(); err != nil { // so that the node ends with this process
 		return err
 	}

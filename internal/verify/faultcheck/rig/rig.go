@@ -29,6 +29,8 @@ type Config struct {
 	Args []string
 	// SmallThresholds sends little data down the paths that are meant for much; see package threshold.
 	SmallThresholds bool
+	// RestlessSpans has bags widen and narrow by themselves all the time.
+	RestlessSpans bool
 	// Seed decides the faults, but not how they interleave with the load.
 	Seed uint64
 	// Hold is how long a fault usually lasts.
