@@ -94,8 +94,12 @@ func (s *simulation) give(t *world.Task, c *client) {
 	}
 }
 
-// anyClient returns one of the bag's clients, which never die.
-func (s *simulation) anyClient() *client { return s.clients[s.Rand.IntN(min(3, len(s.clients)))] }
+const sharedClients = 3
+
+// anyClient returns one of the first few clients, which never die.
+func (s *simulation) anyClient() *client {
+	return s.clients[s.Rand.IntN(min(sharedClients, len(s.clients)))]
+}
 
 // somePattern returns a directed or open pattern. Only a narrow one may name an item.
 func (s *simulation) somePattern(narrow bool) []byte {

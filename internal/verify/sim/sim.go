@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -91,8 +92,8 @@ func perform(seed uint64, log io.Writer, script func(*simulation, *world.Task)) 
 		}
 		report, err = Report{s.Trace(), s.Now(), s.counts}, s.Err()
 	}()
-	if s.isWide() {
-		s.Spawn(s.changeWidths)
+	if threshold.RestlessSpans {
+		s.startWidths()
 	}
 	done := false
 	s.Spawn(func(t *world.Task) {
@@ -113,7 +114,8 @@ func (s *simulation) play(t *world.Task) {
 		keys := map[string]int{"job": 1, "result": 1, "a": 1, "steady": 1}
 		s.space = operator.createSpace(t, admin.Space{Name: "keyed", Keys: keys}).ID
 	}
-	s.startWideWork(t, operator)
+	s.spreadSingles(t, operator)
+	s.startWideWork(t, operator, wideWorkloads)
 	s.startBag()
 	s.startSchedules(t, operator)
 	s.startCampaign()

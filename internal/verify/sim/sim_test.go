@@ -39,6 +39,11 @@ func TestLoopsThatWorkAhead(t *testing.T) {
 		"loops stopped", "jobs cut short by a notice", "claims for several slots", "asks given up", "suspects run alone", "killers parked", "reads checked")
 }
 
+func TestWideBags(t *testing.T) {
+	playSeeds(t, sim.RunWide, "parts closed", "entries beside tuples in a part", "adds to a hopping tuple", "waits beside a circling job", "races to create",
+		"widenings met", "tuples parked beside a drain", "tuples undone beside a drain", "tuples moved beside a drain")
+}
+
 // playSeeds plays the seeds that the flags name. Together, enough of them must reach each rare event.
 func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), rareEvents ...string) {
 	if *seed != 0 {
@@ -87,7 +92,7 @@ func TestReplayIsExact(t *testing.T) {
 	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			for _, run := range []func(uint64, io.Writer) (sim.Report, error){sim.Run, sim.RunLoops} {
+			for _, run := range []func(uint64, io.Writer) (sim.Report, error){sim.Run, sim.RunLoops, sim.RunWide} {
 				once, err := run(seed, nil)
 				again, errAgain := run(seed, io.Discard)
 				require.Equal(t, fmt.Sprint(err), fmt.Sprint(errAgain))

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -21,6 +20,10 @@ type wideWork struct {
 	adds, addsTaken int64
 	// turn counts the finishes of a job that goes round circleStages.
 	turn int
+	// freshBags and loners count the rounds of wide_rounds.go, and elsewhere is a space that those move tuples to.
+	freshBags, loners int
+	elsewhere         uint64
+	started           []wideWorkload
 }
 
 var circleStages = []string{"first stage", "second stage"}
@@ -38,29 +41,43 @@ func stageJob(turn int, field any) []byte {
 	return apart(circleStages[turn%len(circleStages)], field, 0.5)
 }
 
-// startWideWork comes before the other workloads, since it also gives their single tuples a chance to lie in parts.
-func (s *simulation) startWideWork(t *world.Task, c *client) {
+// spreadSingles gives the single tuples of the other workloads a chance to lie in parts.
+func (s *simulation) spreadSingles(t *world.Task, c *client) {
 	if !s.isWide() {
 		return
 	}
-	s.widths.ordered = s.Chance(0.3)
-	firsts := [][]byte{hop(0, 0), stageJob(0, 0), encode("total", 0), encode("best", -1), encode("setting", 0)}
-	s.widen(t, append(firsts, encode("counter", 0), encode("steady", 0, 0, 0.5, 0.5), stageJob(1, 0))...)
-	for i, first := range firsts {
-		if i < 2 || s.Chance(0.7) {
-			s.insistOnAll(t, c, []wire.Request{{Op: wire.OpOut, Space: s.space, Tuples: first}})
+	s.widen(t, encode("counter", 0), encode("steady", 0, 0, 0.5, 0.5))
+	for _, first := range [][]byte{encode("total", 0), encode("best", -1), encode("setting", 0)} {
+		if s.Chance(0.7) {
+			s.outWide(t, c, first)
 		}
 	}
+}
+
+func (s *simulation) outWide(t *world.Task, c *client, first []byte) {
+	s.widen(t, first)
+	s.insistOnAll(t, c, []wire.Request{{Op: wire.OpOut, Space: s.space, Tuples: first}})
+}
+
+func (s *simulation) startHop(t *world.Task, c *client) {
+	s.outWide(t, c, hop(0, 0))
 	s.actor(s.newClient(), s.runHop)
-	s.actor(s.newClient(), s.probeHop)
-	s.actor(s.newClient(), s.addToHop)
+	for range 2 {
+		s.actor(s.newClient(), s.probeHop)
+		s.actor(s.newClient(), s.addToHop)
+	}
+}
+
+func (s *simulation) startCircle(t *world.Task, c *client) {
+	s.outWide(t, c, stageJob(0, 0))
 	s.actor(s.newClient(), s.circle)
-	s.actor(s.newClient(), s.awaitCircle)
-	s.actor(s.newClient(), s.raceToCreate)
+	for range 2 {
+		s.actor(s.newClient(), s.awaitCircle)
+	}
 }
 
 func (s *simulation) runHop(t *world.Task, c *client) {
-	t.Sleep(0, 300*time.Millisecond)
+	t.Sleep(0, 5*s.pace)
 	w := &s.wideWork
 	s.insistOnAll(t, c, []wire.Request{{Op: wire.OpOut, Space: s.space, Tuples: hop(w.hop+1, 0)}})
 	reply := c.do(t, wire.Request{Op: wire.OpInp, Space: s.space, Pattern: hop(w.hop, tuple.Int)})
@@ -149,18 +166,19 @@ func (s *simulation) raceToCreate(t *world.Task, c *client) {
 	}
 	s.require(sum == 0 && len(taken) <= 1+written, "racing adds were lost, repeated or split", func() string { return fmt.Sprint(taken) })
 	s.counts["races to create"]++
-	t.Sleep(0, 300*time.Millisecond)
+	t.Sleep(0, 5*s.pace)
 }
 
-func (s *simulation) auditWideWork(t *world.Task, c *client) {
-	if !s.isWide() {
-		return
-	}
+func (s *simulation) auditHop(t *world.Task, c *client) {
 	w := &s.wideWork
 	hops := c.scan(t, apartFields("hop", tuple.Int, tuple.Int)...)
 	s.require(len(hops) == 1 && hops[0][1] == int64(w.hop) && hops[0][2] == w.adds-w.addsTaken, "the books do not balance", func() string {
 		return fmt.Sprintf("the hop should be %+v, and is %v", *w, hops)
 	})
+}
+
+func (s *simulation) auditCircle(t *world.Task, c *client) {
+	w := &s.wideWork
 	jobs := c.scan(t, apartFields(tuple.String, tuple.Int, 0.5)...)
 	s.require(len(jobs) == 1 && jobs[0][1] == int64(w.turn), "the books do not balance", func() string {
 		return fmt.Sprintf("the circling job should be in turn %d, and is %v", w.turn, jobs)

@@ -5,18 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// With threshold.RestlessSpans, bags widen and narrow by themselves at a few tuples. Every run then also has an
+// With threshold.RestlessSpans, bags widen and narrow by themselves at a few tuples. Every run is then like RunWide: it has an
 // owner who keeps changing the width of each bag that a client has written to, and clients that use wide bags.
 
 // widths is that owner's state.
 type widths struct {
+	isStarted bool
 	// bags are in the order in which they were first written to.
 	bags []*knownBag
 	// ordered is set if the bags whose order is checked stay on one shard.
@@ -28,12 +28,20 @@ type knownBag struct {
 	signature tuple.Signature
 	// home is nil until it is known.
 	home *uint32
-	// isPinned keeps its width as it is.
+	// isPinned leaves its width to its workload.
 	isPinned bool
 }
 
 // isWide reports whether the run has spans that change.
-func (s *simulation) isWide() bool { return threshold.RestlessSpans }
+func (s *simulation) isWide() bool { return s.widths.isStarted }
+
+// startWidths comes before any server starts, and may be repeated.
+func (s *simulation) startWidths() {
+	if !s.widths.isStarted {
+		s.widths.isStarted, s.widths.ordered = true, s.Chance(0.3)
+		s.Spawn(s.changeWidths)
+	}
+}
 
 // keepsOrder reports whether the bags that were given to pinOrder have one order.
 func (s *simulation) keepsOrder() bool { return !s.isWide() || s.widths.ordered }
@@ -74,10 +82,11 @@ func (s *simulation) setWidth(t *world.Task, bag *knownBag, width string) bool {
 func (s *simulation) changeWidths(t *world.Task) {
 	for {
 		t.Sleep(0, 100*time.Millisecond)
-		if len(s.widths.bags) == 0 {
+		free := slices.DeleteFunc(slices.Clone(s.widths.bags), func(bag *knownBag) bool { return bag.isPinned })
+		if len(free) == 0 {
 			continue
 		}
-		bag, gap := world.Pick(s.World, s.widths.bags...), world.Pick(s.World, 2*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond)
+		bag, gap := world.Pick(s.World, free...), world.Pick(s.World, 2*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond)
 		for range 1 + s.Rand.IntN(6) {
 			if !bag.isPinned && s.setWidth(t, bag, world.Pick(s.World, admin.Wide, admin.Wide, admin.Ordered, admin.Ordered, admin.Auto)) {
 				s.counts["widths chosen"]++
