@@ -459,6 +459,7 @@ func parseReply(text []byte) (a Resp) {
 }
 
 func (r *Run) send(ctx context.Context, c *Caller, q Req) Resp {
+	q = r.noteBags(q)
 	switch r.ops.Add(1); {
 	case c.bridge != nil:
 		return r.viaPython(ctx, c.bridge, q)
