@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -37,6 +38,8 @@ func apart(first, second, third any) []byte { return encode(apartFields(first, s
 
 func hop(number, adds any) []byte { return apart("hop", number, adds) }
 
+func turns(count any) []byte { return apart("turns", count, "") }
+
 func stageJob(turn int, field any) []byte {
 	return apart(circleStages[turn%len(circleStages)], field, 0.5)
 }
@@ -61,7 +64,12 @@ func (s *simulation) outWide(t *world.Task, c *client, first []byte) {
 
 func (s *simulation) startHop(t *world.Task, c *client) {
 	s.outWide(t, c, hop(0, 0))
-	s.actor(s.newClient(), s.runHop)
+	// A second hop would show a slow probe a match after all.
+	gap := world.Pick(s.World, 5*s.pace, 400*time.Millisecond)
+	s.actor(s.newClient(), func(t *world.Task, c *client) {
+		t.Sleep(0, gap)
+		s.runHop(t, c)
+	})
 	for range 2 {
 		s.actor(s.newClient(), s.probeHop)
 		s.actor(s.newClient(), s.addToHop)
@@ -70,6 +78,7 @@ func (s *simulation) startHop(t *world.Task, c *client) {
 
 func (s *simulation) startCircle(t *world.Task, c *client) {
 	s.outWide(t, c, stageJob(0, 0))
+	s.outWide(t, c, turns(0))
 	s.actor(s.newClient(), s.circle)
 	for range 2 {
 		s.actor(s.newClient(), s.awaitCircle)
@@ -77,7 +86,6 @@ func (s *simulation) startCircle(t *world.Task, c *client) {
 }
 
 func (s *simulation) runHop(t *world.Task, c *client) {
-	t.Sleep(0, 5*s.pace)
 	w := &s.wideWork
 	s.insistOnAll(t, c, []wire.Request{{Op: wire.OpOut, Space: s.space, Tuples: hop(w.hop+1, 0)}})
 	reply := c.do(t, wire.Request{Op: wire.OpInp, Space: s.space, Pattern: hop(w.hop, tuple.Int)})
@@ -111,7 +119,7 @@ func (s *simulation) addToHop(t *world.Task, c *client) {
 	}
 }
 
-// circle finishes the job into its next stage.
+// circle finishes the job into its next stage, and counts its turns in a tuple that may lie in a part.
 func (s *simulation) circle(t *world.Task, c *client) {
 	turn, lease := s.wideWork.turn, &wire.Lease{Millis: uint64(forever.Milliseconds()), Detached: true}
 	claim := c.do(t, wire.Request{Op: wire.OpClaim, Space: s.space, Pattern: stageJob(turn, tuple.Int), Lease: lease})
@@ -120,9 +128,16 @@ func (s *simulation) circle(t *world.Task, c *client) {
 		return
 	}
 	t.Sleep(0, s.pace)
-	s.insistOnAll(t, c, []wire.Request{{Op: wire.OpFinish, Space: s.space, Claim: &claim.Claims[0], Tuples: stageJob(turn+1, turn+1)}})
+	count := wire.Update{Kind: wire.Add, Pattern: turns(tuple.Int), Field: 1, Operand: encode(1), Initial: turns(0)}
+	finish := wire.Request{Op: wire.OpFinish, Space: s.space, Claim: &claim.Claims[0], Tuples: stageJob(turn+1, turn+1), Updates: []wire.Update{count}}
+	if reply := c.insist(t, finish); reply.Code != "" {
+		s.unexpected("the finish of a turn", reply)
+	}
 	c.forget(heldJob{claim: claim.Claims[0]})
 	s.wideWork.turn++
+	if reply := c.do(t, wire.Request{Op: wire.OpRdp, Space: s.space, Pattern: count.Pattern}); string(reply.Tuples) != string(turns(turn+1)) {
+		s.unexpected(fmt.Sprint("a read of the turns after finish ", turn+1), reply)
+	}
 }
 
 func (s *simulation) awaitCircle(t *world.Task, c *client) {

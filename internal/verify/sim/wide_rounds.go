@@ -30,8 +30,9 @@ func (s *simulation) meetWidening(t *world.Task, _ *client) {
 	send := func(t *world.Task, request wire.Request) *wire.Reply {
 		c := s.newClient()
 		clients = append(clients, c)
+		t.Await(time.Second, func() bool { return c.conn != nil && c.conn.welcomed })
 		if s.Chance(0.4) {
-			s.After(s.Between(0, 20*time.Millisecond), func() { c.trouble(s.Between(0, 100*time.Millisecond)) })
+			s.After(s.Between(0, 2*time.Millisecond), world.Pick(s.World, c.loseReplies, func() { c.trouble(s.Between(0, 100*time.Millisecond)) }))
 		}
 		reply := c.insist(t, request)
 		if reply.Code != "" {
@@ -40,6 +41,7 @@ func (s *simulation) meetWidening(t *world.Task, _ *client) {
 		return reply
 	}
 	sendOnceOrTwice := func(t *world.Task, request wire.Request) [][]any {
+		t.Sleep(0, world.Pick(s.World, 0, 100*time.Millisecond))
 		var replies [][][]any
 		senders := []func(*world.Task){func(t *world.Task) { reply := send(t, request); replies = append(replies, decodeAll(reply.Tuples)) }}
 		if s.Chance(0.6) {
@@ -60,7 +62,7 @@ func (s *simulation) meetWidening(t *world.Task, _ *client) {
 			}
 		})
 	}
-	s.atOnce(t, 60*time.Millisecond, append(steps, func(t *world.Task) { s.setWidth(t, bag, admin.Wide) })...)
+	s.atOnce(t, 150*time.Millisecond, append(steps, func(t *world.Task) { s.setWidth(t, bag, admin.Wide) })...)
 	for _, values := range clients[0].scan(t, apartFields(name, tuple.Int, tuple.String)...) {
 		taken = append(taken, values[1].(int64))
 	}
@@ -69,6 +71,14 @@ func (s *simulation) meetWidening(t *world.Task, _ *client) {
 	s.dismiss(clients)
 	s.setWidth(t, bag, admin.Ordered)
 	s.counts["widenings met"]++
+}
+
+// loseReplies lets the client's requests run, and has it repeat them elsewhere a little later.
+func (c *client) loseReplies() {
+	if c.conn != nil {
+		c.conn.down += forever
+		c.s.After(c.s.Between(0, 150*time.Millisecond), c.reconnect)
+	}
 }
 
 // atOnce starts each step within some time, and returns when all have ended.

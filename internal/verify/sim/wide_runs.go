@@ -44,11 +44,11 @@ func (s *simulation) playWide(t *world.Task) {
 		chosen = append(chosen, wideWorkloads[i])
 	}
 	s.startWideWork(t, operator, chosen)
-	for range 1 + s.Rand.IntN(2) {
+	// No fault may be needed to wake a request. Then comes one of the faults that these protocols fear most, and then any.
+	favourite := []mishap{world.Pick(s.World, racingFaults...)}
+	for _, round := range []func(){func() { t.Sleep(0, time.Second) }, func() { s.strike(t, 5*time.Second, favourite) }, func() { s.wreak(t) }} {
 		s.paused = false
-		// Messages that come late are what these protocols fear most.
-		s.strike(t, 2*time.Second, lateFaults)
-		s.wreak(t)
+		round()
 		s.paused = true
 		s.mend(t)
 		s.require(t.Await(progressTime, s.atRest), "requests are stuck in a whole cluster", s.openCalls)
@@ -58,10 +58,25 @@ func (s *simulation) playWide(t *world.Task) {
 	s.auditWideWork(t, operator)
 }
 
-var lateFaults = []mishap{
+var racingFaults = []mishap{
+	{"failovers", (*simulation).failOver},
+	{"slow links", (*simulation).slowLinks},
 	{"slow links", (*simulation).slowLinks},
 	{"bad weather", (*simulation).badWeather},
 	{"leader left behind", (*simulation).leaveBehind},
+}
+
+// failOver restarts one node after another, each so soon that requests go on in between.
+func (s *simulation) failOver(t *world.Task, _ *server) {
+	for range 5 {
+		v := world.Pick(s.World, s.servers...)
+		v.outages++
+		v.Kill()
+		t.Sleep(0, 50*time.Millisecond)
+		v.outages--
+		v.start()
+		t.Sleep(0, 300*time.Millisecond)
+	}
 }
 
 // startWideWork does nothing unless the run has spans that change.
