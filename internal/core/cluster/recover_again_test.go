@@ -134,3 +134,25 @@ func TestACatalogThatWasLostUnderVersion2IsRecoveredAfterAnUpgrade(t *testing.T)
 	r.recover(r.others[0])
 	r.requireOneCatalog()
 }
+
+func TestLeftOutNodesServeNothingBesideARecoveredNodeThatWaits(t *testing.T) {
+	for name, hardware := range map[string]string{"to be vouched for": "a card", "to learn its branch": "another card"} {
+		t.Run(name, func(t *testing.T) {
+			r := found(t, 3, cluster.Config{Shards: 2, Hardware: []string{"a card"}})
+			left, gone := r.nodes[0], slices.Clone(r.nodes[1:])
+			r.kill(gone...)
+			r.recover(left)
+			added := r.add(nil)
+			r.Run(5 * time.Second)
+			r.requireCounts(1)
+			added.Kill()
+			left.PowerOff()
+			left.config.Hardware = []string{hardware}
+			left.Start()
+
+			r.start(gone...)
+			r.Run(3 * time.Second)
+			r.requireLeftOut(gone...)
+		})
+	}
+}

@@ -75,6 +75,9 @@ func (g *Gate) onInquiry(addr string, e envelope.Header, m *inquiry) {
 		}
 		return
 	case e.Branch != g.me.BranchID():
+		if m.Nonce != 0 && g.settler == nil && g.peerAt(addr) != 0 { // An unsettled node sends nothing else that would show it.
+			g.askForBranch(addr)
+		}
 		answer.Branch, answer.Version = g.me.OwnBranch(), g.node.Catalog().Version
 		// A node that was left behind itself must not draw others away.
 		answer.InTouch = g.node.InTouch()

@@ -39,7 +39,7 @@ func (g *Gate) peerAt(addr string) NodeID {
 
 func (g *Gate) noteLaterBranch(addr string, m *testimony) {
 	by := g.peerAt(addr)
-	if g.leftOut.by != 0 || by == 0 || !m.InTouch || catalog.Base(m.Version) <= g.node.Catalog().Version {
+	if g.leftOut.by != 0 || by == 0 || catalog.Base(m.Version) <= g.node.Catalog().Version {
 		return
 	}
 	g.log.Warn("a recovery has gone on without this node, so it serves nothing; its data folder is left as it is", "recovered_node", addr)
