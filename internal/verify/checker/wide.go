@@ -66,10 +66,11 @@ func (r *Run) widen(space string, t Tup) {
 		return
 	}
 	r.wide.lock.Lock()
-	defer r.wide.lock.Unlock()
 	if !r.wide.isCalm.Load() {
 		r.wide.owners.Go(func() { r.ownBag(space, bag) })
 	}
+	r.wide.lock.Unlock()
+	time.Sleep(200 * time.Millisecond) // Otherwise the bag's first tuples would all lie on its home.
 }
 
 // ownBag goes on until the faults are over, or the space has been gone for a while. It is owed no answers, since the catalog may be down.

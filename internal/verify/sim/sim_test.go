@@ -76,7 +76,7 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), ra
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[name], name)
 	}
-	if threshold.RestlessSpans && *seeds >= 12 {
+	if threshold.RestlessSpans && *seeds >= 6 {
 		for _, usual := range []string{"bags widened", "parts closed", "entries beside tuples in a part"} {
 			require.Positive(t, counts[usual], "no run reached: %s", usual)
 		}

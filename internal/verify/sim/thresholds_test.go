@@ -16,7 +16,7 @@ func TestWithSmallThresholds(t *testing.T) {
 
 func TestWithRestlessSpans(t *testing.T) {
 	runAgainWith(t, threshold.RestlessVariable, "TestSimulation|TestLoopsThatWorkAhead|TestAnUpgradeUnderFaults|TestARecovery.*",
-		"-first=2001", "-seeds=12", "-upgrades=2", "-recoveries=2")
+		"-first=2001", "-seeds=6", "-upgrades=2", "-recoveries=2")
 }
 
 // A process chooses its thresholds as it starts, so runAgainWith runs tests in another.

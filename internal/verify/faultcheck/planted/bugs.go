@@ -35,6 +35,7 @@ var Bugs = slices.Concat(
 	memberBugs,
 	outageBugs,
 	recoveryBugs,
+	spanBugs,
 	startBugs,
 	steeringBugs,
 	repairBugs,

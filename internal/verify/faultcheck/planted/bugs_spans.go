@@ -1,0 +1,122 @@
+package planted
+
+// wideSimulation catches a bug if one of its usual seeds fails with these words.
+func wideSimulation(says string) goTest { return goTest{"./internal/verify/sim", "TestWideBags", says} }
+
+// leaderTest is for a bug that needs one exact order of events.
+func leaderTest(name string) goTest { return goTest{"./" + leaderDir, name, "--- FAIL: " + name} }
+
+// spanBugs are the broken variants of models/wide_*.pml that a shard could have.
+var spanBugs = []Bug{
+	{
+		Name: "part-obeys-a-stale-order",
+		edits: []edit{
+			{machineDir + "parts.go", " && c.Epoch > m.Part(c.Space, c.Signature).Epoch", ""},
+			{leaderDir + "parts.go", "if asked.Epoch > l.machine.Part", "if asked.Epoch != l.machine.Part"},
+		},
+		test: leaderTest("TestOnlyAnOpenPartWithRoomStoresAnOut"),
+	},
+	{
+		Name:  "stale-closing-unlists-a-part",
+		edits: []edit{{machineDir + "spans.go", "found && span.Parts[i].Epoch == c.Epoch", "found"}},
+		test:  wideSimulation("which its span lacks"),
+	},
+	{
+		Name:  "part-closes-beside-claims",
+		edits: []edit{{machineDir + "parts.go", "count += uint64(claimed.count)", "_ = claimed"}},
+		test:  wideSimulation("outside its span"),
+	},
+	{
+		Name:  "part-closes-beside-delayed-tuples",
+		edits: []edit{{machineDir + "parts.go", "if m.HasDelayed(bag.Space()) {", "if false {"}},
+		test:  wideSimulation("outside its span"),
+	},
+	{
+		Name:  "part-closes-beside-parked-jobs",
+		edits: []edit{{machineDir + "parts.go", " && m.Live(bag.In(wire.Parked)) == 0", ""}},
+		test:  wideSimulation("outside its span"),
+	},
+	{
+		Name:  "part-closes-while-it-owes",
+		edits: []edit{{machineDir + "parts.go", "for i := range box.messages {", "for i := range box.messages[:0] {"}},
+		test:  leaderTest("TestAPartClosesOnlyWhenItsJobsAndTheirResultsHaveGone"),
+	},
+	{
+		Name:  "closed-part-stores-an-out",
+		edits: []edit{{machineDir + "parts.go", "c.Parcel.Runs[0].Tuples)].Order == command.Open", "c.Parcel.Runs[0].Tuples)].Epoch != 0"}},
+		test:  wideSimulation("outside its span"),
+	},
+	{
+		Name:  "closed-part-stores-results",
+		edits: []edit{{machineDir + "settle.go", "!m.IsOpen(local.Space, signature)", "m.Part(local.Space, signature).Epoch == 0"}},
+		test:  wideSimulation("outside its span"),
+	},
+	{
+		Name:  "closed-part-stores-a-move",
+		edits: []edit{{machineDir + "move.go", "if m.IsOpen(to.Space, signature) {", "if m.Part(to.Space, signature).Epoch != 0 {"}},
+		test:  wideSimulation("outside its span"),
+	},
+	{
+		Name:  "undo-fills-a-closed-part",
+		edits: []edit{{machineDir + "undo.go", "index >= c.Kept && m.ledger.parts[bag].IsClosed", "false"}},
+		test:  wideSimulation("outside its span"),
+	},
+	{
+		Name:  "wide-comes-before-the-record",
+		edits: []edit{{machineDir + "first_attempts.go", "outcome.Status == command.Undecided && m.IsWide(", "m.IsWide("}},
+		test:  wideSimulation("requests are stuck"),
+	},
+	{
+		Name:  "advance-overlooks-attempt-0",
+		edits: []edit{{machineDir + "first_attempts.go", "\tif m.Epoch(r.Space) == 0 {\n\t\treturn command.Outcome{}", "\tif true {\n\t\treturn command.Outcome{}"}},
+		test:  wideSimulation("a widening has lost or doubled"),
+	},
+	{
+		Name:  "attempt-0-overlooks-later-attempts",
+		edits: []edit{{machineDir + "first_attempts.go", `if r.Name == "" || r.Attempt > 0 || m.Epoch(r.Space) == 0 {`, "if true {"}},
+		test:  wideSimulation("a widening has lost or doubled"),
+	},
+	{
+		Name:  "narrow-takers-stay-parked",
+		edits: []edit{{leaderDir + "spans.go", "\tl.turnAwayDirected(c.Space)\n", ""}},
+		test:  leaderTest("TestWideningEndsTheWaitsThatTakeTheHomeForTheWholeBag"),
+	},
+	{
+		Name:  "copies-of-a-wide-bag-are-confirmed",
+		edits: []edit{{leaderDir + "directed.go", `if bag != "" && l.machine.Epoch`, "if false && l.machine.Epoch"}},
+		test:  leaderTest("TestAWideHomeRunsNoFirstAttemptButKeepsThoseThatRan"),
+	},
+	{
+		Name:  "update-asks-the-home-alone",
+		edits: []edit{{leaderDir + "rounds.go", "case len(parts) == 0:", "case true:"}},
+		test:  wideSimulation("an add to the hop"),
+	},
+	{
+		Name:  "update-trusts-a-stale-span",
+		edits: []edit{{machineDir + "resolve.go", " && c.Epoch == m.Epoch(c.Space)", ""}},
+		test:  leaderTest("TestNothingIsCreatedWhileAMatchMovesAbout"),
+	},
+	{
+		Name:  "none-passes-a-creation",
+		edits: []edit{{leaderDir + "rounds.go", "if r.mayCreate && r.bag", "if false && r.bag"}},
+		test:  leaderTest("TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry"),
+	},
+	{
+		Name: "cancel-ends-a-sent-update",
+		edits: []edit{
+			{machineDir + "pending.go", "case p.IsSent() || logged", "case logged"},
+			{leaderDir + "pending.go", "(isUpdate || l.machine.IsSent(c.request()))", "isUpdate"},
+		},
+		test: wideSimulation("the books do not balance"),
+	},
+	{
+		Name:  "part-repeats-a-try",
+		edits: []edit{{machineDir + "resolve.go", "case c.Number > last:", "default:"}},
+		test:  wideSimulation("the books do not balance"),
+	},
+	{
+		Name:  "delivery-ignores-pending-updates",
+		edits: []edit{{machineDir + "pending.go", "return len(counts) > 0 && counts[0].number <= through", "return len(counts) < 0"}},
+		test:  wideSimulation("a read of the turns"),
+	},
+}
