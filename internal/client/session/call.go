@@ -38,6 +38,9 @@ type call struct {
 	delivers, undelivered bool
 	// haulSpace is set from the answer to a large take until the slot's next request. It is that take's space.
 	haulSpace uint64
+	// throttle, if it is set, has counted the call as under way since throttledAt.
+	throttle    *throttle
+	throttledAt time.Duration
 	// cause is why the call was given up, if it was.
 	cause error
 }
@@ -59,7 +62,7 @@ func (s *Session) Do(ctx context.Context, request *wire.Request) (*wire.Reply, e
 // result if the write won, "timeout" or "unavailable" if it is sure to change
 // nothing, and "outcome unknown" otherwise. These errors also match ctx's.
 func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
-	c, err := s.begin(ctx, request)
+	c, err := s.begin(ctx, request, true)
 	if err != nil {
 		return wire.Reply{}, err
 	}
@@ -71,7 +74,7 @@ func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, 
 // next Flush. The request's memory must not change until then is called, which happens once.
 // That is usually on the goroutine that reads replies, so then must not block either.
 func (s *Session) Queue(ctx context.Context, request *wire.Request, then func(wire.Reply, error)) {
-	c, err := s.begin(ctx, request)
+	c, err := s.begin(ctx, request, false)
 	if err != nil {
 		go then(wire.Reply{}, err)
 		return
@@ -97,7 +100,7 @@ func (s *Session) Flush(mayBlock bool) {
 }
 
 // begin queues a request. Unless it returns an error, the caller then has the lock.
-func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, error) {
+func (s *Session) begin(ctx context.Context, request *wire.Request, mayWait bool) (*call, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, TimedOut(err)
 	}
@@ -108,11 +111,23 @@ func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, erro
 		return nil, err
 	}
 	s.mu.Lock()
-	if err := s.admit(request); err != nil {
+	var throttle *throttle
+	var err error
+	if mayWait {
+		throttle, err = s.awaitThrottle(ctx, request)
+	}
+	if err == nil {
+		err = s.admit(request)
+	}
+	if err != nil {
+		s.leaveThrottle(throttle)
 		s.mu.Unlock()
 		return nil, err
 	}
 	c := s.start(request, false)
+	if throttle != nil {
+		c.throttle, c.throttledAt = throttle, now()
+	}
 	c.onCutOff = s.cutOffNotifier(ctx)
 	return c, nil
 }
@@ -265,7 +280,8 @@ func (s *Session) end(c *call, err error) {
 	default:
 		go c.onEnd()
 	}
-	c.onEnd, c.onCutOff = nil, nil
+	s.leaveThrottle(c.throttle)
+	c.onEnd, c.onCutOff, c.throttle = nil, nil, nil
 	s.outstanding--
 	s.signalIfSettled()
 }

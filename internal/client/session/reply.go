@@ -77,6 +77,7 @@ func (s *Session) receive(reply *wire.Reply) {
 	case reply.Final():
 		s.bound = true
 		s.noteServed()
+		s.adjustThrottle(c, reply)
 		s.conclude(c, reply)
 		if len(reply.Claims) > 0 {
 			s.checkClaimsIfDue()

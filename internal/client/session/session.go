@@ -72,6 +72,7 @@ type Session struct {
 	// unreleased are the releases that wait for a slot.
 	unreleased []release
 	spaces     map[string]uint64
+	throttles  map[takeKind]*throttle
 	hint       hint
 	wide       wideBags
 	stamps     stamps
@@ -109,11 +110,12 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails
 	s := &Session{
-		config: config,
-		id:     binary.BigEndian.Uint64(random[:]) | 1,
-		addrs:  slices.Compact(slices.Sorted(slices.Values(config.Addrs))),
-		claims: map[wire.ClaimID]heldClaim{},
-		spaces: map[string]uint64{},
+		config:    config,
+		id:        binary.BigEndian.Uint64(random[:]) | 1,
+		addrs:     slices.Compact(slices.Sorted(slices.Values(config.Addrs))),
+		claims:    map[wire.ClaimID]heldClaim{},
+		spaces:    map[string]uint64{},
+		throttles: map[takeKind]*throttle{},
 	}
 	s.cluster, s.bound = config.cluster, config.cluster != 0
 	mathrand.Shuffle(len(s.addrs), func(i, j int) { s.addrs[i], s.addrs[j] = s.addrs[j], s.addrs[i] })

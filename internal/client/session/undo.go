@@ -77,7 +77,7 @@ type Delivery struct {
 // Take is Call for a caller that may fail to pass the reply on. It accepts any request, but only
 // the tuples of an unnamed OpIn or OpInp can be undone.
 func (s *Session) Take(ctx context.Context, request *wire.Request) (*Delivery, error) {
-	c, err := s.begin(ctx, request)
+	c, err := s.begin(ctx, request, true)
 	if err != nil {
 		return nil, err
 	}

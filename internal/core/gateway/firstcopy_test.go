@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,5 +65,19 @@ func TestOnlyTheLogGivesUpATakeThatAnotherGatewayMayHave(t *testing.T) {
 			w.cancel()
 			require.EqualValues(t, errcode.Timeout, w.expectReply().Code, "the slot's next request began on this connection")
 		})
+	}
+}
+
+func TestAReplySaysWhetherItsTakeMostlyWaitedForRoom(t *testing.T) {
+	for atShard, isHeldBack := range map[time.Duration]bool{0: true, time.Second: false} {
+		r := newRig(t, wire.Version3)
+		makeRoom, w := r.fillWindow(), r.connect(1)
+		w.send(wire.Request{Op: wire.OpIn, Pattern: encode("job")})
+		r.pass(100 * time.Millisecond)
+		makeRoom()
+		_, call := expectCall[*command.Take](r)
+		r.pass(atShard)
+		call.answer(command.Answer{Outcome: granted(0, encode("job"))})
+		require.Equal(t, isHeldBack, w.expectReply().HeldBack)
 	}
 }

@@ -1,6 +1,21 @@
 package gateway
 
-import "github.com/shardline/shardline/internal/core/link"
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// wasMostlyHeld reports whether a take has waited for room for longer than for its shard. The library then sends fewer at once.
+func (r *Request) wasMostlyHeld() bool {
+	const brief = 10 * time.Millisecond
+	if len(r.calls) == 0 || r.Op != wire.OpIn && r.Op != wire.OpClaim {
+		return false
+	}
+	held := r.gateway.links.HeldFor(r.calls[len(r.calls)-1])
+	return held > brief && 2*held > r.gateway.env.Now()-r.began
+}
 
 // Holdup is the calls that the gateway holds back.
 func (g *Gateway) Holdup() link.Holdup { return g.links.Holdup() }

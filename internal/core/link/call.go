@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
@@ -26,6 +27,8 @@ type Call struct {
 	heldIn *heldCalls
 	heldAt int
 	round  uint64
+	// heldFor is how long it has been held back, less the present time while it is.
+	heldFor time.Duration
 	// stall is what it waits for, or nil.
 	stall *Stall
 	// repeated is set once it has been sent in an earlier one.
@@ -54,6 +57,14 @@ func (c *Call) Unsent() bool { return c.Waiting() && !c.written && !c.repeated }
 
 // HeldBack reports whether the call waits for room in its window.
 func (c *Call) HeldBack() bool { return c.heldIn != nil }
+
+// HeldFor is how long a call has waited for room in its window.
+func (l *Links) HeldFor(c *Call) time.Duration {
+	if c.HeldBack() {
+		return c.heldFor + l.env.Now()
+	}
+	return c.heldFor
+}
 
 // Call is CallFor the node itself.
 func (l *Links) Call(shard uint32, c command.Command, handler Handler) *Call {

@@ -124,6 +124,7 @@ func (l *Links) offer(s *stream, call *Call) {
 // countHeld leaves out of the backlog the calls that may park, which their gateway counts for as long as they wait.
 func (l *Links) countHeld(call *Call, sign int) {
 	l.heldCalls += sign
+	call.heldFor -= time.Duration(sign) * l.env.Now()
 	if !call.mayPark {
 		l.account(call.stream, sign*heldCallBytes, 0)
 	}

@@ -380,6 +380,8 @@ type Reply struct {
 	FromLoad bool `msg:"from_load,omitempty"`
 	// TakenBack may come with the code "claim_lost". See EndTakeBack.
 	TakenBack bool `msg:"taken_back,omitempty"`
+	// HeldBack says that an OpIn or OpClaim spent most of its time waiting for room, so more of them at once would only queue.
+	HeldBack bool `msg:"held_back,omitempty"`
 	// Held has the claim on each tuple of an OpHeld.
 	Held []Holding `msg:"held,omitempty"`
 

@@ -1167,8 +1167,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(39)
-	var zb0001Mask uint64 /* 39 bits */
+	zb0001Len := uint32(40)
+	var zb0001Mask uint64 /* 40 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1302,21 +1302,25 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Held == nil {
+	if z.HeldBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Addrs == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
+	}
+	if z.Receipt == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1566,6 +1570,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+			// string "held_back"
+			o = append(o, 0xa9, 0x68, 0x65, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.HeldBack)
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -1577,7 +1586,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1585,12 +1594,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0008])
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
@@ -2017,6 +2026,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TakenBack")
 				return
 			}
+		case "held_back":
+			z.HeldBack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeldBack")
+				return
+			}
 		case "held":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2109,7 +2124,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0006 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0006])
 	}
-	s += 7 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	s += 7 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize + 10 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0007 := range z.Held {
 		s += z.Held[za0007].Msgsize()
 	}

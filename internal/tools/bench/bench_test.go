@@ -128,7 +128,7 @@ func TestAnOverloadedClusterSurvivesItsLeader(t *testing.T) {
 	config := smallRun(nil)
 	config.Cluster = &localcluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: 3, Shards: 8}
 	config.Fault = Fault{Kind: Kill}
-	requireVerified(t, config, Overload{Form: "plain", Factor: 2}, "of_capacity_percent", "light_during_p99_ms")
+	requireVerified(t, config, Overload{Form: "plain", Factor: 2, Program: config.Cluster.Binary}, "of_capacity_percent", "light_during_p99_ms")
 }
 
 func TestSettingsAreCheckedBeforeAnythingStarts(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +25,8 @@ type Overload struct {
 	Factor float64
 	// Python is the interpreter of the form "python".
 	Python string
+	// Program runs the light users. By default it is this one.
+	Program string
 }
 
 var overloadForms = []string{"calls", "timeouts", "plain", "work", "python", "http", "large"}
@@ -64,28 +65,29 @@ type overloadRun struct {
 	*bench
 	jobs    overloadJobs
 	workers clients
-	// running has the open jobs. Each ends as done, or as shed if it timed out or was refused before it had changed anything.
+	// running has the open jobs. Each ends as done, or as shed if it timed out before it had changed anything.
 	running           *errgroup.Group
 	begun, done, shed atomic.Int64
-	// lightInto is where the two light users record their times. They hold lightBusy during each step.
-	lightInto atomic.Pointer[[2]latency]
-	lightBusy sync.RWMutex
+	lightStages       []lightStage
 }
 
 func (o Overload) run(ctx context.Context, b *bench) error {
 	if o.Form == "large" {
 		return o.besideLargeWriters(ctx, b)
 	}
-	const helpers = 4 // a loader, a collector and the light users
+	const helpers = 2 // a loader and a collector
 	all, err := b.connectMany(ctx, b.Workers+helpers)
 	if err != nil {
 		return err
 	}
 	defer all.close()
 	r := &overloadRun{Overload: o, bench: b, workers: all[helpers:]}
-	r.lightInto.Store(new([2]latency))
-	_, err = b.control.CreateSpace(ctx, "light", nil)
+	_, err = b.control.CreateSpace(ctx, lightSpace, nil)
 	if err := errors.Join(err, r.jobs.prepare(ctx, all[0])); err != nil {
+		return err
+	}
+	stopLightUsers, err := r.startLightUsers(ctx)
+	if err != nil {
 		return err
 	}
 
@@ -102,16 +104,9 @@ func (o Overload) run(ctx context.Context, b *bench) error {
 	}
 	repeat(stockInterval, func() error { return r.jobs.topUp(running, all[0], r.done.Load()) })
 	repeat(stockInterval, func() error { return r.jobs.collect(running, all[1]) })
-	for i, user := range []*shardline.Client{all[2], all[3].Space("light")} {
-		repeat(lightPause, func() error {
-			r.lightBusy.RLock()
-			defer r.lightBusy.RUnlock()
-			return lightSteps[i](running, user, &r.lightInto.Load()[i])
-		})
-	}
 	r.measure(running)
 	over.Store(true)
-	if err := errors.Join(r.running.Wait(), ctx.Err()); err != nil {
+	if err := errors.Join(stopLightUsers(), r.running.Wait(), ctx.Err()); err != nil {
 		return err
 	}
 	r.workers.close() // They may have late claims to release.
@@ -153,17 +148,6 @@ func (r *overloadRun) measure(ctx context.Context) {
 	}
 	r.report["capacity_after_jobs_per_s"] = int64(r.saturate(ctx, stage, 1))
 	r.awaitBacklog(ctx, 0)
-}
-
-func (r *overloadRun) timeLightUsers(name string, during func()) {
-	times := new([2]latency)
-	r.lightInto.Store(times)
-	during()
-	r.lightInto.Store(new([2]latency))
-	r.lightBusy.Lock()
-	defer r.lightBusy.Unlock()
-	r.report.setMillis("light_"+name+"_p99", times[0].percentile(99))
-	r.report.setMillis("light_elsewhere_"+name+"_p99", times[1].percentile(99))
 }
 
 func (r *overloadRun) open() int64 { return r.begun.Load() - r.done.Load() - r.shed.Load() }

@@ -43,10 +43,7 @@ var errShed = errors.New("the job was not taken")
 
 func takeAndWrite(ctx context.Context, client *shardline.Client) error {
 	job, err := client.In(ctx, overloadJob)
-	switch {
-	case errors.Is(err, shardline.ErrOverloaded):
-		return errShed
-	case err != nil:
+	if err != nil {
 		return fmt.Errorf("in: %w", err)
 	}
 	return client.OutBatch(ctx, overloadResults(job.Int(1)))
@@ -62,7 +59,7 @@ func (r *overloadRun) claimAndFinish(ctx context.Context, client *shardline.Clie
 	claimed := time.Now()
 	cancel()
 	switch {
-	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, shardline.ErrOverloaded): // The library releases a claim that comes too late.
+	case errors.Is(err, context.DeadlineExceeded): // The library releases a claim that comes too late.
 		return errShed
 	case err != nil:
 		return fmt.Errorf("claim: %w", err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/tools/bench/ledger"
@@ -15,7 +14,6 @@ const (
 	overloadPoses, overloadParams = screen.Poses, screen.Params
 	// overloadStock is how many jobs are kept unfinished, and overloadBatch how many are loaded at once.
 	overloadStock, overloadBatch = 2 * mostOpenJobs, 20_000
-	lightPause                   = 5 * time.Millisecond
 )
 
 var (
@@ -77,34 +75,6 @@ func (j *overloadJobs) collect(ctx context.Context, client *shardline.Client) er
 
 func (j *overloadJobs) markResult(row shardline.Row) error {
 	return j.seen.Mark(row.Int(1), 1<<row.Int(2))
-}
-
-// lightSteps are what the light users do. The first uses the overloaded bag itself.
-var lightSteps = [2]func(context.Context, *shardline.Client, *latency) error{timeClaimAndRelease, timeOutAndIn}
-
-func timeClaimAndRelease(ctx context.Context, client *shardline.Client, into *latency) error {
-	start := time.Now()
-	claim, err := client.Claim(ctx, overloadJob)
-	if err != nil {
-		return fmt.Errorf("a light user's claim: %w", err)
-	}
-	into.record(0, time.Since(start))
-	start = time.Now()
-	err = claim.Release(ctx)
-	into.record(0, time.Since(start))
-	return err
-}
-
-func timeOutAndIn(ctx context.Context, client *shardline.Client, into *latency) error {
-	start := time.Now()
-	if err := client.Out(ctx, shardline.Tuple{"light", 1}); err != nil {
-		return fmt.Errorf("a light user's out: %w", err)
-	}
-	into.record(0, time.Since(start))
-	start = time.Now()
-	_, err := client.In(ctx, shardline.Pattern{"light", shardline.Int})
-	into.record(0, time.Since(start))
-	return err
 }
 
 // verify checks that each job is either left or has all its results once, and that those are as many as were done.

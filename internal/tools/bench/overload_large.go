@@ -21,7 +21,12 @@ func (o Overload) besideLargeWriters(ctx context.Context, b *bench) error {
 	defer all.close()
 	timeSmall := func(d time.Duration, into *latency) (err error) {
 		for start := time.Now(); err == nil && time.Since(start) < d && pace.Sleep(ctx, lightPause); {
-			err = timeOutAndIn(ctx, all[0], into)
+			err = outAndIn(ctx, all[0], func(request func() error) error {
+				began := time.Now()
+				err := request()
+				into.record(0, time.Since(began))
+				return err
+			})
 		}
 		return err
 	}

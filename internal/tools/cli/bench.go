@@ -130,6 +130,12 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 	set.StringVar(&overload.Form, "form", "calls", "calls, timeouts (claims give up after 1s), plain (in and out), work, python, http, or large (a writer of 1 MiB tuples)")
 	set.StringVar(&overload.Python, "python", "python3", "for --form python, an interpreter that can import shardline")
 	set.Float64Var(&overload.Factor, "factor", 2, "the load, as a multiple of the capacity; with --form large, the outs in flight")
+	parent.AddCommand(&cobra.Command{
+		Use: bench.LightUsersCommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return bench.LightUsers(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	})
 
 	f.add(parent, "idle", "Measure a cluster whose workers are all blocked", 6000, bench.Idle{})
 
