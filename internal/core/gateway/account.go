@@ -74,14 +74,26 @@ func (c *Client) admit(r *Request) {
 
 func (c *Client) charge(r *Request) {
 	r.charge = r.heldBytes()
-	c.charged += r.charge
-	c.gateway.requests.used += r.charge
+	c.addCharge(r.charge)
 }
+
+func (c *Client) addCharge(bytes int) {
+	g := c.gateway
+	if c.isHeavy() {
+		g.heavyClients--
+	}
+	c.charged, g.requests.used = c.charged+bytes, g.requests.used+bytes
+	if c.isHeavy() {
+		g.heavyClients++
+	}
+}
+
+// isHeavy reports whether the client has more than the limit of connections allows for.
+func (c *Client) isHeavy() bool { return c.charged > limits.ClientMemoryBytes }
 
 // refund undoes charge.
 func (r *Request) refund() {
-	r.client.charged -= r.charge
-	r.gateway.requests.used -= r.charge
+	r.client.addCharge(-r.charge)
 	r.charge = 0
 	r.weigh(0)
 }
@@ -90,7 +102,7 @@ func (r *Request) refund() {
 func (r *Request) lackOfRoom() error {
 	g := r.gateway
 	switch {
-	case r.client.charged <= limits.ClientMemoryBytes:
+	case !r.client.isHeavy():
 		return nil
 	case g.requests.used-r.charge >= g.requests.limit && !r.client.isWithinItsPart():
 		// In an overload the share is full of new takes, which must not cost the jobs that have begun their reads.
@@ -105,9 +117,10 @@ func (r *Request) lackOfRoom() error {
 }
 
 // isWithinItsPart reports whether the client has less than half of an equal part of the share that others have filled.
+// Only heavy clients count, or thousands of idle ones would leave no part to anyone. Such parts stop at four times the share.
 func (c *Client) isWithinItsPart() bool {
 	g := c.gateway
-	return 2*c.charged*g.Stats.Clients <= g.requests.limit
+	return 2*c.charged*g.heavyClients <= g.requests.limit && g.requests.used <= 4*g.requests.limit
 }
 
 // isAwaited reports whether takers or readers already wait for a pattern.

@@ -190,3 +190,19 @@ func TestASmallNodeLetsAClientBlockInAllItsSlots(t *testing.T) {
 	w.sendMany(0, limits.Slots, func(i int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: encode("reply", i)} })
 	require.Zero(t, w.refusals())
 }
+
+func TestIdleClientsDoNotShrinkThePartOfOneBesideAFlood(t *testing.T) {
+	r := smallRig(t)
+	for id := range uint64(2000) {
+		r.connect(100 + id)
+	}
+	read := func(i int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: encode("reply", i)} }
+	var flood *worker
+	for id := uint64(1); flood == nil || flood.refusals() == 0; id++ {
+		flood = r.connect(id)
+		flood.sendMany(0, limits.Slots, read)
+	}
+	modest := r.connect(99)
+	modest.sendMany(0, 200, read)
+	require.Zero(t, modest.refusals())
+}

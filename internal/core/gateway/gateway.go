@@ -55,6 +55,8 @@ type Gateway struct {
 	places   places
 	fanned   fanned
 	stocked  account
+	// heavyClients counts those that may be refused for the sake of requests.
+	heavyClients int
 
 	clients      list.List
 	pools        map[queryKey]*reservationPool

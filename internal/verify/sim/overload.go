@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -17,6 +18,8 @@ import (
 type flood struct {
 	client      *client
 	outs, takes []*call
+	// hasPiledUp is set once a flood has met another. Only then can the takes fill a gateway's memory, and be refused.
+	hasPiledUp bool
 }
 
 func floodFields(kind, number any) []any { return []any{kind, number, 0.5, 0.5, 0.5, 0.5, 0.5} }
@@ -26,13 +29,17 @@ func floodTuple(kind, number any) []byte { return encode(floodFields(kind, numbe
 // overload sends more requests at once than a gateway lets through, while the victim's turns are long.
 func (s *simulation) overload(t *world.Task, v *server) {
 	f := &s.flood
-	if slices.ContainsFunc(f.takes, (*call).open) {
-		return // Floods that pile up would fill a gateway's memory, and get other workloads refused.
-	}
+	f.hasPiledUp = f.hasPiledUp || slices.ContainsFunc(f.takes, (*call).open)
 	if f.client == nil {
 		f.client = s.newClient()
 	}
-	for range threshold.Of(1200, 60) {
+	freeSlots := limits.Slots
+	for _, c := range f.client.calls {
+		if c.open() {
+			freeSlots--
+		}
+	}
+	for range min(threshold.Of(1200, 60), freeSlots/2) {
 		s.addToFlood()
 	}
 	for range 20 {
@@ -69,10 +76,10 @@ func (s *simulation) auditFlood(t *world.Task, c *client) {
 	}
 	found := c.scan(t, floodFields("flood", tuple.Int)...)
 	for _, take := range f.takes {
-		switch errcode.Code(take.wait(t).Code) {
-		case "":
+		switch code := errcode.Code(take.wait(t).Code); {
+		case code == "":
 			found = append(found, decodeAll(take.reply.Tuples)...)
-		case errcode.Timeout, errcode.Overloaded, errcode.DiskFull:
+		case code == errcode.Timeout, code == errcode.DiskFull, code == errcode.Overloaded && f.hasPiledUp:
 			s.counts["takes given up in a flood"]++
 		default:
 			s.unexpected("a take in a flood", take.reply)
