@@ -477,6 +477,15 @@ def test_a_client_that_is_held_back_stays_for_as_long_as_it_hears_so(script):
         assert not script.engine.stream.broken
 
 
+def test_a_node_that_is_stuck_is_left_soon_after_its_last_receipt(script):
+    script.take()
+    for _ in range(9):
+        script.until_pinged()
+        script.pong()
+    script.reply({"slot": 0, "seq": 0}, receipt=True)
+    assert script.until_left() < 2
+
+
 def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
     claims = {(0, secret) for secret in range(100_000)}
     script.engine.holdings.claims.update(dict.fromkeys(claims, SPACE))

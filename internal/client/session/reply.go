@@ -43,7 +43,11 @@ func (s *Session) readReplies(conn *connection) error {
 func (s *Session) receive(reply *wire.Reply) {
 	s.conn.isHeld = reply.Receipt
 	if reply.Receipt {
-		s.slack.renew(now())
+		at := now()
+		s.slack.renew(at)
+		if s.conn.due > at+heldPingAfter {
+			s.conn.wakeAt(at+heldPingAfter, at)
+		}
 		return
 	}
 	s.conn.answeredAt = time.Duration(s.conn.heardAt.Load())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/tcpio"
 )
 
@@ -43,6 +44,18 @@ func TestALateTimerAddsLittleToTheWaitForASilentNode(t *testing.T) {
 	for at := woke; s.checkNode(conn, at); at = conn.due {
 		require.Less(t, conn.due-woke, time.Second)
 	}
+}
+
+func TestANodeThatIsStuckIsLeftSoonAfterItsLastReceipt(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		begin(t.Context(), s, take)
+		time.Sleep(time.Minute)
+		n.change(func() { n.frozen = true })
+		n.reply(&wire.Request{}, wire.Reply{Receipt: true})
+		heard := time.Now()
+		<-all.accepted
+		require.Less(t, time.Since(heard), 2*time.Second)
+	})
 }
 
 func TestASlowNodeThatFreezesIsLeftInTimeForTheNextToAnswer(t *testing.T) {

@@ -27,6 +27,8 @@ const (
 	pongWait = 400 * time.Millisecond
 	// heldWait is the least slack while the node's last word was a receipt. It has said that it is behind, so its next may be late.
 	heldWait = time.Second
+	// heldPingAfter is the wait for another receipt. A stuck node's last one comes halfway through the bound of 5 s.
+	heldPingAfter = 400 * time.Millisecond
 	// slowLinkPerByte allows for requests that are queued ahead of the ping: 4 MB/s.
 	slowLinkPerByte = 250 * time.Nanosecond
 	// The reader gets at least lastChance to collect a pong that has arrived, and at most longestChance.
@@ -158,10 +160,12 @@ func (s *Session) slackFor(conn *connection, at time.Duration) time.Duration {
 
 // nextPing is earlier while there is slack, since the pong is then awaited for longer and the next node is slow too.
 func (s *Session) nextPing(conn *connection, heardAt, at time.Duration) time.Duration {
-	hurried := func(every time.Duration) time.Duration { return max(every-2*s.slackFor(conn, at), slowPingEvery) }
+	hurried := func(every time.Duration) time.Duration { return max(every-2*s.slack.at(at), slowPingEvery) }
 	switch {
 	case conn.askedAt > heardAt:
 		return conn.askedAt + pingAfter
+	case !s.idle() && conn.isHeld:
+		return heardAt + heldPingAfter
 	case !s.idle() && conn.pingEvery <= slowPingEvery:
 		return heardAt + conn.pingEvery
 	case !s.idle():

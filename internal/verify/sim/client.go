@@ -328,6 +328,21 @@ func (c *client) trouble(duration time.Duration) {
 	}
 }
 
+// holdBack leaves the client's frames unread for a while. Receipts keep it at its node for as long as that runs.
+func (conn *connection) holdBack(duration time.Duration) {
+	const receiptGap = 300 * time.Millisecond
+	s := conn.client.s
+	conn.up = max(conn.up, s.Now()+duration)
+	for after := receiptGap; after <= duration; after += receiptGap {
+		s.After(after, func() {
+			conn.life.Post(func() {
+				s.counts["receipts"]++
+				conn.Reply(&wire.Reply{Receipt: true})
+			})
+		})
+	}
+}
+
 func (c *client) die() {
 	c.dead = true
 	c.hangUp()

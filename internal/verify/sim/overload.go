@@ -26,7 +26,7 @@ func floodFields(kind, number any) []any { return []any{kind, number, 0.5, 0.5, 
 
 func floodTuple(kind, number any) []byte { return encode(floodFields(kind, number)...) }
 
-// overload sends more requests at once than a gateway lets through, while the victim's turns are long.
+// overload sends more requests at once than a gateway lets through, while the victim's turns are long and it leaves some clients unread.
 func (s *simulation) overload(t *world.Task, v *server) {
 	f := &s.flood
 	f.hasPiledUp = f.hasPiledUp || slices.ContainsFunc(f.takes, (*call).open)
@@ -41,6 +41,11 @@ func (s *simulation) overload(t *world.Task, v *server) {
 	}
 	for range min(threshold.Of(1200, 60), freeSlots/2) {
 		s.addToFlood()
+	}
+	for _, c := range s.clients {
+		if conn := c.conn; conn != nil && conn.welcomed && conn.server == v && s.Chance(0.3) {
+			conn.holdBack(s.Between(0, 2*leaveAfter))
+		}
 	}
 	for range 20 {
 		turn := s.Between(10*time.Millisecond, 80*time.Millisecond)

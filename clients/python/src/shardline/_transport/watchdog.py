@@ -24,6 +24,8 @@ _TIMEOUT_LASTS = 2 * _BUSY_PING_EVERY
 _LONGEST_SEND = 30.0
 # This is the least time-out while the node's last word was a receipt, since its next may be late.
 _HELD_TIMEOUT = 1.4
+# The wait for another receipt. A stuck node's last one comes halfway through the bound of 5 s.
+_HELD_PING_AFTER = 0.4
 _LAST_CHANCE = 0.02
 _SLOW_LINK_BYTES_PER_SECOND = 1e6
 # What the buffers of a slow link may hold.
@@ -130,7 +132,9 @@ class Watchdog:
             # The link is taken to be slower after each silence, so that a resend ends at last.
             slowness = max_wait / _LEAST_TIMEOUT if waiting else 1
             sending = slowness * self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
-            pong_by = self._pinged_at + self._at_least_held(max_wait) + min(sending, _LONGEST_SEND)
+            if self._is_held:
+                max_wait = max(max_wait, _HELD_TIMEOUT)
+            pong_by = self._pinged_at + max_wait + min(sending, _LONGEST_SEND)
             if self.is_distant:
                 pong_by += 2 * self.round_trip
             if now < pong_by:
@@ -142,15 +146,14 @@ class Watchdog:
         self._pong_timeout.note_silence()
         return Due.LEAVING, now
 
-    def _at_least_held(self, timeout: float) -> float:
-        return max(timeout, _HELD_TIMEOUT) if self._is_held else timeout
-
     def _next_ping(self, waiting: bool, holding: bool) -> float:
         """It is earlier while pongs are awaited for longer, since the next node is slow too."""
         if not waiting and not holding:
             return self._clock.on_beat(self._quiet_since + _IDLE_PING_EVERY)
+        if waiting and self._is_held:
+            return self._quiet_since + _HELD_PING_AFTER
         every = self._ping_every if waiting else _BUSY_PING_EVERY
         if every <= _SLOW_PING_EVERY:
             return self._quiet_since + every
-        slack = self._at_least_held(self._pong_timeout.seconds) - _LEAST_TIMEOUT
+        slack = self._pong_timeout.seconds - _LEAST_TIMEOUT
         return self._clock.on_beat(self._quiet_since + max(every - 2 * slack, _SLOW_PING_EVERY))
