@@ -71,10 +71,11 @@ func (e *encoder) encodeAll(tuples []Tuple, batch *Batch) []byte {
 	if batch == nil {
 		return e.buf[start:]
 	}
+	rows := batch.rows()
 	if e.err = batch.Err(); len(tuples) == 0 {
-		return batch.data
+		return rows
 	}
-	e.buf = append(e.buf, batch.data...)
+	e.buf = append(e.buf, rows...)
 	return e.buf[start:]
 }
 

@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -84,7 +85,8 @@ func (c *Client) takeMany(ctx context.Context, op wire.Op, p Pattern, n int, opt
 	if err != nil {
 		return nil, err
 	}
-	return decodeAll(batch.data)
+	tuples, err := decodeAll(batch.rows())
+	return tuples, cmp.Or(batch.err, err)
 }
 
 // match runs a request that carries a pattern.

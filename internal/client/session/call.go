@@ -110,6 +110,7 @@ func (s *Session) begin(ctx context.Context, request *wire.Request, mayWait bool
 	if err := s.awaitGate(ctx, request); err != nil {
 		return nil, err
 	}
+	request = s.withColumns(request)
 	s.mu.Lock()
 	var throttle *throttle
 	var err error

@@ -25,6 +25,14 @@ type router struct {
 	runs int
 	// scheduled is set once any effects have had a schedule.
 	scheduled bool
+	// columnsSaved is how much more the request's column blocks would take as rows, and room is the limit of that.
+	columnsSaved, room int
+	// transposed is the memory of the runs that have been turned into columns.
+	transposed []byte
+}
+
+func (r *Request) newRouter(p *preparer) router {
+	return router{preparer: p, placement: &r.placement, room: limits.RequestBytes - r.effectBytes()}
 }
 
 type lastRun struct {
@@ -36,7 +44,7 @@ type lastRun struct {
 // route returns the parcels of one out's or one group's effects.
 func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
 	r.parcels, r.lastRuns = r.parcels[len(r.parcels):], nil
-	if err := r.routeTuples(tuples); err != nil {
+	if err := r.routeTuples(tuples, wire.Schedule{}, 0); err != nil {
 		return nil, err
 	}
 	for i := range updates {
@@ -49,8 +57,8 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 	return slices.Clip(r.parcels), nil
 }
 
-// routeTuples splits a batch into runs of one signature, schedule and shard.
-func (r *router) routeTuples(batch []byte) error {
+// routeTuples splits a mixed batch into runs of one signature, schedule and shard. index is that of its first tuple.
+func (r *router) routeTuples(batch []byte, schedule wire.Schedule, index int) error {
 	var (
 		scratch       [8]tuple.Field
 		buffers       [2][64]byte
@@ -59,9 +67,8 @@ func (r *router) routeTuples(batch []byte) error {
 		run           command.Run
 		runShard      uint32
 		runStart      int
-		schedule      wire.Schedule
 	)
-	for index, rest := 0, batch; len(rest) > 0; index++ {
+	for rest := batch; len(rest) > 0; {
 		var err error
 		for wire.StartsWithSchedule(rest) {
 			if schedule, rest, err = wire.CutSchedule(rest); err != nil {
@@ -73,16 +80,25 @@ func (r *router) routeTuples(batch []byte) error {
 		if len(rest) == 0 {
 			break
 		}
-		start := len(batch) - len(rest)
-		fields, rest, err = tuple.ReadInput(rest, fields)
-		if err == nil {
+		start, count, opens := len(batch)-len(rest), 1, false
+		if tuple.StartsWithColumns(rest) {
+			fields, count, rest, opens, err = r.checkColumns(rest, fields)
+		} else if fields, rest, err = tuple.ReadInput(rest, fields); err == nil {
 			err = tuple.CheckValues(fields)
 		}
 		if err != nil {
 			return errcode.New(errcode.From(err).Code, "tuple %d: %v", index, err)
 		}
-		if index == limits.RequestTuples {
+		if index += count; index > limits.RequestTuples {
 			return errcode.New(errcode.TooLarge, "a request holds at most %d tuples", limits.RequestTuples)
+		}
+		if opens {
+			r.addRun(runShard, last, run)
+			run, last = command.Run{}, last[:0]
+			if err := r.routeTuples(tuple.Rows(batch[start:len(batch)-len(rest)]), schedule, index-count); err != nil {
+				return err
+			}
+			continue
 		}
 		current = tuple.AppendSignature(current[:0], fields)
 		shard, same := runShard, bytes.Equal(current, last)
@@ -93,13 +109,13 @@ func (r *router) routeTuples(batch []byte) error {
 			r.addRun(runShard, last, run)
 			run, runShard, runStart = command.Run{Schedule: schedule}, shard, start
 		}
-		if run.Count > 0 || index == 0 && len(rest) > 0 { // in other places, the next tuple is seldom alike
+		if count == 1 && (run.Count > 0 || start == 0 && len(rest) > 0) { // in other places, the next tuple is seldom alike
 			var alike int
-			alike, rest = tuple.SkipAlike(batch[start:], r.placement.KeyField(fields), rest, limits.RequestTuples-1-index)
+			alike, rest = tuple.SkipAlike(batch[start:], r.placement.KeyField(fields), rest, limits.RequestTuples-index)
 			index, run.Count = index+alike, run.Count+uint32(alike)
 		}
 		end := len(batch) - len(rest)
-		run.Count, run.Tuples = run.Count+1, batch[runStart:end:end]
+		run.Count, run.Tuples = run.Count+uint32(count), batch[runStart:end:end]
 		current, last = last, current
 	}
 	r.addRun(runShard, last, run)
@@ -112,6 +128,7 @@ func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run
 		return
 	}
 	r.runs++
+	r.transpose(&run)
 	if len(r.parcels) == 0 {
 		r.firstRuns = append(r.firstRuns[len(r.firstRuns):], run)
 		r.parcels = append(r.parcels, command.Parcel{Shard: shard, Runs: slices.Clip(r.firstRuns)})

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -31,7 +32,9 @@ func FuzzRequest(f *testing.F) {
 	best := wire.Update{Kind: wire.KeepMax, Pattern: anyJob, Field: 2, Operand: job, Initial: job}
 	reads := [][]byte{wire.AppendJobField([]byte{0x92, 7}, 1), anyJob}
 	finish := wire.Group{Ending: wire.EndFinish, Claims: []uint64{1}, TupleBytes: uint32(len(job)), Updates: 1}
+	columns, _ := (&tuple.Transposer{Eager: true}).Append(nil, slices.Concat(job, job, fuzzSeed(f, "job", 18, 1.5)))
 	for _, r := range []wire.Request{
+		{Op: wire.OpOut, Tuples: slices.Concat(columns, slices.Repeat(job, 9), columns)},
 		{Op: wire.OpOut, Name: "a", Tuples: append(fuzzSeed(f, 1, []byte{2}, true), job...)},
 		{Op: wire.OpClaim, Pattern: fuzzSeed(f, tuple.Any, tuple.Int), Max: 2, Lease: &wire.Lease{Millis: 1000}, Attempt: &wire.Attempt{Number: 1}, Reads: reads},
 		{Op: wire.OpScan, Pattern: fuzzSeed(f, tuple.Where(tuple.Int).Ge(0), tuple.Int), Cursor: clientCursor(1, cursorAt(f, 7, 1))},
@@ -48,7 +51,7 @@ func FuzzRequest(f *testing.F) {
 	} {
 		f.Add(wire.Append(nil, &r))
 	}
-	view := topology.NewView(&catalog.State{Shards: 8, Spaces: []catalog.Space{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}, ClusterVersion: wire.Version3})
+	view := topology.NewView(&catalog.State{Shards: 8, Spaces: []catalog.Space{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}, ClusterVersion: wire.Version4})
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var asked wire.Request
 		if wire.Decode(frame, &asked) != nil {
@@ -70,22 +73,43 @@ func FuzzRequest(f *testing.F) {
 		}
 		switch o := r.operation.(type) {
 		case *out:
-			requireRouted(t, &r.placement, o.parcels, len(r.Tuples), 0)
+			requireRouted(t, &r.placement, o.parcels, valueBytes(t, r.Tuples), 0)
 		case *settle:
 			if r.Op != wire.OpSettle {
-				requireRouted(t, &r.placement, o.groups[0].effects, len(r.Tuples), len(r.Updates))
+				requireRouted(t, &r.placement, o.groups[0].effects, valueBytes(t, r.Tuples), len(r.Updates))
 				break
 			}
 			require.Len(t, r.Groups, len(o.groups)+len(o.refusals))
 			tupleBytes, updates := 0, 0
 			for _, g := range o.groups {
-				requireRouted(t, &r.placement, g.effects, int(r.Groups[g.index].TupleBytes), int(r.Groups[g.index].Updates))
-				tupleBytes, updates = tupleBytes+int(g.TupleBytes), updates+int(g.Updates)
+				own := r.Tuples
+				for _, earlier := range r.Groups[:g.index] {
+					own = own[earlier.TupleBytes:]
+				}
+				size := valueBytes(t, own[:g.TupleBytes])
+				requireRouted(t, &r.placement, g.effects, size, int(r.Groups[g.index].Updates))
+				tupleBytes, updates = tupleBytes+size, updates+int(g.Updates)
 			}
 			requireRouted(t, &r.placement, allParcels(t, o.pack(&p.packer, 0)), tupleBytes, updates)
 			requireRouted(t, &r.placement, allParcels(t, cmp.Or(o.packed, o.pack(&p.packer, len(o.candidates)))), tupleBytes, updates-len(o.candidates))
 		}
 	})
+}
+
+// valueBytes is the size of a batch's tuples as rows in their shortest form, without its schedules.
+func valueBytes(t *testing.T, batch []byte) (size int) {
+	for len(batch) > 0 {
+		rest, err := msgp.Skip(batch)
+		require.NoError(t, err)
+		if !wire.StartsWithSchedule(batch) {
+			require.NoError(t, tuple.Each(batch[:len(batch)-len(rest)], func(fields []tuple.Field) bool {
+				size += len(tuple.AppendFields(nil, fields))
+				return true
+			}))
+		}
+		batch = rest
+	}
+	return size
 }
 
 func allParcels(t *testing.T, c *command.Settle) []command.Parcel {
@@ -107,7 +131,8 @@ func requireRouted(t *testing.T, placement *tuple.Placement, parcels []command.P
 			return rest
 		}
 		for _, run := range parcel.Runs {
-			tupleBytes -= len(run.Tuples)
+			tupleBytes -= valueBytes(t, run.Tuples)
+			run.Tuples = tuple.Rows(run.Tuples)
 			rest := run.Tuples
 			for range run.Count {
 				rest = requireFirstIsHome(rest)

@@ -60,7 +60,8 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 	if err := o.checkSize(); err != nil {
 		return err
 	}
-	r := router{preparer: p, placement: &o.placement, parcels: lone.parcels[:0], firstRuns: lone.run[:0]}
+	r := o.newRouter(p)
+	r.parcels, r.firstRuns = lone.parcels[:0], lone.run[:0]
 	effects, err := r.checkGroup(&lone.asked[0], o.Tuples, o.Updates)
 	if lone.asked[0].Ending == wire.EndRelease && o.Streak != 0 {
 		lone.asked[0].Ending, lone.asked[0].Error = wire.EndPassOver, command.EncodePassOver(o.Streak, o.Stamp)
@@ -77,7 +78,8 @@ func (o *settle) checkGroups(p *preparer) error {
 	}
 	count := len(o.Groups)
 	o.shard, o.groups = o.Shard, make([]group, 0, count)
-	r := router{preparer: p, placement: &o.placement, parcels: make([]command.Parcel, 0, count+len(o.Updates)), firstRuns: make([]command.Run, 0, count)}
+	r := o.newRouter(p)
+	r.parcels, r.firstRuns = make([]command.Parcel, 0, count+len(o.Updates)), make([]command.Run, 0, count)
 	tuples, updates := o.Tuples, o.Updates
 	for i := range o.Groups {
 		asked := &o.Groups[i]

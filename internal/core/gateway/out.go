@@ -24,7 +24,7 @@ func (o *out) check(p *preparer) (err error) {
 	if err := o.checkSize(); err != nil {
 		return err
 	}
-	r := router{preparer: p, placement: &o.placement}
+	r := o.newRouter(p)
 	o.parcels, err = r.route(o.Tuples, nil)
 	if r.scheduled && o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "tuples of area %d cannot have a priority or delay", o.Area)

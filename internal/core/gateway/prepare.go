@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -70,9 +71,11 @@ type preparer struct {
 	lastTemplates checkedTemplates
 	view          *topology.View
 	packer        command.Packer
+	transposer    tuple.Transposer
+	blocks        []byte
 }
 
-var preparers = sync.Pool{New: func() any { return new(preparer) }}
+var preparers = sync.Pool{New: func() any { return &preparer{transposer: tuple.Transposer{Eager: threshold.Small}} }}
 
 func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Request, err error) {
 	var to *route

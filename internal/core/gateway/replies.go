@@ -23,6 +23,9 @@ func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.R
 	case command.Done:
 		reply.Tuples, reply.Count, reply.Notes, reply.Changed = outcome.Tuples, outcome.Count, outcome.Notes, outcome.Changed
 		reply.Priority = outcome.Priority
+		if !r.Columns {
+			reply.Tuples = outcome.Rows()
+		}
 		if r.claims() {
 			reply.Claims = r.hold(shard, outcome)
 		}

@@ -28,13 +28,17 @@ func (b *block) size() int64 {
 	return int64(blockOverhead + cap(b.data) + 2*cap(b.starts) + 2*cap(b.offsets) + 8*cap(b.removed))
 }
 
-// tupleAt returns the live tuple with this number, or nil.
+// tupleAt returns the live tuple with this number, or nil. The block must not be closed.
 func (b *block) tupleAt(seq uint64) []byte {
-	i := b.slot(seq)
-	if i == b.slots() || b.seq(i) != seq || b.removed.next(i, i+1, true) == i {
-		return nil
+	if i, isLive := b.liveSlot(seq); isLive {
+		return b.tuples(i, i+1)
 	}
-	return b.tuples(i, i+1)
+	return nil
+}
+
+func (b *block) liveSlot(seq uint64) (slot int, isLive bool) {
+	i := b.slot(seq)
+	return i, i < b.slots() && b.seq(i) == seq && b.removed.next(i, i+1, true) > i
 }
 
 // compact drops removed tuples. It builds new slices, since work off the loop
@@ -43,6 +47,7 @@ func (b *block) compact() {
 	if b.live == b.slots() {
 		return
 	}
+	b.openRows()
 	size := 0
 	for i, stop := b.removed.liveRun(0, b.slots()); i < stop; i, stop = b.removed.liveRun(stop, b.slots()) {
 		size += len(b.tuples(i, stop))

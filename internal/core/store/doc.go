@@ -45,7 +45,8 @@
 // A block holds the tuples with numbers in [first, end), up to 1,024 of them and
 // 16 KiB unless it is a single tuple. Its value is end less first, the count of
 // tuples, the steps between their numbers if some are missing, and the tuples as
-// clients encoded them. Under key 8, all that is compressed as one MinLZ block.
+// clients encoded them. If they begin with a column block, none is missing, and they take under
+// 64 KiB as rows (columns.go). Under key 8, all that is compressed as one MinLZ block.
 // Pebble checksums everything. Removals write a mask until half the block is
 // gone, then a smaller block, and at last a range deletion. Readers start at the
 // bag's head, and so never cross what was drained.

@@ -20,6 +20,8 @@ func FuzzRecord(f *testing.F) {
 	f.Add(append(appendVarints(nil, 5, 1, 2), job...))
 	f.Add(append(appendVarints(nil, 1, 0, end, 1, 0, 0, 0, 1, 1), job...))
 	f.Add(append(appendVarints(nil, 1, 2), "two hash"...))
+	columns, _ := (&tuple.Transposer{Eager: true}).Append(nil, slices.Repeat(job, 3))
+	f.Add(slices.Concat(appendVarints(nil, 4, 4), columns, job))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if b, err := decodeBag(value); err == nil {
 			require.NotZero(t, b.live)
@@ -31,6 +33,7 @@ func FuzzRecord(f *testing.F) {
 		if err != nil {
 			return
 		}
+		p.openRows()
 		require.Equal(t, p.data, p.tuples(0, p.slots()))
 		again, err := decodePacked(end, p.encode(nil), nil)
 		require.NoError(t, err)

@@ -8,9 +8,11 @@ type Haul struct {
 	// A piece that has starts is buffers that can be used again.
 	pieces []packed
 	size   int
+	// mixed is set if a piece has a column block.
+	mixed bool
 }
 
-// Size is the bytes of the tuples. It is 0 for nil.
+// Size is the bytes of the tuples as rows. It is 0 for nil.
 func (h *Haul) Size() int {
 	if h == nil {
 		return 0
@@ -20,9 +22,10 @@ func (h *Haul) Size() int {
 
 // RemoveTo is Remove with a Haul for its result.
 func (s *Shard) RemoveTo(k BagKey, from, end uint64, h *Haul) (count int) {
-	return s.remove(k, from, end, func(blk *block, first, stop int) {
-		tuples, last := blk.tuples(first, stop), len(h.pieces)-1
-		h.size += len(tuples)
+	return s.remove(k, from, end, func(b *bag, blk *block, first, stop int) {
+		tuples, rowBytes := b.mixed(blk, first, stop)
+		h.size, h.mixed = h.size+rowBytes, h.mixed || blk.isClosed()
+		last := len(h.pieces) - 1
 		switch whole := stop-first == blk.slots() && !blk.open; {
 		case whole && s.engine.mayReuse(blk):
 			h.pieces, blk.hauled = append(h.pieces, packed{data: blk.data, starts: blk.starts}), true
@@ -36,14 +39,14 @@ func (s *Shard) RemoveTo(k BagKey, from, end uint64, h *Haul) (count int) {
 	})
 }
 
-// Join returns a Haul's tuples in new memory, and empties it.
-func (s *Shard) Join(h *Haul) []byte {
+// Join returns a Haul's tuples in new memory, and whether they may have column blocks. It empties the Haul.
+func (s *Shard) Join(h *Haul) (batch []byte, mixed bool) {
 	defer s.Discard(h)
 	parts := make([][]byte, len(h.pieces))
 	for i := range parts {
 		parts[i] = h.pieces[i].data
 	}
-	return bytes.Join(parts, nil)
+	return bytes.Join(parts, nil), h.mixed
 }
 
 // Discard empties a Haul, and lets new blocks have its buffers.

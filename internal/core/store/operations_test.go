@@ -64,7 +64,7 @@ func (w *world) operate(g int) {
 		for range pick(w, 0, 0, 3, 40) * int(flagNumber(shape < 2)) {
 			tuples = append(tuples, encode(w.values(shape)...))
 		}
-		require.Equal(w.t, m.append(k, tuples), pick(w, (*Shard).Append, appendPrecut)(s, k, len(tuples), bytes.Join(tuples, nil)))
+		require.Equal(w.t, m.append(k, tuples), pick(w, (*Shard).Append, appendPrecut)(s, k, len(tuples), w.mix(tuples)))
 	case n < 4:
 		w.checkCollect(g, k, from, from+pick[uint64](w, 1, 1, 1, 2, 5, 20, w.Uint64N(150)), true)
 	case n < 5:
@@ -103,7 +103,17 @@ func results(values ...any) []any { return values }
 func (w *world) checkCollect(g int, k BagKey, from, end uint64, remove bool) {
 	collect := w.shards[g].Read
 	if remove {
-		collect = w.shards[g].Remove
+		collect = pick(w, w.shards[g].Remove, func(k BagKey, from, end uint64, dst []byte) ([]byte, int) {
+			var haul Haul
+			count := w.shards[g].RemoveTo(k, from, end, &haul)
+			size := haul.Size()
+			batch, mixed := w.shards[g].Join(&haul)
+			if mixed {
+				batch = tuple.Rows(batch)
+			}
+			require.Len(w.t, batch, size)
+			return append(dst, batch...), count
+		})
 	}
 	got, count := collect(k, from, end, []byte("kept"))
 	want, wantCount := w.models[g].collect(k, from, end, remove)
@@ -292,4 +302,16 @@ func (w *world) checkAll(g int) {
 	for _, space := range append(w.spaces[:], 0) {
 		w.checkRecords(g, space, "")
 	}
+}
+
+// mix lays tuples end to end, most of them as column blocks.
+func (w *world) mix(tuples [][]byte) (batch []byte) {
+	for part := range slices.Chunk(tuples, 1+w.IntN(12)) {
+		rest := bytes.Join(part, nil)
+		if w.IntN(4) > 0 {
+			batch, rest = (&tuple.Transposer{Eager: true}).Append(batch, rest)
+		}
+		batch = append(batch, rest...)
+	}
+	return batch
 }

@@ -16,9 +16,11 @@ type packed struct {
 	data       []byte   // the tuples
 	starts     []uint16 // where each slot begins in data
 	offsets    []uint16 // each slot's sequence number less first; nil if that is the slot
+	// closed is set while data is a mixed batch, which has no starts; see columns.go.
+	closed closedSize
 }
 
-func (p *packed) slots() int { return len(p.starts) }
+func (p *packed) slots() int { return len(p.starts) + int(p.closed.slots) }
 
 func (p *packed) seq(slot int) uint64 {
 	if p.offsets != nil {
@@ -41,7 +43,7 @@ func (p *packed) slot(seq uint64) int {
 	return slot
 }
 
-// tuples returns the slots [from, end), which must not be empty.
+// tuples returns the slots [from, end), which must not be empty or closed.
 func (p *packed) tuples(from, end int) []byte {
 	// A drain asks for whole blocks, whose starts have long left the processor's cache.
 	start, stop := 0, len(p.data)
@@ -57,11 +59,29 @@ func (p *packed) tuples(from, end int) []byte {
 // fillStep is how many tuples are measured at once, and so bounds those measured in vain at a block's end.
 const fillStep = 64
 
-// fill adds tuples from the front of batch while they fit, and returns the rest.
+// fill adds tuples from the front of a mixed batch while they fit, and returns the rest.
 func (p *packed) fill(batch []byte, t *tuning) (rest []byte) {
+	if p.isClosed() || p.slots() == 0 && tuple.StartsWithColumns(batch) {
+		return p.fillClosed(batch, t)
+	}
+	for rest = p.fillRows(batch, t); tuple.StartsWithColumns(rest); {
+		size, count, rowBytes := tuple.ColumnsHeader(rest)
+		if p.slots()+count > t.blockTuples || int(p.end-p.first)+count > math.MaxUint16 || len(p.data)+rowBytes > t.blockBytes {
+			break
+		}
+		// The rows are laid where fillRows will put them.
+		p.data = slices.Grow(p.data, rowBytes)
+		p.fillRows(tuple.AppendRows(p.data[len(p.data):], rest[:size]), t)
+		rest = p.fillRows(rest[size:], t)
+	}
+	return rest
+}
+
+// fillRows is fill up to the first column block.
+func (p *packed) fillRows(batch []byte, t *tuning) (rest []byte) {
 	room := min(t.blockTuples-p.slots(), math.MaxUint16-int(p.end-p.first))
 	used, like := 0, tuple.Layout{}
-	for room > 0 && used < len(batch) {
+	for room > 0 && used < len(batch) && !tuple.StartsWithColumns(batch[used:]) {
 		size, count := like.Run(batch[used:], min(room, fillStep))
 		if size < 0 {
 			panic("store: unchecked batch")
@@ -108,6 +128,9 @@ func decodePacked(end uint64, value []byte, spare []uint16) (packed, error) {
 	width, slots := d.number(), d.number()
 	if d.bad || slots == 0 || slots > width || width > min(end, math.MaxUint16) {
 		return packed{}, damaged("a block's header")
+	}
+	if slots == width && tuple.StartsWithColumns(d.rest) {
+		return decodeClosed(end, width, d.rest)
 	}
 	p := packed{first: end - width, end: end, starts: slices.Grow(spare[:0], int(slots))[:slots]}
 	if slots < width {

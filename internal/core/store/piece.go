@@ -63,6 +63,7 @@ func (s *piece) add(p *packed) bool {
 	if !s.beginBlock(p.first, p.end, p.slots()) {
 		return false
 	}
+	p.openRows()
 	// Neighbours often agree up to the last indexed field, as the results of one job do.
 	var known []byte
 	for i := range p.slots() {

@@ -11,10 +11,10 @@ type Precut struct {
 	block packed
 }
 
-// Tuples are valid until the bag that they were appended to changes again.
+// Tuples are mixed, and valid until the bag that they were appended to changes again.
 func (p *Precut) Tuples() []byte { return p.block.data }
 
-// Precut copies count checked tuples of one signature into pieces. It may be called off the loop.
+// Precut copies a mixed batch of count checked tuples of one signature into pieces. It may be called off the loop.
 func (s *Shard) Precut(count int, batch []byte) []Precut {
 	e := s.engine
 	if len(batch) < e.tuning.blockBytes/2 {

@@ -17,7 +17,7 @@ func (s *Shard) IsQuickToSearch(k BagKey) bool {
 		if reached < b.holeEnd(i) {
 			return false
 		}
-		reached, bytes = max(reached, blk.end), bytes+len(blk.data)
+		reached, bytes = max(reached, blk.end), bytes+blk.rowBytes()
 	}
 	return reached >= b.durableEnd && bytes <= quickBytes
 }

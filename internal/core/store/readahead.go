@@ -130,7 +130,7 @@ func (b *bag) readWindow(from, limit uint64, lacking amount) {
 		read: b.readBlocks(from, limit, func(blk *block) bool {
 			blk.ahead = true
 			room -= max(len(blk.data), blockBytes)
-			lacking.subtract(blk.live, len(blk.data))
+			lacking.subtract(blk.live, blk.rowBytes())
 			return room > 0 || lacking.remains()
 		}),
 		done: func() {

@@ -86,7 +86,7 @@ func (s *Shard) Bag(k BagKey) BagInfo {
 	return BagInfo{Tail: s.appended + 1}
 }
 
-// Append copies count checked tuples of k's signature to the end of the bag.
+// Append copies a mixed batch of count checked tuples of k's signature to the end of the bag.
 // They get consecutive numbers, starting at first.
 func (s *Shard) Append(k BagKey, count int, batch []byte) (first uint64) {
 	if count == 0 || s.dead {
@@ -137,17 +137,28 @@ func (s *Shard) Read(k BagKey, from, end uint64, dst []byte) (out []byte, count 
 	if b == nil {
 		return dst, 0
 	}
-	count = b.collect(from, end, false, func(blk *block, first, stop int) { dst = append(dst, blk.tuples(first, stop)...) })
+	count = b.collect(from, end, false, func(b *bag, blk *block, first, stop int) { dst = b.appendRows(dst, blk, first, stop) })
 	return dst, count
+}
+
+// Measure is Read for only the count and the size.
+func (s *Shard) Measure(k BagKey, from, end uint64) (count, bytes int) {
+	if b := s.liveBag(k); b != nil {
+		count = b.collect(from, end, false, func(b *bag, blk *block, first, stop int) {
+			_, size := b.mixed(blk, first, stop)
+			bytes += size
+		})
+	}
+	return count, bytes
 }
 
 // Remove appends the live tuples of [from, end) to dst and removes them.
 func (s *Shard) Remove(k BagKey, from, end uint64, dst []byte) (out []byte, count int) {
-	count = s.remove(k, from, end, func(blk *block, first, stop int) { dst = append(dst, blk.tuples(first, stop)...) })
+	count = s.remove(k, from, end, func(b *bag, blk *block, first, stop int) { dst = b.appendRows(dst, blk, first, stop) })
 	return dst, count
 }
 
-func (s *Shard) remove(k BagKey, from, end uint64, visit func(blk *block, first, stop int)) (count int) {
+func (s *Shard) remove(k BagKey, from, end uint64, visit runVisitor) (count int) {
 	b := s.liveBag(k)
 	if b == nil {
 		return 0

@@ -163,7 +163,8 @@ func (f *search) visitSifted(s *sifting, visit visitor) {
 // isStillThere also reports false if the reader must wait.
 func (f *search) isStillThere(found *sifted, seq uint64) bool {
 	if b := f.bag; b.inMemory(seq) {
-		return b.blocks[b.position(seq)].tupleAt(seq) != nil // a seek could set off reading ahead
+		_, isLive := b.blocks[b.position(seq)].liveSlot(seq) // a seek could set off reading ahead
+		return isLive
 	}
 	return found.isCurrent(f.bag) || f.tupleAt(seq) != nil
 }

@@ -103,6 +103,7 @@ func (s *siftPiece) read(p *packed, removed mask, left *stretch) {
 	if part.from >= part.end {
 		return
 	}
+	p.openRows()
 	first, stop := p.slot(part.from), p.slot(part.end)
 	var batch []byte
 	if first < stop {

@@ -86,6 +86,7 @@ func (x *Exporter) resolve(key, reference []byte) (*packed, error) {
 	}
 	p := &packed{first: lastNumber(key) - width, end: lastNumber(key)}
 	err := x.visitBlocks(bagKey, p.first, func(own *block) bool {
+		own.openRows()
 		for seq := max(own.first, p.first); seq < min(own.end, p.end); seq++ {
 			offset := int(seq - p.first)
 			if t := own.tupleAt(seq); t != nil && live.next(offset, offset+1, true) == offset {

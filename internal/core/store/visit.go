@@ -4,7 +4,8 @@ package store
 // only, and visit must not change the shard.
 func (s *Shard) Visit(k BagKey, from, end uint64, visit func(seq uint64, tuple []byte)) {
 	if b := s.liveBag(k); b != nil {
-		b.collect(from, end, false, func(blk *block, first, stop int) {
+		b.collect(from, end, false, func(_ *bag, blk *block, first, stop int) {
+			b.openRows(blk)
 			for i := first; i < stop; i++ {
 				visit(blk.seq(i), blk.tuples(i, i+1))
 			}

@@ -139,6 +139,7 @@ func (u *unpacker) lacksMatch(record []byte, p *tuple.Pattern) bool {
 	if u.packed, err = decodePacked(b.tail, last, u.starts); err != nil || uint64(u.slots()) != b.live {
 		return false
 	}
+	u.openRows()
 	for slot := range u.slots() {
 		if p.Matches(u.tuples(slot, slot+1)) {
 			return false

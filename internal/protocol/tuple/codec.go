@@ -117,8 +117,11 @@ func FieldAt(encoded []byte, index int) (field Field) {
 	return field
 }
 
-// Fields decodes the first tuple of a batch that has already been checked.
+// Fields decodes the first tuple of a batch that has already been checked. It may be mixed.
 func Fields(batch []byte, scratch []Field) []Field {
+	if StartsWithColumns(batch) {
+		return firstFields(batch, scratch)
+	}
 	fields, _, err := Read(batch, scratch)
 	mustBeChecked(err)
 	return fields

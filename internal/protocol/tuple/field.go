@@ -1,7 +1,7 @@
 // Package tuple encodes, matches and places tuples and patterns.
 //
-// A tuple is a MessagePack array of its fields, and stays in that form from the
-// client's socket to the disk and back. A batch is tuples laid end to end. In a
+// A tuple is a MessagePack array of its fields. A batch is tuples laid end to end, as such rows or as
+// column blocks (columns.go), and stays in that form from the client's socket to the disk and back. In a
 // pattern, a wildcard is a one-element array that holds its Kind. For ranges, see bounds.go.
 package tuple
 

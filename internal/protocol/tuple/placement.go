@@ -116,4 +116,3 @@ func (p *Placement) BagOf(encoded []byte) (Signature, error) {
 	}
 	return signature, nil
 }
-

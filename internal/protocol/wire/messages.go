@@ -206,6 +206,8 @@ type Request struct {
 	// the reply's Claims are some that have ended. For Check in a write, see IsInquiry.
 	Claims []ClaimID `msg:"claims,omitempty,limit=4096"`
 	Check  bool      `msg:"check,omitempty"`
+	// Columns, in an OpIn or OpInp, says that the reply's Tuples may have column blocks.
+	Columns bool `msg:"columns,omitempty"`
 	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. It is not sent.
 	Discard bool `msg:"-"`
 }

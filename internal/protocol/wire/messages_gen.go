@@ -2140,8 +2140,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(41)
-	var zb0001Mask uint64 /* 41 bits */
+	zb0001Len := uint32(42)
+	var zb0001Mask uint64 /* 42 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2294,6 +2294,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Check == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
+	}
+	if z.Columns == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2553,6 +2557,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "check"
 			o = append(o, 0xa5, 0x63, 0x68, 0x65, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.Check)
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+			// string "columns"
+			o = append(o, 0xa7, 0x63, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
+			o = msgp.AppendBool(o, z.Columns)
 		}
 	}
 	return
@@ -2975,6 +2984,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Check")
 				return
 			}
+		case "columns":
+			z.Columns, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Columns")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3021,7 +3036,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 7 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.BoolSize + 5 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.BoolSize
+	s += 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 7 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.BoolSize + 5 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 

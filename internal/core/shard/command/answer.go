@@ -4,6 +4,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -43,6 +44,8 @@ type Outcome struct {
 	Changed bool `msg:"c,omitempty"`
 	// Directed marks an answer to Home or Advance that is the outcome of attempt 0, and not an attempt in force. It is not recorded.
 	Directed bool `msg:"d,omitempty"`
+	// Mixed says that the Tuples of a large take may have column blocks. Replicas differ in that, but not in the rows.
+	Mixed bool `msg:"x,omitempty"`
 	// Priority is that of the tuples that were taken.
 	Priority uint8       `msg:"p,omitempty"`
 	Count    uint64      `msg:"n,omitempty"`
@@ -60,6 +63,22 @@ type Outcome struct {
 	// ParkedGroups those whose failure parked a job. They count from the request's first group.
 	LostGroups   []uint32 `msg:"lost,omitempty"`
 	ParkedGroups []uint32 `msg:"parked,omitempty"`
+}
+
+// Rows returns the tuples as rows.
+func (o *Outcome) Rows() []byte {
+	if o.Mixed {
+		return tuple.Rows(o.Tuples)
+	}
+	return o.Tuples
+}
+
+// RowBytes is the size of the Rows, which all replicas agree on.
+func (o *Outcome) RowBytes() int {
+	if o.Mixed {
+		return tuple.RowBytes(o.Tuples)
+	}
+	return len(o.Tuples)
 }
 
 // Receipt names a message in an outbox.

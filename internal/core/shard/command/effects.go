@@ -1,6 +1,9 @@
 package command
 
-import "github.com/shardline/shardline/internal/protocol/wire"
+import (
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
@@ -28,6 +31,16 @@ func (p *Parcel) Reset() { clear(p.Updates) }
 func (p *Parcel) tupleBytes() (size int) {
 	for _, run := range p.Runs {
 		size += len(run.Tuples)
+	}
+	return size
+}
+
+// columnBytes is the size of the runs that begin with columns.
+func (p *Parcel) columnBytes() (size int) {
+	for _, run := range p.Runs {
+		if tuple.StartsWithColumns(run.Tuples) {
+			size += len(run.Tuples)
+		}
 	}
 	return size
 }

@@ -197,9 +197,6 @@ func (r Run) cut(count uint32) (head, tail Run) {
 	if count >= r.Count {
 		return r, Run{}
 	}
-	rest := r.Tuples
-	for range count {
-		_, rest = tuple.Cut(rest)
-	}
-	return Run{count, r.Tuples[:len(r.Tuples)-len(rest)], r.Schedule}, Run{r.Count - count, rest, r.Schedule}
+	first, rest := tuple.Split(r.Tuples, int(count))
+	return Run{count, first, r.Schedule}, Run{r.Count - count, rest, r.Schedule}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Run is checked tuples of one signature and schedule, laid end to end. It is encoded as an array of
+// Run is checked tuples of one signature and schedule, which from version 4 on are a mixed batch. It is encoded as an array of
 // its count and tuples, and only if it has a schedule, which version 1 cannot follow, its priority and delay.
 type Run struct {
 	Count    uint32

@@ -60,13 +60,10 @@ func (l *leader) exchangeWithOffers(held *reservation) {
 
 // shorten keeps as many of a reservation's first tuples as a batch of `most` may have.
 func (l *leader) shorten(held *reservation, most int) {
-	var kept, count, n int
-	bytes := held.bytesBefore
-	var tuples []byte
+	kept, count, bytes := 0, 0, held.bytesBefore
 	for ; kept < len(held.spans) && count < most && bytes < limits.BatchBytes; kept++ {
 		span := held.spans[kept]
-		tuples, n = l.store.Read(held.bag, span.First, span.End, tuples[:0])
-		size := len(tuples)
+		n, size := l.store.Measure(held.bag, span.First, span.End)
 		if n > 1 && (count+n > most || bytes+size > limits.BatchBytes) {
 			var end uint64
 			_, end, n, size = l.store.Span(held.bag, span.First, min(n-1, most-count), limits.BatchBytes-bytes)

@@ -138,6 +138,7 @@ func (l *leader) announceRun(bag store.BagKey, first uint64, count int, batch []
 		l.announce(bag, first, batch)
 		return
 	}
+	batch = tuple.Rows(batch)
 	for seq := first; len(batch) > 0; seq++ {
 		var lone []byte
 		var oldest *group

@@ -225,10 +225,12 @@ func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit matchVisitor) 
 	w.eachClass(bag, func(class *class) {
 		switch {
 		case class.pattern.Ranged != 0:
+			batch = tuple.Rows(batch)
 			w.eachRanged(class, batch, visit)
 		case !class.pattern.Selective():
 			visit(class.groups[""], batch, 0)
 		default:
+			batch = tuple.Rows(batch)
 			w.eachSelective(class, batch, visit)
 		}
 	})
@@ -304,8 +306,7 @@ func (g *group) tell(bag store.BagKey, from uint64, match []byte) {
 	}
 	// Readers whose search has not ended get what that finds, which may have a higher priority.
 	if g.readers.Len() > 0 && (len(g.undecided) == 0 || !g.present.mayOutrank(&g.query, bag.Priority())) {
-		match, _ = tuple.Cut(match)
-		answerReads(&g.readers, slices.Clone(match))
+		answerReads(&g.readers, tuple.FirstRow(match))
 	}
 }
 

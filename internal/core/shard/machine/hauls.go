@@ -30,7 +30,7 @@ func (m *Machine) recordHaul(c *command.Request, slot *slotRecord, outcome *comm
 	h, haul := &m.hauls, m.hauls.current
 	h.current = nil
 	if !h.unanswered || c.Name != "" || c.Client == 0 || h.unjoined >= mostUnjoined {
-		outcome.Tuples = m.store.Join(haul)
+		outcome.Tuples, outcome.Mixed = m.store.Join(haul)
 		m.record(c, slot, outcome)
 		return
 	}
@@ -39,14 +39,22 @@ func (m *Machine) recordHaul(c *command.Request, slot *slotRecord, outcome *comm
 	m.answerBytes += haul.Size()
 }
 
-// answerBytes is the size of the record's tuples.
-func (r *slotRecord) answerBytes() int { return len(r.Outcome.Tuples) + r.haul.Size() }
+// answerBytes is the size of the record's tuples as rows.
+func (r *slotRecord) answerBytes() int { return r.Outcome.RowBytes() + r.haul.Size() }
 
 // joinHaul completes a record's Outcome.
 func (m *Machine) joinHaul(record *slotRecord) {
 	if record.haul != nil {
-		record.Outcome.Tuples, record.haul = m.store.Join(record.haul), nil
+		record.Outcome.Tuples, record.Outcome.Mixed = m.store.Join(record.haul)
+		record.haul = nil
 		m.hauls.unjoined--
+	}
+}
+
+// joinRows is joinHaul for what needs rows, or the same bytes on all replicas.
+func (m *Machine) joinRows(record *slotRecord) {
+	if m.joinHaul(record); record.Outcome.Mixed {
+		record.Outcome.Tuples, record.Outcome.Mixed = record.Outcome.Rows(), false
 	}
 }
 

@@ -22,7 +22,7 @@ type Machine struct {
 	shard uint32
 	store *store.Shard
 
-	// OnInsert, if set, sees every tuple that appears, however it does. The batch is
+	// OnInsert, if set, sees every tuple that appears, however it does. The batch is mixed, and
 	// valid during the call only.
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
 	// OnRemove, if set, sees every span just before its tuples leave, and whether they are replaced. It must not change the shard.
@@ -212,7 +212,7 @@ func (m *Machine) diskFull() command.Outcome {
 func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parcel) {
 	for _, run := range parcel.Runs {
 		if bag := m.BagOf(space, area.At(run.Schedule.Priority), run.Tuples); run.Schedule.DelayMillis > 0 {
-			m.insertDelayed(bag, int(run.Count), run.Tuples, run.Schedule.DelayMillis, 0)
+			m.insertDelayed(bag, int(run.Count), tuple.Rows(run.Tuples), run.Schedule.DelayMillis, 0)
 		} else if ready := m.takePrecut(run.Tuples); ready != nil {
 			m.insertPrecut(bag, ready[0].pieces)
 		} else {

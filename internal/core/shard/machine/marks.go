@@ -100,7 +100,7 @@ func (m *Machine) eraseMarks(bag store.BagKey, batch []byte) {
 	space, area, signature := bag.Space(), bag.Area(), bag.Signature()
 	for i := range m.marks {
 		if k := &m.marks[i]; k.space == space && (k.area.Whole() == area || area == wire.Delayed) && k.pattern.Admits(signature) {
-			for rest := batch; len(rest) > 0 && k.budget > 0; k.budget-- {
+			for rest := tuple.Rows(batch); len(rest) > 0 && k.budget > 0; k.budget-- {
 				if k.pattern.Matches(rest) {
 					k.budget = 0
 				}

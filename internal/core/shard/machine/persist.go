@@ -138,7 +138,7 @@ func (m *Machine) load() {
 	m.loadSingles()
 	m.loadPacks()
 	for record := range m.slots.values() {
-		m.answerBytes += len(record.Outcome.Tuples)
+		m.answerBytes += record.answerBytes()
 	}
 }
 

@@ -43,7 +43,7 @@ func (m *Machine) spill(c *command.Spill) {
 	}
 	g := m.openGeneration()
 	for _, record := range leaving {
-		m.joinHaul(record)
+		m.joinRows(record)
 		g.Stamp, g.Seen = max(g.Stamp, record.Stamp), max(g.Seen, record.Seen)
 		g.Records, g.Bytes = g.Records+1, g.Bytes+record.Outcome.Msgsize()
 		if m.Version() >= wire.Version3 && len(record.Outcome.Tuples) >= largeAnswerBytes {

@@ -28,7 +28,7 @@ func (m *Machine) undo(c *command.Undo) command.Outcome {
 		if m.ClosedPartOf(c) != "" {
 			return command.Outcome{}
 		}
-		m.joinHaul(record)
+		m.joinRows(record)
 		if isClaim := record.Outcome.Secret != 0; !isClaim {
 			outcome.Count = m.restore(c.Space, &record.Outcome, c.Kept)
 		}
@@ -46,7 +46,7 @@ func (m *Machine) ClosedPartOf(c *command.Undo) store.BagKey {
 	if record == nil || record.Seq+1 != c.Seq || record.Outcome.Secret != 0 {
 		return ""
 	}
-	m.joinHaul(record)
+	m.joinRows(record)
 	for index, rest := uint32(0), record.Outcome.Tuples; len(rest) > 0; index++ {
 		if bag := m.BagOf(c.Space, wire.Waiting, rest); index >= c.Kept && m.ledger.parts[bag].IsClosed {
 			return bag
