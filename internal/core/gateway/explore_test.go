@@ -89,9 +89,9 @@ func TestEachOfManyGatewaysWatchesFewShardsAtOnceAndAllInTurn(t *testing.T) {
 	var watches []*leaderCall
 	for len(watches) < manyShards {
 		table.uses++
-		r.pass(surveyEvery)
+		r.pass(stockTick)
 		for _, call := range r.takeCalls() {
-			if _, ok := call.command.(*command.Urgency); ok {
+			if _, ok := call.command.(*command.Supply); ok {
 				watches = append(watches, call)
 			}
 		}
@@ -105,24 +105,6 @@ func TestEachOfManyGatewaysWatchesFewShardsAtOnceAndAllInTurn(t *testing.T) {
 	}
 	require.Len(t, shards, manyShards)
 	require.Equal(t, fanWidth, waiting)
-}
-
-func TestALargeClustersGatewayGathersItsLoopsOnOneFarShard(t *testing.T) {
-	g, node := newHalfLeader()
-	node.view = topology.NewView(&catalog.State{Members: make([]catalog.Member, topology.LargeCluster+1)})
-	s := &stockTable{gateway: g, stocks: map[uint32]*stock{}, touredAt: 2 * time.Hour}
-	s.hear(1, 1000)
-	require.EqualValues(t, 1, s.choose().shard)
-	s.hear(2, 1000)
-	s.hear(1, 300)
-	require.EqualValues(t, 1, s.hintForLoop(2).Shard)
-	require.Nil(t, s.hintForLoop(1))
-
-	s.hear(1, 200)
-	for range 2 {
-		s.choose()
-	}
-	require.EqualValues(t, 2, s.hintForLoop(1).Shard, "all move on when the favourite runs low")
 }
 
 func TestALargeClustersGatewayReportsScatteredClaimsLessOftenButADeathAtOnce(t *testing.T) {

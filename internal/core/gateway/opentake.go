@@ -141,7 +141,7 @@ func (t *openTake) needs(shards func(uint32) bool) bool {
 // attempt that a fresh request names may be passed over. No other gateway has been asked to make
 // it, and none will be once the client has accepted an offer from this one.
 func (t *openTake) startClaim() {
-	tours := t.stock.tours()
+	tours := t.stock.claimTours()
 	if t.Attempt != nil {
 		if !tours && t.stock.isWorthTrying(t.Attempt.Shard) {
 			t.stock.spend(t.Attempt.Shard, t.Max)
@@ -150,7 +150,7 @@ func (t *openTake) startClaim() {
 		}
 		t.attempt = t.Attempt.Number
 	}
-	if k := t.stock.chooseUrgent(); k != nil && !tours {
+	if k := t.stock.chooseUrgent(t.claimant()); k != nil && !tours {
 		t.stock.spend(k.shard, t.Max)
 		t.offer(k.shard, 0)
 	} else {
@@ -264,7 +264,7 @@ func (t *openTake) decide(attempt wire.Attempt, asked command.Command) {
 // that arrive meanwhile, while the other shards fill up.
 func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 	if t.stock != nil {
-		if k := t.stock.after(shard); k != nil {
+		if k := t.stock.after(t.claimant(), shard); k != nil {
 			return &wire.Attempt{Number: 1, Shard: k.shard}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -75,16 +76,17 @@ func TestAFarShardRestsOnlyWhileOthersEmptyItAndTheNearOneYields(t *testing.T) {
 
 func TestAWorkerComesBackFromAFarShardHoweverLongItsJobWas(t *testing.T) {
 	g, node := newHalfLeader()
-	s := &stockTable{gateway: g, stocks: map[uint32]*stock{}, touredAt: 2 * time.Hour}
+	node.view = topology.NewView(&catalog.State{})
+	s := &stockTable{gateway: g, stocks: map[uint32]*stock{}, tours: tours{touredAt: 2 * time.Hour}}
 	s.hear(1, 1000)
 	node.now += time.Minute
 	s.hear(0, 1000)
 	kept := 0
-	for kept < rethinkEvery && s.keepsWorker(1) {
+	for kept < rethinkEvery && s.keepsWorker(claimant{}, 1) {
 		kept++
 	}
 	require.Less(t, kept, rethinkEvery)
-	require.Zero(t, s.redirect(1).Shard)
+	require.Zero(t, s.redirect(claimant{}, 1).Shard)
 }
 
 func TestAWaitAsksOnlyTheShardThatLastHadWork(t *testing.T) {

@@ -1,28 +1,61 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// A loop that works ahead makes no ordinary claim while it gets jobs, so now and then one is sent to each
-// shard in turn. Its request would wait at a shard that is down, so the shard must answer first.
+// Now and then a worker is sent round all the shards, so that a new job does not wait for all the old ones of a deep bag.
+// That costs it two moves, so it takes both tourEvery requests and tourGap since the last time.
+var (
+	tourEvery = threshold.Of(256, 8)
+	tourGap   = threshold.Of(500*time.Millisecond, 0)
+)
 
-// loopTour is the next shard to which a stock table sends a loop.
-type loopTour struct {
+// tours are those of one stock table. A claim tours by way of the reservation pool. A loop makes no ordinary claim while
+// it gets jobs, so it is sent to each shard in turn. Its request would wait at one that is down, so the shard must answer first.
+type tours struct {
+	// sinceTour counts the requests since touredAt. tourOwed leaves the next claim to the pool.
+	sinceTour int
+	touredAt  time.Duration
+	tourOwed  bool
+
+	// These are about the next loop's shard.
 	turn        int
 	shard       uint32
 	asked       *link.Call
 	hasAnswered bool
 }
 
+// claimTours counts a claim, and reports whether it is one to leave to the reservation pool.
+func (s *stockTable) claimTours() bool {
+	owed := s.tourOwed
+	s.tourOwed = false
+	return owed || s.startsTour()
+}
+
+// startsTour counts a request, and reports whether its worker is the next to tour.
+func (s *stockTable) startsTour() bool {
+	s.sinceTour++
+	now := s.gateway.env.Now()
+	if s.sinceTour < tourEvery || now-s.touredAt < tourGap {
+		return false
+	}
+	s.sinceTour, s.touredAt = 0, now
+	return true
+}
+
 // tourShard counts a loop's request, and returns the shard that this loop should visit, if any.
 func (s *stockTable) tourShard() (shard uint32, ok bool) {
-	t := &s.loopTour
+	t := &s.tours
 	shard, ok = t.shard, t.hasAnswered
 	t.hasAnswered = false
 	if tours := s.startsTour(); tours {
 		s.endTour()
+		s.passEmptyShards()
 		t.turn++
 		t.shard = s.span.At(t.turn % s.span.Len())
 		// An empty report is answered by a leader that has its majority.
@@ -31,8 +64,17 @@ func (s *stockTable) tourShard() (shard uint32, ok bool) {
 	return shard, ok && s.gateway.links.Silence(shard) < stockLife
 }
 
+func (s *stockTable) passEmptyShards() {
+	for range s.span.Len() {
+		if k := s.stocks[s.span.At((s.turn+1)%s.span.Len())]; k == nil || !k.isCounted || k.counted > 0 {
+			return
+		}
+		s.turn++
+	}
+}
+
 func (s *stockTable) endTour() {
-	if asked := s.loopTour.asked; asked != nil {
+	if asked := s.tours.asked; asked != nil {
 		s.gateway.links.Withdraw(asked, nil)
 	}
 }

@@ -63,6 +63,7 @@ const (
 	KindHeartbeat   Kind = 78
 	KindReport      Kind = 79
 	KindUrgency     Kind = 80
+	KindSupply      Kind = 81
 	KindStarved     Kind = 85
 	KindShip        Kind = 90
 	KindArrivals    Kind = 91
@@ -139,6 +140,7 @@ var kinds = [Kinds]struct {
 	KindReport:      {empty[Report], wire.Version4},
 	KindStarved:     {empty[Starved], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
+	KindSupply:      {empty[Supply], wire.Version4},
 	KindShip:        {empty[Ship], wire.Version3},
 	KindArrivals:    {empty[Arrivals], wire.Version3},
 	KindTurn:        {empty[Turn], wire.Version3},

@@ -2,7 +2,7 @@ package command
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Promote ShardTime Urgency Move SpaceKey
+//msgp:tuple Promote ShardTime Urgency Supply Move SpaceKey
 
 // Promote is logged by a leader. It starts the timers of a space's newly delayed tuples, and moves
 // those that are due to the waiting area.
@@ -25,6 +25,17 @@ type Urgency struct {
 	Known uint8
 }
 
+// Supply is an Urgency that also answers once the matches of priority 0 are the highest, and their number IsFarFrom Jobs.
+type Supply struct {
+	Urgency
+	Jobs uint64
+}
+
+// IsFarFrom reports whether two numbers of jobs differ by over an eighth.
+func IsFarFrom(jobs, other uint64) bool {
+	return max(jobs, other)-min(jobs, other) > max(jobs, other)/8
+}
+
 // Move is where a Take puts its tuples. The answer comes once they are all stored there.
 type Move struct {
 	// Space may be the Take's own. Shards and Keys are its placement.
@@ -45,3 +56,4 @@ type SpaceKey struct {
 
 func (*Promote) Kind() Kind { return KindPromote }
 func (*Urgency) Kind() Kind { return KindUrgency }
+func (*Supply) Kind() Kind  { return KindSupply }

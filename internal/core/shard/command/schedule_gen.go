@@ -268,6 +268,70 @@ func (z SpaceKey) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Supply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Urgency.Query.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Urgency", "Query")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Urgency.Known)
+	o = msgp.AppendUint64(o, z.Jobs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Supply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Urgency")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	bts, err = z.Urgency.Query.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Urgency", "Query")
+		return
+	}
+	z.Urgency.Known, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Urgency", "Known")
+		return
+	}
+	z.Jobs, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Jobs")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Supply) Msgsize() (s int) {
+	s = 1 + 1 + z.Urgency.Query.Msgsize() + msgp.Uint8Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Urgency) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

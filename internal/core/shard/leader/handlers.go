@@ -84,6 +84,7 @@ func init() {
 
 		// Priorities, delays and moves
 		command.KindUrgency:  {serve: l.serveUrgency},
+		command.KindSupply:   {serve: l.serveUrgency},
 		command.KindPromote:  {applied: l.promoted},
 		command.KindTurn:     {serve: typed(l.serveTurn)},
 		command.KindShip:     {serve: typed(l.serveShip)},

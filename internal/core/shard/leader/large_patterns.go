@@ -85,6 +85,8 @@ func (c *call) useGroupsPattern() {
 		query = &asked.Query
 	case *command.Reserve:
 		query = &asked.Query
+	case *command.Supply:
+		query = &asked.Query
 	case *command.Urgency:
 		query = &asked.Query
 	default:

@@ -69,7 +69,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "workers-stay-while-urgent-jobs-wait",
-		edits: []edit{{"internal/core/gateway/urgency.go", "if !s.anyAbove(least) {", "if true {"}},
+		edits: []edit{{"internal/core/gateway/choice.go", "if !s.anyAbove(least) {", "if true {"}},
 		test:  goTest{"./internal/verify/sim", "TestUrgentJobsReachAWorkerOnAnotherShard", "urgent jobs waited"},
 	},
 }
