@@ -91,9 +91,9 @@ var steeringBugs = []Bug{
 	{
 		Name: "wait-looks-at-one-stage-after-another",
 		edits: []edit{
-			{gatewayDir + "wait.go", "\twork, loads probeScope\n", "\twork, loads, last probeScope\n"},
-			{gatewayDir + "wait.go", "o.work.include(", "o.last, o.work = o.work, probeScope{key: queryKey{space: o.Space, area: o.Area}}\no.work.include("},
-			{gatewayDir + "wait.go", "o.whenNone(o.loads, func() { o.reply(", "o.whenNone(o.last, func() { o.reply("},
+			{gatewayDir + "wait.go", "\tscope probeScope\n", "\tscope, last probeScope\nisLast bool\n"},
+			{gatewayDir + "wait.go", "o.scope.include(o.Area, ", "o.last, o.scope = o.scope, probeScope{key: queryKey{space: o.Space, area: o.Area}}\no.scope.include(o.Area, "},
+			{gatewayDir + "wait.go", "o.reply(&wire.Reply{})", "o.scope, o.last, o.isLast = o.last, o.scope, !o.isLast\nif o.isLast {\no.start()\n} else {\no.reply(&wire.Reply{})\n}"},
 		},
 		flags: []string{"--workloads=stages"}, breaks: waitEndsEarly,
 	},
