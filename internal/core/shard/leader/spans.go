@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -61,6 +62,12 @@ func (l *leader) stopSpans() {
 	for _, u := range l.parts.undos {
 		l.stopAsking(u)
 	}
+}
+
+// forgetSpans is for a space that has been dropped. Its parts answer the orders that still wait when they drop it too.
+func (l *leader) forgetSpans(space uint64) {
+	maps.DeleteFunc(l.spans.orders, func(id partID, _ sentOrder) bool { return id.bag.Space() == space })
+	maps.DeleteFunc(l.spans.listAt, func(bag store.BagKey, _ time.Duration) bool { return bag.Space() == space })
 }
 
 func (l *leader) eachListed(space uint64, visit func(partID, command.Listed)) {

@@ -52,20 +52,23 @@ const sizeChecks = 32
 
 // inflow is what has arrived in one bag during this period.
 type inflow struct {
-	// fromOuts counts tuples, and fromShards those of each shard's messages.
-	fromOuts   uint64
-	fromShards map[uint32]uint64
-	// unchecked have arrived since the bag's size was looked at.
-	unchecked uint64
-	// finished is the bag's tally of jobs when the period began, and streak counts the busy periods before it.
+	// Of the tuples, fromOuts came with outs, and fromShards with each shard's messages.
+	tuples, fromOuts uint64
+	fromShards       map[uint32]uint64
+}
+
+// pace is how many periods in a row a bag has been busy, with its own jobs or with the results of others'.
+type pace struct {
+	streak int
+	// finished is its tally of jobs when this period began.
 	finished uint64
-	streak   int
 }
 
 type widening struct {
 	// applying is the call whose entry is being applied, or nil.
 	applying *call
 	inflows  map[store.BagKey]*inflow
+	paces    map[store.BagKey]pace
 	// grown are the bags whose size is due to be looked at.
 	grown []store.BagKey
 	// jobsTo counts this period's finishes that have posted to each shard. jobsFrom has those that others have reported
@@ -96,9 +99,9 @@ func (l *leader) noteInflow(bag store.BagKey, count uint64) {
 	in := w.inflows[bag]
 	if in == nil {
 		if len(w.inflows) >= watchedBags { // Each tuple may have a bag of its own.
-			maps.DeleteFunc(w.inflows, func(_ store.BagKey, in *inflow) bool { return in.streak == 0 && in.unchecked < watchedBags })
+			maps.DeleteFunc(w.inflows, func(_ store.BagKey, in *inflow) bool { return in.tuples < watchedBags })
 		}
-		in = &inflow{finished: l.machine.FinishedIn(bag)}
+		in = new(inflow)
 		w.inflows[bag] = in
 	}
 	if delivery, ok := c.Command.(*command.Deliver); ok {
@@ -110,7 +113,7 @@ func (l *leader) noteInflow(bag store.BagKey, count uint64) {
 		in.fromOuts += count
 	}
 	step := l.host.widthRules.tuples/sizeChecks + 1
-	if in.unchecked += count; in.unchecked/step > (in.unchecked-count)/step {
+	if in.tuples += count; in.tuples/step > (in.tuples-count)/step {
 		w.grown = append(w.grown, bag)
 	}
 }
@@ -148,23 +151,11 @@ func (l *leader) tickWidening() {
 
 func (l *leader) endPeriod() {
 	w := &l.widening
+	l.measurePaces()
 	for _, bag := range slices.Sorted(maps.Keys(w.inflows)) {
-		in, finished := w.inflows[bag], l.machine.FinishedIn(bag)
-		var ownJobs, othersJobs uint64
-		if finished > in.finished {
-			ownJobs = min(finished-in.finished, in.fromOuts)
-		}
-		for shard, tuples := range in.fromShards {
-			othersJobs += min(tuples, cmp.Or(w.jobsFrom[shard], w.jobsFromBefore[shard]))
-		}
-		if in.streak++; max(ownJobs, othersJobs) < l.host.widthRules.jobs {
-			in.streak = 0
-		}
-		l.judge(bag, in)
-		if *in = (inflow{finished: finished, streak: in.streak}); in.streak == 0 {
-			delete(w.inflows, bag)
-		}
+		l.judge(bag, w.inflows[bag])
 	}
+	clear(w.inflows)
 	for _, shard := range slices.Sorted(maps.Keys(w.jobsTo)) {
 		if !l.host.links.IsStuck(shard) {
 			l.host.links.Call(shard, &command.PartReport{Shard: l.shard, Jobs: w.jobsTo[shard]}, nil)
@@ -175,11 +166,33 @@ func (l *leader) endPeriod() {
 	l.reportIdleParts()
 }
 
+func (l *leader) measurePaces() {
+	w, least := &l.widening, l.host.widthRules.jobs
+	before := w.paces
+	w.paces = map[store.BagKey]pace{}
+	for bag, finished := range l.machine.Finished() {
+		if last, isKnown := before[bag]; isKnown && finished >= last.finished+least {
+			w.paces[bag] = pace{last.streak + 1, finished}
+		} else if finished >= least {
+			w.paces[bag] = pace{0, finished}
+		}
+	}
+	for bag, in := range w.inflows {
+		var jobs uint64
+		for shard, tuples := range in.fromShards {
+			jobs += min(tuples, cmp.Or(w.jobsFrom[shard], w.jobsFromBefore[shard]))
+		}
+		if jobs >= least {
+			w.paces[bag] = pace{before[bag].streak + 1, l.machine.FinishedIn(bag)}
+		}
+	}
+}
+
 // judge gives a bag the parts that its inflow calls for.
 func (l *leader) judge(key store.BagKey, in *inflow) {
 	bag := bagOf(key)
 	opened := l.openParts(bag)
-	isLarge, isBusy := l.machine.Size(key) >= l.host.widthRules.tuples, in.streak >= busyPeriods
+	isLarge, isBusy := l.machine.Size(key) >= l.host.widthRules.tuples, l.widening.paces[key].streak >= busyPeriods
 	if len(opened) == 0 && (!isLarge && !isBusy || l.machine.WasUpdated(key)) || !l.mayWiden(bag) {
 		return
 	}

@@ -11,7 +11,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "refused-group-posts-its-results",
-		edits: []edit{{"internal/core/shard/machine/settle.go", "m.cut(&m.posted(receipt).Message, postedShares[i], s.leftOut)", "_, _ = i, receipt"}},
+		edits: []edit{{"internal/core/shard/machine/settle.go", "m.cut(&m.posted(s.receipts[i]).Message, shares, s.leftOut)", "_, _ = i, shares"}},
 		test:  goTest{"./internal/core/shard/leader", "TestARefusalInTheMiddleOfABatchCutsOutOnlyItsOwnEffects", "Not equal"},
 	},
 	{
