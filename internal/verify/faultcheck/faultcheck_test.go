@@ -18,7 +18,7 @@ import (
 
 // TestShortForm runs each fault once, under every workload, at rates that 2 cores
 // can carry. Two clusters share the faults, and a third has those that differ with five
-// replicas. SHARDLINE_PYTHON adds Python workers.
+// replicas, and some that meet wide bags. SHARDLINE_PYTHON adds Python workers.
 func TestShortForm(t *testing.T) {
 	binaries := t.TempDir()
 	node, err := Build(t.Context(), binaries, NodeProgram)
@@ -33,11 +33,11 @@ func TestShortForm(t *testing.T) {
 		nodes, shards, replicas int
 		faults                  []string
 	}
-	clusters := []cluster{{4, 16, 3, nil}, {4, 16, 3, nil}, {5, 8, 5, []string{"two-disks", "two-disks", "replace"}}}
+	clusters := []cluster{{4, 16, 3, nil}, {4, 16, 3, nil}, {5, 8, 5, []string{"two-disks", "two-disks", "replace", "failovers", "filling-disks", "backups", "recover"}}}
 	for i, name := range rig.Faults() {
 		clusters[i%2].faults = append(clusters[i%2].faults, name)
 	}
-	const smallCluster = 1 // the one that runs with small thresholds
+	const wideCluster, smallCluster = 2, 1 // the ones that run with changing spans, and with small thresholds
 	for i, c := range clusters {
 		t.Run("", func(t *testing.T) {
 			const coresPerCluster = 2
@@ -48,7 +48,7 @@ func TestShortForm(t *testing.T) {
 			require.NoError(t, err)
 			v, err := Run(t.Context(), Options{
 				Dir: dir, Faults: c.faults, MaxStall: verdict.Bound,
-				Load: load.Config{Clients: 6, JobsPerSecond: 100, OpsPerSecond: 300, OpenTakers: 32, DeepTuples: 8000, Workers: workers, Program: []string{command, "shardline"}},
+				Load: load.Config{Wide: i == wideCluster, Clients: 6, JobsPerSecond: 100, OpsPerSecond: 300, OpenTakers: 32, DeepTuples: 8000, Workers: workers, Program: []string{command, "shardline"}},
 				Rig:  rig.Config{Binary: node, Nodes: c.nodes, Shards: c.shards, Replicas: c.replicas, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second, SmallThresholds: i == smallCluster},
 			}, t.Output())
 			require.NoError(t, err)

@@ -98,3 +98,72 @@ func (s *simulation) takeBack(task *world.Task, shard uint32, forgotten func()) 
 	older.start()
 	return absent
 }
+
+// A shard goes back in time while jobs, updates, moves and changes of width are under way. What is lost cannot be
+// accounted for, but every request must end, and each bag's own pattern must find all that is left of it.
+func TestWideBagsWorkAfterARecoveryInTheMidstOfEverything(t *testing.T) {
+	for seed := range *recoveries {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			_, err := perform(seed, nil, func(s *simulation, task *world.Task) {
+				s.startWidths()
+				s.shape = shape{nodes: 5 + int(seed%3), replicas: 3, shards: 6, logBytes: 64 << 10, rebuildAfter: time.Minute}
+				s.startServers()
+				s.mend(task)
+				s.space, s.pace = 1, 20*time.Millisecond
+				c := s.newClient()
+				elsewhere := c.createSpace(task, admin.Space{Name: "beside"}).ID
+				for range 6 {
+					s.actor(s.newClient(), func(task *world.Task, c *client) { s.useAnyhow(task, c, elsewhere) })
+				}
+				absent := s.takeBack(task, s.Rand.Uint32N(uint32(s.shape.shards)), func() { task.Sleep(0, 2*time.Second) })
+				s.recoverWithout(task, absent)
+				s.mend(task)
+				task.Sleep(time.Second, time.Second)
+				s.stopped = true
+				s.require(task.Await(progressTime, func() bool { return s.busy == 0 }), "requests are stuck after a recovery", s.openCalls)
+				for _, space := range []uint64{s.space, elsewhere} {
+					s.space = space
+					s.requireEachBagFindsItsTuples(task, c)
+				}
+				s.auditLeftovers(task, c)
+			})
+			require.NoError(t, err)
+		})
+	}
+}
+
+var anyhowBags = []string{"job", "result", "sum"}
+
+// useAnyhow checks no answer.
+func (s *simulation) useAnyhow(task *world.Task, c *client, elsewhere uint64) {
+	name := world.Pick(s.World, anyhowBags...)
+	pattern := encode(name, true, tuple.Int)
+	s.bagOf(elsewhere, encode(name, true, 0))
+	add := wire.Update{Kind: wire.Add, Pattern: encode("sum", true, tuple.Int), Field: 2, Operand: encode(1), Initial: encode("sum", true, 0)}
+	out := wire.Request{Op: wire.OpOut, Tuples: encode(name, true, s.Rand.IntN(1000))}
+	request := world.Pick(s.World, out, out,
+		wire.Request{Op: wire.OpInp, Pattern: pattern, Max: 3},
+		wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{add}},
+		wire.Request{Op: wire.OpClaim, Pattern: pattern, Lease: &wire.Lease{Millis: 1000, Tries: 1000}},
+		wire.Request{Op: wire.OpMove, Pattern: pattern, ToSpace: elsewhere, Max: 3})
+	if request.Space = s.space; request.Op != wire.OpClaim && s.Chance(0.3) {
+		request.Name = s.newName()
+	}
+	for _, claim := range c.start(request, time.Second).wait(task).Claims {
+		c.do(task, wire.Request{Op: wire.OpFinish, Space: s.space, Claim: &claim, Tuples: encode("result", true, 0), Updates: []wire.Update{add}})
+		c.forget(heldJob{claim: claim})
+	}
+}
+
+// requireEachBagFindsItsTuples also waits for claims that a recovery has brought back.
+func (s *simulation) requireEachBagFindsItsTuples(task *world.Task, c *client) {
+	task.Sleep(4*time.Second, 4*time.Second)
+	var own [][]any
+	for _, name := range anyhowBags {
+		own = append(own, c.scan(task, name, true, tuple.Int)...)
+	}
+	if anywhere := c.scan(task, tuple.String, true, tuple.Int); len(anywhere) != len(own) {
+		s.Failf("a search of every shard finds %d tuples, and the bags' own patterns %d", len(anywhere), len(own))
+	}
+}

@@ -143,15 +143,19 @@ func (s *simulation) play(t *world.Task) {
 	s.auditCampaign(t, operator)
 	s.auditHotTuples(t, operator)
 	s.auditWideWork(t, operator)
+	s.auditLeftovers(t, operator)
+	for _, server := range s.servers {
+		server.countStats()
+	}
+}
+
+func (s *simulation) auditLeftovers(t *world.Task, operator *client) {
 	var bags admin.Bags
 	s.require(t.Await(progressTime, func() bool {
 		bags = admin.Bags{}
 		_ = json.Unmarshal(operator.admin(t, admin.ListBags, nil), &bags) // a bad reply leaves Bags nil
 		return bags.Bags != nil && len(bags.Missing) == 0 && bags.Reservations == 0 && bags.Outbox == 0
 	}), "reservations or outbox entries are left", func() string { return fmt.Sprintf("%+v", bags) })
-	for _, server := range s.servers {
-		server.countStats()
-	}
 }
 
 func (s *simulation) require(ok bool, problem string, details func() string) {

@@ -56,6 +56,7 @@ func (s *simulation) playWide(t *world.Task) {
 	s.stopped = true
 	s.require(t.Await(progressTime, func() bool { return s.busy == 0 }), "requests are stuck at the end", s.openCalls)
 	s.auditWideWork(t, operator)
+	s.auditLeftovers(t, operator)
 }
 
 var racingFaults = []mishap{
