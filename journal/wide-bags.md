@@ -149,6 +149,9 @@ These compare one build with and without widening, on [the usual machine](../doc
 | The same with ten million jobs loaded first, on 64 shards | 62,200; 77,300; **120,700** | 44,600; 77,800; **124,700** |
 | 64 workers on `Work`, with empty jobs | 289,000; 274,000; **561,000** | 75,000; 339,000; **679,000** |
 
+**Claims.** 1,500 workers that each claim 1,000 of 1.5 million jobs were still refused at first: the home gets a little over a million jobs before its parts open, and met its limit of a million claims.
+That limit no longer applies to a wide bag's home, whose memory is bounded anyway. They then hold all 1,500,000.
+
 `load` of eight million rows took 9.3 s into a wide bag, and 10.2 s into an ordered one, on three busy cores.
 
 ## Options that were dropped

@@ -85,9 +85,10 @@ func (m *Machine) dropClaims(space uint64) {
 	maps.DeleteFunc(m.lengths, func(bag store.BagKey, _ *jobLengths) bool { return bag.Space() == space })
 }
 
-// hasMostClaims reports whether a space may claim no more on this shard.
+// hasMostClaims reports whether a space may claim no more on this shard. The home of a wide bag has over a million of
+// its jobs, which may all be claimed, so only its leader's memory bounds those.
 func (m *Machine) hasMostClaims(space uint64) bool {
-	return m.claims.count >= limits.ShardClaims && (m.Version() < wire.Version2 || m.claims.totalIn(space).count >= limits.SpaceClaims)
+	return m.claims.count >= limits.ShardClaims && m.Epoch(space) == 0 && (m.Version() < wire.Version2 || m.claims.totalIn(space).count >= limits.SpaceClaims)
 }
 
 // ClaimedBytes is about the memory that the claims hold, with their jobs, notes and timers. Replicas may differ in it.

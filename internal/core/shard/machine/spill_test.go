@@ -97,6 +97,15 @@ func TestASpaceCanClaimOnAShardThatAnotherHasFilled(t *testing.T) {
 	require.False(t, r.hasMostClaims(2))
 }
 
+func TestTheHomeOfAWideBagTakesMoreThanAMillionClaims(t *testing.T) {
+	r := newSavingRig(t, wire.Version4)
+	r.claim(1, 1, 0)
+	bag := r.Claim(1).run.bag
+	r.claims.tally(bag, limits.ShardClaims, 0)
+	r.Execute(&command.Logged{Command: &command.Widen{Bag: command.Bag{Space: 1, Signature: bag.key.Signature()}}})
+	require.False(t, r.hasMostClaims(1))
+}
+
 func TestOnlyARequestWithoutARecordHasMissedItsSpace(t *testing.T) {
 	r := newSavingRig(t, wire.Version4)
 	r.stamp = 1000
