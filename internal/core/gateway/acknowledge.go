@@ -10,7 +10,7 @@ import (
 type acknowledge struct{ Request }
 
 func (o *acknowledge) start() {
-	if o.span.IsDirected() {
+	if o.isNarrow() {
 		o.tell(o.span.Home(), 0)
 	} else {
 		o.findLastAttempt()
@@ -19,9 +19,12 @@ func (o *acknowledge) start() {
 
 func (o *acknowledge) findLastAttempt() {
 	o.call(o.homeShard(), &command.Home{Request: o.namedIdentity()}, func(a *command.Answer) {
-		if home := &a.Outcome; home.Status == command.Done && home.Attempt > 0 && !home.Directed {
+		switch home := &a.Outcome; {
+		case home.Directed:
+			o.tell(o.homeShard(), 0)
+		case home.Status == command.Done && home.Attempt > 0:
 			o.tell(home.Shard, home.Attempt)
-		} else {
+		default:
 			o.conclude(0, home)
 		}
 	})

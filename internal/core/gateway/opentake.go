@@ -302,8 +302,10 @@ func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Att
 
 func (t *openTake) follow(home *command.Outcome) {
 	switch {
-	case home.Directed:
+	case home.Directed && t.span.IsDirected():
 		t.runAs(&directedTake{isRecorded: true})
+	case home.Directed: // An open pattern has no attempt 0. The name was used for another request, or its home record is forgotten.
+		t.conclude(t.homeShard(), home)
 	case home.Code == string(errcode.Overloaded): // The shard's words are about claims.
 		t.fail(cmp.Or[error](t.unwelcome, errCrowded))
 	case home.Status != command.Done:
@@ -322,7 +324,7 @@ func (t *openTake) pollHome(attempt uint32) {
 			return
 		}
 		t.call(t.homeShard(), &command.Home{Request: t.namedIdentity()}, func(a *command.Answer) {
-			if a.Outcome.Status == command.Done && a.Outcome.Attempt <= attempt {
+			if a.Outcome.Status == command.Done && a.Outcome.Attempt <= attempt && !a.Outcome.Directed {
 				t.pollHome(attempt)
 				return
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -291,6 +292,8 @@ func TestANamedTakeEntersItsAttemptsOnItsBagsHome(t *testing.T) {
 	require.Equal(t, []uint32{r.home}, r.play(script)[command.KindAdvance])
 	require.EqualValues(t, 1, w.expectReply().Count)
 
+	r = newSpanRig(t) // This gateway takes the bag for narrow.
+	w = r.connect(1)
 	w.send(wire.Request{Op: wire.OpAcknowledge, Pattern: anyJob, Name: "a"})
 	asked := r.play(func(call *leaderCall, a *command.Answer) {
 		if call.command.Kind() == command.KindHome {
@@ -310,6 +313,15 @@ func TestANamedTakeThatWonOnTheNarrowBagKeepsItsAnswer(t *testing.T) {
 	answerNext[*command.Home](r.rig, command.Outcome{Status: command.Done, Directed: true})
 	require.Equal(t, map[command.Kind][]uint32{command.KindTake: {r.home}}, r.play(matchOn(r.home)))
 	require.EqualValues(t, 1, w.expectReply().Count)
+}
+
+func TestAnOpenTakeMakesNoAttemptZeroWhenItsNameHasAnotherRecord(t *testing.T) {
+	r := newSpanRig(t)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpInp, Pattern: encode("job", tuple.Any), Name: "a"})
+	answerNext[*command.Home](r.rig, command.Outcome{Status: command.Refused, Code: string(errcode.IDMismatch), Directed: true})
+	r.expectNoCall()
+	require.Equal(t, string(errcode.IDMismatch), w.expectReply().Code)
 }
 
 func TestATakeWithLittlePatienceStillGetsAMatchThatIsOnAPart(t *testing.T) {
