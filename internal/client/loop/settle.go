@@ -102,7 +102,7 @@ func (s *settlement) request() wire.Request {
 	if s.ask.Jobs > 0 {
 		request = s.terms.Request(wire.OpSettle)
 	}
-	request.Space, request.Tuples, request.Updates = s.space, s.tuples, s.updates
+	request.Space, request.Tuples, request.Updates, request.Linger = s.space, s.tuples, s.updates, s.ask.MayLinger
 	if s.isLoneFinish() {
 		request.Op, request.Claim = wire.OpFinish, &s.endings[0].claim.ID
 		return request

@@ -18,7 +18,9 @@ const (
 type Ask struct {
 	// Jobs is how many it is for, of which Needed are for idle slots.
 	Jobs, Needed int
-	number       uint64
+	// MayLinger is set if the node may keep the request for a moment, to run it with others.
+	MayLinger bool
+	number    uint64
 }
 
 // IsAhead reports whether the cluster should grant jobs only while it has plenty.
@@ -173,8 +175,9 @@ func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duratio
 
 func (p *Planner[J]) send(ask Ask, now time.Duration) {
 	if p.gathered > 0 {
+		ask = p.expect(ask, now)
 		p.gathered, p.isUrgent, p.hasReturns = 0, false, false
-		p.loop.Send(p.expect(ask, now))
+		p.loop.Send(ask)
 	}
 }
 
@@ -184,11 +187,11 @@ func (p *Planner[J]) askApart(ask Ask, now time.Duration) {
 	}
 }
 
-func (r *requests) expect(ask Ask, now time.Duration) Ask {
+func (p *Planner[J]) expect(ask Ask, now time.Duration) Ask {
 	if ask.Jobs > 0 {
-		r.asks++
-		ask.number = r.asks
-		r.ask, r.askedAt = ask, now
+		p.asks++
+		ask.number, ask.MayLinger = p.asks, !p.isUrgent && p.gauge.MayLingerAtNode(ask.Needed > 0)
+		p.ask, p.askedAt = ask, now
 	}
 	return ask
 }

@@ -68,6 +68,7 @@ type Gateway struct {
 	watchingTables int
 	reads          reads
 	merger         merger
+	lingering      lingering
 	prechecks      precheckRate
 	holds          holds
 	shares         [costlyKinds]share
@@ -171,6 +172,7 @@ func (g *Gateway) Tick() {
 	g.reweighFanned()
 	g.reads.tick()
 	g.prechecks.tick()
+	g.lingering.tick()
 	g.renewHolds()
 	g.tickHoldings()
 	g.resumeDrops()

@@ -155,6 +155,8 @@ type Request struct {
 	Reads Templates `msg:"reads,omitempty,omitzero"`
 	// Digests lets a Digest stand for a large tuple, in the answer to Reads, an OpRd or an OpRdp. Nodes before release 0.4 ignore it.
 	Digests bool `msg:"digests,omitempty"`
+	// Linger lets a busy node keep an OpFinish or OpSettle for a tick, to run it with others. Nodes before release 0.4 ignore it.
+	Linger bool `msg:"linger,omitempty"`
 	// Shard holds all the claims of an OpSettle, and Groups say how they end.
 	Shard  uint32  `msg:"shard,omitempty"`
 	Groups []Group `msg:"groups,omitempty,limit=1024"`

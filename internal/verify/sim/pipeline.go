@@ -181,6 +181,7 @@ func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 	if ask.Jobs > 0 {
 		request.Pattern, request.Reads, request.Max, request.Lease = p.terms.Pattern, p.terms.Reads, uint32(ask.Jobs), new(*p.terms.Lease)
 		request.Lease.Ahead, p.asked = ask.IsAhead(), ask.Jobs-ask.Needed
+		request.Linger = ask.MayLinger
 		p.asks++
 	}
 	before, sentAt := s.known(), s.Now()
