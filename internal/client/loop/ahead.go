@@ -120,7 +120,7 @@ func (p *pipeline) Conditions() supply.Conditions {
 	l := p.loop
 	return supply.Conditions{
 		IsStopped: l.claiming.Err() != nil || l.working.Err() != nil, IsAlone: l.crew.closed(),
-		IsFull: p.backlog >= backlogBytes, IsReturning: p.returning > 0, Queued: int(p.queued.Load()),
+		IsFull: p.backlog >= backlogBytes, IsSending: len(p.unsettled) > len(p.open), IsReturning: p.returning > 0, Queued: int(p.queued.Load()),
 	}
 }
 
@@ -194,7 +194,7 @@ func (p *pipeline) Claim(jobs int) {
 		sentAt := clock()
 		claims := p.loop.claimUpTo(jobs)
 		p.update(func(now time.Duration) {
-			p.planner.Claimed(jobs, len(claims), now-sentAt)
+			p.planner.Claimed(jobs, len(claims), now-sentAt, now)
 			if len(claims) > 0 {
 				p.terms, p.shard = claims[0].Terms, claims[0].ID.Shard
 				p.restock(claims, now)

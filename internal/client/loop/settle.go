@@ -96,14 +96,14 @@ func keep(memory *[]byte, part []byte) []byte {
 	return (*memory)[len(*memory)-len(part):]
 }
 
-// request returns what s sends. One finish goes as such, unless it asks ahead, since every node merges those.
-func (s *settlement) request() wire.Request {
+// request returns what s sends. A lone slot's one finish goes as such, unless it asks ahead, since that costs its node less.
+func (s *settlement) request(slots int) wire.Request {
 	request := wire.Request{Op: wire.OpSettle}
 	if s.ask.Jobs > 0 {
 		request = s.terms.Request(wire.OpSettle)
 	}
 	request.Space, request.Tuples, request.Updates, request.Linger = s.space, s.tuples, s.updates, s.ask.MayLinger
-	if s.isLoneFinish() {
+	if slots == 1 && s.isLoneFinish() {
 		request.Op, request.Claim = wire.OpFinish, &s.endings[0].claim.ID
 		return request
 	}
@@ -189,7 +189,7 @@ func (p *pipeline) send(s *settlement) {
 		s.terms, p.asking = p.terms, s
 	}
 	s.sentAt, p.unflushed = clock(), true
-	request := s.request()
+	request := s.request(p.loop.Slots)
 	p.loop.space.Session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
 }
 
@@ -272,7 +272,7 @@ func (p *pipeline) hear(s *settlement, reply *wire.Reply, claims []claimed.Job, 
 		heard.Took = now - s.sentAt
 	}
 	p.planner.Replied(heard, now)
-	if reply.Hint != nil && !s.isOverdue {
+	if reply.Hint != nil && !s.isOverdue && p.planner.Follows(heard, now) {
 		p.shard = reply.Hint.Shard
 	}
 	if s.isOverdue && l.claiming.Err() != nil { // the loop may have ended

@@ -18,7 +18,7 @@ type machine struct {
 	// free counts the jobs in the bag, and isRationed makes the cluster grant none ahead.
 	free       int
 	isRationed bool
-	isStopped  bool
+	sending    int
 
 	now, due time.Duration
 	events   []event
@@ -74,7 +74,7 @@ func (m *machine) wait() {
 	m.planner.Wait(m.now)
 }
 
-func (m *machine) Conditions() supply.Conditions { return supply.Conditions{IsStopped: m.isStopped} }
+func (m *machine) Conditions() supply.Conditions { return supply.Conditions{IsSending: m.sending > 0} }
 
 func (m *machine) Start(arrived time.Duration) {
 	m.idle, m.idleSince = m.idle+m.now-m.idleSince[0], m.idleSince[1:]
@@ -100,11 +100,15 @@ func (m *machine) Send(ask supply.Ask) {
 
 func (m *machine) Ask(ask supply.Ask) {
 	m.requests++
+	m.sending++
 	granted := min(ask.Jobs, m.free)
 	if ask.IsAhead() && m.isRationed {
 		granted = 0
 	}
-	m.grant(granted, func() { m.planner.Replied(supply.Reply{Ask: ask, Granted: granted, Took: m.roundTrip}, m.now) })
+	m.grant(granted, func() {
+		m.sending--
+		m.planner.Replied(supply.Reply{Ask: ask, Granted: granted, Took: m.roundTrip}, m.now)
+	})
 }
 
 func (m *machine) Claim(jobs int) {
@@ -113,7 +117,7 @@ func (m *machine) Claim(jobs int) {
 		return
 	}
 	granted := min(jobs, m.free)
-	m.grant(granted, func() { m.planner.Claimed(jobs, granted, m.roundTrip) })
+	m.grant(granted, func() { m.planner.Claimed(jobs, granted, m.roundTrip, m.now) })
 }
 
 func (m *machine) grant(jobs int, reply func()) {

@@ -12,6 +12,8 @@ const (
 	leastAskLinger = 40 * time.Millisecond
 	// stopLinger is how long a stopped loop gathers, so that all its jobs go back in one request.
 	stopLinger = 100 * time.Millisecond
+	// stayLengths is for how many job lengths a loop of several slots stays on a shard that gives it jobs.
+	stayLengths = 20
 )
 
 // Ask is a request for jobs that does not block. It goes to the shard on which the loop last found some.
@@ -42,8 +44,9 @@ type requests struct {
 	// claiming counts the jobs that the blocking claims are for.
 	claiming int
 
-	// hasShard is set while the loop knows where to ask.
+	// hasShard is set while the loop knows where to ask, which it last chose at movedAt.
 	hasShard bool
+	movedAt  time.Duration
 	// mustClaim is set once an ask has left slots idle. isDry lasts until idle slots get their jobs without a wait.
 	mustClaim, isDry bool
 	// hasPlenty is set if the last ask for jobs ahead got them all.
@@ -70,8 +73,9 @@ func (p *Planner[J]) request(c *Conditions, now time.Duration) time.Duration {
 	isDue := p.gathered > 0 && now >= p.sendTime(c, amounts)
 	switch {
 	case ask.Needed > 0 && !p.asksFor(c, ask):
-		p.claim(ask.Needed)
-		p.send(Ask{}, now)
+		if p.claim(ask.Needed); isDue {
+			p.send(Ask{}, now)
+		}
 	case ask.Needed == 0 && !isDue && (ask.Jobs < min(amounts.Batch, limits.BatchClaims) || amounts.InBursts && p.gathered > 0):
 	case p.gathered == 0:
 		p.askApart(ask, now)
@@ -146,10 +150,10 @@ func (p *Planner[J]) claim(jobs int) {
 }
 
 // Claimed notes the end of a claim, which took this long. Its jobs go to Receive.
-func (p *Planner[J]) Claimed(asked, granted int, took time.Duration) {
+func (p *Planner[J]) Claimed(asked, granted int, took, now time.Duration) {
 	p.claiming -= asked
 	if granted > 0 {
-		p.hasShard, p.isDry = true, granted < asked || took > 2*p.gauge.Lead()
+		p.hasShard, p.movedAt, p.isDry = true, now, granted < asked || took > 2*p.gauge.Lead()
 	}
 }
 
@@ -162,7 +166,7 @@ func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duratio
 		return p.gatheredAt + stopLinger
 	case p.hasReturns || c.IsFull:
 		return 0
-	case p.ask.Jobs > 0:
+	case p.ask.Jobs > 0 || c.IsSending && p.Slots > 1:
 		return p.gatheredAt + max(p.gauge.Linger(), 2*p.gauge.Latency(), leastAskLinger)
 	case len(p.stock) == 0 && p.idle > 0, !amounts.InBursts && (p.gathered >= amounts.Batch || len(p.stock) == 0):
 		return 0
@@ -220,6 +224,16 @@ type Reply struct {
 	IsDiverted bool
 	// Took is 0 if the request, or one of its endings, was refused.
 	Took time.Duration
+}
+
+// Follows reports whether the loop should move to the shard that a reply's hint names. Until its running jobs
+// have ended, it would then need a request for each shard.
+func (p *Planner[J]) Follows(r Reply, now time.Duration) bool {
+	if p.Slots > 1 && r.Granted >= r.Ask.Jobs && now < p.movedAt+stayLengths*p.gauge.Mean() {
+		return false
+	}
+	p.movedAt = now
+	return true
 }
 
 // Replied notes a reply.

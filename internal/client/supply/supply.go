@@ -51,8 +51,8 @@ type Conditions struct {
 	IsAlone bool
 	// IsFull is set while so many results are unstored that no job may start.
 	IsFull bool
-	// IsReturning is set while jobs are on their way back.
-	IsReturning bool
+	// IsSending is set while a request of Send or Ask is unanswered, and IsReturning while jobs are on their way back.
+	IsSending, IsReturning bool
 	// Queued counts the unstarted jobs that have left the stock.
 	Queued int
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// These are the promised limits on how long a finish waits for others, and for the reply to a request for jobs.
-const longestGathering, longestGatheringBehindAsk = 875 * time.Millisecond, 5 * time.Second
+// These are the promised limits on how long a finish waits for others, and for the reply to an earlier request.
+const longestGathering, longestGatheringBehindRequest = 875 * time.Millisecond, 5 * time.Second
 
 // pipeline is a loop's unstarted jobs and background requests. The libraries' own planner decides what it sends and when.
 type pipeline struct {
@@ -25,9 +25,9 @@ type pipeline struct {
 	// open are not sent yet. unsettled counts them and the unanswered batches, of which returning hand jobs back.
 	open                 []*loopBatch
 	unsettled, returning int
-	// asked counts the jobs that are expected ahead, and asks and claims the unanswered requests for jobs.
-	asked, asks, claims int
-	lastAskEnd          time.Duration
+	// asked counts the jobs that are expected ahead, and claims the unanswered claims.
+	asked, claims int
+	lastReply     time.Duration
 
 	waiting []*idleSlot
 	// suspects counts the slots whose jobs run alone or wait to.
@@ -53,7 +53,7 @@ type loopBatch struct {
 func (p *pipeline) isOver() bool { return p.stopped || p.c.dead || p.sc.s.jobs.over }
 
 func (p *pipeline) Conditions() supply.Conditions {
-	return supply.Conditions{IsStopped: p.isOver(), IsAlone: p.suspects > 0, IsReturning: p.returning > 0}
+	return supply.Conditions{IsStopped: p.isOver(), IsAlone: p.suspects > 0, IsSending: p.unsettled > len(p.open), IsReturning: p.returning > 0}
 }
 
 // next waits for a job. It returns nil once the loop is over.
@@ -156,8 +156,8 @@ func (p *pipeline) Send(ask supply.Ask) {
 		asking = p.openOn(p.shard)
 	}
 	for _, b := range p.open {
-		waited, wasBehindAsk := s.Now()-b.opened, p.asks > 0 || p.lastAskEnd > b.opened
-		if waited > longestGatheringBehindAsk || waited > longestGathering && !wasBehindAsk {
+		waited, wasBehindRequest := s.Now()-b.opened, p.unsettled > len(p.open) || p.lastReply > b.opened
+		if waited > longestGatheringBehindRequest || waited > longestGathering && !wasBehindRequest {
 			s.Failf("a loop kept a finish for %v", waited)
 		}
 		if b == asking {
@@ -182,7 +182,6 @@ func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 		request.Pattern, request.Reads, request.Max, request.Lease = p.terms.Pattern, p.terms.Reads, uint32(ask.Jobs), new(*p.terms.Lease)
 		request.Lease.Ahead, p.asked = ask.IsAhead(), ask.Jobs-ask.Needed
 		request.Linger = ask.MayLinger
-		p.asks++
 	}
 	before, sentAt := s.known(), s.Now()
 	s.Spawn(func(t *world.Task) {
@@ -191,16 +190,18 @@ func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 			p.sc.checkSurplus(len(reply.Claims), before)
 		}
 		if ask.Jobs > 0 {
-			p.asks, p.asked, p.lastAskEnd = p.asks-1, 0, s.Now()
+			p.asked = 0
 		}
+		p.lastReply = s.Now()
 		p.conclude(b, reply, &before)
-		p.planner.Replied(supply.Reply{
+		heard := supply.Reply{
 			Ask: ask, Granted: len(reply.Claims), IsDiverted: reply.Hint != nil && len(b.jobs) > 0, Took: s.Now() - sentAt,
-		}, s.Now())
+		}
+		p.planner.Replied(heard, s.Now())
 		if len(reply.Refusals) > 0 {
 			p.planner.Halt(s.Now())
 		}
-		if reply.Hint != nil {
+		if reply.Hint != nil && p.planner.Follows(heard, s.Now()) {
 			p.shard = reply.Hint.Shard
 		}
 		p.restock(p.receive(request, before, sentAt, reply))
@@ -216,7 +217,7 @@ func (p *pipeline) Claim(jobs int) {
 	s.Spawn(func(t *world.Task) {
 		granted := p.receive(&request, before, sentAt, p.c.start(request, time.Second).wait(t))
 		p.claims--
-		if p.planner.Claimed(jobs, len(granted), s.Now()-sentAt); len(granted) > 0 {
+		if p.planner.Claimed(jobs, len(granted), s.Now()-sentAt, s.Now()); len(granted) > 0 {
 			p.shard = granted[0].claim.Shard
 		}
 		if len(granted) > 1 {
