@@ -1,0 +1,27 @@
+package server
+
+import (
+	"math"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// machineShare is the divisor of a machine's memory for its nodes. It leaves most to other programs and the file cache.
+const machineShare = 8
+
+// DefaultMemory is the memory for each of so many nodes on this machine.
+func DefaultMemory(nodes int) int64 {
+	machine, _ := memlimit.FromSystem() // 0 if it is unknown
+	limit, err := memlimit.FromCgroup()
+	if err != nil { // There is no cgroup, or it has no limit.
+		limit = math.MaxUint64
+	}
+	return memoryWithin(machine, limit, nodes)
+}
+
+// memoryWithin leaves a quarter of a cgroup's limit for overshoot and for the kernel's buffers.
+func memoryWithin(machine, limit uint64, nodes int) int64 {
+	const mebibyte = 1 << 20
+	wanted := max(min(machine, limit)/machineShare/uint64(nodes), DefaultMemoryBytes)
+	return int64(max(min(limit/4*3/uint64(nodes), wanted), MinMemoryBytes)) / mebibyte * mebibyte
+}
