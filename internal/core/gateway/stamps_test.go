@@ -63,3 +63,15 @@ func TestAWaitingOpenTakeKeepsARecordOfItsNextAttempt(t *testing.T) {
 		require.EqualValues(t, 9, last.shard)
 	}
 }
+
+func TestACrowdedClientsOutWithAFarStampIsRefused(t *testing.T) {
+	r := smallRig(t)
+	w := r.connect(1)
+	w.sendMany(1, limits.Slots-1, func(i int) wire.Request {
+		return wire.Request{Op: wire.OpIn, Pattern: encode("job", i, make([]byte, 1000))}
+	})
+	require.Positive(t, w.refusals())
+	w.replies = nil
+	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: r.gateway.latestStamp() + 1})
+	require.EqualValues(t, errcode.OutcomeUnknown, w.replies[0].Code)
+}

@@ -17,7 +17,7 @@ func (r *Request) isWide() bool {
 }
 
 // isNarrow reports whether all the request's matches are thought to be on one shard.
-func (r *Request) isNarrow() bool { return r.span.IsDirected() && !r.isWide() }
+func (r *Request) isNarrow() bool { return r.route != nil && r.span.IsDirected() && !r.isWide() }
 
 // knownSpan is where the request's matches may be, as far as the gateway has heard.
 func (r *Request) knownSpan() span.Span { return r.gateway.spans.Current(spanIn(r.Area, r.span)) }

@@ -158,7 +158,7 @@ func (h *home) ask() {
 		h.hangUp()
 		h.asking, h.askingNext = h.askingNext, nil
 		h.call = links.Call(h.shard, &command.Spans{Space: h.space}, h.answered)
-	case h.call == nil && h.linger > 0 && links.View().ClusterVersion >= wire.Version4:
+	case h.call == nil && h.linger > 0 && links.View().ClusterVersion >= wire.Version4 && !links.View().WasSpace(h.space):
 		h.call = links.Call(h.shard, &command.Spans{Space: h.space, Epoch: h.epoch, Wait: true}, h.answered)
 	}
 }
