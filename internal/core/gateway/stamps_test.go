@@ -67,8 +67,8 @@ func TestAWaitingOpenTakeKeepsARecordOfItsNextAttempt(t *testing.T) {
 func TestACrowdedClientsOutWithAFarStampIsRefused(t *testing.T) {
 	r := smallRig(t)
 	w := r.connect(1)
-	w.sendMany(1, limits.Slots-1, func(i int) wire.Request {
-		return wire.Request{Op: wire.OpIn, Pattern: encode("job", i, make([]byte, 1000))}
+	w.sendMany(1, 4000, func(i int) wire.Request {
+		return wire.Request{Op: wire.OpRd, Pattern: encode("job", i, make([]byte, 10_000))}
 	})
 	require.Positive(t, w.refusals())
 	w.replies = nil
