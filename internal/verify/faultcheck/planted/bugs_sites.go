@@ -14,7 +14,7 @@ var siteBugs = []Bug{
 	{
 		Name:  "new-leader-spares-nobody",
 		edits: []edit{{sparingFile, "until == command.NotSpared ||", "until >= command.NotSpared ||"}},
-		test:  goTest{"./internal/verify/sim", "TestSites", "discarded after a cut"},
+		test:  goTest{"./internal/core/shard/leader", "TestHowLongASilentWorkersClaimLasts", "the claim ended early"},
 	},
 	{
 		Name:  "each-leader-spares-anew",
