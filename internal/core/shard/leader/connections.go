@@ -64,8 +64,11 @@ func (l *leader) serveReport(c *call, report *command.Report) {
 	var used command.Elapse
 	isLogged := false
 	for i := range report.Holdings {
-		h := &report.Holdings[i]
+		h, last := &report.Holdings[i], (*keeper)(nil)
 		for _, secret := range h.Claims {
+			if claim := l.machine.Claim(secret); claim != nil && l.keep(claim, r, h, &last) {
+				continue
+			}
 			t := l.attachedTimer(secret)
 			if t == nil {
 				c.report.ended = append(c.report.ended, h.Connection, secret)

@@ -78,6 +78,7 @@ func TestClaimsOfOpenConnectionsCostNoEntry(t *testing.T) {
 	entries := len(r.log)
 	g.beatFor(10 * limits.DefaultLease)
 	require.Len(t, r.log, entries)
+	require.Zero(t, r.host.Timers())
 	require.Empty(t, r.keysOf("job"))
 }
 

@@ -10,15 +10,20 @@ import (
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A claim's time starts at the first check after it was made. Most claims of a fast campaign have
-// ended by the second, so only those that last until then, or that a call names, get a timer.
+// ended by the second, so only those that last until then, or that a call names, get a timer. One that lasts
+// while its worker is connected has longer, by when it usually has a keeper instead (keepers.go).
 //
 // A million claims may need a timer, a note or an expiry at once. So a check does a little of that work, and the
 // rest goes on in steps, which wait while the log is behind. That makes claims end late, and never early.
 
 const leaseCheckEvery = 200 * time.Millisecond
+
+// youngFor ends just before the use of an unreported claim's lease would first be logged.
+const youngFor = limits.MinLease - leaseCheckEvery
 
 var expiriesAtOnce = threshold.Of(4096, 2)
 
@@ -30,10 +35,9 @@ const leaseCommandsAhead = 8
 
 type leases struct {
 	machine *machine.Machine
-	// fresh were claimed since the last check, and started before it.
-	fresh, started []secrets
-	// untimed have lasted long enough to need timers, the oldest first.
-	untimed []startedSecrets
+	// untimed need timers one check after their time has started, and young once that is youngFor ago. The oldest are first.
+	untimed, young []startedSecrets
+	keepers        keepers
 	// inherited is over the claims that the leader found. It is nil once it has ended.
 	inherited *machine.ClaimWalk
 	// unapplied counts the leader's own commands about leases, and isQueued says that a step will go on with the timers.
@@ -117,16 +121,13 @@ func (q *timerQueue) Pop() any {
 // startLeases times the claims that a new leader finds.
 func (l *leader) startLeases() {
 	l.leases = leases{machine: l.machine, timers: map[uint64]*timer{}, retrying: map[uint64]time.Duration{}, lastCheck: -1, horizon: -1, nextCheck: l.now()}
+	l.leases.keepers = keepers{byMark: map[uint64]*keeper{}, timed: l.machine.NewMark()}
 	l.leases.sparing.zeroAt = l.now() - time.Duration(l.machine.SpareClock())*spareStep
-	l.leases.inherited = l.machine.WalkClaims(func(store.BagKey) bool { return true }, func(claim *machine.Claim) {
-		fresh := l.leases.fresh
-		switch last := len(fresh) - 1; {
-		case claim.Usage() != (command.Usage{}):
+	l.leases.inherited = l.machine.WalkClaims(anyBag, func(claim *machine.Claim) {
+		if claim.Usage() != (command.Usage{}) {
 			l.timerOf(claim.Secret())
-		case last >= 0 && fresh[last].first == claim.Secret()+1:
-			fresh[last] = secrets{claim.Secret(), fresh[last].count + 1}
-		default:
-			l.leases.fresh = append(fresh, secrets{claim.Secret(), 1})
+		} else {
+			l.noteFresh(secrets{claim.Secret(), 1}, claim.Lease())
 		}
 	})
 	budget := l.beginSearch()
@@ -135,12 +136,17 @@ func (l *leader) startLeases() {
 	l.queueLeaseWork()
 }
 
-func (l *leader) findInherited(budget *int) {
-	if s := &l.leases; s.inherited != nil {
+func anyBag(store.BagKey) bool { return true }
+
+func (l *leader) findInherited(budget *int) { stepWalk(&l.leases.inherited, budget) }
+
+// stepWalk goes on with a walk that starts timers, if there is one, and clears it at its end.
+func stepWalk(walk **machine.ClaimWalk, budget *int) {
+	if *walk != nil {
 		allowed := max(*budget/timerCost, 1)
 		left := allowed
-		if s.inherited.Step(&left) {
-			s.inherited = nil
+		if (*walk).Step(&left) {
+			*walk = nil
 		}
 		*budget -= (allowed - left) * timerCost
 	}
@@ -151,22 +157,38 @@ func (l *leader) trackClaims(c *call, outcome *command.Outcome, others []command
 	switch logged := c.Command.(type) {
 	case *command.Take:
 		if logged.Lease != nil {
-			l.leases.noteFresh(outcome)
+			l.noteFresh(secrets{outcome.Secret, outcome.Count}, *logged.Lease)
 		}
 	case *command.Settle:
-		l.leases.noteFresh(outcome)
+		l.noteFresh(secrets{outcome.Secret, outcome.Count}, logged.Lease)
 		for i := range others {
-			l.leases.noteFresh(&others[i])
+			l.noteFresh(secrets{others[i].Secret, others[i].Count}, logged.Lease)
 		}
 	}
 }
 
-func (s *leases) noteFresh(outcome *command.Outcome) {
-	if last := len(s.fresh) - 1; last >= 0 && s.fresh[last].first+s.fresh[last].count == outcome.Secret {
-		s.fresh[last].count += outcome.Count
-	} else if outcome.Count > 0 {
-		s.fresh = append(s.fresh, secrets{outcome.Secret, outcome.Count})
+// needsNoTimerYet is true of the terms on which a claim lasts while its worker is connected.
+func needsNoTimerYet(lease wire.Lease) bool { return !lease.Detached && lease.MaxAgeMillis == 0 }
+
+func (l *leader) noteFresh(made secrets, lease wire.Lease) {
+	list, at := &l.leases.untimed, max(l.leases.nextCheck, l.now())
+	if needsNoTimerYet(lease) {
+		list = &l.leases.young
 	}
+	if last := len(*list) - 1; made.count > 0 && (last < 0 || (*list)[last].at != at || !(*list)[last].join(made)) {
+		*list = append(*list, startedSecrets{made, at})
+	}
+}
+
+// join reports whether more are just before or after s, and then adds them.
+func (s *secrets) join(more secrets) bool {
+	if more.first+more.count == s.first {
+		s.first = more.first
+	} else if s.first+s.count != more.first {
+		return false
+	}
+	s.count += more.count
+	return true
 }
 
 // dropTimer is for a claim that has ended. It may have no timer. A space may go with a million
@@ -199,8 +221,8 @@ func (l *leader) timerOf(secret uint64) *timer {
 	}
 	t := &timer{claim: claim, due: l.leases.nextCheck, standing: claim.Standing(), orphaned: claim.Standing().Latest.HasEnded()}
 	l.leases.timers[secret] = t
-	claim.MarkTimed()
 	heap.Push(&l.leases.queue, t)
+	l.takeOverFromKeeper(t)
 	if usage := claim.Usage(); usage != (command.Usage{}) {
 		l.resumeTimer(t, usage)
 	}
@@ -293,13 +315,8 @@ func (l *leader) answerRenew(c *call, renew *command.Renew) {
 
 func (l *leader) checkLeases() {
 	s, now := &l.leases, l.now()
-	for _, made := range s.started {
-		s.untimed = append(s.untimed, startedSecrets{made, s.lastCheck})
-	}
-	s.started, s.fresh = s.fresh, s.started[:0]
 	budget := l.beginSearch()
 	defer l.endSearch(&budget)
-	l.startTimers(&budget)
 	// After a pause of its own, the leader cannot know who tried to renew meanwhile.
 	var paused time.Duration
 	if late := now - s.nextCheck; late > limits.MinLease/2 {
@@ -307,13 +324,17 @@ func (l *leader) checkLeases() {
 		for _, t := range s.queue {
 			t.deadline += late
 		}
-		for i := range s.untimed {
-			s.untimed[i].at += late
+		for _, list := range [...][]startedSecrets{s.untimed, s.young} {
+			for i := range list {
+				list[i].at = min(list[i].at+late, now)
+			}
 		}
 	}
 	s.checkReporters(now, paused)
 	s.lastCheck, s.nextCheck = now, now+leaseCheckEvery
 	s.advanceHorizon()
+	l.startTimers(&budget)
+	l.timeClaimsOfSilent(&budget)
 	l.expireClaims(&budget)
 	l.pauseLeasesOfFinishes(&budget)
 	s.sparing.beginSweep()
@@ -323,13 +344,14 @@ func (l *leader) checkLeases() {
 // queueLeaseWork has what the last check left over done in steps.
 func (l *leader) queueLeaseWork() {
 	s := &l.leases
-	if s.isQueued || s.inherited == nil && len(s.untimed) == 0 && !s.round.isUnderWay() && !s.mayLookAtTimer() && !s.hasUnwoken() && s.sparing.unswept == 0 {
+	if s.isQueued || s.inherited == nil && s.keepers.walk == nil && !s.keepers.isWalkDue && s.overdue() == nil &&
+		!s.round.isUnderWay() && !s.mayLookAtTimer() && !s.hasUnwoken() && s.sparing.unswept == 0 {
 		return
 	}
 	s.isQueued = true
 	l.queueSearch(func() {
 		// Each kind gets a part, so that no flood of new claims keeps old ones from ending.
-		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.wakeTimers, l.sweepSpared, l.expireClaims, l.continuePauses} {
+		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.timeClaimsOfSilent, l.wakeTimers, l.sweepSpared, l.expireClaims, l.continuePauses} {
 			budget := stepBudget
 			work(&budget)
 			l.spend(stepBudget - budget)
@@ -353,21 +375,33 @@ func (l *leader) leaseCommandApplied(*call, result) {
 	l.queueLeaseWork()
 }
 
-// startTimers times the claims that have lasted for a whole round of checks.
+// overdue returns a list whose first claims need timers, or nil.
+func (s *leases) overdue() *[]startedSecrets {
+	switch {
+	case len(s.untimed) > 0 && s.untimed[0].at+leaseCheckEvery <= s.lastCheck:
+		return &s.untimed
+	case len(s.young) > 0 && s.young[0].at+youngFor <= s.lastCheck:
+		return &s.young
+	default:
+		return nil
+	}
+}
+
+// startTimers times the claims that have lasted long enough, unless they have keepers.
 func (l *leader) startTimers(budget *int) {
 	s := &l.leases
-	for len(s.untimed) > 0 && *budget > 0 {
-		made := &s.untimed[0]
+	for list := s.overdue(); list != nil && *budget > 0; list = s.overdue() {
+		made := &(*list)[0]
 		count := min(made.count, uint64(*budget/timerCost+1))
 		*budget--
 		for claim := range l.machine.ClaimsFrom(made.first, count) {
-			*budget -= timerCost
-			if s.timers[claim.Secret()] == nil {
+			if *budget--; !s.keepers.knows(claim) {
+				*budget -= timerCost - 1
 				l.restartTimer(l.timerOf(claim.Secret()), made.at)
 			}
 		}
 		if made.first, made.count = made.first+count, made.count-count; made.count == 0 {
-			s.untimed = s.untimed[1:]
+			*list = (*list)[1:]
 		}
 	}
 }

@@ -32,6 +32,8 @@ type reporter struct {
 	// timers has one entry for each attachment. The first unwoken have yet to be looked at again.
 	timers  []*timer
 	unwoken int
+	// keepers are listed by their connections.
+	keepers map[uint64]*keeper
 	// ended are pairs of a connection and a claim that it no longer holds. The gateway has heard of endedBefore earlier ones.
 	ended       []uint64
 	endedBefore uint64
@@ -78,7 +80,7 @@ func (l *leader) hearReporter(c *call, token uint64) *reporter {
 	s := &l.leases
 	i := slices.IndexFunc(s.reporters, func(r *reporter) bool { return r.token == token })
 	if i < 0 {
-		r := &reporter{token: l.host.env.Random() | 1, heardAt: l.now()}
+		r := &reporter{token: l.host.env.Random() | 1, heardAt: l.now(), keepers: map[uint64]*keeper{}}
 		s.reporters = append(s.reporters, r)
 		c.answerGateway(r.token, nil)
 		return nil
@@ -125,8 +127,9 @@ func (s *leases) checkReporters(now, paused time.Duration) {
 		r.excused = min(r.excused+paused, now-r.heardAt)
 		if !r.isSilent && now-r.heardAt-r.excused >= silentAfter {
 			r.isSilent, r.unwoken = true, len(r.timers)
+			s.keepers.isWalkDue = s.keepers.isWalkDue || len(r.keepers) > 0
 		}
-		return len(r.timers) == 0 && now-r.heardAt > tokenLife
+		return len(r.timers)+len(r.keepers) == 0 && now-r.heardAt > tokenLife
 	})
 }
 

@@ -68,9 +68,15 @@ func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, 
 func (m *Machine) removeClaim(claim *Claim) {
 	m.claims.remove(claim)
 	m.unsave(claim)
-	if claim.run.timed && m.OnTimedEnd != nil {
-		m.OnTimedEnd(claim.Secret())
+	if claim.mark != 0 && m.OnMarkedEnd != nil {
+		m.OnMarkedEnd(claim)
 	}
+}
+
+// NewMark returns a mark that no claim has had.
+func (m *Machine) NewMark() uint64 {
+	m.claims.marks++
+	return m.claims.marks
 }
 
 func (m *Machine) dropClaims(space uint64) {

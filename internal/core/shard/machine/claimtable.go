@@ -18,12 +18,13 @@ import (
 const runBits = 10
 
 // Claim is a tuple that was removed under a lease. Once the command that made it has run, only
-// alone, ended, saved, usage and standing may change, because checkpoints read the rest off the loop.
+// alone, ended, saved, usage, standing and mark may change, because checkpoints read the rest off the loop.
 type Claim struct {
 	Tuple    []byte
 	run      *claimRun
 	client   uint64
 	standing command.Standing
+	mark     uint64
 	// note is nil for a job that has never failed or been lost.
 	note  *wire.Note
 	index uint16
@@ -54,8 +55,11 @@ func (r *claimRun) leaseOf(alone bool) wire.Lease {
 	return lease
 }
 
-// MarkTimed has Machine.OnTimedEnd see the claim's end, and that of those which were claimed with it.
-func (c *Claim) MarkTimed() { c.run.timed = true }
+// Mark is the last that was set, or 0. Marks are a leader's own, and are neither replicated nor saved.
+func (c *Claim) Mark() uint64 { return c.mark }
+
+// SetMark has Machine.OnMarkedEnd see the claim's end.
+func (c *Claim) SetMark(mark uint64) { c.mark = mark }
 
 // Usage is what the log last said of the claim's time.
 func (c *Claim) Usage() command.Usage { return c.usage }
@@ -85,8 +89,6 @@ type claimRun struct {
 	inForce, place int32
 	// memory is what the run holds until its last claim has ended.
 	memory int
-	// timed is not replicated; see MarkTimed.
-	timed bool
 	// lone saves a run of one claim its second allocation.
 	lone [1]Claim
 }
@@ -123,6 +125,7 @@ type claimTable struct {
 	newest *claimRun
 	made   uint64
 	walks  []*ClaimWalk
+	marks  uint64
 }
 
 func newClaimTable() claimTable {

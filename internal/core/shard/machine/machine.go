@@ -33,8 +33,8 @@ type Machine struct {
 	OnTime func()
 	// OnAnnounce, if set, is called when the end of a shipment has been posted to a shard.
 	OnAnnounce func(shard uint32)
-	// OnTimedEnd, if set, sees the end of a claim after its MarkTimed.
-	OnTimedEnd func(secret uint64)
+	// OnMarkedEnd, if set, sees the end of a claim that has a mark.
+	OnMarkedEnd func(*Claim)
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
 	Opener *command.Opener
 	// Decoder may be shared too. It keeps alive the entries that it last decoded, which may be large.
