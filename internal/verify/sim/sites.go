@@ -60,6 +60,9 @@ func (s *simulation) playSites(t *world.Task) {
 		c.unnumbered = s.Chance(0.25)
 		s.Spawn(func(t *world.Task) { si.work(t, c) })
 	}
+	if !s.shape.keyed && s.Chance(0.5) {
+		s.setWidth(t, s.bagOf(s.space, encode("job", 1)), admin.Wide)
+	}
 	t.Sleep(3*time.Second, 5*time.Second)
 
 	// A troubled client is seen to hang up.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -44,33 +45,47 @@ func TestAJobSurvivesACutLinkAndADeadServer(t *testing.T) {
 // The silent worker's shard runs dry long before the others, and a pool keeps a request there all the while.
 func TestASpreadBagSparesASilentWorkersJobUntilAllItsShardsAreEmpty(t *testing.T) {
 	t.Parallel()
-	const jobs = 12
-	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
-		operator, silent, worker := s.stockKeyedBag(task, 4, 1), s.newClient(), s.newClient()
-		claim := wire.Request{Op: wire.OpClaim, Space: s.space, Pattern: anyJob}
-		spared := silent.must(task, claim).Claims[0]
-		silent.cutLink(time.Hour)
-		for number, stored := 1, 0; stored < jobs; number++ {
-			operator.must(task, wire.Request{Op: wire.OpOut, Tuples: encode("job", number)})
-			if job := worker.must(task, wire.Request{Op: wire.OpClaim, Pattern: encode("job", number)}).Claims[0]; job.Shard == spared.Shard {
-				worker.must(task, wire.Request{Op: wire.OpFinish, Claim: &job})
-			} else {
-				worker.must(task, wire.Request{Op: wire.OpRelease, Claim: &job})
-				stored++
+	const shards, jobs = 4, 12
+	for name, stockOthers := range map[string]func(s *simulation, task *world.Task, c *client, dry uint32){
+		"keyed": func(s *simulation, task *world.Task, c *client, dry uint32) {
+			for number, stored := 1, 0; stored < jobs; number++ {
+				c.must(task, wire.Request{Op: wire.OpOut, Tuples: encode("job", number)})
+				job, ending := c.must(task, wire.Request{Op: wire.OpClaim, Pattern: encode("job", number)}).Claims[0], wire.OpFinish
+				if job.Shard != dry {
+					stored, ending = stored+1, wire.OpRelease
+				}
+				c.must(task, wire.Request{Op: ending, Claim: &job})
 			}
-		}
-		task.Sleep(vanishedAfter+limits.DefaultLease, vanishedAfter+limits.DefaultLease)
-		for range jobs {
-			job := worker.must(task, claim).Claims[0]
-			task.Sleep(500*time.Millisecond, 500*time.Millisecond)
-			worker.must(task, wire.Request{Op: wire.OpFinish, Claim: &job})
-		}
-		if claimed := operator.must(task, wire.Request{Op: wire.OpCount, Pattern: anyJob}).Claimed; claimed != 1 {
-			s.Failf("the silent worker's job came back while others waited")
-		}
-		if reply := worker.start(claim, time.Second).wait(task); reply.Code != "" {
-			s.Failf("a worker waited in vain for the silent worker's job")
-		}
-	})
-	require.NoError(t, err)
+		},
+		"wide": func(s *simulation, task *world.Task, c *client, dry uint32) {
+			s.require(s.setWidth(task, s.bagOf(s.space, encode("job", 1)), admin.Wide), "the bag was not widened", s.openCalls)
+			task.Sleep(3*time.Second, 3*time.Second)
+			for number := range uint32(jobs) {
+				c.must(task, wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Attempt: &wire.Attempt{Number: 1, Shard: (dry + 1 + number%(shards-1)) % shards}})
+			}
+		},
+	} {
+		_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+			operator, silent, worker := s.stockKeyedBag(task, shards, 1), s.newClient(), s.newClient()
+			if name == "wide" {
+				s.space = 1
+				operator.must(task, wire.Request{Op: wire.OpOut, Tuples: encode("job", 0)})
+			}
+			claim := wire.Request{Op: wire.OpClaim, Space: s.space, Pattern: anyJob}
+			spared := silent.must(task, claim).Claims[0]
+			silent.cutLink(time.Hour)
+			stockOthers(s, task, worker, spared.Shard)
+			task.Sleep(vanishedAfter+limits.DefaultLease, vanishedAfter+limits.DefaultLease)
+			for range jobs {
+				job := worker.must(task, claim).Claims[0]
+				s.require(job.Shard != spared.Shard, "the silent worker's job came back while others waited", s.openCalls)
+				task.Sleep(500*time.Millisecond, 500*time.Millisecond)
+				worker.must(task, wire.Request{Op: wire.OpFinish, Claim: &job})
+			}
+			count := operator.must(task, wire.Request{Op: wire.OpCount, Pattern: anyJob})
+			s.require(count.Claimed == 1, "the silent worker's job came back while others waited", s.openCalls)
+			s.require(worker.start(claim, time.Second).wait(task).Code == "", "a worker waited in vain for the silent worker's job", s.openCalls)
+		})
+		require.NoError(t, err, name)
+	}
 }
