@@ -15,12 +15,16 @@ import (
 // mostMisses is how many tuples or short runs in a row are passed over in search of a block.
 const mostMisses = 4
 
+// leastForLongPrefix is how many tuples must share several fields, for a block to end where one of those changes.
+const leastForLongPrefix = 8
+
 // Transposer turns rows into column blocks. The zero value is ready for use, and it reuses its memory.
 type Transposer struct {
 	// Eager makes a block of any two tuples. It is for tests, since such blocks are larger than their rows.
 	Eager bool
+	// kinds are those of the fields after the prefix, which all the tuples share.
 	kinds []Kind
-	// values has a row of each tuple's fields but the first: an int, a float's bits, or where a field lies in the batch.
+	// values has a row of each tuple's fields of those kinds: an int, a float's bits, or where a field lies in the batch.
 	values []uint64
 }
 
@@ -41,7 +45,11 @@ func (t *Transposer) pays(size, rowBytes int) bool {
 // which is all if there is no such block. The batch need not be checked: what is no valid row stays as it is.
 func (t *Transposer) Append(dst, batch []byte) (out, rest []byte) {
 	for passed, misses := 0, 0; len(batch)-passed >= 3*t.LeastTuples() && misses <= mostMisses; {
-		prefix, count, end := t.gather(batch[passed:])
+		// A job's results mostly begin alike, and each job's make a smaller block than several would.
+		prefix, count, end := t.gather(batch[passed:], true)
+		if count > 0 && count < leastForLongPrefix {
+			prefix, count, end = t.gather(batch[passed:], false)
+		}
 		if count == 0 {
 			after, err := msgp.Skip(batch[passed:])
 			if err != nil {
@@ -62,22 +70,29 @@ func (t *Transposer) Append(dst, batch []byte) (out, rest []byte) {
 	return dst, batch
 }
 
-// gather reads the first tuples that can share a block. They end at batch[end], and each begins with prefix: its header and first field.
-func (t *Transposer) gather(batch []byte) (prefix []byte, count, end int) {
+// gather reads the first tuples that can share a block. They end at batch[end], and each begins with prefix: its
+// header and first field, and with isLong, the further fields that the first two tuples share.
+func (t *Transposer) gather(batch []byte, isLong bool) (prefix []byte, count, end int) {
 	arity, at := Header(batch)
-	if arity < 2 || arity > limits.Fields || at != headerBytes(arity) || at == len(batch) || batch[0] == 0xdc && batch[1] != 0 {
+	size := Size(batch)
+	if arity < 2 || arity > limits.Fields || at != headerBytes(arity) || size < 0 || at == 3 && batch[1] != 0 {
 		return nil, 0, 0
 	}
-	first := forms[batch[at]].kind
-	if at = checkValues(batch, at, []Kind{first}); at < 0 || first == Any {
-		return nil, 0, 0
+	shared := 0
+	for isLong && shared < min(size, len(batch)-size) && batch[shared] == batch[size+shared] {
+		shared++
 	}
-	prefix, t.kinds, t.values = batch[:at], t.kinds[:0], t.values[:0]
-	for range arity - 1 {
-		if at < 0 || at >= len(batch) || forms[batch[at]].kind == Any {
+	t.kinds, t.values = t.kinds[:0], t.values[:0]
+	for field := range arity {
+		kind := forms[batch[at]].kind
+		if at = checkValues(batch, at, []Kind{kind}); at < 0 || kind == Any {
 			return nil, 0, 0
 		}
-		t.kinds, at = append(t.kinds, forms[batch[at]].kind), SkipFields(batch, at, 1)
+		if field == 0 || at <= shared {
+			prefix = batch[:at]
+		} else {
+			t.kinds = append(t.kinds, kind)
+		}
 	}
 	batch = batch[:min(len(batch), MostColumnRowBytes)]
 	for ; count < MostColumnTuples && bytes.HasPrefix(batch[end:], prefix); count++ {
@@ -136,7 +151,8 @@ type strided struct {
 func (s strided) at(i int) uint64 { return s.values[i*s.step] }
 
 func (t *Transposer) appendBlock(dst, batch, prefix []byte, count int) []byte {
-	start, arity := len(dst), 1+len(t.kinds)
+	start := len(dst)
+	arity, _ := Header(prefix)
 	dst = append(dst, columnsLead, 0, 0, columnsType, byte(count), byte(count>>8), 0, 0, byte(arity))
 	dst = append(dst, prefix[headerBytes(arity):]...)
 	rowBytes := count * len(prefix)
