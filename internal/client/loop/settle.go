@@ -36,6 +36,8 @@ type settlement struct {
 	sentAt time.Duration
 	// returns is set if it hands unstarted jobs back, and isOverdue once the loop no longer expects its jobs.
 	returns, isOverdue, isRepeated bool
+	// isJoined says how it was last sent, and isApart that it may not be joined again; see joined.go.
+	isJoined, isApart bool
 	// backlog is its share of the pipeline's.
 	backlog int
 	// stored is made for whoever waits, and closed once the endings have taken effect or never will.
@@ -47,6 +49,7 @@ type settlement struct {
 	secrets          []uint64
 	updates          []wire.Update
 	tuples, operands []byte
+	joinedOperands   []byte
 }
 
 var settlements = sync.Pool{New: func() any { return new(settlement) }}
@@ -55,7 +58,7 @@ func (s *settlement) recycle() {
 	clear(s.endings)
 	*s = settlement{
 		endings: s.endings[:0], groups: s.groups[:0], secrets: s.secrets[:0],
-		updates: s.updates[:0], tuples: s.tuples[:0], operands: s.operands[:0],
+		updates: s.updates[:0], tuples: s.tuples[:0], operands: s.operands[:0], joinedOperands: s.joinedOperands,
 	}
 	settlements.Put(s)
 }
@@ -190,6 +193,7 @@ func (p *pipeline) send(s *settlement) {
 	}
 	s.sentAt, p.unflushed = clock(), true
 	request := s.request(p.loop.Slots)
+	s.isJoined = !s.isApart && p.loop.space.Session.ClusterVersion() >= wire.Version4 && s.join(&request)
 	p.loop.space.Session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
 }
 
@@ -217,7 +221,8 @@ func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
 			l.noteSuccess(e.claim, &e.run) // before the next job can fail
 		}
 	}
-	isRepeated := errcode.Is(err, errcode.Overloaded) && len(s.endings) > 1
+	s.isApart = s.isApart || s.isJoined && len(refusals) > 0
+	isRepeated := errcode.Is(err, errcode.Overloaded) && len(s.endings) > 1 || s.isJoined && s.isApart
 	var isForgotten bool
 	p.update(func(now time.Duration) {
 		p.hear(s, reply, claims, refused, now)
@@ -249,17 +254,18 @@ func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
 	}
 }
 
-// repeat sends a settlement again that met an overload. A request for each ending would add to the load.
+// repeat sends a settlement again that was refused as one group, or that met an overload. A request for each ending would add to the load.
 func (p *pipeline) repeat(s *settlement, heldUp error) {
-	l := p.loop
-	for _, e := range s.endings {
-		if e.kind == wire.EndFinish && !s.isRepeated {
-			l.background.Go(func() { l.report(e.claim, JobHeldUp, heldUp) })
+	if l := p.loop; heldUp != nil {
+		for _, e := range s.endings {
+			if e.kind == wire.EndFinish && !s.isRepeated {
+				l.background.Go(func() { l.report(e.claim, JobHeldUp, heldUp) })
+			}
 		}
+		pace.Sleep(l.ending, retryPause)
 	}
-	pace.Sleep(l.ending, retryPause)
 	p.update(func(time.Duration) {
-		s.ask, s.isOverdue, s.isRepeated = supply.Ask{}, false, true
+		s.ask, s.isOverdue, s.isRepeated = supply.Ask{}, false, s.isRepeated || heldUp != nil
 		p.send(s)
 	})
 }

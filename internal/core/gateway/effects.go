@@ -21,8 +21,8 @@ type router struct {
 	firstRuns []command.Run
 	// lastRuns is made only for effects with a second run.
 	lastRuns map[uint32]lastRun
-	// runs counts those of all effects so far.
-	runs int
+	// runs and operands count those of all effects so far.
+	runs, operands int
 	// scheduled is set once any effects have had a schedule.
 	scheduled bool
 	// columnsSaved is how much more the request's column blocks would take as rows, and room is the limit of that.
@@ -48,13 +48,31 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 		return nil, err
 	}
 	for i := range updates {
-		to, err := r.preparer.checkEffect(&updates[i], r.placement)
+		to, err := r.checkOperands(&updates[i])
 		if err != nil {
 			return nil, err
 		}
 		r.addUpdate(to.span.Home(), updates[i:i+1:i+1])
 	}
 	return slices.Clip(r.parcels), nil
+}
+
+// checkOperands is checkEffect for an update that may be a keep-best of several tuples.
+func (r *router) checkOperands(u *wire.Update) (*route, error) {
+	first, rest := *u, []byte(nil)
+	if size := tuple.Size(u.Operand); u.IsKeepBest() && size > 0 {
+		first.Operand, rest = u.Operand[:size], u.Operand[size:]
+	}
+	to, err := r.preparer.checkEffect(&first, r.placement)
+	if r.operands++; err != nil || len(rest) == 0 {
+		return to, err
+	}
+	more, rest := tuple.SkipAlike(first.Operand, to.keyField, rest, limits.BatchClaims-r.operands)
+	if r.operands += more; len(rest) > 0 {
+		return nil, errcode.New(errcode.Invalid,
+			"the new tuples of a keep-best must have the same types and the same bytes through their key, and a request has at most %d", limits.BatchClaims)
+	}
+	return to, nil
 }
 
 // routeTuples splits a mixed batch into runs of one signature, schedule and shard. index is that of its first tuple.

@@ -40,6 +40,7 @@ func FuzzRequest(f *testing.F) {
 		{Op: wire.OpScan, Pattern: fuzzSeed(f, tuple.Where(tuple.Int).Ge(0), tuple.Int), Cursor: clientCursor(1, cursorAt(f, 7, 1))},
 		{Op: wire.OpHeld, Pattern: fuzzSeed(f, tuple.Any, tuple.Int), Cursor: clientCursor(1, wire.Append(nil, &command.HeldCursor{}))},
 		{Op: wire.OpMove, Pattern: anyJob, ToSpace: 2, ToPriority: new(uint8(1))},
+		{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{{Kind: wire.KeepMin, Pattern: anyJob, Field: 2, Operand: slices.Concat(job, job), Initial: job}}},
 		{Op: wire.OpUndo, Pattern: anyJob, Kept: 1},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Add, Pattern: anyJob, Field: 2, Operand: fuzzSeed(f, 1)}}},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Swap, Pattern: anyJob, Operand: job, Expected: job}}},
@@ -76,22 +77,26 @@ func FuzzRequest(f *testing.F) {
 			requireRouted(t, &r.placement, o.parcels, valueBytes(t, r.Tuples), 0)
 		case *settle:
 			if r.Op != wire.OpSettle {
-				requireRouted(t, &r.placement, o.groups[0].effects, valueBytes(t, r.Tuples), len(r.Updates))
+				requireRouted(t, &r.placement, o.groups[0].effects, valueBytes(t, r.Tuples), operands(r.Updates))
 				break
 			}
 			require.Len(t, r.Groups, len(o.groups)+len(o.refusals))
 			tupleBytes, updates := 0, 0
 			for _, g := range o.groups {
-				own := r.Tuples
+				own, ownUpdates := r.Tuples, r.Updates
 				for _, earlier := range r.Groups[:g.index] {
-					own = own[earlier.TupleBytes:]
+					own, ownUpdates = own[earlier.TupleBytes:], ownUpdates[earlier.Updates:]
 				}
-				size := valueBytes(t, own[:g.TupleBytes])
-				requireRouted(t, &r.placement, g.effects, size, int(r.Groups[g.index].Updates))
-				tupleBytes, updates = tupleBytes+size, updates+int(g.Updates)
+				size, count := valueBytes(t, own[:g.TupleBytes]), operands(ownUpdates[:g.Updates])
+				requireRouted(t, &r.placement, g.effects, size, count)
+				tupleBytes, updates = tupleBytes+size, updates+count
+			}
+			losers := 0
+			for _, c := range o.candidates {
+				losers += operands(c.parcel().Updates)
 			}
 			requireRouted(t, &r.placement, allParcels(t, o.pack(&p.packer, 0)), tupleBytes, updates)
-			requireRouted(t, &r.placement, allParcels(t, cmp.Or(o.packed, o.pack(&p.packer, len(o.candidates)))), tupleBytes, updates-len(o.candidates))
+			requireRouted(t, &r.placement, allParcels(t, cmp.Or(o.packed, o.pack(&p.packer, len(o.candidates)))), tupleBytes, updates-losers)
 		}
 	})
 }
@@ -110,6 +115,15 @@ func valueBytes(t *testing.T, batch []byte) (size int) {
 		batch = rest
 	}
 	return size
+}
+
+func operands(updates []wire.Update) (count int) {
+	for _, u := range updates {
+		for rest := u.Operand; len(rest) > 0; count++ {
+			_, rest = tuple.Cut(rest)
+		}
+	}
+	return count
 }
 
 func allParcels(t *testing.T, c *command.Settle) []command.Parcel {
@@ -139,8 +153,8 @@ func requireRouted(t *testing.T, placement *tuple.Placement, parcels []command.P
 			}
 			require.Empty(t, rest)
 		}
+		updates -= operands(parcel.Updates)
 		for _, u := range parcel.Updates {
-			updates--
 			require.Empty(t, requireFirstIsHome(u.Initial))
 		}
 	}

@@ -83,13 +83,11 @@ func (p *preparer) checkEffect(u *wire.Update, placement *tuple.Placement) (*rou
 		}
 	}
 	to, err := p.checkUpdate(u, placement)
-	if err == nil && isKeepBest(u) && len(u.Pattern)+len(u.Initial) <= keptPatternBytes {
+	if err == nil && u.IsKeepBest() && len(u.Pattern)+len(u.Initial) <= keptPatternBytes {
 		*last = checkedUpdate{placement.Space, wire.Update{Kind: u.Kind, Field: u.Field, Initial: append(last.Initial[:0], u.Initial...)}, to}
 	}
 	return to, err
 }
-
-func isKeepBest(u *wire.Update) bool { return u.Kind == wire.KeepMax || u.Kind == wire.KeepMin }
 
 // checkUpdate returns the route of an update's pattern, once it is sure that the update cannot
 // change a tuple's signature or move it to another shard.

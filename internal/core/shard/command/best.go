@@ -7,11 +7,19 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Replaces reports whether a keep-best's tuple is strictly better than holder, which
+// Replaces reports whether one of a keep-best's tuples is strictly better than holder, which
 // matches its pattern. Any number beats NaN.
 func Replaces(u *wire.Update, holder []byte) bool {
-	ours, theirs := tuple.FieldAt(u.Operand, int(u.Field)), tuple.FieldAt(holder, int(u.Field))
-	higher := u.Kind == wire.KeepMax
+	theirs, higher := tuple.FieldAt(holder, int(u.Field)), u.Kind == wire.KeepMax
+	for rest, like := u.Operand, (tuple.Layout{}); len(rest) > 0; rest = rest[like.Size(rest):] {
+		if ours := tuple.FieldAt(rest, int(u.Field)); isBetter(&ours, &theirs, higher) {
+			return true
+		}
+	}
+	return false
+}
+
+func isBetter(ours, theirs *tuple.Field, higher bool) bool {
 	if theirs.Kind == tuple.Int {
 		a, b := int64(ours.Bits), int64(theirs.Bits)
 		return higher && a > b || !higher && a < b

@@ -59,13 +59,13 @@ func (p *Packer) AddGroup(ending wire.Ending, claims []uint64, reason string, ef
 	for i := range effects {
 		own := &effects[i]
 		joint := p.parcelFor(own)
-		share := Share{Group: uint32(len(c.Groups)), Parcel: joint.index, Local: p.isLocal(own), Updates: uint32(len(own.Updates))}
+		share := Share{Group: uint32(len(c.Groups)), Parcel: joint.index, Local: p.isLocal(own)}
 		for _, run := range own.Runs {
 			joint.addRun(run, p.signatureOf(run.Tuples))
 			share.Tuples += run.Count
 		}
 		for u := range own.Updates {
-			joint.addUpdate(&own.Updates[u], p.signatureOf(own.Updates[u].Initial))
+			share.Updates += joint.addUpdate(&own.Updates[u], p.signatureOf(own.Updates[u].Initial))
 		}
 		p.shares = share.append(p.shares)
 	}
@@ -151,11 +151,16 @@ func (p *packing) addRun(run Run, signature tuple.Signature) {
 	last.Count, last.Tuples = last.Count+run.Count, p.tuples[len(p.tuples)-len(run.Tuples)-len(last.Tuples):]
 }
 
-func (p *packing) addUpdate(u *wire.Update, signature tuple.Signature) {
-	p.Updates = append(p.Updates, *u)
+// addUpdate adds one for each tuple of u's operand, and counts them.
+func (p *packing) addUpdate(u *wire.Update, signature tuple.Signature) (count uint32) {
+	for one, rest := *u, u.Operand; len(rest) > 0; count++ {
+		one.Operand, rest = tuple.Cut(rest)
+		p.Updates = append(p.Updates, one)
+	}
 	if !p.changes(signature) {
 		p.updated = append(p.updated, string(signature))
 	}
+	return count
 }
 
 // layRuns points runs at their places in tuples.
