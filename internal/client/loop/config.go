@@ -58,6 +58,11 @@ func (c *Config) aheadLimit() int {
 	}
 }
 
+// hasPipeline reports whether the slots share their requests. Several do so even without a stock, unless they were told to hold no job ahead.
+func (c *Config) hasPipeline() bool {
+	return c.aheadLimit() > 0 || c.Slots > 1 && c.Ahead == nil && !c.Lease.Detached
+}
+
 // fromMillis returns a time of a lease, or about the longest duration if it is longer.
 func fromMillis(millis uint64) time.Duration {
 	return time.Duration(min(millis, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond

@@ -54,7 +54,7 @@ type loop struct {
 	startLimit time.Duration
 	// patience is how long a job with a maximum age may wait for its turn, and then for its reads. It is 0 for other jobs.
 	patience time.Duration
-	// ahead is nil if the loop holds one job at a time.
+	// ahead is nil if each slot claims and finishes by itself.
 	ahead *pipeline
 	// background has the goroutines that end claims beside the slots.
 	background sync.WaitGroup
@@ -112,11 +112,11 @@ func Run(ctx context.Context, space *Space, config Config) error {
 	if l.Lease.MaxAgeMillis > 0 {
 		l.Lease.MaxAgeMillis += delayMillis(l.SignalGrace)
 	}
-	if limit := l.aheadLimit(); limit > 0 {
-		if l.Lease.MaxAgeMillis > 0 { // the time in stock is not the job's
-			l.Lease.MaxAgeMillis += uint64(oldestStart.Milliseconds())
-		}
-		l.ahead = newPipeline(l, limit)
+	if l.aheadLimit() > 0 && l.Lease.MaxAgeMillis > 0 { // the time in stock is not the job's
+		l.Lease.MaxAgeMillis += uint64(oldestStart.Milliseconds())
+	}
+	if l.hasPipeline() {
+		l.ahead = newPipeline(l, l.aheadLimit())
 	}
 	return l.run(ctx)
 }

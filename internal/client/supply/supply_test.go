@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/client/supply"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -55,6 +56,17 @@ func TestBatchesGrowAsRepliesSlowDown(t *testing.T) {
 			last = batch
 		}
 	}
+}
+
+func TestAMachineChangesShardsOnlyIfItMustOrHasLongStayed(t *testing.T) {
+	m := newMachine(64, 10*time.Second, 10*ms)
+	served, short := supply.Reply{Ask: supply.Ask{Jobs: 5}, Granted: 5}, supply.Reply{Ask: supply.Ask{Jobs: 5}, Granted: 4}
+	m.run(time.Minute)
+	require.False(t, m.planner.Follows(served, m.now))
+	require.True(t, m.planner.Follows(short, m.now))
+	m.run(5 * time.Minute)
+	require.True(t, m.planner.Follows(served, m.now))
+	require.False(t, m.planner.Follows(served, m.now))
 }
 
 func TestOneClaimServesAllSlotsAtBoot(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -144,6 +145,33 @@ func TestSmallSettlesShareACommandAndKeepTheirOwnRefusals(t *testing.T) {
 	refusals := workers[2].expectReply().Refusals
 	require.Len(t, refusals, 1)
 	require.EqualValues(t, 1, refusals[0].Index)
+}
+
+func TestUnhurriedSettlesWaitForEachOtherOnlyAtABusyGateway(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	var secret uint64
+	finish := func(lingers bool) {
+		secret++
+		r.connect(secret).send(wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: r.shardOf(anyJob), Secret: secret}, Linger: lingers})
+	}
+	expect := func(claims ...uint64) {
+		settle, call := expectCall[*command.Settle](r)
+		require.Equal(t, claims, settle.Claims)
+		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Others: slices.Repeat([]command.Outcome{{Status: command.Done}}, len(claims)-1)})
+	}
+	for range lingerFrom {
+		finish(true)
+		expect(secret)
+	}
+	r.pass(env.TickInterval)
+	for range 2 {
+		finish(true)
+		r.expectNoCall()
+	}
+	finish(false)
+	expect(secret)
+	r.pass(env.TickInterval)
+	expect(secret-2, secret-1)
 }
 
 func TestOnlyOneTokensHeldClaimsGetConsecutiveSecrets(t *testing.T) {
