@@ -93,19 +93,22 @@ func TestANameOutlastsTheCancelOfItsPendingCopy(t *testing.T) {
 	require.Equal(t, []item{{"a", 1, 1}}, w.held(0, wire.Waiting))
 }
 
-func TestALateOutcomeLeavesTheRecordOfItsSlotsNextRequest(t *testing.T) {
-	w := newWideRig(t, 1, 2)
-	w.put(1, item{"a", 1, 10})
-	w.shards[1].slow = true
-	abandoned, next := w.updating(adding(1, 1, 0)), outOf(item{"b", 1, 1})
-	w.at(0, abandoned)
-	*command.RequestOf(next) = *command.RequestOf(abandoned)
-	command.RequestOf(next).Seq++
-	w.at(0, next)
-	w.shards[1].slow = false
-	w.settle()
-	require.Equal(t, command.Done, w.at(0, next).Outcome.Status)
-	require.EqualValues(t, 1, w.at(0, &command.Count{Query: queryOf(encode("b", 1, 1))}).Outcome.Count)
+func TestAnAbandonedUpdateRunsOnlyIfItWasSentAndLeavesItsSlotAlone(t *testing.T) {
+	for _, isSent := range []bool{false, true} {
+		w := newWideRig(t, 1, 2)
+		w.put(1, item{"a", 1, 10})
+		w.shards[1].slow, w.shards[1].frozen = true, !isSent
+		abandoned, next := w.updating(adding(1, 1, 0)), outOf(item{"b", 1, 1})
+		w.at(0, abandoned)
+		*command.RequestOf(next) = *command.RequestOf(abandoned)
+		command.RequestOf(next).Seq++
+		w.at(0, next)
+		w.shards[1].slow, w.shards[1].frozen = false, false
+		w.settle()
+		require.Equal(t, isSent, w.held(1, wire.Waiting)[0].serial == 11)
+		require.Equal(t, command.Done, w.at(0, next).Outcome.Status)
+		require.EqualValues(t, 1, w.at(0, &command.Count{Query: queryOf(encode("b", 1, 1))}).Outcome.Count)
+	}
 }
 
 func TestAPartRunsASentUpdateOnce(t *testing.T) {
@@ -173,6 +176,14 @@ func TestTheUpdatesOfAFinishKeepTheirOrder(t *testing.T) {
 	w.replay()
 	require.Equal(t, []item{{"a", 2, 11}}, w.held(1, wire.Waiting))
 	require.ElementsMatch(t, []item{{"a", 1, 701}, {"a", 3, 21}}, w.held(0, wire.Waiting))
+}
+
+func TestAnUpdateWithAMatchAtTheHomeWaitsForTheEarlierOnesOfItsFinish(t *testing.T) {
+	w := newWideRig(t, 1, 2)
+	w.put(0, item{"a", 1, 10})
+	twenty := encode("a", 1, 20)
+	w.at(1, w.finishing(1, wire.Update{Kind: wire.Set, Pattern: twenty, Operand: twenty, Initial: twenty}, adding(1, 10, 0)))
+	require.Equal(t, []item{{"a", 1, 20}, {"a", 1, 20}}, w.held(0, wire.Waiting))
 }
 
 func TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry(t *testing.T) {
