@@ -68,6 +68,7 @@ type Host struct {
 	catchups      []*catchup
 	sending       []*snapshotSend
 	waitingSend   []*snapshotSend
+	pacing        pacing
 	receiving     []*snapshotReceive
 	// refuseUntil is the tick until which snapshots are refused, after one could not be stored.
 	refuseUntil int

@@ -29,6 +29,8 @@ type retention struct {
 	openedBytes int64
 	// relocatingBytes are being read, to be copied forward.
 	relocatingBytes int64
+	// safeFrom is the first segment that may stay while the log grows by half its limit.
+	safeFrom uint32
 	// undestroyed are removed groups that the store could not delete yet.
 	undestroyed []uint32
 }
@@ -124,6 +126,7 @@ func (h *Host) releaseLog() {
 		usual = min(usual, h.log.Bytes()/int64(entries)*int64(h.config.RetainEntries))
 	}
 	h.renewKept(min(usual, limit))
+	h.retention.safeFrom = h.log.FirstWithin(limit / 2)
 	keepFrom = min(max(keepFrom, h.log.FirstWithin(limit)), replayFrom)
 	for _, r := range h.inOrder() {
 		r.log.compact(r.log.lastBelow(keepFrom))

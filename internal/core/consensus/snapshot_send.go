@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -50,6 +51,8 @@ type snapshotSend struct {
 	// window holds the chunks from number acked on.
 	window []message
 	acked  uint64
+	// readAt is when the reading of the last chunk began.
+	readAt time.Duration
 	// silent counts ticks since any answer, stalled since one that acknowledged more.
 	silent, stalled           int
 	reading, exhausted, ended bool
@@ -141,9 +144,21 @@ func (s *snapshotSend) urgent() bool {
 	})
 }
 
+// nextSend returns the index of the waiting snapshot that should start, or -1. Paced ones go one after another.
+func (h *Host) nextSend() int {
+	if i := slices.IndexFunc(h.waitingSend, (*snapshotSend).urgent); i >= 0 {
+		return i
+	}
+	isPacing := slices.ContainsFunc(h.sending, (*snapshotSend).isPaced)
+	return slices.IndexFunc(h.waitingSend, func(s *snapshotSend) bool { return !isPacing || !s.isPaced() })
+}
+
 func (h *Host) startSends() {
 	for len(h.waitingSend) > 0 && len(h.sending) < maxSending && h.err == nil {
-		next := max(slices.IndexFunc(h.waitingSend, (*snapshotSend).urgent), 0)
+		next := h.nextSend()
+		if next < 0 {
+			return
+		}
 		s := h.waitingSend[next]
 		h.waitingSend = slices.Delete(h.waitingSend, next, next+1)
 		if s.ended || s.r.leadership == nil {
@@ -193,6 +208,7 @@ func (h *Host) receiveChunkAck(m *message) {
 	s.accepted, s.silent = true, 0
 	if n := m.index - s.acked; m.index > s.acked && n <= uint64(len(s.window)) {
 		s.window, s.acked, s.stalled = slices.Delete(s.window, 0, int(n)), m.index, 0
+		s.noteCost()
 	}
 	if s.exhausted && len(s.window) == 0 {
 		h.stats.SnapshotsSent++
@@ -203,14 +219,14 @@ func (h *Host) receiveChunkAck(m *message) {
 }
 
 func (s *snapshotSend) readChunk() {
-	if s.reading || s.exhausted || len(s.window) >= chunkWindow {
+	if s.reading || s.exhausted || len(s.window) >= chunkWindow || s.rests() {
 		return
 	}
 	h := s.r.host
 	chunk := s.message(msgChunk)
 	chunk.index = s.acked + uint64(len(s.window))
 	var err error
-	s.reading = true
+	s.reading, s.readAt = true, h.env.Now()
 	h.env.Go(func() { chunk.body, chunk.flag, err = s.exporter.Next(chunkBytes) }, func() {
 		s.reading = false
 		switch {
@@ -247,6 +263,7 @@ func (h *Host) closeSend(s *snapshotSend) {
 }
 
 func (h *Host) tickSnapshots() {
+	h.tickPacing()
 	for _, s := range slices.Clone(h.sending) {
 		s.silent++
 		s.stalled++
@@ -254,6 +271,9 @@ func (h *Host) tickSnapshots() {
 			h.endSend(s)
 		} else if !s.ended && s.stalled%resendTicks == 0 {
 			s.resend()
+		}
+		if s.accepted && !s.ended {
+			s.readChunk()
 		}
 	}
 	for _, s := range slices.Clone(h.receiving) {

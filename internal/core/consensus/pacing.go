@@ -1,0 +1,69 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/wal"
+)
+
+// When a zone is lost, the other nodes take over its work and must also copy a third of all replicas. So a busy node sends
+// such copies one chunk at a time, and rests between chunks in proportion to what they cost. That cost is the time until the
+// chunk is acknowledged, and one sync of the log, so it grows with the wait for processors, network and disk alike.
+// A snapshot for a voter, or for a node that joins, brings relief and is not paced. See journal/zones.md.
+
+const (
+	// A rest lasts restFactor times the cost of its chunk, up to longestRest.
+	restFactor, longestRest = 3, time.Second
+	// A node is busy while it syncs busyLogRate bytes a second, as sampled every paceTicks.
+	busyLogRate, paceTicks = 2 << 20, 25
+)
+
+type pacing struct {
+	sample    wal.Stats
+	sampledAt time.Duration
+	isBusy    bool
+	// syncTime is the mean time from one sync to the next.
+	syncTime time.Duration
+	// restUntil is when the next paced chunk is due.
+	restUntil time.Duration
+}
+
+func (h *Host) tickPacing() {
+	p, now := &h.pacing, h.env.Now()
+	if h.ticks%paceTicks != 0 || now == p.sampledAt {
+		return
+	}
+	stats, elapsed := h.log.Stats(), now-p.sampledAt
+	p.isBusy = float64(stats.SyncedBytes-p.sample.SyncedBytes) >= busyLogRate*elapsed.Seconds()
+	p.syncTime = elapsed / time.Duration(max(stats.Syncs-p.sample.Syncs, 1))
+	p.sample, p.sampledAt = stats, now
+	h.startSends()
+}
+
+// isPaced reports whether s rebuilds the replica of a lost node beside other work. It hurries once the log that
+// must follow it is in danger of being released, since the snapshot would then be of no use.
+func (s *snapshotSend) isPaced() bool {
+	r, h := s.r, s.r.host
+	isLost := func(m Member) bool { return !m.Learner && h.unreachable[m.Node] }
+	if !h.pacing.isBusy || s.ended || !s.to.Learner || !slices.ContainsFunc(r.members.Members, isLost) {
+		return false
+	}
+	segment, isLogged := r.log.segmentAfter(s.to.snapshotIndex)
+	return s.exporter == nil || !isLogged || segment >= h.retention.safeFrom
+}
+
+// rests reports whether s must not read its next chunk yet. A rest may end within a tick, since the next one starts from its end.
+func (s *snapshotSend) rests() bool {
+	h := s.r.host
+	return s.isPaced() && (len(s.window) > 0 || h.pacing.restUntil > h.env.Now()+env.TickInterval)
+}
+
+// noteCost follows the acknowledgement of a chunk.
+func (s *snapshotSend) noteCost() {
+	if p, now := &s.r.host.pacing, s.r.host.env.Now(); s.isPaced() {
+		cost := now - s.readAt + p.syncTime
+		p.restUntil = max(p.restUntil, s.readAt) + cost + min(restFactor*cost, longestRest)
+	}
+}
