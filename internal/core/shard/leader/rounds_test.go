@@ -214,7 +214,13 @@ func TestNothingIsCreatedWhileAMatchMovesAbout(t *testing.T) {
 	for name, move := range map[string]func(w *wideRig){
 		"to a part that was asked": func(w *wideRig) { w.put(1, match) },
 		"through the home":         func(w *wideRig) { w.put(0, match) },
-		"to a new part":            func(w *wideRig) { w.order(3, command.Open); w.put(3, match) },
+		"to a part whose watch is lost": func(w *wideRig) {
+			w.shards[1].unsure = true
+			w.elect(1, true)
+			w.pass(100 * time.Millisecond)
+			w.put(1, match)
+		},
+		"to a new part": func(w *wideRig) { w.order(3, command.Open); w.put(3, match) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWideRig(t, 1, 4)
@@ -226,6 +232,8 @@ func TestNothingIsCreatedWhileAMatchMovesAbout(t *testing.T) {
 			update := w.at(0, w.updating(adding(1, 1, 500)))
 			move(w)
 			w.shards[2].frozen = false
+			w.settle()
+			w.shards[1].unsure = false
 			w.settle()
 			require.Equal(t, []item{{"a", 1, 11}}, itemsOf(update))
 		})

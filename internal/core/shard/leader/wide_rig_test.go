@@ -45,8 +45,8 @@ type ledShard struct {
 	applied int
 	ticket  uint64
 	term    uint64
-	// While it is frozen it commits nothing and passes no barrier. While it is slow it only passes barriers.
-	frozen, slow, diskFull bool
+	// While it is frozen it commits nothing and passes no barrier. While it is slow it only passes barriers, and while it is unsure it only commits.
+	frozen, slow, unsure, diskFull bool
 }
 
 func (s *ledShard) Propose(data []byte) bool                   { s.log = append(s.log, bytes.Clone(data)); return true }
@@ -131,7 +131,7 @@ func (w *wideRig) turn() (busy bool) {
 		for ; s.applied < len(s.log) && !s.frozen && !s.slow; s.applied++ {
 			s.replica.Apply(0, s.log[s.applied])
 		}
-		if ticket := s.ticket; ticket != 0 && !s.frozen {
+		if ticket := s.ticket; ticket != 0 && !s.frozen && !s.unsure {
 			s.ticket = 0
 			s.replica.Confirmed(ticket)
 		}

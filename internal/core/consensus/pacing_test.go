@@ -1,0 +1,54 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type copyCase struct {
+	isLost, isBusy bool
+	syncTime       time.Duration
+	tune           func(*Config)
+}
+
+// timeCopy returns how long a new learner's snapshot takes. It must need only one.
+func (c copyCase) timeCopy(t *testing.T) time.Duration {
+	w := newWorld(t, 1, 4, 3, 1, func(config *Config) {
+		if c.tune != nil {
+			c.tune(config)
+		}
+	})
+	leader, learner := w.leader(0), w.nodes[3]
+	load := w.startLoad(0, 2*ms, 12000)
+	w.run(2 * time.Second)
+	load.stopped = !c.isBusy
+	if c.isLost {
+		w.follower(0).kill()
+	}
+	w.run(time.Second)
+	learner.syncTime = c.syncTime
+	require.NoError(t, leader.host.AddLearner(0, learner.id))
+	w.until("the offer", time.Second, func() bool { return len(learner.host.receiving) > 0 })
+	took := w.until("the snapshot", time.Minute, func() bool { return w.snapshots() == 1 })
+	load.stopped = true
+	w.until("the learner to catch up", 5*time.Second, func() bool { return learner.machines[0].count == leader.machines[0].count })
+	require.EqualValues(t, 1, w.snapshots())
+	return took
+}
+
+// All times are simulated.
+func TestOnlyARebuildBesideOtherWorkIsPaced(t *testing.T) {
+	paced := copyCase{isLost: true, isBusy: true, syncTime: 10 * ms}.timeCopy(t)
+	require.Less(t, 3*copyCase{isLost: true, syncTime: 10 * ms}.timeCopy(t), paced)
+	require.Less(t, 3*copyCase{isBusy: true, syncTime: 10 * ms}.timeCopy(t), paced)
+	require.Less(t, 2*copyCase{isLost: true, isBusy: true, syncTime: ms}.timeCopy(t), paced)
+}
+
+func TestARebuildHurriesBeforeItsLogIsReleased(t *testing.T) {
+	paced := copyCase{isLost: true, isBusy: true, syncTime: 40 * ms}
+	hurried := paced
+	hurried.tune = func(c *Config) { c.RetainEntries = 1500 }
+	require.Less(t, hurried.timeCopy(t), paced.timeCopy(t)*3/4)
+}
