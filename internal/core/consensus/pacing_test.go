@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -10,18 +11,16 @@ import (
 type copyCase struct {
 	isLost, isBusy bool
 	syncTime       time.Duration
-	tune           func(*Config)
+	retainEntries  int
 }
 
 // timeCopy returns how long a new learner's snapshot takes. It must need only one.
 func (c copyCase) timeCopy(t *testing.T) time.Duration {
 	w := newWorld(t, 1, 4, 3, 1, func(config *Config) {
-		if c.tune != nil {
-			c.tune(config)
-		}
+		config.RetainBytes, config.CheckpointBytes, config.RetainEntries = 1<<30, 16<<20, cmp.Or(c.retainEntries, 1<<20)
 	})
 	leader, learner := w.leader(0), w.nodes[3]
-	load := w.startLoad(0, 2*ms, 12000)
+	load := w.startLoad(0, 4*ms, 12000)
 	w.run(2 * time.Second)
 	load.stopped = !c.isBusy
 	if c.isLost {
@@ -46,9 +45,7 @@ func TestOnlyARebuildBesideOtherWorkIsPaced(t *testing.T) {
 	require.Less(t, 2*copyCase{isLost: true, isBusy: true, syncTime: ms}.timeCopy(t), paced)
 }
 
+// At its pace, the copy would take longer than the log lasts.
 func TestARebuildHurriesBeforeItsLogIsReleased(t *testing.T) {
-	paced := copyCase{isLost: true, isBusy: true, syncTime: 40 * ms}
-	hurried := paced
-	hurried.tune = func(c *Config) { c.RetainEntries = 1500 }
-	require.Less(t, hurried.timeCopy(t), paced.timeCopy(t)*3/4)
+	copyCase{isLost: true, isBusy: true, syncTime: 300 * ms, retainEntries: 1200}.timeCopy(t)
 }

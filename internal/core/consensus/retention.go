@@ -29,7 +29,7 @@ type retention struct {
 	openedBytes int64
 	// relocatingBytes are being read, to be copied forward.
 	relocatingBytes int64
-	// safeFrom is the first segment that may stay while the log grows by half its limit.
+	// safeFrom is the first segment in the newest quarter of what the log may hold.
 	safeFrom uint32
 	// undestroyed are removed groups that the store could not delete yet.
 	undestroyed []uint32
@@ -122,11 +122,15 @@ func (h *Host) releaseLog() {
 	if entries > h.config.RetainEntries {
 		limit = min(limit, h.log.Bytes()/4*3)
 	}
+	reach := limit
+	if entries > h.config.RetainEntries/4 {
+		reach = min(reach, h.log.Bytes()/int64(entries)*int64(h.config.RetainEntries))
+	}
 	if entries > h.config.RetainEntries/2 {
-		usual = min(usual, h.log.Bytes()/int64(entries)*int64(h.config.RetainEntries))
+		usual = min(usual, reach)
 	}
 	h.renewKept(min(usual, limit))
-	h.retention.safeFrom = h.log.FirstWithin(limit / 2)
+	h.retention.safeFrom = h.log.FirstWithin(reach / 4)
 	keepFrom = min(max(keepFrom, h.log.FirstWithin(limit)), replayFrom)
 	for _, r := range h.inOrder() {
 		r.log.compact(r.log.lastBelow(keepFrom))
