@@ -42,16 +42,20 @@ func (h *Host) tickPacing() {
 	h.startSends()
 }
 
-// isPaced reports whether s rebuilds the replica of a lost node beside other work. It hurries once the log that
-// must follow it is in danger of being released, since the snapshot would then be of no use.
-func (s *snapshotSend) isPaced() bool {
-	r, h := s.r, s.r.host
+// isBesideWork reports whether s rebuilds the replica of a lost node while this one is busy.
+func (s *snapshotSend) isBesideWork() bool {
+	h := s.r.host
 	isLost := func(m Member) bool { return !m.Learner && h.unreachable[m.Node] }
-	if !h.pacing.isBusy || s.ended || !s.to.Learner || !slices.ContainsFunc(r.members.Members, isLost) {
+	return h.pacing.isBusy && !s.ended && s.to.Learner && slices.ContainsFunc(s.r.members.Members, isLost)
+}
+
+// isPaced turns false once the log that must follow the snapshot is in danger of being released, which would make the snapshot useless.
+func (s *snapshotSend) isPaced() bool {
+	if !s.isBesideWork() {
 		return false
 	}
-	segment, isLogged := r.log.segmentAfter(s.to.snapshotIndex)
-	return s.exporter == nil || !isLogged || segment >= h.retention.safeFrom
+	segment, isLogged := s.r.log.segmentAfter(s.to.snapshotIndex)
+	return !isLogged || segment >= s.r.host.retention.safeFrom
 }
 
 // rests reports whether s must not read its next chunk yet. A rest may end within a tick, since the next one starts from its end.

@@ -144,13 +144,13 @@ func (s *snapshotSend) urgent() bool {
 	})
 }
 
-// nextSend returns the index of the waiting snapshot that should start, or -1. Paced ones go one after another.
+// nextSend returns the index of the waiting snapshot that should start, or -1. Rebuilds beside other work go one after another.
 func (h *Host) nextSend() int {
 	if i := slices.IndexFunc(h.waitingSend, (*snapshotSend).urgent); i >= 0 {
 		return i
 	}
-	isPacing := slices.ContainsFunc(h.sending, (*snapshotSend).isPaced)
-	return slices.IndexFunc(h.waitingSend, func(s *snapshotSend) bool { return !isPacing || !s.isPaced() })
+	isRebuilding := slices.ContainsFunc(h.sending, (*snapshotSend).isBesideWork)
+	return slices.IndexFunc(h.waitingSend, func(s *snapshotSend) bool { return !isRebuilding || !s.isBesideWork() })
 }
 
 func (h *Host) startSends() {
