@@ -53,8 +53,8 @@ var operations = map[string]operation{
 	"move":      {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyMoved},
 	"cancel":    {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples)}, printer.replyCancelled},
 	"wait":      {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyWaited},
-	"bag": {wire.OpBag, readers{readPattern, ignoreID}, printer.replyBody},
-	"set_bag": {wire.OpSetBag, readers{readPattern, readBagSettings, ignoreID}, printer.replyBody},
+	"bag":       {wire.OpBag, readers{readPattern, ignoreID}, printer.replyBody},
+	"set_bag":   {wire.OpSetBag, readers{readPattern, readBagSettings, ignoreID}, printer.replyBody},
 }
 
 func operationNames() string { return strings.Join(slices.Sorted(maps.Keys(operations)), ", ") }
