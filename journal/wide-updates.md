@@ -10,12 +10,12 @@ and the home's leader sees it through in **rounds,** one at a time for each bag 
 
 1. The leader takes the oldest pending updates, up to 128 patterns that cannot see each other's writes (`leader/batches.go`).
 2. For each pattern it leaves a watch on the home, and then probes the parts [`HOME_ALONE`, `ONE_PASS`, `PARTS_ONLY`].
-3. It logs `Resolve`, which runs updates at the home or marks them as sent to a part. A tuple is created only after a "none" at the epoch that is still in force [`ANY_EPOCH`].
+3. It logs `Resolve`, which runs updates at the home or marks them as sent to a part. A tuple is created only after a "none", and only if the span has gained no shard since the round began [`ANY_EPOCH`].
 4. It calls each part with `Try`, whose answer the part records under the call's number. It logs that answer as `Tried`. An update that missed is pending again [`RESEND`].
 
 | Case | Rule |
 |---|---|
-| A created tuple counts from the probe's instant, but is stored later | While a round may create, the home holds back the second round of other probes for that bag [`NONE_PASSES`]. Each waits for one round at most. |
+| A created tuple counts from the probe's instant, but is stored later | During a round, the home holds back the second round of the probes that could see what it creates [`NONE_PASSES`]. Each waits for one round at most. |
 | A finish's update | The home stores the message, and all that follow it, but answers their `Deliver` only once the update has run. A finish on the home posts an empty message to its own shard. |
 | A cancel | It ends an update that has not been sent, and otherwise waits for `Tried` [`CANCEL_SENT`]. |
 | No match, and no initial tuple | The update leaves the queue, and its gateway gets `Wide`. That waits as a blocked `rd` does, and then sends it again. |
@@ -33,6 +33,8 @@ The price is that a finish waits for the pending updates of earlier finishes bet
 
 It also said no "none" while any update that might create was pending. A hot counter on a part is always pending, so that would have starved the probes of overlapping patterns. Only the time between the instant and the entry matters,
 and a probe's instant lies before its second round. So it is enough to delay that round. That needs no replicated state either, because a new leader serves nothing before the old one's entry has been applied or lost.
+
+Both rules were first coarser. Any change of the home's epoch voided a "none", and a round held back every probe of its bag. On four busy cores, with spans that changed all the time, updates then took up to 8.6 s.
 
 | Other option | Why not |
 |---|---|
@@ -54,7 +56,7 @@ The source asks for no part. A large target widens by its size, and the batches 
 
 ## Checks
 
-The model holds with 434,759 states on two shards and 13,849,843 on three, and each broken variant fails. It has two updates of one pattern, and no numbers. So the test for conflicts, late copies of a `Try`, and overflows are left to `leader/rounds_test.go`.
+The model holds with 497,535 states on two shards and 16,806,720 on three, and each broken variant fails. It has two updates of one pattern, and no numbers. So the test for conflicts, late copies of a `Try`, and overflows are left to `leader/rounds_test.go`.
 
 Of nine bugs that I planted there, seven are caught. The other two drop guards against a race that I could not script: the leader's last look at its watch on the home, and the end of a "none" once one update of its pattern has run.
 

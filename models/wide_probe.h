@@ -29,7 +29,8 @@ byte dry[NP], clean[NP], confirmed[NP];
 #define ASKED(p)      (cached[p] & CELLS_OF(SCOPE(p)))
 #define FOUND_NONE(p) (probing[p] && dry[p] == ASKED(p) && ((dry[p] & dry[p] - 1) == 0 || confirmed[p] == dry[p]))
 
-#ifdef TRUST_CACHE
+#if defined(IS_CURRENT)
+#elif defined(TRUST_CACHE)
 #define IS_CURRENT(p, c) true
 #else
 #define IS_CURRENT(p, c) (!HAS(HOMES, c) || !HAS(stale[p], BAG(c)))
@@ -42,6 +43,8 @@ byte dry[NP], clean[NP], confirmed[NP];
 
 #ifndef MAY_REFRESH
 #define MAY_REFRESH(p) true
+#define ON_REFRESH(p)  skip
+#define ON_LISTING(c)  skip
 #endif
 
 inline trip(prober, cell) { clean[prober] = clean[prober] & ~BIT(cell) }
@@ -52,7 +55,7 @@ active [CELLS] proctype span() {
   byte c = _pid % CELLS, p;
   do
   :: d_step { !HAS(HOMES, c) && (!HAS(listed, c) || MAY_CLOSE(c)) ->
-       listed = listed ^ BIT(c);
+       listed = listed ^ BIT(c); ON_LISTING(c);
        for (p : 0 .. NP - 1) { stale[p] = stale[p] | BIT(BAG(c)) & SCOPE(p) };
        p = 0 }
   od
@@ -66,6 +69,6 @@ active [NP * CELLS] proctype probe() {
   :: d_step { dry[p] == ASKED(p) && HAS(clean[p], c) && STILL_CURRENT(p, c) ->
        confirmed[p] = confirmed[p] | BIT(c); trip(p, c) }
   :: d_step { HAS(clean[p], c) -> trip(p, c) }      /* a new leader */
-  :: d_step { c == 0 && MAY_REFRESH(p) -> cached[p] = HOMES | listed & CELLS_OF(SCOPE(p)); stale[p] = 0; restart(p) }
+  :: d_step { c == 0 && MAY_REFRESH(p) -> cached[p] = HOMES | listed & CELLS_OF(SCOPE(p)); stale[p] = 0; ON_REFRESH(p); restart(p) }
   od
 }

@@ -9,12 +9,12 @@
  * Checked: each update takes effect once, in the order of arrival, and never after it was cancelled. The history is
  * linearizable: a tuple is created at an instant with no match, and the reader's "none" has an instant too.
  *
- * Broken variants (define one), besides those of wide_probe.h:
+ * Broken variants (define one):
  *   HOME_ALONE    the home creates the tuple if it has no match itself
  *   ONE_PASS      it creates it after round one. That fails with SEALED too, where parts only get claimed tuples back.
  *   PARTS_ONLY    the home keeps no watch, and looks only when it applies the entry
  *   NONE_PASSES   the reader's second round is answered during a round of updates
- *   ANY_EPOCH     the entry creates the tuple although the span has changed since the round began
+ *   ANY_EPOCH     the entry creates the tuple although the span has grown since the round began
  *   RESEND        a new leader probes again for an update that has been sent
  *   CANCEL_SENT   a cancel ends an update that has been sent
  * REACH asserts that a good ending cannot happen, so it must fail too.
@@ -46,6 +46,7 @@ bool cancelled[2];
 /* The leader's memory: the updates of its round, and whether it has proposed an entry that says "none". */
 byte round;
 bool found_none;
+bool has_grown;                   /* since the leader took the span that it searches */
 
 #define IS_PENDING(u) (state[u] != UNSENT && state[u] != DONE && !cancelled[u])
 #define MATCHES(c)    (for_update[c] + for_both[c])
@@ -62,6 +63,9 @@ bool found_none;
 /* The leader asks the parts once its home is dry. It needs no call to confirm the home's watch. */
 #define IS_DRY(p, c) (p == READER -> for_reader[c] + for_both[c] == 0 : (MATCHES(c) == 0 || !IS_WATCHED(c)) && (c == 0 || HAS(dry[p], 0)))
 #define STILL_CURRENT(p, c) (IS_CURRENT(p, c) && (c > 0 || p == READER && !DEFERS))
+#define IS_CURRENT(p, c) (p == LEADER || c > 0 || !stale[p])
+#define ON_LISTING(c)    has_grown = has_grown || HAS(listed, c)
+#define ON_REFRESH(p)    has_grown = has_grown && p != LEADER
 #define MAY_REFRESH(p) (p == READER || !found_none)
 #define MAY_CLOSE(c) (MATCHES(c) + for_reader[c] + claimed[c] == 0)
 #define SCOPE(p)     1
@@ -134,7 +138,7 @@ active [NS] proctype others() {
 #ifdef ANY_EPOCH
 #define MAY_CREATE found_none
 #else
-#define MAY_CREATE (found_none && !stale[LEADER])
+#define MAY_CREATE (found_none && !has_grown)
 #endif
 #ifdef CANCEL_SENT
 #define MAY_CANCEL IS_PENDING(0)

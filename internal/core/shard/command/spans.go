@@ -77,6 +77,8 @@ type WideBag struct {
 	Parts []Listed
 	// HasShrunk says that a part has closed at some time.
 	HasShrunk bool
+	// GrewAt is the last epoch at which a shard was added.
+	GrewAt uint64
 }
 
 // Listed is a shard of a span, with its last order.

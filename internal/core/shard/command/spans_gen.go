@@ -765,8 +765,8 @@ func (z *WideAnswer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WideBag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.Signature)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
 	for za0001 := range z.Parts {
@@ -777,6 +777,7 @@ func (z *WideBag) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasShrunk)
+	o = msgp.AppendUint64(o, z.GrewAt)
 	return
 }
 
@@ -788,8 +789,8 @@ func (z *WideBag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Signature, bts, err = msgp.ReadBytesBytes(bts, z.Signature)
@@ -820,6 +821,11 @@ func (z *WideBag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasShrunk")
 		return
 	}
+	z.GrewAt, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GrewAt")
+		return
+	}
 	o = bts
 	return
 }
@@ -830,7 +836,7 @@ func (z *WideBag) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

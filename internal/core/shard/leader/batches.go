@@ -17,11 +17,12 @@ var batchPatterns, batchUpdates, batchBytes = threshold.Of(128, 2), threshold.Of
 
 // batch is the updates of one round: all those of a queue up to the number `through`.
 type batch struct {
-	through   uint64
-	mayCreate bool
-	patterns  [][]byte
+	through  uint64
+	patterns [][]byte
 	// footprints have a place for each pattern. One matches every tuple that the pattern's updates may read or write.
 	footprints []*tuple.Pattern
+	// creations are the footprints of the updates that have an initial tuple.
+	creations []*tuple.Pattern
 }
 
 // nextBatch takes at least one update from a queue that is not empty.
@@ -42,7 +43,10 @@ func nextBatch(queue []*machine.Pending) (b batch) {
 		if !isKnown {
 			places[string(u.Pattern)], b.patterns = place, append(b.patterns, u.Pattern)
 		}
-		b.through, b.mayCreate = p.Number, b.mayCreate || len(u.Initial) > 0
+		if len(u.Initial) > 0 && !slices.Contains(b.creations, b.footprints[place]) {
+			b.creations = append(b.creations, b.footprints[place])
+		}
+		b.through = p.Number
 		bytes += len(u.Pattern) + len(u.Operand) + len(u.Expected)
 	}
 	return b

@@ -16,15 +16,16 @@ import (
 // to their parts and logs the answers. Each begins from the replicated state alone.
 //
 // A tuple is created only after a probe has found an instant with no match. It counts as existing from that instant, but is
-// stored later. So a round that may create holds back the second round of other probes for its bag. Once it has been applied,
+// stored later. So a round holds back the second round of other probes that could see what it creates. Once it has been applied,
 // the new tuple has ended their watches. If it never commits, it has created nothing. models/wide_update.pml checks this.
 
 type round struct {
 	bag store.BagKey
 	// resolve is what a round of searches will log, and searches are those that have not ended.
-	resolve   *command.Resolve
-	searches  []*spanSearch
-	mayCreate bool
+	resolve  *command.Resolve
+	searches []*spanSearch
+	// creations match every tuple that it may create, and rechecks wait for those.
+	creations []*tuple.Pattern
 	rechecks  []*call
 	// tries are the calls to parts. unanswered counts those that still wait, and logged the round's commands in the log.
 	tries              []*link.Call
@@ -59,7 +60,7 @@ func (l *leader) startRounds() {
 func (l *leader) searchSpan(r *round) {
 	batch := nextBatch(l.machine.Pending(r.bag))
 	r.resolve = &command.Resolve{Bag: bagOf(r.bag), Through: batch.through, Epoch: l.machine.Epoch(r.bag.Space())}
-	r.mayCreate = batch.mayCreate
+	r.creations = batch.creations
 	var parts []uint32
 	for _, part := range l.machine.Span(r.bag.Space(), r.bag.Signature()).Parts {
 		parts = append(parts, part.Shard)
@@ -160,7 +161,7 @@ func (l *leader) endRoundIfIdle(r *round) {
 	for _, c := range r.rechecks {
 		l.answerRecheck(c)
 	}
-	r.mayCreate, r.rechecks = false, nil
+	r.creations, r.rechecks = nil, nil
 	if !r.isStuck {
 		delete(l.updates.rounds, r.bag)
 		l.markDirty()
@@ -170,7 +171,7 @@ func (l *leader) endRoundIfIdle(r *round) {
 // defersRecheck reports whether a probe's second round must wait for a tuple that may be about to be created.
 func (l *leader) defersRecheck(c *call, pattern *tuple.Pattern) bool {
 	for _, r := range l.rounds() {
-		if r.mayCreate && r.bag.Space() == c.Space && pattern.Admits(r.bag.Signature()) {
+		if r.bag.Space() == c.Space && slices.ContainsFunc(r.creations, pattern.MayOverlap) {
 			r.rechecks = append(r.rechecks, c)
 			return true
 		}

@@ -189,7 +189,7 @@ func TestAnUpdateWithAMatchAtTheHomeWaitsForTheEarlierOnesOfItsFinish(t *testing
 func TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry(t *testing.T) {
 	w := newWideRig(t, 1, 2)
 	tokens := map[string]uint64{}
-	for name, pattern := range map[string][]byte{"created": counter(1), "other key": counter(2), "other bag": anyJobTuple} {
+	for name, pattern := range map[string][]byte{"created": counter(1), "other value": encode("a", 1, 7), "other key": counter(2), "other bag": anyJobTuple} {
 		tokens[name] = w.at(0, &command.Watch{Query: queryOf(pattern)}).Token
 	}
 	w.shards[1].frozen = true
@@ -199,13 +199,14 @@ func TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry(t *testing.T) {
 	recheck := func(name string) *command.Outcome {
 		return &w.at(0, &command.Recheck{Space: space, Token: tokens[name]}).Outcome
 	}
-	created, otherKey := recheck("created"), recheck("other key")
+	created, otherValue := recheck("created"), recheck("other value")
+	require.Equal(t, command.None, recheck("other key").Status)
 	require.Equal(t, command.None, recheck("other bag").Status)
 	require.Equal(t, command.Undecided, created.Status)
 	w.shards[0].slow = false
 	w.settle()
 	require.Equal(t, command.Missed, created.Status)
-	require.Equal(t, command.None, otherKey.Status)
+	require.Equal(t, command.None, otherValue.Status)
 }
 
 // In each case some shard has a match at every instant, but none has one when it is asked.
@@ -238,6 +239,20 @@ func TestNothingIsCreatedWhileAMatchMovesAbout(t *testing.T) {
 			require.Equal(t, []item{{"a", 1, 11}}, itemsOf(update))
 		})
 	}
+}
+
+func TestAPartThatLeavesCostsACreationNoFurtherRound(t *testing.T) {
+	w := newWideRig(t, 1, 3)
+	w.shards[2].frozen = true
+	update := w.at(0, w.updating(adding(1, 1, 0)))
+	w.order(1, command.Drain)
+	w.pass(100 * time.Millisecond)
+	require.Len(t, w.at(0, &command.Spans{Space: space}).Wide.Bags[0].Parts, 1)
+	w.shards[0].slow, w.shards[2].frozen = true, false
+	w.settle()
+	w.shards[0].slow, w.shards[2].frozen = false, true
+	w.settle()
+	require.Equal(t, []item{{"a", 1, 1}}, itemsOf(update))
 }
 
 func TestASumThatOverflowsOnAPartIsParkedAtTheHome(t *testing.T) {

@@ -22,9 +22,12 @@ func (m *Machine) resolve(c *command.Resolve) {
 	if slices.ContainsFunc(m.Pending(bag), (*Pending).IsSent) {
 		return
 	}
+	// A shard that has left the span does no harm, but one that has joined may have had a match.
+	span := m.Span(c.Space, c.Signature)
+	isWhole := span != nil && span.GrewAt <= c.Epoch
 	findings := map[string]*command.Finding{}
 	for _, finding := range c.Findings {
-		finding.IsNone = finding.IsNone && c.Epoch == m.Epoch(c.Space)
+		finding.IsNone = finding.IsNone && isWhole
 		findings[string(finding.Pattern)] = &finding
 	}
 	try := m.nextPendingNumber()

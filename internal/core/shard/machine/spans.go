@@ -65,7 +65,10 @@ func (m *Machine) putSpan(bag command.Bag, change func(span *command.WideBag, ep
 		s.bags = slices.Insert(s.bags, i, command.WideBag{Signature: bytes.Clone(bag.Signature)})
 	}
 	s.bags[i].Parts = slices.Clone(s.bags[i].Parts)
-	change(&s.bags[i], s.epoch)
+	before := len(s.bags[i].Parts)
+	if change(&s.bags[i], s.epoch); len(s.bags[i].Parts) > before {
+		s.bags[i].GrewAt = s.epoch
+	}
 	m.ledger.spans[bag.Space] = s
 }
 
