@@ -16,7 +16,7 @@ import (
 // holding is the claims of one connection on one shard.
 type holding struct {
 	client *Client
-	claims map[uint64]command.ClaimSource
+	claims claimSet
 	// untold are claims that must be reported, in order. With isUntold, all must.
 	untold   []uint64
 	isUntold bool
@@ -63,7 +63,7 @@ func (s *holdings) of(c *Client) *holding {
 	}
 	h := s.byConnection[c.connection]
 	if h == nil {
-		h = &holding{client: c, claims: map[uint64]command.ClaimSource{}}
+		h = &holding{client: c, claims: claimSet{}}
 		s.byConnection[c.connection] = h
 		c.holdings++
 	}
@@ -85,19 +85,15 @@ func (s *holdings) addWon(c *Client, first, count uint64, isFirstCopy bool) {
 	if isFirstCopy {
 		source = command.ClaimKnown
 	}
-	for i := range count {
-		if _, isHeld := h.claims[first+i]; !isHeld {
-			h.claims[first+i] = source
-		}
-		if !c.isOpen() {
-			h.untold = append(h.untold, first+i)
-		}
-	}
+	h.claims.add(first, count, source)
 	if c.isOpen() {
 		s.fresh = append(s.fresh, freshClaims{h, first, count, s.gateway.env.Now()})
-	} else {
-		s.enqueue(h)
+		return
 	}
+	for i := range count {
+		h.untold = append(h.untold, first+i)
+	}
+	s.enqueue(h)
 }
 
 func (s *holdings) addListed(c *Client, secrets []uint64) {
@@ -135,9 +131,7 @@ func (s *holdings) drop(connection uint64, secrets ...uint64) {
 	if h == nil {
 		return
 	}
-	for _, secret := range secrets {
-		delete(h.claims, secret)
-	}
+	h.claims.remove(secrets, nil)
 	if len(h.claims)+len(h.listed) == 0 {
 		delete(s.byConnection, connection)
 		h.client.holdings--
@@ -161,19 +155,17 @@ func (e *recentEnds) tick(now time.Duration) {
 
 // noteEnded takes the claims that a client's request has ended.
 func (s *holdings) noteEnded(c *Client, secrets []uint64) {
-	var own map[uint64]command.ClaimSource
+	var own claimSet
 	if h := s.byConnection[c.connection]; h != nil {
 		own = h.claims
 	}
-	for _, secret := range secrets {
-		if _, isOwn := own[secret]; !isOwn {
-			if s.ended.newer == nil {
-				s.ended.newer = map[uint64]bool{}
-			}
-			s.ended.newer[secret] = true
+	own.remove(secrets, func(secret uint64) {
+		if s.ended.newer == nil {
+			s.ended.newer = map[uint64]bool{}
 		}
-	}
-	s.drop(c.connection, secrets...)
+		s.ended.newer[secret] = true
+	})
+	s.drop(c.connection)
 }
 
 // dropListsOfClosed leaves the claims that departed clients have brought to the gateways that had them before.
@@ -225,7 +217,7 @@ func (c *Client) HoldsClaims() bool { return c.holdings > 0 || c.wasLatelyReport
 func (c *Client) mayHold(claim wire.ClaimID) bool {
 	if all := c.gateway.holdings; int(claim.Shard) < len(all) {
 		if h := all[claim.Shard].byConnection[c.connection]; h != nil {
-			if _, isHeld := h.claims[claim.Secret]; isHeld || len(h.listed) > 0 {
+			if h.claims.has(claim.Secret) || len(h.listed) > 0 {
 				return !all[claim.Shard].ended.has(claim.Secret)
 			}
 		}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -157,7 +156,7 @@ func (s *holdings) addQueued(report *command.Report, queue *[]*holding, most int
 // takeTurn returns the next claims that a holding has to report.
 func (s *holdings) takeTurn(h *holding) []uint64 {
 	if h.isUntold {
-		h.untold, h.isUntold = slices.Sorted(maps.Keys(h.claims)), false
+		h.untold, h.isUntold = slices.Collect(h.claims.sorted()), false
 	}
 	if len(h.untold) > 0 {
 		return cutTurn(&h.untold)
@@ -165,9 +164,7 @@ func (s *holdings) takeTurn(h *holding) []uint64 {
 	secrets := cutTurn(&h.listed)
 	s.gateway.holds.arrivals.waiting -= len(secrets)
 	for _, secret := range secrets {
-		if _, isHeld := h.claims[secret]; !isHeld {
-			h.claims[secret] = command.ClaimListed
-		}
+		h.claims.add(secret, 1, command.ClaimListed)
 	}
 	return secrets
 }
@@ -181,10 +178,10 @@ func cutTurn(secrets *[]uint64) (first []uint64) {
 
 // addTo puts a claim in a report, unless it has been dropped.
 func (h *holding) addTo(report *command.Report, secret uint64) {
-	source, isHeld := h.claims[secret]
-	if !isHeld {
+	if !h.claims.has(secret) {
 		return
 	}
+	source := h.claims.sourceOf(secret)
 	if n := len(report.Holdings); n == 0 || report.Holdings[n-1].Connection != h.client.connection || report.Holdings[n-1].Source != source {
 		c := h.client
 		report.Holdings = append(report.Holdings, command.Holding{Connection: c.connection, Client: c.id, Number: c.number, State: c.state(), Source: source})
@@ -201,9 +198,7 @@ func (s *holdings) noteAnswered(report *command.Report) {
 			s.drop(told.Connection, told.Claims...)
 		case h != nil && told.Source != command.ClaimKnown:
 			for _, secret := range told.Claims {
-				if _, isHeld := h.claims[secret]; isHeld {
-					h.claims[secret] = command.ClaimKnown
-				}
+				h.claims.markKnown(secret)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -115,7 +116,7 @@ func TestALongListOfClaimsIsReportedByPartsAndPassedByShortOnes(t *testing.T) {
 	heavy, _ := r.gateway.Connect(&worker{}, &wire.Hello{Version: wire.Version, Client: 1, Claims: long})
 	light, _ := r.gateway.Connect(&worker{}, &wire.Hello{Version: wire.Version, Client: 3, Claims: []wire.ClaimID{{Secret: 1}}})
 	r.pass(time.Second)
-	require.LessOrEqual(t, len(r.gateway.holdings[0].of(heavy).claims), queuedPerTick)
+	require.LessOrEqual(t, len(slices.Collect(r.gateway.holdings[0].of(heavy).claims.sorted())), queuedPerTick)
 	require.Equal(t, light.connection, r.reports[0].command.(*command.Report).Holdings[1].Connection)
 	require.True(t, heavy.mayHold(long[len(long)-1]))
 

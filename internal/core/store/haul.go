@@ -39,14 +39,14 @@ func (s *Shard) RemoveTo(k BagKey, from, end uint64, h *Haul) (count int) {
 	})
 }
 
-// Join returns a Haul's tuples in new memory, and whether they may have column blocks. It empties the Haul.
-func (s *Shard) Join(h *Haul) (batch []byte, mixed bool) {
+// Join returns a Haul's tuples in new memory, and if they may have column blocks, their Size. It empties the Haul.
+func (s *Shard) Join(h *Haul) (batch []byte, mixedBytes uint32) {
 	defer s.Discard(h)
 	parts := make([][]byte, len(h.pieces))
 	for i := range parts {
 		parts[i] = h.pieces[i].data
 	}
-	return bytes.Join(parts, nil), h.mixed
+	return bytes.Join(parts, nil), uint32(h.size) * uint32(flagNumber(h.mixed))
 }
 
 // Discard empties a Haul, and lets new blocks have its buffers.

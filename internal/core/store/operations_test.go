@@ -108,7 +108,7 @@ func (w *world) checkCollect(g int, k BagKey, from, end uint64, remove bool) {
 			count := w.shards[g].RemoveTo(k, from, end, &haul)
 			size := haul.Size()
 			batch, mixed := w.shards[g].Join(&haul)
-			if mixed {
+			if mixed > 0 {
 				batch = tuple.Rows(batch)
 			}
 			require.Len(w.t, batch, size)

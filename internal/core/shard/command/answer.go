@@ -1,6 +1,8 @@
 package command
 
 import (
+	"cmp"
+
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -44,16 +46,16 @@ type Outcome struct {
 	Changed bool `msg:"c,omitempty"`
 	// Directed marks an answer to Home or Advance that is the outcome of attempt 0, and not an attempt in force. It is not recorded.
 	Directed bool `msg:"d,omitempty"`
-	// Mixed says that the Tuples of a large take may have column blocks. Replicas differ in that, but not in the rows.
-	Mixed bool `msg:"x,omitempty"`
 	// Priority is that of the tuples that were taken.
-	Priority uint8       `msg:"p,omitempty"`
-	Count    uint64      `msg:"n,omitempty"`
-	Tuples   []byte      `msg:"t,omitempty,zerocopy"`
-	Secret   uint64      `msg:"k,omitempty"`
-	Notes    []wire.Note `msg:"o,omitempty"`
-	Code     string      `msg:"e,omitempty"`
-	Message  string      `msg:"m,omitempty"`
+	Priority uint8 `msg:"p,omitempty"`
+	// MixedBytes is set if the Tuples of a large take may have column blocks, and is their size as rows. Replicas differ in that, but not in the rows.
+	MixedBytes uint32      `msg:"x,omitempty"`
+	Count      uint64      `msg:"n,omitempty"`
+	Tuples     []byte      `msg:"t,omitempty,zerocopy"`
+	Secret     uint64      `msg:"k,omitempty"`
+	Notes      []wire.Note `msg:"o,omitempty"`
+	Code       string      `msg:"e,omitempty"`
+	Message    string      `msg:"m,omitempty"`
 	// Receipts are the messages that must arrive before a Settle or a move is answered, or before an undecided shipment can go on.
 	Receipts []Receipt `msg:"r,omitempty"`
 	// Attempt and Shard are the attempt in force, for Advance and Home.
@@ -67,19 +69,14 @@ type Outcome struct {
 
 // Rows returns the tuples as rows.
 func (o *Outcome) Rows() []byte {
-	if o.Mixed {
+	if o.MixedBytes > 0 {
 		return tuple.Rows(o.Tuples)
 	}
 	return o.Tuples
 }
 
 // RowBytes is the size of the Rows, which all replicas agree on.
-func (o *Outcome) RowBytes() int {
-	if o.Mixed {
-		return tuple.RowBytes(o.Tuples)
-	}
-	return len(o.Tuples)
-}
+func (o *Outcome) RowBytes() int { return cmp.Or(int(o.MixedBytes), len(o.Tuples)) }
 
 // Receipt names a message in an outbox.
 type Receipt struct {

@@ -30,7 +30,7 @@ func (m *Machine) recordHaul(c *command.Request, slot *slotRecord, outcome *comm
 	h, haul := &m.hauls, m.hauls.current
 	h.current = nil
 	if !h.unanswered || c.Name != "" || c.Client == 0 || h.unjoined >= mostUnjoined {
-		outcome.Tuples, outcome.Mixed = m.store.Join(haul)
+		outcome.Tuples, outcome.MixedBytes = m.store.Join(haul)
 		m.record(c, slot, outcome)
 		return
 	}
@@ -45,7 +45,7 @@ func (r *slotRecord) answerBytes() int { return r.Outcome.RowBytes() + r.haul.Si
 // joinHaul completes a record's Outcome.
 func (m *Machine) joinHaul(record *slotRecord) {
 	if record.haul != nil {
-		record.Outcome.Tuples, record.Outcome.Mixed = m.store.Join(record.haul)
+		record.Outcome.Tuples, record.Outcome.MixedBytes = m.store.Join(record.haul)
 		record.haul = nil
 		m.hauls.unjoined--
 	}
@@ -53,9 +53,8 @@ func (m *Machine) joinHaul(record *slotRecord) {
 
 // joinRows is joinHaul for what needs rows, or the same bytes on all replicas.
 func (m *Machine) joinRows(record *slotRecord) {
-	if m.joinHaul(record); record.Outcome.Mixed {
-		record.Outcome.Tuples, record.Outcome.Mixed = record.Outcome.Rows(), false
-	}
+	m.joinHaul(record)
+	record.Outcome.Tuples, record.Outcome.MixedBytes = record.Outcome.Rows(), 0
 }
 
 // dropAnswer is for a record that is about to be replaced or forgotten.
