@@ -213,7 +213,7 @@ func (t *Terms) CompleteReads(ctx context.Context, op wire.Op, claims []Job) err
 	reading, ctx := errgroup.WithContext(ctx)
 	for pattern, read := range wanted {
 		reading.Go(func() error {
-			found, err := t.Session.Kept.Read(ctx, t.Session.Call, wire.Request{Op: op, Space: t.Space, Pattern: []byte(pattern)}, read.likely)
+			found, err := t.Session.Kept.Read(ctx, t.Session, wire.Request{Op: op, Space: t.Space, Pattern: []byte(pattern)}, read.likely)
 			if err != nil {
 				return err
 			}

@@ -30,8 +30,15 @@ type Cache struct {
 	started uint64
 }
 
-// Call makes a request, as a session does.
-type Call func(context.Context, *wire.Request) (wire.Reply, error)
+// Session is the client's.
+type Session interface {
+	Call(context.Context, *wire.Request) (wire.Reply, error)
+	CallAside(context.Context, *wire.Request) (wire.Reply, error)
+}
+
+// When a parameter changes, all of a site's machines download it at once. Above asideBytes that can take seconds, so it
+// gets a connection of its own, and the machine's other jobs go on.
+const asideBytes = 256 << 10
 
 type query struct {
 	space   uint64
@@ -81,13 +88,13 @@ func ownCopy(fields []any) []any {
 
 // Read makes an rd or rdp that takes effect during this call, and returns nil if there is no match. likely, unless
 // it is nil, is the digest that the pattern has just been found to have, which may save a round trip.
-func (c *Cache) Read(ctx context.Context, call Call, request wire.Request, likely *wire.Digest) ([]any, error) {
+func (c *Cache) Read(ctx context.Context, s Session, request wire.Request, likely *wire.Digest) ([]any, error) {
 	q := query{request.Space, string(request.Pattern)}
 	c.mu.Lock()
 	earlier := c.started
 	c.mu.Unlock()
 	for request.Digests = true; ; {
-		if d := c.downloadIfLacking(ctx, call, q, likely); d != nil {
+		if d := c.downloadIfLacking(ctx, s, q, likely); d != nil {
 			select {
 			case <-d.done:
 			case <-ctx.Done(): // The call below says so.
@@ -98,7 +105,7 @@ func (c *Cache) Read(ctx context.Context, call Call, request wire.Request, likel
 				return ownCopy(d.tuple), d.err
 			}
 		}
-		reply, err := call(ctx, new(request))
+		reply, err := s.Call(ctx, new(request))
 		switch {
 		case err != nil || len(reply.Digest) == 0:
 			return matchOf(&reply, err)
@@ -121,7 +128,7 @@ func matchOf(reply *wire.Reply, err error) (found []any, _ error) {
 
 // downloadIfLacking returns the pattern's download, which it may start, unless the digest is nil or its tuple is kept.
 // A download outlasts its callers, or a slow link would bring the tuple again and again for ones that give up.
-func (c *Cache) downloadIfLacking(ctx context.Context, call Call, q query, digest *wire.Digest) *download {
+func (c *Cache) downloadIfLacking(ctx context.Context, s Session, q query, digest *wire.Digest) *download {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if digest == nil || c.byDigest[*digest] != nil {
@@ -132,6 +139,10 @@ func (c *Cache) downloadIfLacking(ctx context.Context, call Call, q query, diges
 	}
 	if c.downloads == nil {
 		c.downloads, c.byDigest, c.byQuery = map[query]*download{}, map[wire.Digest]*entry{}, map[query]*entry{}
+	}
+	call := s.Call
+	if old := c.byQuery[q]; old != nil && old.bytes > asideBytes {
+		call = s.CallAside
 	}
 	c.started++
 	d := &download{number: c.started, done: make(chan struct{})}

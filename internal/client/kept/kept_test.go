@@ -33,7 +33,11 @@ func (n *node) store(values ...any) *wire.Digest {
 	return new(wire.DigestOf(n.stored))
 }
 
-func (n *node) call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
+func (n *node) CallAside(ctx context.Context, request *wire.Request) (wire.Reply, error) {
+	return n.Call(ctx, request)
+}
+
+func (n *node) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
 	switch stored := n.stored; {
 	case ctx.Err() != nil || stored == nil:
 		return wire.Reply{}, ctx.Err()
@@ -50,7 +54,7 @@ func (n *node) call(ctx context.Context, request *wire.Request) (wire.Reply, err
 func (n *node) start(ctx context.Context, pattern string, likely *wire.Digest) (found *[]any) {
 	found = new([]any)
 	go func() {
-		*found, _ = n.Read(ctx, n.call, wire.Request{Op: wire.OpRdp, Pattern: []byte(pattern)}, likely)
+		*found, _ = n.Read(ctx, n, wire.Request{Op: wire.OpRdp, Pattern: []byte(pattern)}, likely)
 	}()
 	synctest.Wait()
 	return found

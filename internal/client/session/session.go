@@ -44,8 +44,11 @@ type Session struct {
 
 	config Config
 	id     uint64
-	// stop ends reconnection.
-	stop   context.CancelFunc
+	// stop ends life, and so reconnection.
+	life context.Context
+	stop context.CancelFunc
+	// aside is held during a CallAside.
+	aside  sync.Mutex
 	dialer dial.Dialer
 
 	mu      sync.Mutex
@@ -133,9 +136,8 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	life, stop := context.WithCancel(context.Background())
-	s.stop = stop
-	go s.run(life, conn)
+	s.life, s.stop = context.WithCancel(context.Background())
+	go s.run(s.life, conn)
 	return s, nil
 }
 
