@@ -52,6 +52,9 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 	if free-claimed < 2*c.want {
 		claimed -= l.countInForce(c.settle().Claims, bag) // c ends these before it claims
 	}
+	if bag.Priority() > 0 && l.isSpread(bag.Plain()) {
+		claimed = max(claimed, 1) // The worker is busy with a job of some shard.
+	}
 	// Each job that is granted narrows the lead by two.
 	return min(c.want, max(0, free-claimed+1)/2)
 }
