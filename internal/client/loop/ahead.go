@@ -42,6 +42,9 @@ type pipeline struct {
 	terms    *claimed.Terms
 	shard    uint32
 	priority int
+	// left is the shard from which a hint has led the loop, if hasLeft is set.
+	left    uint32
+	hasLeft bool
 	// asking is the request whose jobs the planner expects.
 	asking *settlement
 	// queued counts the unstarted jobs that have left the stock for a slot's queue.

@@ -274,12 +274,13 @@ func (p *pipeline) repeat(s *settlement, heldUp error) {
 func (p *pipeline) hear(s *settlement, reply *wire.Reply, claims []claimed.Job, refused bool, now time.Duration) {
 	l := p.loop
 	heard := supply.Reply{Ask: s.ask, Granted: len(claims), IsDiverted: reply.Hint != nil && len(s.endings) > 0}
+	heard.LeadsBack = reply.Hint != nil && p.hasLeft && reply.Hint.Shard == p.left
 	if !refused {
 		heard.Took = now - s.sentAt
 	}
 	p.planner.Replied(heard, now)
 	if reply.Hint != nil && !s.isOverdue && p.planner.Follows(heard, now) {
-		p.shard = reply.Hint.Shard
+		p.left, p.hasLeft, p.shard = p.shard, !heard.LeadsBack, reply.Hint.Shard
 	}
 	if s.isOverdue && l.claiming.Err() != nil { // the loop may have ended
 		l.space.Session.Abandon(s.space, reply.Claims)

@@ -222,14 +222,16 @@ type Reply struct {
 	Granted int
 	// IsDiverted is set if the node may not have looked for jobs, because it wants the loop on another shard.
 	IsDiverted bool
+	// LeadsBack is set if its hint names the shard that the loop has left last.
+	LeadsBack bool
 	// Took is 0 if the request, or one of its endings, was refused.
 	Took time.Duration
 }
 
 // Follows reports whether the loop should move to the shard that a reply's hint names. Until its running jobs
-// have ended, it would then need a request for each shard.
+// have ended, it would then need a request for each shard. After a short visit, most of them are on the shard that it came from.
 func (p *Planner[J]) Follows(r Reply, now time.Duration) bool {
-	if p.Slots > 1 && r.Granted >= r.Ask.Jobs && now < p.movedAt+stayLengths*p.gauge.Mean() {
+	if p.Slots > 1 && r.Granted >= r.Ask.Jobs && !r.LeadsBack && now < p.movedAt+stayLengths*p.gauge.Mean() {
 		return false
 	}
 	p.movedAt = now

@@ -63,6 +63,7 @@ func TestAMachineChangesShardsOnlyIfItMustOrHasLongStayed(t *testing.T) {
 	served, short := supply.Reply{Ask: supply.Ask{Jobs: 5}, Granted: 5}, supply.Reply{Ask: supply.Ask{Jobs: 5}, Granted: 4}
 	m.run(time.Minute)
 	require.False(t, m.planner.Follows(served, m.now))
+	require.True(t, m.planner.Follows(supply.Reply{Ask: served.Ask, Granted: served.Granted, LeadsBack: true}, m.now))
 	require.True(t, m.planner.Follows(short, m.now))
 	m.run(5 * time.Minute)
 	require.True(t, m.planner.Follows(served, m.now))

@@ -37,6 +37,8 @@ type stockTable struct {
 	stocks map[uint32]*stock
 	known  []*stock
 	plan   plan
+	// isWholeBag says that a shard counts the pattern's matches at once.
+	isWholeBag bool
 	// seed makes gateways choose differently.
 	seed uint64
 	// stays counts the requests of workers that had no need to move.
@@ -79,7 +81,8 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 		s = &stockTable{gateway: g, key: r.queryKey(), stocks: map[uint32]*stock{}, seed: g.env.Random(), madeAt: g.env.Now()}
 		s.span = g.spans.Follow(r.knownSpan(), s.spanChanged)
 		g.stocked.used += stockTableBytes(s.key, s.span.Len())
-		s.tours.turn = int(s.seed % uint64(s.span.Len()))
+		s.isWholeBag = r.signature != nil && !r.pattern.Selective()
+		s.turn = int(s.seed % uint64(s.span.Len()))
 		g.stockTables[s.key] = s
 		g.after(stockTick, s.tick)
 	}

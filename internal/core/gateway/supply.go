@@ -61,7 +61,7 @@ func (s *stockTable) startWatching() {
 	}
 	s.watching = true
 	g.watchingTables++
-	shards, first := s.span.Shards(), s.tours.turn%s.span.Len()
+	shards, first := s.span.Shards(), s.turn%s.span.Len()
 	s.unwatched = slices.Concat(shards[first:], shards[:first])
 }
 

@@ -58,8 +58,12 @@ func (s *stockTable) tourShard() (shard uint32, ok bool) {
 		s.passEmptyShards()
 		t.turn++
 		t.shard = s.span.At(t.turn % s.span.Len())
-		// An empty report is answered by a leader that has its majority.
-		t.asked = s.gateway.links.Call(t.shard, &command.Hold{}, func(*command.Answer) { t.hasAnswered = true })
+		// Either call is answered by a leader that has its majority. A shard that has claims has workers, and needs no visit.
+		var question command.Command = &command.Hold{}
+		if s.isWholeBag {
+			question = &command.Count{Query: s.key.query()}
+		}
+		t.asked = s.gateway.links.Call(t.shard, question, func(a *command.Answer) { t.hasAnswered = a.Claimed == 0 })
 	}
 	return shard, ok && s.gateway.links.Silence(shard) < stockLife
 }
@@ -74,7 +78,7 @@ func (s *stockTable) passEmptyShards() {
 }
 
 func (s *stockTable) endTour() {
-	if asked := s.tours.asked; asked != nil {
+	if asked := s.asked; asked != nil {
 		s.gateway.links.Withdraw(asked, nil)
 	}
 }
