@@ -108,6 +108,8 @@ type mark struct {
 	bag    string
 	number int64
 	at     time.Duration
+	// shards are where it may be stored: its home, and its job's shard if the bag had a part there.
+	shards []uint32
 }
 
 func (s *simulation) loseMostDisks(t *world.Task, c *client) {
@@ -157,7 +159,7 @@ func (s *simulation) loseMostDisks(t *world.Task, c *client) {
 		found[fields[2].(int64)]++
 	}
 	for _, m := range marks {
-		mayBeLost := m.at > everywhereBy && listed[s.shardOf(encode(m.bag, true, m.number))]
+		mayBeLost := m.at > everywhereBy && slices.ContainsFunc(m.shards, func(shard uint32) bool { return listed[shard] })
 		if found[m.number] > 1 || found[m.number] == 0 && !mayBeLost {
 			s.Failf("%+v is there %d times, and the recovery listed %v", m, found[m.number], listed)
 		}
@@ -179,8 +181,12 @@ func (s *simulation) writeMark(t *world.Task, c *client) (m mark, confirmed bool
 	}
 	ask(wire.Request{Op: wire.OpOut, Tuples: job})
 	claims := ask(wire.Request{Op: wire.OpClaim, Pattern: job, Lease: &wire.Lease{Millis: 1000, Tries: 1000}}).Claims
-	confirmed = len(claims) > 0 && ask(wire.Request{Op: wire.OpFinish, Claim: &claims[0], Tuples: encode(m.bag, true, m.number)}).Code == ""
-	m.at = s.Now()
+	result := encode(m.bag, true, m.number)
+	confirmed = len(claims) > 0 && ask(wire.Request{Op: wire.OpFinish, Claim: &claims[0], Tuples: result}).Code == ""
+	m.at, m.shards = s.Now(), []uint32{s.shardOf(result)}
+	if confirmed && s.isWide() && s.spans.parts[s.bagOf(s.space, result)][claims[0].Shard] {
+		m.shards = append(m.shards, claims[0].Shard)
+	}
 	return m, confirmed
 }
 
