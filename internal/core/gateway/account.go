@@ -107,7 +107,7 @@ func (r *Request) lackOfRoom() error {
 	case g.requests.used-r.charge >= g.requests.limit && !r.client.isWithinItsPart():
 		// In an overload the share is full of new takes, which must not cost the jobs that have begun their reads.
 		isLikelyBrief := r.probes() || r.Op == wire.OpRd && g.links.HeldCalls() > 0
-		if isBrief := r.isNarrow() && isLikelyBrief && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
+		if isBrief := isLikelyBrief && r.span.IsDirected() && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
 			return errCrowded
 		}
 	case g.places.isQueueFull() && !r.isNarrow() && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.isAwaited(r.queryKey()):

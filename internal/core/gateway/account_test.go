@@ -206,3 +206,16 @@ func TestIdleClientsDoNotShrinkThePartOfOneBesideAFlood(t *testing.T) {
 	modest.sendMany(0, 200, read)
 	require.Zero(t, modest.refusals())
 }
+
+// Equal probes share their calls, so those of a wide bag hold no more than those of a narrow one.
+func TestAFullShareRefusesNoProbeOfABagBecauseItIsWide(t *testing.T) {
+	r := newSpanRig(t).list()
+	r.gateway = New(r.rig, r.links, r.rig, 64<<20)
+	w := r.connect(1)
+	large := encode("other", strings.Repeat("x", 1000))
+	w.sendMany(0, 4000, func(int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: large} })
+	require.Positive(t, w.refusals())
+	w.replies = nil
+	w.send(wire.Request{Op: wire.OpRdp, Slot: limits.Slots - 1, Pattern: anyJob})
+	require.Zero(t, w.refusals())
+}
