@@ -45,7 +45,13 @@ Both rules were first coarser. Any change of the home's epoch voided a "none", a
 
 ## Speed
 
-FIGURES
+`BenchmarkUpdatesOfATable` in `test/` adds to a table of 200,000 rows on three nodes, from one client, and checks the sum. These are updates a second, in one run on a quiet machine of 32 cores.
+
+| The row | Narrow, 1 caller | On 64 shards, 1 caller | Narrow, 256 callers | On 64 shards, 256 callers |
+|---|--:|--:|--:|--:|
+| Always the same | 968 | 220 | 61,300 | 24,600 |
+| Any | 1,040 | 189 | 50,900 | 3,930 |
+| A new one | 1,060 | 228 | 53,400 | 3,040 |
 
 An update that misses the home asks every shard, so its cost grows with the span. A table that is updated by key belongs in a keyed space. Sending a round's patterns to a part in one call would save most of the messages, and was not tried.
 
@@ -58,6 +64,6 @@ The source asks for no part. A large target widens by its size, and the batches 
 
 The model holds with 497,535 states on two shards and 16,806,720 on three, and each broken variant fails. It has two updates of one pattern, and no numbers. So the test for conflicts, late copies of a `Try`, and overflows are left to `leader/rounds_test.go`.
 
-Of nine bugs that I planted there, seven are caught. The other two drop guards against a race that I could not script: the leader's last look at its watch on the home, and the end of a "none" once one update of its pattern has run.
+Of nine bugs that I planted there, seven are caught. The other two drop guards against races that I could not script: the leader's last look at its watch on the home, which matters only if its stream to itself has restarted, and the end of a "none" once one update of its pattern has run.
 
 **A bug that the tests found.** Followers decode each command over the last one of its kind, so a `Try` kept fields that only the one before it had. The leader, which does not decode, was right. The tests now replay their logs.

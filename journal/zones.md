@@ -1,0 +1,51 @@
+# Losing a zone
+
+The target: when one of three zones, 2 ms apart, is lost at peak, the campaign reaches 85% of what the rest can do within 5 s, and keeps that while they rebuild.
+That a peer's distance is no sickness was [settled earlier](slow-networks.md).
+
+## The benchmark
+
+`bench/zones` starts nine nodes with two cores each, and puts a relay with a round trip of 2 ms before each. It runs `bench campaign --form work` flat out with 1,024 workers, and freezes three nodes after 15 s.
+What the rest can do is their rate once they have rebuilt. Rebuilding starts after 12 s, and not the usual minute. With `TMPDIR=/dev/shm`, the nodes do not compete for one disk.
+
+```sh
+TMPDIR=/dev/shm taskset -c 18-31 go run ./bench/zones -rebuild-after 12s -duration 80s -stored-mib 3000 -- --workers 1024 --jobs 2000000
+```
+
+Each row is one run on a quiet machine of 32 cores. Every job was verified.
+
+| Copies | Data in | Jobs/s once rebuilt | 5 to 10 s after the loss | While rebuilding | Its worst 5 s | Rebuilding took |
+|---|---|--:|--:|--:|--:|--:|
+| Unpaced | Memory | 638,000 | 92% | **55%** | 11% | 24 s |
+| Paced | Memory | Not reached | 91% | 86% | 59% | Over 48 s |
+| Paced | Memory | Not reached | 114% | 103% | 76% | Over 49 s |
+| Paced, with 1,000 MiB stored | One disk | 491,000 | 118% | 107% | 51% | 81 s |
+
+The second and third runs ended before their rebuilding did, so they are compared with the first. An earlier unpaced run on one disk fell from about 450,000 jobs/s to under 110,000 for 14 s.
+
+**The target is met on average, and missed in the worst 5 s.** These runs cannot say by how much. The campaign keeps only a million jobs in stock, which last under 2 s, so its rate swings by half even in calm.
+In the third run the bag probably ran dry while the loader left its frozen node: the third and fourth seconds after the loss had 126,000 and 3,000 jobs. On three cores, two of four runs with a small stock had such a dip, and none of four with a large one.
+
+## The pace
+
+Each node sent four snapshots at once, as fast as they were taken. Now a busy node sends one rebuild at a time, one chunk at a time, and rests three times as long as the chunk took (`consensus/pacing.go`).
+
+| Option | Outcome |
+|---|---|
+| A fixed rate | Not built. What is a tenth of one disk is all of another. |
+| A share of the bytes that the node logs | Not built. It bounds the harm on any hardware, but would take hours on a node with room to spare. |
+| Raise the rate until the log's syncs slow down | Not built. Under a saturating load, syncs vary too much to give a baseline. |
+| **Rest in proportion to a chunk's round trip and one sync** | Chosen. It slows down by itself, whichever of processors, network and disk is short. Only the factor 3 was tried. |
+
+Only the replacement of an unreachable voter is paced. Servers that join bring capacity, and a voter's snapshot may bring a majority.
+
+**The cost** is that shards have two copies for longer, two to three times at the least. A node that logs under 2 MiB a second is not paced.
+
+A snapshot is useless once the log that follows it has been released, so a paced one goes at full speed when it has used a quarter of the log's reach. My first version watched only the limit in bytes.
+A test then needed two snapshots, because the limit of two million entries gives no warning until it trims.
+
+## What is left
+
+- Measure again with a stock that cannot run dry, as with `-stored-mib 0 -duration 110s -- --jobs 80000000`, and on real machines. Release 0.3 was not measured.
+- A shard that takes over about a minute at this pace finishes unpaced, though alone. Keeping the log longer for it would mend that.
+- Drains, and moves that even out the nodes, are not paced. Leaders are placed without regard to zones.
