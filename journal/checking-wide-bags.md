@@ -14,7 +14,7 @@ The invariant has two halves. A shard other than the home holds tuples only in a
 
 ## The first version could not see much
 
-It passed 600 seeds at once. I then planted 31 broken variants, from the models and the gateway's own list, and 12 seeds caught only 11 of them.
+It passed 600 seeds at once. I then planted 31 broken variants, from the models and the gateway's own list, and 12 seeds caught only 12 of them.
 
 | Why it missed | What helped |
 |---|---|
@@ -42,4 +42,4 @@ No run lost or doubled a tuple, or gave a wrong answer.
 - In a run with changing spans, the fault check and the checker check no order within a shard of a wide bag, and no count of one beside takes. The simulation checks order only in bags that stay `ordered`.
 - The libraries of release 0.3 ran their own fault check against nodes with the restless policy, and passed. But no owner changed widths there, and the two bags that I looked at had one and two shards.
 - The simulation takes no backups. The second checker restores those of wide bags.
-- Nothing here ran on more than 12 nodes.
+- Nothing here ran on a large cluster.
