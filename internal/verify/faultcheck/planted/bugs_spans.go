@@ -93,12 +93,12 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "update-trusts-a-stale-span",
-		edits: []edit{{machineDir + "resolve.go", " && c.Epoch == m.Epoch(c.Space)", ""}},
+		edits: []edit{{machineDir + "resolve.go", " && span.GrewAt <= c.Epoch", ""}},
 		test:  leaderTest("TestNothingIsCreatedWhileAMatchMovesAbout"),
 	},
 	{
 		Name:  "none-passes-a-creation",
-		edits: []edit{{leaderDir + "rounds.go", "if r.mayCreate && r.bag", "if false && r.bag"}},
+		edits: []edit{{leaderDir + "rounds.go", "if r.bag.Space() == c.Space &&", "if false &&"}},
 		test:  leaderTest("TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry"),
 	},
 	{
