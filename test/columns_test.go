@@ -1,8 +1,12 @@
 package test
 
 import (
+	"cmp"
 	"context"
+	"reflect"
 	"regexp"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,4 +121,32 @@ func TestALostTakeOfColumnsIsPutBack(t *testing.T) {
 	got, err := s.InpMany(s.ctx, anyScore, 5000, sl.WithID(regexp.MustCompile(`undo-take-\S+`).FindString(err.Error())))
 	require.NoError(t, err)
 	require.Equal(t, scores(0, 200), got)
+}
+
+func TestJoinedFinishesCountOnceBesideALostAndARefusedOne(t *testing.T) {
+	const jobs, lost, refused, winner = 3000, 1000, 2000, 2500
+	s, best := newSpace(t, nil), sl.Pattern{"best", sl.Int}
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(jobs)))
+	other := s.another()
+	takeBack := sync.OnceValue(func() error {
+		_, err := other.TakeBack(s.ctx, other.held(sl.Pattern{"job", lost})...)
+		return err
+	})
+	require.ErrorIs(t, s.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (_ sl.Effects, err error) {
+		id := int(job.Int(1))
+		mine := sl.Tuple{"best", min(id, 2*winner-id)}
+		switch id {
+		case lost:
+			err = takeBack()
+		case refused: // Only the node knows that the type is wrong.
+			mine[1] = 0.5
+		}
+		return sl.Effects{Outs: scores(id, id+1), Updates: []sl.Update{sl.KeepMax(best, 1, mine).OrCreate(sl.Tuple{"best", -1})}}, err
+	}, sl.WithTries(2), sl.UntilDone()), sl.ErrParked)
+
+	s.requireCounts(intJobs, sl.Counts{Parked: 1})
+	require.Equal(t, []sl.Tuple{{"best", int64(winner)}}, s.scan(best))
+	found := s.scan(anyScore)
+	slices.SortFunc(found, func(a, b sl.Tuple) int { return cmp.Compare(a.Float(3), b.Float(3)) })
+	require.True(t, reflect.DeepEqual(append(scores(0, refused), scores(refused+1, jobs)...), found), "%d scores", len(found))
 }

@@ -119,8 +119,9 @@ type claimTable struct {
 	claimTotal
 	// spaces has each space that has had a claim, until it is dropped.
 	spaces map[uint64]*claimTotal
-	// recent saves looking for the same bag again.
-	recent *claimedBag
+	// recent and recentRun save looking for the same bag or run again.
+	recent    *claimedBag
+	recentRun *claimRun
 	// newest is the last run in force of the `made` so far. See claimwalk.go.
 	newest *claimRun
 	made   uint64
@@ -134,12 +135,24 @@ func newClaimTable() claimTable {
 
 // get returns a claim in force, or nil.
 func (t *claimTable) get(secret uint64) *Claim {
+	if claim := t.recentRun.claim(secret); claim != nil {
+		return claim
+	}
 	for run := t.runs.get(secret >> runBits); run != nil; run = run.next {
-		if i := secret - run.first; i < uint64(len(run.claims)) && !run.claims[i].ended {
-			return &run.claims[i]
+		if claim := run.claim(secret); claim != nil {
+			t.recentRun = run
+			return claim
 		}
 	}
 	return nil
+}
+
+// claim returns one of the run's claims in force, or nil. The run may be nil.
+func (r *claimRun) claim(secret uint64) *Claim {
+	if r == nil || secret-r.first >= uint64(len(r.claims)) || r.claims[secret-r.first].ended {
+		return nil
+	}
+	return &r.claims[secret-r.first]
 }
 
 // bag returns the claims on a bag's jobs, or nil if there is none.
@@ -227,6 +240,7 @@ func (t *claimTable) remove(claim *Claim) {
 		return
 	}
 	t.tally(bag, 0, -run.memory)
+	t.recentRun = nil
 	t.unlink(run)
 	t.leaveOrder(run)
 	last := len(bag.runs) - 1

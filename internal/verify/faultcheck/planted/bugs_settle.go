@@ -35,6 +35,16 @@ var settleBugs = []Bug{
 		test:  goTest{"./internal/core/shard/leader", "TestAGroupsUpdateDoesNotSeeTheTuplesOfLaterGroups", "Not equal"},
 	},
 	{
+		Name:  "joined-keep-best-is-checked-by-its-first-tuple",
+		edits: []edit{{"internal/core/shard/command/best.go", "len(rest) > 0; rest", "len(rest) == len(u.Operand); rest"}},
+		test:  goTest{"./internal/core/shard/command", "TestAKeepBestOfSeveralTuplesWinsIfAnyDoes", "Should be true"},
+	},
+	{
+		Name:  "joined-finishes-reorder-updates-and-results",
+		edits: []edit{{"internal/client/loop/joined.go", "!arePlainRows(s.tuples, updates)", "false"}},
+		test:  goTest{"./internal/client/loop", "TestOnlyFinishesWhoseOrderIsKeptAreJoined", "Should be false"},
+	},
+	{
 		Name:  "returned-job-starves-the-bag",
 		edits: []edit{{"internal/core/shard/machine/returned.go", "claim.comebacks < mostComebacks && ", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestAJobThatKeepsComingBackDoesNotStarveTheBag", "is not less than"},
