@@ -39,7 +39,8 @@ No run lost or doubled a tuple, or gave a wrong answer.
 
 **The short form of the checker still fails on four cores.** That is `-strict -short -rate 0.4`, with all three kinds of space at once. After the outage of `rollback-trap`, finishes that update one wide bag took up to 10.6 s,
 and its probes 6.2 s. No other workload passed 5 s. On the same cores, the longest stall was 1.8 s with `-kinds wide`, and 2.1 s with the other two kinds.
-So updates of a wide bag are the first to suffer on full processors. The slowest finishes all came from one shard and ended together. I guess that its outbox sends the next delivery only when the last one's rounds are over, but did not trace that.
+So updates of a wide bag are the first to suffer on full processors. The slowest finishes all came from one shard and ended together. That fits [the design's price](wide-updates.md#the-first-design-and-why-it-was-not-built): a finish waits for the pending updates of earlier ones from its shard,
+and one whose match is taken before its `Try` needs further rounds. I did not trace it.
 The three kinds have not been run together on the nine cores that they need.
 
 ## What is not checked
