@@ -108,9 +108,6 @@ func (l *Links) Withdraw(call *Call, late Handler) {
 	if call.HeldBack() && call.outlivesCaller {
 		return
 	}
-	if call.HeldBack() && call.mayPark {
-		call.heldIn.noteGivenUp(call)
-	}
 	if call.written {
 		l.write(call.stream, call)
 	}

@@ -10,8 +10,6 @@ type Origin struct {
 	Space, Client uint64
 	// Stamp is when the client first sent its request.
 	Stamp uint64
-	// MayBeRetry is set unless the request is known to be a first copy.
-	MayBeRetry bool
 }
 
 // fairQueue is held calls, in deficit round robin between spaces, between a space's clients, and between a client's
@@ -94,7 +92,7 @@ func (q *fairQueue) pop() *Call {
 			q = next
 		}
 	}
-	call := q.calls.next()
+	call := q.calls.oldest()
 	for ; q.parent != nil; q = q.parent {
 		if len(q.parent.turns) > 1 {
 			q.credit -= call.cost
@@ -119,8 +117,6 @@ type heldCalls struct {
 	first, count int
 	newestStamp  uint64
 	isUnsorted   bool
-	// passes is how many more times the newest call goes first.
-	passes int
 }
 
 func (h *heldCalls) add(call *Call) {
@@ -146,27 +142,6 @@ func (h *heldCalls) oldest() *Call {
 		h.first++
 	}
 	return h.calls[h.first]
-}
-
-// noteGivenUp lets new calls pass if the oldest has waited too long for its caller. Otherwise each call
-// would go just before its time-out, and win in vain. A patient call at the front ends that, and none passes a retry.
-func (h *heldCalls) noteGivenUp(call *Call) {
-	const passesEach = 4
-	if call == h.oldest() {
-		h.passes = min(h.passes+passesEach, h.count)
-	}
-}
-
-func (h *heldCalls) next() *Call {
-	oldest := h.oldest()
-	if h.passes == 0 || oldest.repeated || oldest.origin.MayBeRetry {
-		return oldest
-	}
-	h.passes--
-	for h.calls[len(h.calls)-1] == nil {
-		h.calls = h.calls[:len(h.calls)-1]
-	}
-	return h.calls[len(h.calls)-1]
 }
 
 func (h *heldCalls) pack() {

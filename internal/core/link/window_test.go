@@ -101,28 +101,6 @@ func TestAClientsOldestRequestGoesFirst(t *testing.T) {
 	require.Equal(t, []string{"1", "2", "3"}, n.b.served)
 }
 
-func TestNewCallsPassOnlyAfterTheOldestHasTimedOut(t *testing.T) {
-	n := newFullNetwork(t)
-	var calls []*caller
-	for i := range 8 {
-		calls = append(calls, n.a.call(fmt.Sprint(i)))
-	}
-	n.a.Withdraw(calls[0].Call, nil)
-	n.a.Withdraw(calls[2].Call, nil)
-	n.makeRoom(6)
-	require.Equal(t, []string{"7", "6", "5", "4", "1", "3"}, n.b.served)
-}
-
-func TestNoCallPassesARetry(t *testing.T) {
-	n := newFullNetwork(t)
-	old := n.a.call("on the old connection")
-	n.a.callFor(Origin{MayBeRetry: true}, shard, "retry")
-	n.a.call("new")
-	n.a.Withdraw(old.Call, nil)
-	n.makeRoom(2)
-	require.Equal(t, []string{"retry", "new"}, n.b.served)
-}
-
 func TestTheCallsOfOpenPatternsNeverWait(t *testing.T) {
 	n := newFullNetwork(t)
 	for _, shared := range []command.Command{&command.Watch{}, &command.Recheck{}, &command.Reserve{}} {
