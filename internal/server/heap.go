@@ -22,8 +22,8 @@ const (
 	usualHeapPercent              = 38
 	// The room is a percentage of the live heap, so it must be set anew before a grown heap has used it.
 	weighHeapEvery, weighBusyHeapEvery = 500 * time.Millisecond, 100 * time.Millisecond
-	// crowdedHeapPercent is of the limit that Go is given.
-	crowdedHeapPercent = 70
+	// These are of the limit that Go is given.
+	crowdedHeapPercent, fullHeapPercent = 70, 80
 	// Below smallestHeap, Go ignores the live heap and scales this size instead.
 	smallestHeap = 4 << 20
 	// programBytes is the resident size of the executable, with overshootBytes for the collector.
@@ -99,12 +99,25 @@ func sizeHeap(ctx context.Context, memoryBytes int64) {
 	}
 }
 
-// heapIsCrowded reports whether the live heap leaves the collector too little room to keep the process within its limit.
-func heapIsCrowded(memoryBytes int64) bool {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64()) > runtimeLimit(memoryBytes)/100*crowdedHeapPercent
+// heapAccount is the node's one account of memory: what the last collection found in use. It belongs to the front.
+type heapAccount struct {
+	limit, live int64
 }
+
+// measure reports whether there has been a collection since the last call.
+func (a *heapAccount) measure() (isNew bool) {
+	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples[:])
+	live := int64(samples[0].Value.Uint64())
+	a.live, isNew = live, live != a.live
+	return isNew
+}
+
+// free is what waiting work may still take.
+func (a *heapAccount) free() int { return int(a.limit/100*fullHeapPercent - a.live) }
+
+// isCrowded reports whether the live heap leaves the collector too little room for the garbage of large requests.
+func (a *heapAccount) isCrowded() bool { return a.live > a.limit/100*crowdedHeapPercent }
 
 // collectorPercent returns the GOGC that leaves room for garbage bytes.
 func collectorPercent(memoryBytes, live, garbage int64) int {

@@ -4,13 +4,19 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -194,6 +200,35 @@ func TestReplicasKeepNoLargeEntryInMemory(t *testing.T) {
 	}
 	for node := range f.Addrs() {
 		f.eventually(func() bool { return f.liveMemory(node) < 64*mebibyte })
+	}
+}
+
+func TestLargeWritesOverHTTPKeepASmallNodeNearItsMemory(t *testing.T) {
+	f := newFixture(t)
+	f.Cluster = clustertest.Start(t, localcluster.Options{Nodes: 3, Shards: 64, Args: []string{"--memory", "128MiB"}})
+	var writers sync.WaitGroup
+	for i := range 32 {
+		writers.Go(func() {
+			row := func() []any { return []any{fmt.Sprint("big", i), hex.EncodeToString(largePayload()[:500_000])} }
+			body, _ := json.Marshal(map[string]any{"tuples": [][]any{row(), row(), row(), row()}}) // plain values
+			for range 3 {
+				status, answer := f.request(f.Addrs()[i%3], "/v1/spaces/default/out", string(body))
+				assert.Less(t, status, http.StatusMultipleChoices, answer)
+			}
+		})
+	}
+	writers.Wait()
+	for node := range f.Addrs() {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", f.PID(node)))
+		if errors.Is(err, os.ErrNotExist) {
+			t.Skip("only Linux keeps a process's peak")
+		}
+		_, rest, _ := strings.Cut(string(status), "VmHWM:")
+		var peakKiB int
+		_, err = fmt.Sscan(rest, &peakKiB)
+		require.NoError(t, err)
+		t.Logf("node %d peaked at %d MiB", node, peakKiB>>10)
+		require.Less(t, peakKiB>>10, 192) // Replicas that kept their last entries took it to 280.
 	}
 }
 

@@ -191,6 +191,29 @@ func TestASmallNodeLetsAClientBlockInAllItsSlots(t *testing.T) {
 	require.Zero(t, w.refusals())
 }
 
+func TestSharesGrowOnlyIntoTheNodesFreeMemory(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	read := func(i int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: encode("reply", i)} }
+	refusesOf := func(id uint64) int {
+		w := r.connect(id)
+		w.sendMany(0, limits.Slots, read)
+		return w.refusals()
+	}
+	r.gateway.NoteFreeMemory(-1 << 30)
+	require.Zero(t, refusesOf(1), "the smallest node's share is left")
+	require.Positive(t, refusesOf(2))
+	r.gateway.NoteFreeMemory(32 << 20)
+	require.Zero(t, refusesOf(3))
+	require.Positive(t, refusesOf(4))
+}
+
+func TestAPatternThatWasSizedForALargerShareStillGetsItsTurn(t *testing.T) {
+	ps := places{account: account{limit: 100}}
+	large := ps.newPlace(nil, 50)
+	ps.limit = 10
+	require.True(t, ps.enter(&large, 0))
+}
+
 func TestIdleClientsDoNotShrinkThePartOfOneBesideAFlood(t *testing.T) {
 	r := smallRig(t)
 	for id := range uint64(2000) {

@@ -20,7 +20,6 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -47,6 +46,8 @@ type Gateway struct {
 	spans   *span.Cache
 	// stripes say where the outs of wide bags go next.
 	stripes map[stripeKey]*stripe
+	// memory is the core's.
+	memory int
 	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
 	maxStuckBytes int
 	// These are the memory of reads and takes (account.go), of their pools and probes (places.go), of the
@@ -63,7 +64,7 @@ type Gateway struct {
 	probes       map[queryKey]*probeQueue
 	stockTables  map[queryKey]*stockTable
 	headStarts   headStarts
-	backlogLimit int64
+	backlogLimit int
 	// watchingTables counts the stock tables that watch for urgent jobs.
 	watchingTables int
 	reads          reads
@@ -117,20 +118,18 @@ type Stats struct {
 	Errors   uint64
 }
 
-// New returns a gateway with no clients. Of memoryBytes, which is 1 GiB if it is zero, writes that
-// wait for silent shards may use a quarter, and waiting requests limits.WaitingBytes. Their pools and probes get limits.OpenPatternBytes.
-// The backlog and the calls of costly requests may each use an eighth, stock tables a sixteenth, and copies of tuples a sixty-fourth.
+// New returns a gateway with no clients. memoryBytes is 1 GiB if it is zero. Copies of tuples may use a sixty-fourth of it, and memory.go has the other shares.
 func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	memory := int(cmp.Or(memoryBytes, 1<<30))
 	g := &Gateway{
-		env: e, links: links, cluster: c, spans: span.NewCache(links), maxStuckBytes: memory / 4, backlogLimit: int64(memory / 8),
+		env: e, links: links, cluster: c, spans: span.NewCache(links), memory: memory,
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 		turns: map[string]*grantedTurn{},
 	}
-	g.requests.limit, g.fanned.limit, g.stocked.limit = limits.WaitingBytes(memory), memory/8, memory/16
-	g.places.limit, g.places.queueLimit = limits.OpenPatternBytes(memory), queuedTurns*(memory/4)
+	g.NoteFreeMemory(memory)
+	g.places.queueLimit = queuedTurns * (memory / 4)
 	g.reads, links.OnMemo, links.OnStall = newReads(g, memory/64), g.receiveMemo, g.startCarrier
 	links.OnOverdue = g.carryOverdue
 	return g

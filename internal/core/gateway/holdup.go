@@ -24,10 +24,10 @@ func (g *Gateway) Holdup() link.Holdup { return g.links.Holdup() }
 func (g *Gateway) Backlog() int64 { return g.links.Backlog() }
 
 // BacklogLimit is the Backlog past which the node stops reading from its heavy users.
-func (g *Gateway) BacklogLimit() int64 { return g.backlogLimit }
+func (g *Gateway) BacklogLimit() int64 { return int64(g.backlogLimit) }
 
 // IsShortOfMemory reports whether the work that waits here fills its memory, so that more is refused or left unread.
 func (g *Gateway) IsShortOfMemory() bool {
 	// Refusals keep the requests just about at their limit.
-	return g.Backlog() > g.backlogLimit || g.requests.used >= g.requests.limit-g.requests.limit/32 || g.stuckShareIsFull()
+	return g.Backlog() > g.BacklogLimit() || g.requests.used >= g.requests.limit-g.requests.limit/32 || g.stuckShareIsFull()
 }

@@ -69,13 +69,16 @@ func (ps *places) resize(p *place, bytes int) {
 	}
 }
 
+// hasRoomFor needs no more than half of the limit, which may have shrunk since the place was sized.
+func (ps *places) hasRoomFor(p *place) bool { return ps.used+min(p.bytes, ps.limit/2) <= ps.limit }
+
 func (ps *places) isQueueFull() bool { return ps.queuedBytes >= ps.queueLimit }
 
 func (ps *places) holds(p *place) bool { return p.list == &ps.held }
 
 // enter reports whether a tenant has its place at once. Otherwise it is resumed later.
 func (ps *places) enter(p *place, now time.Duration) bool {
-	if ps.queuedBytes > 0 || ps.used+p.bytes > ps.limit {
+	if ps.queuedBytes > 0 || !ps.hasRoomFor(p) {
 		ps.queue(p, &ps.newcomers)
 		return false
 	}
@@ -124,7 +127,7 @@ func (ps *places) flush(now time.Duration) {
 			next = ps.newcomers.Front()
 		}
 		p := next.Value.(*place)
-		if ps.used+p.bytes > ps.limit {
+		if !ps.hasRoomFor(p) {
 			return
 		}
 		ps.newcomersTurn, opened = !ps.newcomersTurn, opened+p.bytes
