@@ -117,7 +117,7 @@ A count of seeds is for each of `TestSimulation` and `TestLoopsThatWorkAhead`.
 | 504 | Its first fix still gave `outcome_unknown` to an out that began after a drop | Yes | Fixed, but not for 0.3's libraries |
 | 553 | The simulation waited 30 s for a probation that the manual lets last 40 s | Yes | The simulation now counts relapses itself. Both seeds pass with that at feed1ea4. A planted probation of 50 s fails, and one of 48 s does not |
 | [551](bugs/551-move-beside-a-dead-voter.md) | A move beside a dead voter needs its successor. That was still a learner when it was lost, so the shard had lost only one voter, and the simulation is right | Not tried | **Open** |
-| [557](open/557-one-client-stalls-in-an-overload.md) | In an overload, single clients wait for over 5 s after a fault | Not in one run, at 4.8 s | **Open** |
+| [557](bugs/557-one-client-stalls-in-an-overload.md) | In an overload, single clients wait for over 5 s after a fault | Not in one run, at 4.8 s | Fixed later |
 | 559 | After an outage, one gateway's directed requests trickled out over 4 s, while the same shard answered through the others | Not tried | Probably fixed by ab0f54c5, after which the same seed passed once |
 
 ### Not explained

@@ -27,3 +27,17 @@ The gateway's account still counts three copies for each shard, so such patterns
 - Having a full leader answer a `Reserve` without keeping it needs a new command. A plain refusal is understood by the gateways of 0.2 too.
 
 **A wrong guess.** At first a pattern with 5,000 takers queued behind a flood of lone ones, for three seconds. It now goes to the front when its second taker or first worker comes.
+
+## One account
+
+**The problem.** The shares of a default node add up to nearly twice `--memory`, and some memory is in none: entries that wait to be applied, decoders, the store's buffers.
+
+| Option | Why or why not |
+|---|---|
+| One counter that every use charges | Bug 473 was memory that nobody thought to count. The two halves and the sockets would also contend for it. Not built. |
+| Shares that add up to the whole | A node would have room for a third of the patterns or claims, with most of its memory unused. Not built. |
+| **The live heap is the account** | Chosen (`gateway/memory.go`, `server/heap.go`). After each collection, every share of the gateway may grow only by what is free below 80% of Go's limit. |
+
+A share never falls below that of the smallest node, so a node of 128 MiB behaves as before, and a full store cannot shut clients out.
+The leaders' shares do not follow the account. Their waiters shrink with the gateways' shares, but claims do not, and refusing those sooner would stop campaigns.
+Only a unit test shows the shares shrinking. No run has filled several of them at once on a real node.

@@ -1,15 +1,31 @@
 # 171. Five replicas of 64 shards break the bound of 5 s
 
-Admission did not end this bug. On 22 cores of a nearly idle machine, its case fails after 17 s. A `wait` on two stages that needs every shard gets no answer after the fault `two-disks`.
+Its case needs an idle machine, and has not run on one since the changes below. Before them it failed there after 17 s, when a `wait` on two stages got no answer.
 
-The fault `overload` has changed which faults the seed draws, so release 0.3 does not run the same story. These are single runs of the case's first 22 s, on 14 cores each and without Python workers.
+## The early failure
 
-| Build | Longest stall |
-|---|--:|
-| This release, small thresholds | 9.4 s, a failure |
-| The same, but with the admission windows at their usual sizes | 3.9 s |
-| This release, usual thresholds | 1.9 s |
-| Release 0.3, small thresholds, with `two-disks` as its first fault | 3.4 s |
+It came from the admission windows, which the case keeps at 2 to 16 calls. They were not widened. A trace of every call that was held for long found three causes.
 
-So this early failure comes from the windows, and is new. The small windows are no excuse: they make a backlog at a light load, as a real overload would with the usual ones.
-A probe's own calls pass the windows, so the next thing to trace is what restarts its rounds while other calls are held back. Whether the older stalls of [saturated loops](../five-replicas.md) remain is unknown, since the case ends before them.
+| Cause | Fix |
+|---|---|
+| A collector's take was charged for all that it asked for, which is up to 1,025 calls. Collectors ask again and again, so plain calls stayed at their floor of two. | It costs one. Its leader paces large takes by what they find. |
+| A count, top or page had its turn at the gateway, and then waited for another at each of 64 shards. The library's `wait` ends with a count of each stage. | They pass the windows, as probes do. |
+| A `wait` made three probes in a row: for loads, for work, and for loads again. With its counts that was eight round trips, and an HTTP caller starts again after 2 s. | One probe looks for both. |
+
+These are single runs of the case's first four faults on six cores of a busy machine, with `--duration 25s --max-stall 60s --jobs 200 --ops 500`. Each row adds to the one before. The cores were full, so only large differences count.
+
+| Build | Longest stall, s | What stalled | Longest time held, s |
+|---|--:|---|--:|
+| Before | 8.1 | Outs and waits | 11.8 |
+| Collectors cost one | 7.7, and 11.3 in another run | Waits, and a probe | 6.8 and 5.3 |
+| Counts pass | 7.5 | Waits over HTTP | 3.6 |
+| One probe for a wait | 6.5 | Open tops | 3.0 |
+| Tops and pages pass | 3.2 | | 4.4 |
+
+**A wrong guess** was that probes kept starting again. Few took even a second. The waits' time went into their counts.
+
+The tests are `TestACollectorThatAsksForMuchLeavesTheWindowToOthers` and `TestReadsThatHadATurnAtTheirGatewayWaitForNoOther` in `link`, and `gateway.TestAWaitLooksForItsStagesAndTheirLoadsInOneProbe`.
+
+## What may remain
+
+The older stalls of [saturated loops](../five-replicas.md) came after three minutes and more, when one node led most shards. Windows of 16 calls also allow only 16 calls for each commit there.
