@@ -228,7 +228,7 @@ func TestLargeWritesOverHTTPKeepASmallNodeNearItsMemory(t *testing.T) {
 		_, err = fmt.Sscan(rest, &peakKiB)
 		require.NoError(t, err)
 		t.Logf("node %d peaked at %d MiB", node, peakKiB>>10)
-		require.Less(t, peakKiB>>10, 192) // Replicas that kept their last entries took it to 280.
+		require.Less(t, peakKiB>>10, 160) // Replicas that kept their last entries took it to 280.
 	}
 }
 
