@@ -116,11 +116,11 @@ func (r *Request) lackOfRoom() error {
 	return nil
 }
 
-// isWithinItsPart reports whether the client has less than half of an equal part of the share that others have filled.
+// isWithinItsPart reports whether the client has at most an equal part of the share that others have filled.
 // Only heavy clients count, or thousands of idle ones would leave no part to anyone. Such parts stop at four times the share.
 func (c *Client) isWithinItsPart() bool {
 	g := c.gateway
-	return 2*c.charged*g.heavyClients <= g.requests.limit && g.requests.used <= 4*g.requests.limit
+	return c.charged*g.heavyClients <= g.requests.limit && g.requests.used <= 4*g.requests.limit
 }
 
 // isAwaited reports whether takers or readers already wait for a pattern.
