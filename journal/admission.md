@@ -19,7 +19,7 @@ Unless a figure says otherwise, it is one run of `shardline bench overload` with
 | **A window for each gateway and leading node** | Chosen. The backlog spreads over the gateways, giving up is free there, and no client has to change. |
 
 Blocked takes are never answered, so answers alone cannot empty a window. A fence does that. It is a `Standby` with an impossible slot, which a leader of 0.3 answers too, so windows need no cluster version.
-No model was written: a window only delays and reorders calls, as a lost connection already may. The one new decision is to give a first copy up without the log, and the simulation's flood audits that.
+A window only delays and reorders calls, as a lost connection already may. The one new decision is to give a first copy up without the log, which `models/admission.pml` checks and the simulation's flood audits.
 
 ## What each change gained
 
@@ -40,9 +40,9 @@ No model was written: a window only delays and reorders calls, as a lost connect
 - **A heap for each client's calls** took 6% of the nodes' time, in cache misses. A slice that is sorted only after a reconnection replaced it.
 - **A full share of memory refused clients that had little in it.** The simulation's flood found that. A client under half of an equal part is now let in.
 
-## The targets
+## The targets with windows alone
 
-[The manual](../docs/performance.md#overload) has the figures of a minute's overload, on a machine of 32 cores that ran nothing else.
+These are of a minute's overload, on a machine of 32 cores that ran nothing else. Single calls had 61 to 81% of the peak, plain ones 53 to 65%, and those with time-outs 42%.
 
 | Target | Result |
 |---|---|
@@ -74,8 +74,56 @@ The light users share a process with those 300,000 goroutines, which probably ad
 One run did 83,000 jobs/s where 0.3 did 61,000. Letting the loop ask while slots wait alone gave 61% against 60, and [a stock as deep as its slots](admission-deeper-loop.patch) on top of that 38%.
 The likely remedy is a loop whose slots never make a request of their own.
 
+## Takes wait in the library
+
+**The problem.** With 300,000 takes open, a job cost the nodes about half as much again. In profiles of both stages, 5 µs more went into collections, 4 into checkpoints of the slots' records, and 2 into looking those up.
+Each open take has a slot, and every replica keeps a record for each slot that was used. So the rate stayed low even after the load had fallen.
+
+| Option | Why or why not |
+|---|---|
+| Cheaper records and checkpoints | It leaves the gateway's backlog, its refusals, and the cost of time-outs. Not built. |
+| A fixed limit of takes for each client | It would cap a distant client's rate, and wake a crowd slowly. Not built. |
+| Credit from the node for all requests | It needs notices, since a parked take is never answered, and a blocked take could hold up the `out` that it waits for. Not built. |
+| **A limit for equal takes, while replies say that they were held back** | Chosen (`session/throttle.go`). Equal takes stand for each other, so a parked one holds up nothing, and one bit in a reply is enough. |
+
+The bit is set if a take waited for room for longer than for its shard, which needs no guess at a usual delay. Python has no such limit, since it met the target without one.
+
+These are runs of `bench overload --duration 30s` on an idle machine, three at a time, each with three cores for its nodes and seven for its load. The light users now have a process of their own.
+All were verified, with no refusal, and with no election but for the killed node's. The peak itself varied from 36,000 to 53,000 jobs/s for single calls.
+
+| Form | Share of the peak at 2 times, % | At 10 times | Light user's p99, ms |
+|---|--:|--:|--:|
+| Single calls | 117 | 106, 107 | 197 to 213 |
+| The same, with a node killed | | 131 | 196 |
+| Time-outs | 91 | **74, 79** | 209, **251, 283** |
+| Plain | **57** | **80** | 127, 177 |
+| `Work`, with its new loop | 162 | 135 | 124, 188 |
+
+**Plain calls and time-outs at ten times still miss 90%.** The load may be the limit there: it keeps 300,000 goroutines, or starts 500,000 a second. That is a guess, since those runs kept no figures of its cores.
+On the busy machine plain calls had 79 and 96%, with the nodes' cores full in the second.
+**The tails 2 s after the backlog are missed too.** The p99 was 0.8 to 2.5 times its earlier figure, and at most 30 ms but for `Work`. It was not traced.
+
+### What each rule gains alone
+
+| Without | Runs | Verdict |
+|---|---|---|
+| New calls passing once the oldest has timed out | Time-outs had 104 and 79%, against 91, 74 and 79. | Deleted. The library knows the deadlines, and does this better. [The patch](admission-newest-first.patch) brings it back. |
+| A least window of 1,536 for all gateways together | Single calls had 102, 117 and 122%, and plain ones 67%. A fleet that filled one core did 54,000 and 60,500 jobs/s, against 54,000 and 57,500. | Deleted. The least window is 128 for each gateway. |
+| More time for a peer that sends pulses | No election in five overloads: single calls, `Work` at 50 times, two fleets on one core, and bug 505's case. | No gain shown, but kept until it has been measured at a million slots, where turns are longest. It makes a hung node cost 2.5 s and not 0.5. |
+| Receipts | No difference with 4,000 machines on one core. With 10,000 there were 189,000 dials against 129,000, and neither run ended in 70 s. | Kept. `models/receipts.pml` shows a held client leaving without them. |
+
+That last load also shows a storm of dials at boot, probably of handshakes that are given up. Keeping a slow handshake open while the next address is tried might end it.
+
+### Two tests that had been eased
+
+- **The benchmark shed a refused take.** That hid a fault: a program of plain calls failed with `overloaded` at twice the capacity. Takes now wait in the library, and the benchmark fails on any refusal.
+- **The simulation's floods no longer piled up, and accepted `overloaded`.** Refusing a flood that fills the share is right. But the change also hid that other clients were refused, since their part of the share was divided among idle connections too.
+  Now only heavy clients count, and each may have a whole equal part. Floods pile up again, within one client's slots, and only then may their takes be refused.
+
 ## Not done
 
-- Memory still has a share for each use, and not one pool.
+- **Servers that join.** One small run on the busy machine kept 72% in its worst 2 s (`bench fleet --slots 60000 --job-length 1s --node-cores 2 --join 6`). All nine nodes shared four cores, which were full just then, so it needs a run at full size.
+- **A frozen leader** still costs its own clients 0.7 s and more: 0.96 s in one small run. [Impatient clients](silent-nodes.md#clients-built-and-taken-out-again) failed before there were receipts. With a receipt after 0.1 s they might be safe.
+- **A crowd of TLS clients** still costs the others what [crowds.md](crowds.md) says.
 - Heartbeats and Raft come first only because the windows keep turns short. They share the peers' connections with calls.
 - A space has no weight or quota.

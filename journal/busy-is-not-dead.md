@@ -10,7 +10,7 @@ A node was found down when its echo was 530 to 600 ms old, although bytes had co
 Heartbeats now go by real time. The pulses that a node sends beneath its loop have a value of their own, and give its heartbeats up to 2 s more. A frozen or cut-off node sends none, so it is found as before.
 Pulses do not count without limit, since a deadlocked loop would send them for ever. The price is that such a loop is replaced after 2.5 s, and not 0.5 s.
 
-Together with admission control, ten times the capacity on one core gave no unplanned election in five runs. This change was not measured alone.
+Together with admission control, ten times the capacity on one core gave no unplanned election in five runs. [Measured alone](admission.md#what-each-rule-gains-alone), it has shown no gain so far.
 
 ## Between a client and its node
 

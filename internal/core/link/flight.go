@@ -106,7 +106,7 @@ func (l *Links) endRoundIfOver(s *stream) {
 	if !f.isInRound || f.fence != nil || f.current.others > 0 {
 		return
 	}
-	s.window.resize(f.began, l.env.Now(), f.load, l.router.View().MemberCount())
+	s.window.resize(f.began, l.env.Now(), f.load)
 	if s.window.isPrivate && !l.isLate(s) {
 		l.setWindow(s, l.windowOf(s.leader.node))
 	}

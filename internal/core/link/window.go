@@ -20,9 +20,6 @@ import (
 // The sizes of a window. The largest also bounds what is sent again at once when a leader changes.
 var leastWindow, usualWindow, mostWindow = threshold.Of(128, 2), threshold.Of(1024, 4), threshold.Of(8192, 16)
 
-// leastAtNode is what all gateways together may always send a node, so that it has batches worth a turn.
-var leastAtNode = threshold.Of(1536, 0)
-
 const (
 	// targetDelay is how long a busy node may take over the calls of a window.
 	targetDelay = 40 * time.Millisecond
@@ -150,7 +147,7 @@ func (l *Links) openWindows() {
 
 // resize takes in a round that began at that time, and the node's load meanwhile. The constant term
 // brings the windows that different gateways have for one node to the same size.
-func (w *window) resize(began, now time.Duration, load command.NodeLoad, gateways int) {
+func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
 	const turnsPerCall = 8
 	if began < w.resizedAt {
 		return
@@ -165,7 +162,7 @@ func (w *window) resize(began, now time.Duration, load command.NodeLoad, gateway
 	case w.wasFull:
 		w.size += w.size/8 + step
 	}
-	w.size, w.resizedAt, w.wasFull = min(max(w.size, leastWindow, leastAtNode/max(gateways, 3)), mostWindow), now, false
+	w.size, w.resizedAt, w.wasFull = min(max(w.size, leastWindow), mostWindow), now, false
 }
 
 // tick lets a size that is not being used lapse, since the next calls may be costlier ones.
