@@ -5,3 +5,71 @@
 A million slots with jobs of 10 s were 58 to 66% idle, at 363 µs of the servers' time for a job ([the fleet benchmark](fleet-benchmark.md#a-million-slots-in-calm)).
 The loop was made for one slot. A machine of 64 slots kept two jobs in stock and sent each finish at once. Once replies were slow its stock was gone, and each slot finished and claimed by itself.
 So the load rose as the cluster slowed down.
+
+## The arithmetic
+
+An average machine ends six jobs a second. A request costs the servers roughly what ten jobs in it do, unless it shares its command with others. So 40 µs a job needs several jobs in each request, which means about one request a second from each machine.
+No slot can wait that long: 1% of a job is 100 ms. So the jobs must wait, in a stock that lasts most of a second, and the finishes with them.
+
+A finish that waits is lost if its machine dies. With 15% of the machines dying unannounced in three minutes and a mean wait of 0.4 s, that is 0.03% of the fleet's time.
+The binding limit is another: an unstarted job goes back within a second, so that idle workers and urgent jobs do not wait for it. That promise was kept, and sets the period at 0.7 s.
+
+## The design
+
+Package `supply` is a pure planner, which the library, the simulation and a model of one machine all drive. It orders like a shop: when the stock is down to a reserve, it asks for a batch, in the request that carries the finishes.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What does a slot without a job do? | It waits, and is counted in the next request. | Its own finish and claim, as before. That is the collapse, and [bug 580](bugs/580-slot-waits-for-its-own-finish.md). |
+| How many requests are under way? | One, as a rule. So a batch is whatever gathers in a round trip, and grows with the load. | A window that shrinks when replies are slow. It stays only for jobs that take no time. |
+| One request for idle slots and for stock? | It asks ahead for both. If the cluster refuses, a claim follows, and the loop asks only for idle slots for a while. | A second number in the protocol. It would save a round trip now and then, and need a log format. |
+| Stale jobs | They go back in the request that replaces them. | A probe, a return and an ask. A loop of one slot keeps those three, for its order and for elections. |
+| A claim that blocks | One for all idle slots, and another only once as many slots again are idle. | Strictly one: if it met a dead shard, the machine would stop. Replacing it as slots fall idle: each costs a logged cancel and its place in line. |
+| The gap, at boot | The latest job's length over the number ended. | The mean of the first jobs. Those are the shortest, so the loop would stock several times too many. |
+
+The model (`go test -v ./internal/client/supply`) has log-normal jobs and a fixed round trip.
+
+| Slots | Job | Round trip | Idle, % | Jobs for each request | Jobs returned for each run |
+|--:|--:|--:|--:|--:|--:|
+| 16 | 10 s | 10 ms | 0.001 | 1.0 | 0.73 |
+| 64 | 10 s | 10 ms | 0.001 | 4.2 | 0.17 |
+| 192 | 10 s | 10 ms | 0.000 | 11.8 | 0.08 |
+| 64 | 10 s | 500 ms | 0.024 | 4.9 | 0.17 |
+| 64 | 1 s | 10 ms | 0.000 | 15.8 | 0 |
+| 16 | 0.25 s | 240 ms | 0.033 | 15.2 | 0 |
+| 64 | 1 h | 80 ms | 0.002 | 1.0 | 0 |
+
+I wrote that test's bounds before its first run, and three guesses of batch sizes and one of the longest wait were a little too hopeful. They now follow these figures.
+The run also found two faults. At round trips of 5 s, finishes left apart from the asks, and a very fast loop alternated between batches of 1 and 16.
+
+## Following the bottleneck
+
+"Small" is one run of 150,000 slots with the nodes on two cores of a busy machine, where fixed costs weigh far more. "Full" is one run of a million on the quiet machine of the fleet benchmark.
+
+| Step | Why | Result |
+|---|---|---|
+| The planner | | Small: 0.003% idle at 110 µs, with 3.7 jobs a request. Full: **still 51% idle,** at 144 µs. |
+| A reply says how long its request waited at the node | Once replies took 1.9 s, every job read its parameter again: 66,000 reads beside 14,000 settles. | Under 10 reads a second in a full overload. |
+| Small settles share a command | Each had its own entry and delivery. | Small: a third fewer commands at the jobs' leader, and **no time saved.** A turn seldom has two requests, and the nodes took as many turns. |
+| Unhurried settles wait for the gateway's next tick | So that turns have many. | Small: from 110 to 71 µs, and half the log entries. |
+| More memory by default | Full, at 850,000 slots on one shard: 16,000 claims a second were made in vain. Claims had filled their share of 2 GiB. | |
+| A machine stays on its shard, and has one request under way | In a wide bag, machines moved after the fullest part. Each move scatters ten seconds of finishes. Full: 49,000 requests for 49,000 jobs. | Small, with [the gateways' new choice of shards](wide-routing.md): from 6,800 requests a second to 4,200. The two were not measured apart. |
+
+A longer beat would also have filled the turns, but every other client would have waited with the fleet. So the request says whether it may wait.
+I also tried scaling a shard's free jobs by its claimed ones, to spread the machines. It changed nothing at the small size, and the gateways' new choice replaced it.
+
+## What it costs
+
+One node on a busy machine, with the library before and after side by side. Single runs.
+
+| | Before | After |
+|---|--:|--:|
+| 8 slots, 400 jobs of 0.2 s: first result, and all | 110 ms; 10.5 s | 116 ms; 10.6 s |
+| 8 slots, 80 jobs of 2 s | 1.02 s; 21.9 s | 1.02 s; 21.8 s |
+| 10 machines of 64 slots, 5,000 jobs of 2 s, which is mostly tail | 380 ms; 24.7 s | 365 ms; 24.7 s |
+| An urgent job's result among jobs of 3 s, on 10 such machines: median, longest of 15 | 65 ms; 97 ms | 99 ms; 233 ms |
+| The same on one machine | 133 ms; 332 ms | **541 ms; 767 ms** |
+| `bench overload --form work --factor 10` with the nodes on one core: share of the peak, and jobs/s | 43%; 37,500 | 167%; 313,000 |
+
+A lone machine starts its stock before it gets an urgent job. In the middle of a campaign, a result is stored up to a third of a job's length later than before.
+The overload's rate passes its "peak" because the peak is measured with a tenth of the slots, and so with smaller batches. That row's builds also differ in their servers.
