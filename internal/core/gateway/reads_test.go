@@ -117,6 +117,23 @@ func TestAReplySaysHowLongItsRequestWaitedBeforeItsReads(t *testing.T) {
 	require.EqualValues(t, (3*time.Second - noticeLife).Milliseconds(), w.expectReply().WaitedMillis)
 }
 
+func TestAClaimWaitsLongerForItsReadWhileChecksAreSlow(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	r.keepCopy(param7, oldParam)
+	w := r.connect(1)
+	for _, took := range []time.Duration{readTimeout * 3 / 4, 2 * readTimeout} {
+		claimJob7(r, w, nil)
+		_, check := expectCall[*command.BagVersions](r)
+		r.pass(took)
+		check.answer(versions(1))
+		require.Equal(t, oldParam, w.expectReply().Reads)
+	}
+	r.pass(5 * time.Second)
+	claimJob7(r, w, nil)
+	r.pass(readTimeout)
+	require.Equal(t, wire.AppendNotRead(nil), w.expectReply().Reads)
+}
+
 func TestReadsNeverCostAClaim(t *testing.T) {
 	for name, play := range map[string]func(*rig, *worker, *leaderCall){
 		"cancelled": func(_ *rig, w *worker, _ *leaderCall) { w.cancel() },

@@ -19,6 +19,7 @@ const (
 	// leastStock is how many jobs are loaded at once, unless the fleet cannot do as many, or is very large.
 	leastStock = 10_000_000
 	loaders    = 4
+	workerWait = 2 * time.Second
 	pollEvery  = 200 * time.Millisecond
 )
 
@@ -93,8 +94,18 @@ func (c *campaign) takeUnfinished(ctx context.Context) error {
 			return err
 		case left.Parked > 0:
 			return fmt.Errorf("%d healthy jobs were parked", left.Parked)
-		case !pace.Sleep(ctx, pollEvery):
+		case !c.waitAsWorker(ctx):
 			return errors.Join(fmt.Errorf("%d jobs are still claimed, though every machine is off", left.Claimed), context.Cause(ctx))
 		}
 	}
+}
+
+// waitAsWorker waits briefly for a job, since the cluster spares silent machines until a worker needs theirs. It reports false if ctx has ended.
+func (c *campaign) waitAsWorker(ctx context.Context) bool {
+	brief, cancel := context.WithTimeout(ctx, workerWait)
+	defer cancel()
+	if claim, err := c.client.Claim(brief, screen.JobPattern); err == nil {
+		_ = screen.Insist(ctx, func() error { return claim.Release(ctx) }) // the next count shows a failure
+	}
+	return pace.Sleep(ctx, pollEvery)
 }
