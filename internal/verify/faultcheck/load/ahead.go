@@ -71,7 +71,7 @@ func (b *aheadCampaign) start() {
 		b.clients[0].out(shardline.Tuple{settingTag, key, 0})
 	}
 	r.repeat(20, func() { b.changeSetting(rand.IntN(settings)) })
-	steps := []func(){b.runLoop, b.runLoop, b.runLoop, b.finishMany, b.collect}
+	steps := []func(){b.runLoop, b.runLoop, b.runLoop, b.runMachine, b.finishMany, b.collect}
 	for number := range chains {
 		steps = append(steps, b.newChain(number).work)
 	}

@@ -15,13 +15,15 @@ import (
 // A finish that is meant to be refused has refusedScore, which beats that of any other.
 const refusedScore = 1 << 40
 
-// aheadLoop is one call of Work, with one slot. Each finish adds one to the loop's tally, and offers a score to its best.
+// aheadLoop is one call of Work. Each finish adds one to the loop's tally, and offers a score to its best.
 type aheadLoop struct {
 	*aheadCampaign
 	worker      *client
 	tally, best shardline.Pattern
-	// results is reused from job to job, as a handler may.
-	results shardline.Batch
+	// results has a batch for each slot, which is reused from job to job, as a handler may.
+	results []shardline.Batch
+	// longest is the most that an ordinary job takes.
+	longest time.Duration
 
 	mu sync.Mutex
 	// runs is in the order of their start, and byJob finds one by the memory of its tuple.
@@ -41,16 +43,24 @@ type jobRun struct {
 // totals are a loop's tally and best score.
 type totals struct{ tally, best int64 }
 
-// runLoop works for a few seconds, and is then stopped with whatever it holds.
-func (b *aheadCampaign) runLoop() {
+func (b *aheadCampaign) runLoop() { b.runSlots(1, 0) }
+
+// runMachine has jobs that may be long enough for its finishes to gather, and to linger at their node.
+func (b *aheadCampaign) runMachine() {
+	b.runSlots(pick([]int{8, 48}), pick([]time.Duration{0, 50 * time.Millisecond, 1500 * time.Millisecond}))
+}
+
+// runSlots works for a few seconds, and is then stopped with whatever it holds.
+func (b *aheadCampaign) runSlots(slots int, longest time.Duration) {
 	number := b.loops.Add(1)
 	l := &aheadLoop{
-		aheadCampaign: b, worker: pick(b.clients), byJob: map[*any]*jobRun{},
+		aheadCampaign: b, worker: pick(b.clients), byJob: map[*any]*jobRun{}, results: make([]shardline.Batch, slots), longest: longest,
 		tally: shardline.Pattern{"tally", number, shardline.Int}, best: shardline.Pattern{fmt.Sprint("best-", number), shardline.Int},
 	}
 	ctx, stop := context.WithTimeout(b.working, time.Second+rand.N(4*time.Second))
 	defer stop()
-	err := l.worker.Work(ctx, anyBatchJob, l.handle, withSetting, shardline.WithLease(lease), shardline.WithTries(claimTries), shardline.WithObserver(l.observe))
+	err := l.worker.Work(ctx, anyBatchJob, l.handle, withSetting,
+		shardline.WithSlots(slots), shardline.WithLease(lease), shardline.WithTries(claimTries), shardline.WithObserver(l.observe))
 	switch {
 	case b.run.ctx.Err() != nil:
 	case err == nil:
@@ -83,13 +93,16 @@ func (l *aheadLoop) handle(ctx context.Context, job shardline.Tuple) (shardline.
 		if run.released {
 			run.score = refusedScore // the shard refuses it, and must cut its effects out of the batch's
 		}
-	case choice < 50:
+	case choice < 50 && len(l.results) == 1: // other slots' finishes have no order
 		run.seen = l.readTotals(ctx)
+	case l.longest > 0:
+		pause(ctx, rand.N(l.longest))
 	}
-	l.results.Reset()
-	l.results.Text(resultTag).Int(job.Int(1)).Int(run.token).Bool(true).End()
+	results := &l.results[shardline.SlotOf(ctx)]
+	results.Reset()
+	results.Text(resultTag).Int(job.Int(1)).Int(run.token).Bool(true).End()
 	offer := shardline.KeepMax(l.best, 1, shardline.Tuple{l.best[0], run.score}).OrCreate(shardline.Tuple{l.best[0], 0})
-	return shardline.Effects{Batch: &l.results, Updates: []shardline.Update{count, offer}}, nil
+	return shardline.Effects{Batch: results, Updates: []shardline.Update{count, offer}}, nil
 }
 
 func (l *aheadLoop) releaseBehindItsBack(ctx context.Context) (released bool) {
