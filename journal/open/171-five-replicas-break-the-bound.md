@@ -26,6 +26,9 @@ These are single runs of the case's first four faults on six cores of a busy mac
 
 The tests are `TestACollectorThatAsksForMuchLeavesTheWindowToOthers` and `TestReadsThatHadATurnAtTheirGatewayWaitForNoOther` in `link`, and `gateway.TestAWaitLooksForItsStagesAndTheirLoadsInOneProbe`.
 
-## What may remain
+## What remains
+
+**A second run of that last row, on a later build, stalled for 11.4 s:** a `top` and an `rdp` by a range. No `wait` was late. It was not traced.
+Such searches of cold blocks [have stalled before](../five-replicas.md#causes-in-the-product), and tops that pass the windows may now crowd a leader's searches more.
 
 The older stalls of [saturated loops](../five-replicas.md) came after three minutes and more, when one node led most shards. Windows of 16 calls also allow only 16 calls for each commit there.
