@@ -34,7 +34,8 @@ func TestOnlyTheOtherSidesOwnEndCountsAsClosedThere(t *testing.T) {
 			p.conn.Pause()
 			p.stage([]byte{1})
 			p.writer.Release(true)
-			require.Eventually(t, p.conn.HungUp, maxWait, time.Millisecond)
+			// A pump's read may be under way in spite of the pause, and then finds it first.
+			require.Eventually(t, func() bool { return p.conn.HungUp() || p.conn.IsClosed() }, maxWait, time.Millisecond)
 			p.stage([]byte{2})
 			p.writer.Release(true)
 			p.conn.Resume()
