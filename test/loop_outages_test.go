@@ -95,7 +95,7 @@ func TestABatchThatMeetsAnOverloadIsRepeatedWhole(t *testing.T) {
 	var refused []wire.Group
 	var isRepeated atomic.Bool
 	remote := s.screened(func(r *wire.Request, pass func(), refuse func(errcode.Code)) {
-		if refused == nil && len(r.Groups) > 1 {
+		if refused == nil && len(r.Groups) > 0 && len(r.Groups)*len(r.Groups[0].Claims) > 1 { // It ends several claims.
 			refused = r.Groups
 			refuse(errcode.Overloaded)
 			return

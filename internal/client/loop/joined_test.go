@@ -42,4 +42,5 @@ func TestOnlyFinishesWhoseOrderIsKeptAreJoined(t *testing.T) {
 		_, joined = join(ending{kind: wire.EndFinish, effects: effects})
 		require.False(t, joined, why)
 	}
+	require.False(t, commute(nil, slices.Concat(best(wire.KeepMax, 1), best(wire.Add, 1))), "two updates of one tuple")
 }

@@ -57,22 +57,30 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 	return slices.Clip(r.parcels), nil
 }
 
-// checkOperands is checkEffect for an update that may be a keep-best of several tuples.
-func (r *router) checkOperands(u *wire.Update) (*route, error) {
-	first, rest := *u, []byte(nil)
-	if size := tuple.Size(u.Operand); u.IsKeepBest() && size > 0 {
-		first.Operand, rest = u.Operand[:size], u.Operand[size:]
+// checkOperands is checkEffect for an update whose operand may be a batch.
+func (r *router) checkOperands(u *wire.Update) (to *route, err error) {
+	for one, rest := *u, u.Operand; ; {
+		size := tuple.Size(rest)
+		if size < 0 || !u.MayHaveOperands() {
+			size = len(rest)
+		}
+		one.Operand, rest = rest[:size], rest[size:]
+		if to, err = r.preparer.checkEffect(&one, r.placement); err != nil {
+			return nil, err
+		}
+		// An add's amounts are alike only if they are equal.
+		var alike int
+		if len(rest) > 0 {
+			arity, _ := tuple.Header(one.Operand)
+			alike, rest = tuple.SkipAlike(one.Operand, min(to.keyField, arity-1), rest, limits.BatchClaims)
+		}
+		if r.operands += 1 + alike; r.operands > limits.BatchClaims {
+			return nil, errcode.New(errcode.TooLarge, "the updates of a request have at most %d operands", limits.BatchClaims)
+		}
+		if len(rest) == 0 {
+			return to, nil
+		}
 	}
-	to, err := r.preparer.checkEffect(&first, r.placement)
-	if r.operands++; err != nil || len(rest) == 0 {
-		return to, err
-	}
-	more, rest := tuple.SkipAlike(first.Operand, to.keyField, rest, limits.BatchClaims-r.operands)
-	if r.operands += more; len(rest) > 0 {
-		return nil, errcode.New(errcode.Invalid,
-			"the new tuples of a keep-best must have the same types and the same bytes through their key, and a request has at most %d", limits.BatchClaims)
-	}
-	return to, nil
 }
 
 // routeTuples splits a mixed batch into runs of one signature, schedule and shard. index is that of its first tuple.

@@ -89,7 +89,7 @@ func rowsAhead(batch []byte) (at int) {
 // AppendRows appends a mixed batch as rows.
 func AppendRows(dst, batch []byte) []byte {
 	for len(batch) > 0 {
-		size := 0
+		var size int
 		if StartsWithColumns(batch) {
 			var count, rowBytes int
 			size, count, rowBytes = ColumnsHeader(batch)

@@ -299,8 +299,7 @@ const (
 	// with Operand added.
 	Add UpdateKind = iota + 1
 	// KeepMax replaces the match with the tuple Operand if that has a higher Field.
-	// With no match it stores the better of Initial and Operand. From version 4 on, Operand may be a batch in
-	// a finish, which stands for this update with each of its tuples in turn.
+	// With no match it stores the better of Initial and Operand.
 	KeepMax
 	// KeepMin is KeepMax for a lower Field.
 	KeepMin

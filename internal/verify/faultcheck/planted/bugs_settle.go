@@ -41,7 +41,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "joined-finishes-reorder-updates-and-results",
-		edits: []edit{{"internal/client/loop/joined.go", "!arePlainRows(s.tuples, updates)", "false"}},
+		edits: []edit{{"internal/client/loop/joined.go", "!commute(s.tuples, first)", "false"}},
 		test:  goTest{"./internal/client/loop", "TestOnlyFinishesWhoseOrderIsKeptAreJoined", "Should be false"},
 	},
 	{
