@@ -9,12 +9,13 @@
  * Checked: each update takes effect once, in the order of arrival, and never after it was cancelled. The history is
  * linearizable: a tuple is created at an instant with no match, and the reader's "none" has an instant too.
  *
- * Broken variants (define one):
+ * Broken variants (define one), besides NO_EPOCH of wide_probe.h:
  *   HOME_ALONE    the home creates the tuple if it has no match itself
  *   ONE_PASS      it creates it after round one. That fails with SEALED too, where parts only get claimed tuples back.
  *   PARTS_ONLY    the home keeps no watch, and looks only when it applies the entry
  *   NONE_PASSES   the reader's second round is answered during a round of updates
  *   ANY_EPOCH     the entry creates the tuple although the span has grown since the round began
+ *   SIDE_BY_SIDE  a round begins while an earlier update is out at a part
  *   RESEND        a new leader probes again for an update that has been sent
  *   CANCEL_SENT   a cancel ends an update that has been sent
  * REACH asserts that a good ending cannot happen, so it must fail too.
@@ -124,7 +125,11 @@ active [NS] proctype others() {
 #else
 #define IS_AT_HOME(u) (state[u] == PENDING && !cancelled[u])
 #endif
-#define IS_OUT(u)   (IS_PENDING(u) && !IS_AT_HOME(u))
+#ifdef SIDE_BY_SIDE
+#define IS_OUT(u) false
+#else
+#define IS_OUT(u) (IS_PENDING(u) && !IS_AT_HOME(u))
+#endif
 #define IN_ROUND(u) (HAS(round, u) && IS_AT_HOME(u))
 #define PARTS       (ASKED(LEADER) & ~1)
 #define ALL_DRY     (dry[LEADER] == ASKED(LEADER) && HAS(clean[LEADER], 0))

@@ -51,15 +51,19 @@ func FuzzRequest(f *testing.F) {
 			Groups: []wire.Group{finish, {Ending: wire.EndFail, Claims: []uint64{2, 3}, Error: "no"}, {Ending: wire.EndReturn}, finish},
 		},
 	} {
-		f.Add(wire.Append(nil, &r))
+		f.Add(wire.Append(nil, &r), false)
+		f.Add(wire.Append(nil, &r), true)
 	}
-	view := topology.NewView(&catalog.State{Shards: 8, Spaces: []catalog.Space{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}, ClusterVersion: wire.Version4})
-	f.Fuzz(func(t *testing.T, frame []byte) {
+	viewAt := func(version uint32) *topology.View {
+		return topology.NewView(&catalog.State{Shards: 8, Spaces: []catalog.Space{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}, ClusterVersion: version})
+	}
+	views := map[bool]*topology.View{false: viewAt(wire.Version3), true: viewAt(wire.Version4)}
+	f.Fuzz(func(t *testing.T, frame []byte, isUpgraded bool) {
 		var asked wire.Request
 		if wire.Decode(frame, &asked) != nil {
 			return
 		}
-		p, placement := &preparer{view: view}, tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}}
+		p, placement := &preparer{view: views[isUpgraded]}, tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}}
 		_, freshErr := p.prepare(new(asked), placement)
 		// What a preparer remembers of earlier requests must change no verdict.
 		_, err := p.prepare(&wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{best}, Pattern: anyJob, Reads: reads}, placement)

@@ -141,6 +141,16 @@ func TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway(t *testing.T) {
 				l.expectEndBetween(2*testLease, (2*limits.LostGatewayLeases-3)*testLease)
 			}
 		},
+		"the worker dies before the old gateway sees that end": func(l *leaseScript, _ wire.ClaimID) {
+			l.worker.conn.up = l.Now() + 2*testLease
+			l.worker.moveTo(l.other)
+			l.pass(testLease)
+			l.worker.die()
+			if versionAt(l.first) == wire.Version3 { // No number reaches the shard, which waits for the old connection's end.
+				l.pass(testLease)
+			}
+			l.expectOneLease()
+		},
 		"the worker has no numbers, and dies before the old gateway sees that end": func(l *leaseScript, _ wire.ClaimID) {
 			l.worker.unnumbered = true
 			l.worker.conn.up = l.Now() + 2*testLease

@@ -121,6 +121,7 @@ func (l *loop) run(t *world.Task, job *loopJob) {
 		l.die()
 	}
 	const jobBytes = 100
+	l.longestJob = max(l.longestJob, s.Now()-began)
 	switch l.planner.Succeeded(s.Now()-began, jobBytes); {
 	case l.c.dead:
 	case l.stopped && s.Chance(0.5):

@@ -10,9 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// These are the promised limits on how long a finish waits for others, and for the reply to an earlier request.
-const longestGathering, longestGatheringBehindRequest = 875 * time.Millisecond, 5 * time.Second
-
 // pipeline is a loop's unstarted jobs and background requests. The libraries' own planner decides what it sends and when.
 type pipeline struct {
 	sc      *screening
@@ -28,6 +25,8 @@ type pipeline struct {
 	// asked counts the jobs that are expected ahead, and claims the unanswered claims.
 	asked, claims int
 	lastReply     time.Duration
+	// longestJob and slowestReply bound the means that the planner has measured.
+	longestJob, slowestReply time.Duration
 
 	waiting []*idleSlot
 	// suspects counts the slots whose jobs run alone or wait to.
@@ -156,8 +155,7 @@ func (p *pipeline) Send(ask supply.Ask) {
 		asking = p.openOn(p.shard)
 	}
 	for _, b := range p.open {
-		waited, wasBehindRequest := s.Now()-b.opened, p.unsettled > len(p.open) || p.lastReply > b.opened
-		if waited > longestGatheringBehindRequest || waited > longestGathering && !wasBehindRequest {
+		if waited := s.Now() - b.opened; waited > p.longestGathering(b) {
 			s.Failf("a loop kept a finish for %v", waited)
 		}
 		if b == asking {
@@ -167,6 +165,19 @@ func (p *pipeline) Send(ask supply.Ask) {
 		}
 	}
 	p.open = nil
+}
+
+// longestGathering is the limit in docs/workers.md on how long a batch's first finish waits for others.
+func (p *pipeline) longestGathering(b *loopBatch) time.Duration {
+	period := min(p.longestJob/4, 700*time.Millisecond)
+	limit := max(period+period/4, 40*time.Millisecond)
+	if p.isOver() {
+		limit = max(limit, 100*time.Millisecond)
+	}
+	if wasBehindRequest := p.unsettled > len(p.open) || p.lastReply > b.opened; wasBehindRequest {
+		limit = min(limit+2*p.slowestReply, 5*time.Second)
+	}
+	return limit
 }
 
 func (p *pipeline) Ask(ask supply.Ask) { p.send(p.begin(p.shard), ask) }
@@ -192,7 +203,7 @@ func (p *pipeline) send(b *loopBatch, ask supply.Ask) {
 		if ask.Jobs > 0 {
 			p.asked = 0
 		}
-		p.lastReply = s.Now()
+		p.lastReply, p.slowestReply = s.Now(), max(p.slowestReply, s.Now()-sentAt)
 		p.conclude(b, reply, &before)
 		heard := supply.Reply{
 			Ask: ask, Granted: len(reply.Claims), IsDiverted: reply.Hint != nil && len(b.jobs) > 0, Took: s.Now() - sentAt,
