@@ -76,11 +76,10 @@ func bagOfOut(r *wire.Request) outBag {
 	if wire.StartsWithSchedule(batch) {
 		_, batch, _ = wire.CutSchedule(batch)
 	}
-	var scratch [8]tuple.Field
-	fields, _, err := tuple.ReadInput(batch, scratch[:])
-	if err != nil {
-		return outBag{}
-	}
-	var buffer [64]byte
-	return outBag{r.Space, string(tuple.AppendSignature(buffer[:0], fields))}
+	var bag outBag
+	_ = tuple.Each(batch, func(fields []tuple.Field) bool { // The batch may begin with a column block.
+		bag = outBag{r.Space, string(tuple.AppendSignature(nil, fields))}
+		return false
+	})
+	return bag
 }

@@ -61,3 +61,28 @@ func TestAnOutFollowsItsBagsHintUntilThatGoesUnanswered(t *testing.T) {
 		<-done
 	})
 }
+
+func TestAnOutOfColumnsFollowsOnlyItsOwnBagsHint(t *testing.T) {
+	out := func(space uint64, name string, transposer *tuple.Transposer) *wire.Request {
+		var rows []byte
+		for i := range 100 {
+			rows, _ = tuple.Append(rows, name, i) // These are valid fields.
+		}
+		if transposer != nil {
+			rows, _ = transposer.Append(nil, rows)
+			require.True(t, tuple.StartsWithColumns(rows))
+		}
+		return &wire.Request{Op: wire.OpOut, Space: space, Tuples: rows}
+	}
+	var w wideBags
+	attemptOf := func(r *wire.Request) *wire.Attempt {
+		w.prepare(r, 1)
+		return r.Attempt
+	}
+	hint, columns := &wire.Attempt{Number: 1, Shard: 5}, &tuple.Transposer{}
+	w.hear(out(1, "job", columns), &wire.Reply{Hint: hint})
+	require.Nil(t, attemptOf(out(1, "other", columns)), "a narrow bag would wait for a shard that it has nothing on")
+	require.Nil(t, attemptOf(out(2, "job", columns)))
+	require.Equal(t, hint, attemptOf(out(1, "job", columns)))
+	require.Equal(t, hint, attemptOf(out(1, "job", nil)))
+}
