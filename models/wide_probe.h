@@ -35,9 +35,10 @@ byte dry[NP], clean[NP], confirmed[NP];
 #else
 #define IS_CURRENT(p, c) (!HAS(HOMES, c) || !HAS(stale[p], BAG(c)))
 #endif
-#if defined(NO_EPOCH)
+#if defined(STILL_CURRENT)
+#elif defined(NO_EPOCH)
 #define STILL_CURRENT(p, c) true
-#elif !defined(STILL_CURRENT)
+#else
 #define STILL_CURRENT(p, c) IS_CURRENT(p, c)
 #endif
 

@@ -9,12 +9,13 @@
  * Checked: each update takes effect once, in the order of arrival, and never after it was cancelled. The history is
  * linearizable: a tuple is created at an instant with no match, and the reader's "none" has an instant too.
  *
- * Broken variants (define one), besides NO_EPOCH of wide_probe.h:
+ * Broken variants (define one):
  *   HOME_ALONE    the home creates the tuple if it has no match itself
  *   ONE_PASS      it creates it after round one. That fails with SEALED too, where parts only get claimed tuples back.
  *   PARTS_ONLY    the home keeps no watch, and looks only when it applies the entry
  *   NONE_PASSES   the reader's second round is answered during a round of updates
  *   ANY_EPOCH     the entry creates the tuple although the span has grown since the round began
+ *   NO_EPOCH      the reader's second round does not look at the span
  *   SIDE_BY_SIDE  a round begins while an earlier update is out at a part
  *   RESEND        a new leader probes again for an update that has been sent
  *   CANCEL_SENT   a cancel ends an update that has been sent
@@ -63,7 +64,12 @@ bool has_grown;                   /* since the leader took the span that it sear
 #endif
 /* The leader asks the parts once its home is dry. It needs no call to confirm the home's watch. */
 #define IS_DRY(p, c) (p == READER -> for_reader[c] + for_both[c] == 0 : (MATCHES(c) == 0 || !IS_WATCHED(c)) && (c == 0 || HAS(dry[p], 0)))
-#define STILL_CURRENT(p, c) (IS_CURRENT(p, c) && (c > 0 || p == READER && !DEFERS))
+#define MAY_CONFIRM(p, c) (c > 0 || p == READER && !DEFERS)
+#ifdef NO_EPOCH
+#define STILL_CURRENT(p, c) MAY_CONFIRM(p, c)
+#else
+#define STILL_CURRENT(p, c) (IS_CURRENT(p, c) && MAY_CONFIRM(p, c))
+#endif
 #define IS_CURRENT(p, c) (p == LEADER || c > 0 || !stale[p])
 #define ON_LISTING(c)    has_grown = has_grown || HAS(listed, c)
 #define ON_REFRESH(p)    has_grown = has_grown && p != LEADER
