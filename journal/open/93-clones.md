@@ -90,6 +90,8 @@ All of these need clones that look like their originals, or a rehearsal that fou
 | It has one replica | Nobody has anything to compare. |
 | A rehearsal left a node out, and one history has had over 64 elections more than the other | Their landmarks do not overlap, so the disks that meet are again those of one old disk. Only a record that grows with every election could tell. |
 
+[A review](../review-of-changed-tests.md#bug-93) found that the last row, and clones of all the running machines, are open by choice and not by the argument.
+
 ## Ideas that were not built
 
 | Idea | Why not |

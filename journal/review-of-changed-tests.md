@@ -1,0 +1,71 @@
+# Review of the changed tests
+
+A fault test may be replaced only by one as strict. A reviewer who wrote none of the changes read every test, case, model, planted bug and checker that was changed or deleted after commit 3ec6cbbd.
+Tests that only gained assertions, or followed a renaming, are left out here.
+
+## Weaker, and made strict again
+
+| Test | What was lost | Now |
+|---|---|---|
+| The simulation's longest gathering | Batches that follow job lengths need more than 40 ms. But a flat 875 ms, and 5 s behind a request, let a loop of short jobs wait twenty times as long as the manual allows. | The limit follows that loop's longest job and slowest reply. |
+| "The worker dies before the old gateway sees that end", in the simulation | It ran only for workers that do not number their connections. | It runs for both. With numbers, the claim must end a lease sooner. |
+| `gateway.FuzzRequest` | It moved to cluster version 4, so nothing fuzzed the opening of blocks for version 3. | It has both. 1.3 million inputs found nothing. |
+| `wide_update.pml` | `NO_EPOCH` and `SIDE_BY_SIDE` were dropped, although the design still has both rules. | Both are back, and fail. |
+
+## Weaker, and left so
+
+| Test | What was lost |
+|---|---|
+| `faultcheck.TestShortForm` | Its one cluster of five replicas now has wide bags. So two lost disks and a replacement are no longer checked there for order, exact counts or an update's oldest match. The wide faults need a cluster of their own. |
+| The case of bug 242 | It shows only what the proof covers, which is not all of the bug. See below. |
+| `gateway.TestALargeClustersGatewayGathers…` | Loops leave the favourite under 32 jobs, and no longer under a quarter of the fullest shard. That follows the new chooser. It is no fault test, and no measurement on a large cluster supports either rule. |
+
+## Rightly changed
+
+| Test | Why |
+|---|---|
+| Python's `test_a_node_that_slows_down_is_kept` | No client can keep a node through 6 s of silence and also leave a frozen one within 5 s. A new test keeps such a node after two others were as slow. |
+| The flood of bug 557 | It has the same callers, deadlines and checks, and sends more. The old library passes the old flood with stack shrinking off, which shows that the test itself stalled. |
+| The simulation's lease after a new leader: 2 to 9 leases, from 4 to 12 | Four leases have passed by then, so the lower bound is the promised six. The upper one is tighter, and version 3 keeps the old ones. |
+| `leader.TestOnlyTheEndOfTheLatestConnection…` | Its claims set their lease, since a default one is now spared. `sparing_test.go` has those. |
+| `leases.pml` | "Never early" lost its exception. "Never late" allows six leases in place of one for a worker without numbers whose latest connection is unsure. That is the price of fixing bug 558. |
+| `wide_update.pml`'s `LIKE_SHIPMENT` and `ONE_PASS` | The first broke a rule that the design no longer has. The second holds on two shards, since one part needs no second round, and fails on three. |
+| The waiters in `TestABrokenWorkerLeaves…`, the table of depths, and the launcher's `drained` | A loop's slots share one claim, and a notice has its own ending. |
+| Order, counts and oldest matches in the simulation, the fault check and the checker | They are relaxed only for wide bags, as the guarantees say. |
+| Two tests of `link` in which new calls passed old ones | Their rule was deleted. |
+
+## As strict or stricter
+
+| Test | Check |
+|---|---|
+| `cluster.TestMemberThatJoinsLaterRefusesTheOldCopy` | It fails if a node ignores the starts that its group passes on. |
+| The model test of bug 513 | It is again what it was before long jobs were exempted. It holds for its three seeds, but by its author's count for only 56 of 60. |
+| The simulation's overload | Floods pile up, and `overloaded` is accepted only then. |
+| Bugs that were planted anew | The six that were run are caught: the gathering, any connection's end, a refused group, an unneeded shard, urgent jobs, and `top`. The others were only read. |
+| The deleted cases of 93, 242, 415 and 551 | All four pass on real processes. So does the command of 558's case. That of 580 was not run. |
+
+## Bug 93
+
+The new case fails, its control passes, and it is story 2 of [the argument](open/93-clones.md). Story 1 has the same reboots and the same `node vouch`, and only one disk goes back in it.
+
+The extension holds where the rehearsal left a node out, and where most of the disks that meet are clones. It does not hold for two other ways that it lists.
+
+- **All three machines were cloned while running, with their memory.** The clone has seen both others acknowledge entries that the originals lack. The matching story has two disks that went back, which no promise covers, so a program may refuse.
+  It would have to save the index that all voters have. That option was rejected for its cost, which is a choice and no proof.
+- **One history has had over 64 elections more.** A longer record would tell, as the row itself says.
+
+## Bug 242
+
+The new case fails and its control passes. It stores 810 of 1,200 MiB, and the proof starts at 800.
+But the repair fails from about 220 MiB, where a fix could exist, and no case shows that range by default. So the bug is only partly proved unfixable, as [its file](open/242-no-room-for-a-kept-snapshot.md) says.
+
+## Bug 557
+
+It was closed on one passing run. [Its file](bugs/557-one-client-stalls-in-an-overload.md) lists two ways, found by reading, in which a client may still pass the bound of 5 s. They have no case, and no row among the known issues.
+
+## Where features meet
+
+Reading found no loss or wrong answer in column blocks, partial snapshots, merged settles, kept parameters, spared claims, `Respan`, or moves between spaces that place numbers differently. None of them was run under faults for this review.
+
+It found one bug. The Go library could not read the first tuple of an `out` that began with a column block, so all such outs shared one hint, whatever their bag or space.
+An `out` of a narrow bag then went first to a shard of a wide one, and waited if that was down. Its reply also took the wide bag's hint away. `session.TestAnOutOfColumnsFollowsOnlyItsOwnBagsHint` fails without the fix.
