@@ -18,7 +18,7 @@ import (
 
 // TestShortForm runs each fault once, under every workload, at rates that 2 cores
 // can carry. Two clusters share the faults, and a third has those that differ with five
-// replicas, and some that meet wide bags. SHARDLINE_PYTHON adds Python workers.
+// replicas. A fourth has some again, with wide bags. SHARDLINE_PYTHON adds Python workers.
 func TestShortForm(t *testing.T) {
 	binaries := t.TempDir()
 	node, err := Build(t.Context(), binaries, NodeProgram)
@@ -33,11 +33,12 @@ func TestShortForm(t *testing.T) {
 		nodes, shards, replicas int
 		faults                  []string
 	}
-	clusters := []cluster{{4, 16, 3, nil}, {4, 16, 3, nil}, {5, 8, 5, []string{"two-disks", "two-disks", "replace", "failovers", "filling-disks", "backups", "recover"}}}
+	clusters := []cluster{{4, 16, 3, nil}, {4, 16, 3, nil}, {5, 8, 5, []string{"two-disks", "two-disks", "replace"}},
+		{4, 16, 3, []string{"failovers", "filling-disks", "backups", "recover"}}}
 	for i, name := range rig.Faults() {
 		clusters[i%2].faults = append(clusters[i%2].faults, name)
 	}
-	const wideCluster, smallCluster = 2, 1 // the ones that run with changing spans, and with small thresholds
+	const wideCluster, smallCluster = 3, 1 // the ones that run with changing spans, and with small thresholds
 	for i, c := range clusters {
 		t.Run("", func(t *testing.T) {
 			const coresPerCluster = 2
