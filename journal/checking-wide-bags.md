@@ -32,16 +32,12 @@ Nine of those fail a scripted test. Of the last two, the updates' author added a
 | How it showed | Cause | Outcome |
 |---|---|---|
 | Seed 7120: a probe of a wide bag got `overloaded` beside a flood | Only narrow bags had the exemption for brief requests | Fixed. It goes by the pattern now. |
-| The second checker, on four busy cores and 64 shards: updates and probes of one wide bag took up to 8.6 s, and 0.2 s on idle cores | A round has about six hops in a row. Any change of a span at that home voided its "none", and it held back every probe of its bag. | Both are narrowed, and it no longer shows without a fault. See below. |
+| The second checker, on four busy cores and 64 shards: updates and probes of one wide bag took up to 8.6 s, and 0.2 s on idle cores | A round has about six hops in a row. Any change of a span at that home voided its "none", and it held back every probe of its bag. | Narrowed, and open as [641](open/641-wide-updates-stall.md). The short form of the checker fails on four cores. |
 | Three of 60 recoveries lost a result whose home was not listed | The result lay beside its job, on a shard that was listed | The test was wrong for wide bags, and now knows where a result may lie. |
 
 No run lost or doubled a tuple, or gave a wrong answer.
 
-**The short form of the checker still fails on four cores.** That is `-strict -short -rate 0.4`, with all three kinds of space at once. After the outage of `rollback-trap`, finishes that update one wide bag took up to 10.6 s,
-and its probes 6.2 s. No other workload passed 5 s. On the same cores, the longest stall was 1.8 s with `-kinds wide`, and 2.1 s with the other two kinds.
-So updates of a wide bag are the first to suffer on full processors. The slowest finishes all came from one shard and ended together. That fits [the design's price](wide-updates.md#the-first-design-and-why-it-was-not-built): a finish waits for the pending updates of earlier ones from its shard,
-and one whose match is taken before its `Try` needs further rounds. I did not trace it.
-The three kinds have not been run together on the nine cores that they need.
+The three kinds of space have not been run together on the nine cores that they need.
 
 ## What is not checked
 

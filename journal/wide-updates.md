@@ -17,6 +17,7 @@ and the home's leader sees it through in **rounds,** one at a time for each bag 
 |---|---|
 | A created tuple counts from the probe's instant, but is stored later | During a round, the home holds back the second round of the probes that could see what it creates [`NONE_PASSES`]. Each waits for one round at most. |
 | A finish's update | The home stores the message, and all that follow it, but answers their `Deliver` only once the update has run. A finish on the home posts an empty message to its own shard. |
+| An update that came during a round | `Resolve` runs it too if the home then has its match, as it would have on arrival. |
 | A cancel | It ends an update that has not been sent, and otherwise waits for `Tried` [`CANCEL_SENT`]. |
 | No match, and no initial tuple | The update leaves the queue, and its gateway gets `Wide`. That waits as a blocked `rd` does, and then sends it again. |
 | A finish's add overflows on a part | The sum comes back in `Tried`, and the home parks it, where the next add looks. |

@@ -69,7 +69,8 @@ type Probe struct {
 
 // Start begins round one.
 func (p *Probe) Start() {
-	unsettled := p.tokens != nil || p.Links.RestartedWithin(unsettledTime)
+	// A round of updates has many probes, and others wait for it. So those log marks only once they have had to start again.
+	unsettled := p.tokens != nil || !p.IsForUpdate && p.Links.RestartedWithin(unsettledTime)
 	p.Stop()
 	p.tokens, p.pending = make([]uint64, len(p.Shards)), len(p.Shards)
 	marked := !p.UntilMatch && len(p.Shards) > 1 && unsettled

@@ -439,3 +439,16 @@ func TestAddsCountOnceInAWideBag(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUpdateThatCameDuringARoundRunsOnWhatThatRoundCreates(t *testing.T) {
+	w := newWideRig(t, 1, 2)
+	w.shards[1].frozen = true
+	first := w.at(0, w.updating(adding(1, 1, 0)))
+	later := w.at(0, w.updating(adding(1, 5, 100)))
+	w.shards[1].frozen = false
+	for turns := 0; first.Outcome.Status == command.Undecided; turns++ {
+		require.Less(t, turns, 100)
+		w.turn()
+	}
+	require.Equal(t, []item{{"a", 1, 6}}, itemsOf(later))
+}

@@ -31,12 +31,27 @@ func (m *Machine) resolve(c *command.Resolve) {
 		findings[string(finding.Pattern)] = &finding
 	}
 	try := m.nextPendingNumber()
-	m.endPending(bag, func(p *Pending) bool {
+	var left messageID // the message of the last update that stays pending
+	m.endPending(bag, func(p *Pending) (ended bool) {
+		defer func() {
+			if !ended {
+				left = p.Message
+			}
+		}()
 		switch finding := findings[string(p.Update.Pattern)]; {
-		case p.Number > c.Through || finding == nil:
+		case finding == nil:
 			return false
 		case m.isDecided(p):
 			return true
+		case p.Number > c.Through:
+			// It came during the round. If the home has its match now, it runs as it would have on arrival.
+			if isBehind := p.Request == nil && p.Message == left; isBehind || finding.Shard != m.shard {
+				return false
+			}
+			if ended = m.runPending(c.Space, p, &command.Finding{}); !ended {
+				delete(findings, string(p.Update.Pattern))
+			}
+			return ended
 		case finding.Shard == m.shard:
 			return m.runPending(c.Space, p, finding)
 		default:
