@@ -13,7 +13,7 @@ A finish also waits for the updates of earlier finishes from its shard. A probe 
 |---|--:|
 | None | 8.6 s, also with no fault |
 | Only a shard that joins voids a round's "none", and only probes that could see a creation wait for it | 10.6 s and 8.2 s in two runs |
-| An update that came during a round runs on what that round has created, and a round logs no marks on its first try | FIGURES |
+| An update that came during a round runs on what that round has created, and a round logs no marks on its first try | 5.9 s, and at least 5.7 s in a second run |
 
 These are single runs on a shared machine. The last two changes were measured only together. Before them, up to 8 patterns of a round already had their match at the home, and after them at most 2.
 
