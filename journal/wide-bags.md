@@ -1,6 +1,6 @@
 # Wide bags
 
-How a bag spreads over many shards. [Updates](wide-updates.md) and [recovery](wide-recovery.md) have files of their own. Six Spin models check the design (`models/wide_*.pml`). A name in brackets,
+How a bag spreads over many shards. [The choice of a shard for each worker](wide-routing.md), [updates](wide-updates.md) and [recovery](wide-recovery.md) have files of their own. Six Spin models check the design (`models/wide_*.pml`). A name in brackets,
 such as [`NO_EPOCH`], is the broken variant that drops that rule and fails. A rule without one is only argued.
 
 ## The problem
@@ -152,6 +152,27 @@ These compare one build with and without widening, on [the usual machine](../doc
 **Claims.** 1,500 workers that each claim 1,000 of 1.5 million jobs were still refused at first: the home gets a little over a million jobs before its parts open, and met its limit of a million claims.
 That limit no longer applies to a wide bag's home, whose memory is bounded anyway. They then hold all 1,500,000.
 
+**Six servers join three,** each with its own cores, after all jobs are loaded (`bench/claims -workers 300 -slots 200 -job-length 40ms join`, one result a job). **The gain of 2.6 times has not been shown.** I expected that load
+to saturate three small servers, but they served all that the load generator could ask.
+
+| Cores of each node | Jobs/s before | From 10 s after the join | The worst 2 s, of the earlier rate | Busiest node to the mean |
+|---|--:|--:|--:|--:|
+| 1 | 1,229,000 | 1,217,000–1,273,000 | 67% | 1.05 |
+| 1 | 1,234,000 | 1,183,000–1,301,000 | 76% | 1.12 |
+| 2 | 1,253,000 | 1,121,000–1,274,000 | 88% | 1.03 |
+
+The first two rows ran out of jobs 32 s after the join, so their last figure covers only some seconds. `-singly` makes a request for each job, and should saturate them, but has not run on a quiet machine.
+Two earlier runs, before the batching worker loop and on a contended host, gained 2.27 and 1.18 times, and fell to 30% and 36% during the join. On three busy cores, nine nodes had even counts of replicas, leaders and clients about 12 s after a join.
+
+**Size.** Nine nodes with 512 MiB each shared three busy cores, twice for each size. Disks were measured once, during the campaign.
+
+| Jobs loaded | Stores, MB | Largest to the mean | Largest node's own memory, MB | Jobs/s |
+|--:|--:|--:|--:|--:|
+| 8 million | 95–259 | 1.70 | 190, 223 | 105,000, 129,000 |
+| 80 million | 810–1,055 | 1.23 | 239, 236 | 89,000, 105,000 |
+
+The smaller bag is uneven because three nodes have its home.
+
 `load` of eight million rows took 9.3 s into a wide bag, and 10.2 s into an ordered one, on three busy cores.
 
 ## Options that were dropped
@@ -176,6 +197,7 @@ One bug was found in review: a leader followed an owner's choice by its applied 
 - A large table in a space without keys widens like a bag of jobs, and each look-up then asks all its shards. The home cannot tell them apart while they are loaded. A key or `--ordered` avoids it.
 - Jobs that only finishes make stay on the shards of the jobs that made them. So a tree of jobs that grows from one narrow bag does not spread, and nor do the results of a narrow bag beyond one shard.
 - The first million tuples stay at the home.
+- Nothing was measured on separate machines, so neither the rate nor the p99 on 24 servers is known.
 - An `out` that misses for a full disk goes to the home, and is refused if that is full too, although a third shard may have room.
 
 ## The models

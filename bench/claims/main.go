@@ -39,6 +39,7 @@ var (
 	slots   = flag.Int("slots", 1000, "claims of each worker, or with join its slots")
 	joiners = flag.Int("joiners", 6, "with join, how many nodes come")
 	length  = flag.Duration("job-length", time.Second, "with join, the mean length of a job")
+	singly  = flag.Bool("singly", false, "with join, make one request for each job. The library's loop costs the servers too little to saturate them from one machine")
 	stock   = flag.Int("jobs", 12_000_000, "with join, how many jobs are loaded")
 
 	ctx  = context.Background()
@@ -108,7 +109,17 @@ func join(c *cluster) {
 	}
 	for range *workers {
 		worker := c.connect()
-		go func() { must(0, worker.Work(ctx, jobs, handle, shardline.WithSlots(*slots))) }()
+		if !*singly {
+			go func() { must(0, worker.Work(ctx, jobs, handle, shardline.WithSlots(*slots))) }()
+			continue
+		}
+		for range *slots {
+			go func() {
+				for claim := must(worker.Claim(ctx, jobs)); ; {
+					claim = must(claim.FinishAndClaim(ctx, must(handle(ctx, claim.Tuple))))
+				}
+			}()
+		}
 	}
 	rates := func(periods int) (perSecond []int64) {
 		for range periods {
