@@ -103,7 +103,7 @@ func (p *Planner[J]) wanted(c *Conditions, depth int, now time.Duration) Ask {
 	}
 	needed, ahead := min(max(p.idle-p.claiming, 0), limits.BatchClaims), 0
 	if p.mayAskAhead(c, now) {
-		ahead = max(min(depth, p.Limit-c.Queued)-len(p.stock), 0)
+		ahead = max(min(depth, p.Limit-c.Queued-needed)-len(p.stock), 0)
 	}
 	return Ask{Jobs: min(needed+ahead, limits.BatchClaims), Needed: needed}
 }
