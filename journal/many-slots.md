@@ -52,11 +52,35 @@ The run also found two faults. At round trips of 5 s, finishes left apart from t
 | A reply says how long its request waited at the node | Once replies took 1.9 s, every job read its parameter again: 66,000 reads beside 14,000 settles. | Under 10 reads a second in a full overload. |
 | Small settles share a command | Each had its own entry and delivery. | Small: a third fewer commands at the jobs' leader, and **no time saved.** A turn seldom has two requests, and the nodes took as many turns. |
 | Unhurried settles wait for the gateway's next tick | So that turns have many. | Small: from 110 to 71 µs, and half the log entries. |
-| More memory by default | Full, at 850,000 slots on one shard: 16,000 claims a second were made in vain. Claims had filled their share of 2 GiB. | |
+| More memory by default | Full, at 850,000 slots on one shard: 39% idle, with 16,000 claims a second. By its sizes, the claims' share of 2 GiB ends at 830,000. | That cause was computed, and not measured apart. |
 | A machine stays on its shard, and has one request under way | In a wide bag, machines moved after the fullest part. Each move scatters ten seconds of finishes. Full: 49,000 requests for 49,000 jobs. | Small, with [the gateways' new choice of shards](wide-routing.md): from 6,800 requests a second to 4,200. The two were not measured apart. |
+| A claim's reads wait longer while all reads are slow | The gateway gave them up after 400 ms, and each job then made its own. Full, on a starved host: 46,000 reads a second. | 200,000 slots on one core: from 5,900 and 6,900 reads a second to 1,000, and from 4.6 and 6.3% idle to 3.7%. |
 
 A longer beat would also have filled the turns, but every other client would have waited with the fleet. So the request says whether it may wait.
 I also tried scaling a shard's free jobs by its claimed ones, to spread the machines. It changed nothing at the small size, and the gateways' new choice replaced it.
+
+## The targets
+
+These are single runs with three nodes on 12 of 32 virtual CPUs, and 35 s or less of calm. Each node had about 5 GiB by default. The builds also have wide bags, and [claims without timers](leases.md).
+
+| Work | Target | Measured |
+|---|---|---|
+| A million slots, jobs of 10 s | Under 1% idle at 40 µs | 0.003% at **71 µs**, with 26,800 requests and 6,400 log entries a second |
+| The same, as the first run on a fresh machine; two runs | | **30% and 8.5% idle** |
+| 250,000 slots, jobs of 1 s | Under 2% idle at 25 µs | 0.01% at **27 µs** |
+| A million slots for a minute, in which a server dies and 10% are preempted | Under 2% lost, with 30% in three minutes | 0.41%, and 3.1% in the worst 5 s. **Its audit timed out.** |
+| 100,000 slots for a minute, a dead server and 30% preempted; two cores | The same | 0.14% |
+| Jobs of 0.25 s at 240 ms, on an earlier build | 97% busy | 99.98% |
+
+**The first runs.** In both, the virtual CPUs waited long for the host's: 558 and 133 s. But so did those of the good run, for 171 s. Memory that is touched for the first time may be the cause, and that was not traced.
+The first came before the last step of the table above, and the second had the patch's read gap. Both show that the servers have little to spare at this size.
+
+**The audit** waited for jobs that the cluster was sparing for dead machines. It now waits as a worker, which brings them back. That was checked at 10,000 slots.
+
+**The servers' time is missed.** [A patch](many-slots-longer-hold.patch) holds jobs for 1.5 s and not 0.8, and also paces the reading of clients on a node that is too busy for its beat. It halved the requests, to 13,300 a second, and gave 57 µs.
+It was not adopted: it still misses, and unstarted jobs would keep urgent ones and idle workers waiting for twice as long. From those two runs, a request costs about 100 µs and the rest is 4.3 cores.
+In profiles of the small size, that rest is applying entries on three replicas, where most time is cache misses in the table of claims; an entry for each of 64 shards at each tick; and a beat that takes a third of a core on an idle node.
+The next things to try are gathering a gateway's machines on fewer shards, and lingering for several ticks if jobs are long.
 
 ## What it costs
 
@@ -73,3 +97,9 @@ One node on a busy machine, with the library before and after side by side. Sing
 
 A lone machine starts its stock before it gets an urgent job. In the middle of a campaign, a result is stored up to a third of a job's length later than before.
 The overload's rate passes its "peak" because the peak is measured with a tenth of the slots, and so with smaller batches. That row's builds also differ in their servers.
+
+## Left
+
+- A loop with detached claims, or a limit of 0 jobs ahead, still makes requests from each slot. So does each failed job, and each job that meets the loop's deadline.
+- In a campaign's last round the cluster grants nothing ahead, so each job needs a request until replies slow down. That was not measured at a million slots, and nor were jobs of an hour.
+- A claim that is stuck on a dead shard holds up the slots that it was made for.
