@@ -11,12 +11,12 @@ Tests that only gained assertions, or followed a renaming, are left out here.
 | "The worker dies before the old gateway sees that end", in the simulation | It ran only for workers that do not number their connections. | It runs for both. With numbers, the claim must end a lease sooner. |
 | `gateway.FuzzRequest` | It moved to cluster version 4, so nothing fuzzed the opening of blocks for version 3. | It has both. 1.3 million inputs found nothing. |
 | `wide_update.pml` | `NO_EPOCH` and `SIDE_BY_SIDE` were dropped, although the design still has both rules. | Both are back, and fail. |
+| `faultcheck.TestShortForm` | Its one cluster of five replicas was given wide bags, and so lost its checks of order, exact counts and an update's oldest match. | That cluster is as it was, and the wide bags have a fourth. This was read, and not run. |
 
 ## Weaker, and left so
 
 | Test | What was lost |
 |---|---|
-| `faultcheck.TestShortForm` | Its one cluster of five replicas now has wide bags. So two lost disks and a replacement are no longer checked there for order, exact counts or an update's oldest match. The wide faults need a cluster of their own. |
 | The case of bug 242 | It shows only what the proof covers, which is not all of the bug. See below. |
 | `gateway.TestALargeClustersGatewayGathers…` | Loops leave the favourite under 32 jobs, and no longer under a quarter of the fullest shard. That follows the new chooser. It is no fault test, and no measurement on a large cluster supports either rule. |
 
@@ -32,6 +32,7 @@ Tests that only gained assertions, or followed a renaming, are left out here.
 | `wide_update.pml`'s `LIKE_SHIPMENT` and `ONE_PASS` | The first broke a rule that the design no longer has. The second holds on two shards, since one part needs no second round, and fails on three. |
 | The waiters in `TestABrokenWorkerLeaves…`, the table of depths, and the launcher's `drained` | A loop's slots share one claim, and a notice has its own ending. |
 | Order, counts and oldest matches in the simulation, the fault check and the checker | They are relaxed only for wide bags, as the guarantees say. |
+| `sim.TestARecoveryLosesOnlyWhatItLists` | A result may be lost with its job's shard only if its wide bag had a part there, since it is then stored there. Narrow runs are unchanged. |
 | Two tests of `link` in which new calls passed old ones | Their rule was deleted. |
 
 ## As strict or stricter
@@ -69,3 +70,10 @@ Reading found no loss or wrong answer in column blocks, partial snapshots, merge
 
 It found one bug. The Go library could not read the first tuple of an `out` that began with a column block, so all such outs shared one hint, whatever their bag or space.
 An `out` of a narrow bag then went first to a shard of a wide one, and waited if that was down. Its reply also took the wide bag's hint away. `session.TestAnOutOfColumnsFollowsOnlyItsOwnBagsHint` fails without the fix.
+
+## An update that came during a round
+
+`Resolve` now also runs such an update, if the home has its match. That is safe: it never creates a tuple, it comes after all of the round's own updates, and it waits behind an earlier one of its message.
+So it does what it would do on arriving just after that entry. `wide_update.pml` now has this step. It reaches no new state on two shards or three, and each broken variant still fails. The model has no messages, so their order was only read.
+
+A round's probes also log no marks on their first try. That can only cost a second try, since a new leader cannot confirm a watch that has no mark.

@@ -164,9 +164,10 @@ inline take_effect(u) {
 
 inline create_nothing(u) { orders = orders & ~CREATED_BY(u); assert(orders) }
 
+/* An update that came during the round runs too, but only on a match. */
 inline run_at_home(u) {
   if
-  :: IN_ROUND(u) && MATCHES(0) > 0 -> take_effect(u); create_nothing(u); state[u] = DONE
+  :: IS_AT_HOME(u) && MATCHES(0) > 0 -> take_effect(u); create_nothing(u); state[u] = DONE
   :: IN_ROUND(u) && MATCHES(0) == 0 && MAY_CREATE ->
      take_effect(u); orders = (orders >> 2 * u & 3) << 4; assert(orders);
      store(for_both[0], 0, 1, 1); state[u] = DONE;
