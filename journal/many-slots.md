@@ -98,6 +98,11 @@ One node on a busy machine, with the library before and after side by side. Sing
 A lone machine starts its stock before it gets an urgent job. In the middle of a campaign, a result is stored up to a third of a job's length later than before.
 The overload's rate passes its "peak" because the peak is measured with a tenth of the slots, and so with smaller batches. That row's builds also differ in their servers.
 
+## A race that the tests found
+
+Python's `test_a_paused_worker_s_child_starts_no_stale_job` failed once, and then in 1 of 200 runs beside busy processes. One whole queue of 229 jobs had started with old reads, just after the worker was resumed.
+The worker checked those jobs' ages, and only then read the clock for their `start_by_ms`. A stop in between, which I infer from that pattern, gave them a new deadline. It now reads the clock first. No test forces a stop at that instant.
+
 ## Left
 
 - A loop with detached claims, or a limit of 0 jobs ahead, still makes requests from each slot. So does each failed job, and each job that meets the loop's deadline.

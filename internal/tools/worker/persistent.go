@@ -126,10 +126,10 @@ func (s *slot) send(c *child, job *claimed.Job) (n int64) {
 		c.addJob(job, time.Time{})
 	}
 	if c.mayQueue && c.takesJobs() && !c.isWriting() {
-		for i, next := range s.inLoop.Load().Queue() {
-			if i == 0 {
-				c.startBy = time.Now().Add(loop.QueueWait)
-			}
+		// The time is taken before the loop checks the jobs' ages, since this process may be suspended in between.
+		startBy := time.Now().Add(loop.QueueWait)
+		for _, next := range s.inLoop.Load().Queue() {
+			c.startBy = startBy
 			c.addJob(next, c.startBy.Add(-time.Millisecond)) // the child's clock may round down
 		}
 	}
