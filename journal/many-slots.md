@@ -108,3 +108,6 @@ The worker checked those jobs' ages, and only then read the clock for their `sta
 - A loop with detached claims, or a limit of 0 jobs ahead, still makes requests from each slot. So does each failed job, and each job that meets the loop's deadline.
 - In a campaign's last round the cluster grants nothing ahead, so each job needs a request until replies slow down. That was not measured at a million slots, and nor were jobs of an hour.
 - A claim that is stuck on a dead shard holds up the slots that it was made for.
+- Python's `test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs` fails now and then when 14 copies run at once. **Neither form was traced,** nor tried on an earlier build.
+  - In 7 of 441 runs, a claim stayed after the cut. `held` showed the running job with its worker not gone, while the proxy had no socket. The client may have followed a node's advice round the proxy, which hides only the welcome's addresses. If it had not, a node kept a dead connection's claim.
+  - In 1 run, job 1621 started too. It may have run before job 1000, after a queue had expired. If it ran after, a lost job was started. Compare the times of the two `.started` files.
