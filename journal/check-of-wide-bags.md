@@ -52,7 +52,7 @@ The later runs do not show that it is gone: the machine's load average was over 
 
 **The unknown outcomes** were `out`s that began up to half a second after a space had been dropped or emptied, during a fault. The manual now promises `no_space` for those. Release 0.3 did not, and its library does not get it. The answer is on the safe side.
 
-**The missed forgeries** were two of order, and in the last two runs one that shifts a backup's start by 5 s. A forgery is tried on a few events, and may be legal on all of them. The checker has since stopped forging order in wide spaces, which do not promise it. The one of the backup is still open, and makes `-strict` fail. It is legal if a backup finds its instant over 5 s after its start, and those runs finished only two to five backups on each cluster. So I guess that backups wait that long for a quiet instant, but a run without violations keeps no record to show it.
+**The missed forgeries** were two of order, and in the last two runs one that shifts a backup's start by 5 s. A forgery is tried on a few events, and may be legal on all of them. The checker has since stopped forging order in wide spaces, which do not promise it. The one of the backup is still open, and makes `-strict` fail. It is legal if a backup finds its instant over 5 s after its start, and those runs finished only two to five backups on each cluster. In the one record that was kept, its three backups took 7, 20 and 26 s, against about a second in runs 2 and 9. So I guess that they wait that long for a quiet instant while spaces and widths keep changing.
 
 [This patch](check-of-wide-bags-old-library.patch) lets the checker build against the library of 0.3. Its bags had tuples in at most two parts, for the reason under [What a wide bag does not spread](#what-a-wide-bag-does-not-spread).
 
