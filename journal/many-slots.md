@@ -82,6 +82,22 @@ It was not adopted: it still misses, and unstarted jobs would keep urgent ones a
 In profiles of the small size, that rest is applying entries on three replicas, where most time is cache misses in the table of claims; an entry for each of 64 shards at each tick; and a beat that takes a third of a core on an idle node.
 The next things to try are gathering a gateway's machines on fewer shards, and lingering for several ticks if jobs are long.
 
+### Three runs of the finished loop
+
+These took turns with release 0.3, at 2fbdb331. The host kept the processors waiting for 530 and 800 s in the first two rounds, and for 2 s in the third.
+The driver is a second load generator. It runs all its slots in one process, starts them at once and has no warm-up.
+
+| Work | Idle, % | Servers' µs a job | The driver's own µs a job |
+|---|---|---|---|
+| `bench fleet`, a million slots | 0.365, 0.012, 0.003 | 75, 70, 70 | |
+| The driver, a million slots | **73, 47, 12** | 296, 161, 110 | 388, 288, 188 |
+| The driver, 250,000 slots with jobs of 1 s | **63, 49, 33** | 92, 43, 38 | 303, 135, 103 |
+
+Every run was verified. Release 0.3 ran only the last row, and ended in errors each time.
+**The targets are stated for the driver, so they are missed.** In the quiet round it used about 14 of its 20 cores, so the client may be the limit as much as the start. Neither was profiled.
+
+At 6b14ebf5, one run of a million slots for three minutes, with a leader killed and 30% preempted, lost 0.162%: 0.137 idle and 0.025 unstored. Runs that a notice cut short were a further 0.62%.
+
 ## What it costs
 
 One node on a busy machine, with the library before and after side by side. Single runs.

@@ -175,6 +175,10 @@ The smaller bag is uneven because three nodes have its home.
 
 `load` of eight million rows took 9.3 s into a wide bag, and 10.2 s into an ordered one, on three busy cores.
 
+**Three saturated servers become nine.** One run at 6b14ebf5, with one core for each node: `claims -cores 1 -workers 1000 -slots 12 -job-length 1ms -jobs 30000000 -singly join`.
+The rate rose from 321,000 to between 463,000 and 550,000 jobs/s, **a gain of 1.69 where 2.6 is wanted.** Its worst 2 s were at 69%, and the busiest node was 1.16 times the mean.
+The nodes used only 0.6 to 0.9 of their cores afterwards, so the load or the shared disk may be the limit.
+
 ## Options that were dropped
 
 | Option | Why |

@@ -32,3 +32,20 @@ The tests are `TestACollectorThatAsksForMuchLeavesTheWindowToOthers` and `TestRe
 Such searches of cold blocks [have stalled before](../five-replicas.md#causes-in-the-product), and tops that pass the windows may now crowd a leader's searches more.
 
 The older stalls of [saturated loops](../five-replicas.md) came after three minutes and more, when one node led most shards. Windows of 16 calls also allow only 16 calls for each commit there.
+
+## The short form fails in the same way
+
+`TestShortForm` failed once with three replicas (seed 2047906214), in its cluster with small thresholds. In `hasty-operators`, syncs take 30 ms. Two nodes were still counted as slow and two were being drained, so few led shards or had clients.
+Plain `out`s then waited up to 8.8 s, while finishes and probes took 0.3 s. Endings fill most of a window of 16, which leaves plain calls their floor of two for each commit. So a slow sync does cost throughput once the largest window binds.
+
+To repeat it, run eight such clusters at once with the faults `kill`, `late-retries`, `delay`, `backups` and `hasty-operators`.
+
+| Build | Runs over 5 s | Longest stall, s |
+|---|--:|--:|
+| 3ec6cbbd, before wide bags | 2 of 8 | 12.6 |
+| 6b14ebf5 | 2 of 8 | 7.4 |
+| The largest window follows the last round's delay (ten at once, with tracing) | 5 of 10 | 8.3 |
+| The same, but a quick round does not cut it back ([patch](171-largest-window-follows-the-delay.patch), with its tracing) | 1 of 8 | 5.9 |
+
+Neither is a fix, and the test is unchanged, so it can fail again. A single turn of 5 ms also counts as a busy node, and kept some windows at 10.
+The next design to try has no largest window while turns are short, and bounds what is sent again after a change of leader in another way.
