@@ -43,7 +43,7 @@ To repeat it, run eight such clusters at once with the faults `kill`, `late-retr
 | Build | Runs over 5 s | Longest stall, s |
 |---|--:|--:|
 | 3ec6cbbd, before wide bags | 2 of 8 | 12.6 |
-| 6b14ebf5 | 2 of 8 | 7.4 |
+| 6b14ebf5 | 1 of 8 | 7.4 |
 | The largest window follows the last round's delay (ten at once, with tracing) | 5 of 10 | 8.3 |
 | The same, but a quick round does not cut it back ([patch](171-largest-window-follows-the-delay.patch), with its tracing) | 1 of 8 | 5.9 |
 
