@@ -79,18 +79,47 @@ A node whose old disk has mended in only some of its shards counts as old in all
 **Wrong guesses.** I expected `TestTwoOldDisksFromBeforeWholeRestartsCatchUp` to need a change, but its restarts keep their starts. Holding the catalog back only from nodes that had asked lost a race with their first pull in 1 of 60 seeds.
 And I read a node's own record as a start that it had witnessed, so after a second reboot the clone held itself for older, and saw no dispute.
 
+## Clones of running machines
+
+[A review](../review-of-changed-tests.md#bug-93) found two ways that were open by choice. In the first, the machines are cloned with their memory. No clone takes a new start, so none is in doubt, and none ever asked.
+That was worse than this file had said: such a clone gave its catalog even to originals that had written since, and so emptied their space.
+
+On its way from the rehearsal the clone loses its majority. So a replica that has lost its majority, or whose process is new, now asks the other voters before it heeds them (`consensus/rejoin.go`, `models/rejoin.pml`).
+The ask has its landmarks, and the checksum of its last committed entry. If most voters are in no doubt and yet lack what it has committed, that is a dispute. A clone that has rebooted applies the same test to its vouchers.
+
+| Option | Why not, or why |
+|---|---|
+| Save the index that all voters have, and dispute when most are below it | Two old disks of three would wait for an operator. See the last row of [what stays open](#what-stays-open). |
+| The originals' leader shuns whoever claims a later commit | A leader that thaws would shun its sound peers until it found out that it was deposed. |
+| A rolling code in every message between two nodes | It covers all groups at once, but costs every message, and a restart forgets it. |
+| **The side that was cut off asks** | Chosen. A majority that has a leader never waits for it. |
+
+It costs a node that returns one round trip and up to one sync before it votes or follows. If its only peer lags, it also waits up to a second for the third, while that seems reachable. Every entry now gets a CRC-32C.
+The tests are `consensus/rejoin_test.go` and `cluster/rejoin_test.go`.
+
+**Wrong guesses.** I thought that the second of those covered the dispute, but it passed with that rule removed, since its originals held an election. Without that election another hole showed.
+Both sides may write within one term, where there is no landmark, hence the checksum.
+
+## Many elections
+
+The second way was a history that had had over 64 elections more than the other. A header now keeps 64 KiB of earlier landmarks, which is about 4,000 elections, or 1,700 after a recovery. Messages still have only the last 128 landmarks.
+So the longer history makes the comparison, on an answer as well as on an ask (`TestAForkIsFoundAfterManyElections`).
+
+Every record of a fixed size has such a limit. It must accept each of the n earlier states of its own history, since any may be an old disk, and refuse nearly all others. That is a set of n members, whose size grows with n.
+
 ## What stays open
 
 All of these need clones that look like their originals, or a rehearsal that founded no branch because it left a node out.
 
 | The original of a group is not protected if | Why no program can do better |
 |---|---|
-| It has committed nothing there since, and only a minority of the disks that meet are proved older. So the rehearsal left a node out, or most of those disks are clones, or the clones were of running machines with their memory. | The argument above. The bug's case is now this one. |
+| It has committed nothing there since, and only a minority of the disks that meet are proved older. So the rehearsal left a node out, or most of those disks are clones. | The argument above. The bug's case is now this one. |
 | Only nodes outside the group have a proof | To the group's own nodes that is the first row, with those others cut off. It has its majority, so it must serve. |
 | It has one replica | Nobody has anything to compare. |
-| A rehearsal left a node out, and one history has had over 64 elections more than the other | Their landmarks do not overlap, so the disks that meet are again those of one old disk. Only a record that grows with every election could tell. |
-
-[A review](../review-of-changed-tests.md#bug-93) found that the last row, and clones of all the running machines, are open by choice and not by the argument.
+| A rehearsal left a node out, and one history has had thousands of elections more than the other | Their landmarks do not overlap, so the disks that meet are again those of one old disk. Only a record that grows with every election could tell. |
+| A running clone was killed before it had saved any of the rehearsal's entries as committed | Its log is that of a replica with entries that were never confirmed, which Raft may yet commit. |
+| A running clone meets one idle original while the other is silent | That is one machine which went back in time, beside a dead one. |
+| The clones were of running machines, and the idle originals have rebooted since | The disks are those of `TestTwoOldDisksFromBeforeWholeRestartsCatchUp`: two that lost writes in one power cut. No promise covers that, but the manual says that they catch up, as in release 0.3. Closing this way would stop those clusters instead. |
 
 ## Ideas that were not built
 

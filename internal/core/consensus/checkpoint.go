@@ -25,6 +25,14 @@ type header struct {
 	Term       uint64 `json:"term"`
 	Membership `json:"membership"`
 	Landmarks  []landmark `json:"landmarks,omitempty"`
+	// Sum is that of the applied entry, or zero if that is unknown.
+	Sum uint32 `json:"sum,omitempty"`
+	// Earlier has the landmarks before those, encoded.
+	Earlier []byte `json:"earlier,omitempty"`
+}
+
+func newHeader(at entryID, members Membership) header {
+	return header{Version: headerVersion, Applied: at.index, Term: at.term, Membership: members}
 }
 
 func parseHeader(b []byte) (header, error) {
@@ -123,7 +131,9 @@ func (h *Host) checkpointIfDue() {
 			continue
 		}
 		r.machine.Save()
-		next := header{headerVersion, r.applied.index, r.applied.term, r.members, r.landmarks(r.applied.index)}
+		next := newHeader(r.applied, r.members)
+		next.Sum = r.sumAt(r.applied.index)
+		next.Earlier, next.Landmarks = r.landmarksToSave()
 		if r.foundsNext() {
 			next = soleHeader(h.config.Self, h.base(r.group))
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 // for in a group whose accounts cannot come from one history with a minority of old disks (models/clones.pml):
 //
 //   - Most voters are proved older (ancestry.go). The clone has witnessed the starts of the other clones.
+//   - Most voters are in no doubt, and yet lack an entry that the asker has committed. The clones were of running machines.
 //   - Most voters hold an entry in its own term, which commits it though none has saved that, and another has committed something else there.
 //
 // Only an operator knows which side is real. Nothing of a dispute is saved, so it ends when the clone's node has its own disk.
@@ -80,19 +82,25 @@ func (a answer) holds(e entryID) bool {
 	return len(a.ancestry) > 0 && a.term == e.term && a.last.term == e.term && a.last.index >= e.index
 }
 
+// disputeAmong returns a dispute if most voters are behind, and the node that is ahead is not one of them.
+func disputeAmong(voters Membership, accounts []answer, ahead NodeID, isBehind func(answer) bool) *Dispute {
+	var behind []NodeID
+	for _, a := range accounts {
+		if isBehind(a) {
+			behind = append(behind, a.node)
+		}
+	}
+	if slices.Contains(behind, ahead) || !voters.majority(func(m Member) bool { return slices.Contains(behind, m.Node) }) {
+		return nil
+	}
+	return &Dispute{behind, ahead}
+}
+
 // findDispute returns nil if there is none among these voters.
 func findDispute(voters Membership, accounts []answer) *Dispute {
 	var found *Dispute
 	check := func(ahead answer, isBehind func(answer) bool) {
-		var behind []NodeID
-		for _, a := range accounts {
-			if isBehind(a) {
-				behind = append(behind, a.node)
-			}
-		}
-		if !slices.Contains(behind, ahead.node) && voters.majority(func(m Member) bool { return slices.Contains(behind, m.Node) }) {
-			found = &Dispute{behind, ahead.node}
-		}
+		found = cmp.Or(disputeAmong(voters, accounts, ahead.node, isBehind), found)
 	}
 	for _, ahead := range accounts {
 		check(ahead, ahead.provesOlder)
@@ -106,9 +114,22 @@ func findDispute(voters Membership, accounts []answer) *Dispute {
 	return found
 }
 
+// outruns reports whether a sound replica lacks an entry that this one had committed before it asked.
+func (r *replica) outruns(a answer) bool {
+	return a.sound && a.last.index < r.state.Commit && !r.predatesLoss(a.term)
+}
+
+// lackedByMost returns a dispute if the replica outruns most of these voters.
+func (r *replica) lackedByMost(voters Membership, answers []answer) *Dispute {
+	return disputeAmong(voters, answers, r.host.config.Self, r.outruns)
+}
+
 // Dispute returns one among the nodes that are reachable now, or nil.
 func (h *Host) Dispute() *Dispute {
 	for _, r := range h.inOrder() {
+		if j := r.rejoining; j != nil && j.dispute() != nil {
+			return j.dispute()
+		}
 		if v := r.vouching; v != nil && v.disputed {
 			if d := v.dispute(slices.DeleteFunc(v.accounts(), func(a answer) bool { return h.unreachable[a.node] })); d != nil {
 				return d
@@ -120,7 +141,7 @@ func (h *Host) Dispute() *Dispute {
 
 func (v *vouching) dispute(accounts []answer) *Dispute {
 	for _, voters := range v.memberships {
-		if d := findDispute(voters, accounts); d != nil {
+		if d := cmp.Or(findDispute(voters, accounts), v.r.lackedByMost(voters, accounts)); d != nil {
 			return d
 		}
 	}
@@ -129,7 +150,11 @@ func (v *vouching) dispute(accounts []answer) *Dispute {
 
 // MayDispute reports whether a node may yet turn out to be behind this one in a dispute. Its disk
 // is not known to descend from what was witnessed here, and most voters of one of the groups here are like that, or silent.
+// Or a replica that is rejoining does not heed it yet.
 func (h *Host) MayDispute(node NodeID) bool {
+	if slices.ContainsFunc(h.inOrder(), func(r *replica) bool { return r.rejoining != nil && r.rejoining.suspects(node) }) {
+		return true
+	}
 	return h.unwitnessed(node) && slices.ContainsFunc(h.inOrder(), func(r *replica) bool {
 		return r.members.majority(func(m Member) bool {
 			return m.Node != h.config.Self && (h.unwitnessed(m.Node) || h.unreachable[m.Node])

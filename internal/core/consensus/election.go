@@ -95,6 +95,9 @@ func (r *replica) tellOthers(m message) {
 
 // roleChanged follows a change of Raft's role, term or leader.
 func (r *replica) roleChanged() {
+	if r.leader != 0 {
+		r.rejoining = nil
+	}
 	if l := r.leadership; l != nil && (r.role != raft.StateLeader || l.term != r.state.Term) {
 		r.endLeadership()
 		if !r.election.yielded {
@@ -170,7 +173,7 @@ func (r *replica) mayCampaign() bool {
 }
 
 func (r *replica) majorityReachable() bool {
-	return r.members.majority(func(m Member) bool { return !r.host.unreachable[m.Node] })
+	return r.members.majority(func(m Member) bool { return !r.host.unreachable[m.Node] && !r.ignores(m.ID) })
 }
 
 // peerChanged reacts to news of a member's node: lost if it is unreachable or has
@@ -188,12 +191,21 @@ func (r *replica) peerChanged(node NodeID, id uint64, lost bool) {
 	case r.role == raft.StateCandidate:
 		r.doubtBallot()
 	case r.leader == 0 && r.log.lastIndex() > firstIndex:
-		r.election.tries = 0
-		r.backOff(1)
+		r.runSoon()
 	case r.leader == 0 && r.id == 1:
 		r.election.tries = 0
 		r.backOff(preVoteTicks)
 	}
+	if lost && !r.majorityReachable() {
+		r.rejoin()
+	} else if r.rejoining != nil {
+		r.rejoining.askAnew()
+	}
+}
+
+func (r *replica) runSoon() {
+	r.election.tries = 0
+	r.backOff(1)
 }
 
 // resign ends a leadership, and starts an election in which this replica may run.

@@ -43,7 +43,7 @@ type entryRef struct {
 	term uint64
 	at   wal.Position
 	kind uint8
-	// sum is the checksum of an entry that may be a landmark.
+	// sum is the checksum of its data, as a landmark has it.
 	sum uint32
 }
 
@@ -91,11 +91,7 @@ func (l *entryLog) firstCached() uint64 { return l.lastIndex() + 1 - uint64(len(
 // add records an entry in place of any from its index on.
 func (l *entryLog) add(e wal.Entry, at wal.Position) {
 	l.truncate(e.Index)
-	var sum uint32
-	if l.term(e.Index-2) != e.Term {
-		sum = crc32.Checksum(e.Data, castagnoli)
-	}
-	l.refs = append(l.refs, entryRef{e.Term, at, e.Type, sum})
+	l.refs = append(l.refs, entryRef{e.Term, at, e.Type, crc32.Checksum(e.Data, castagnoli) | 1<<31})
 	if pb.EntryType(e.Type) != pb.EntryNormal {
 		l.changes = append(l.changes, parseChange(e.Index, e.Data))
 	}

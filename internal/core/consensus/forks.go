@@ -17,8 +17,10 @@ import (
 // An accepted loss forks a history on purpose. It also skips terms, so nothing is compared across such a skip.
 
 const (
-	// mostLandmarks covers 64 terms or more. Histories whose landmarks do not overlap count as one.
+	// mostLandmarks is how many a message has. They cover 64 terms or more.
 	mostLandmarks = 128
+	// mostEarlierBytes bounds those before them, which cover some thousands of terms. Histories whose landmarks do not overlap count as one.
+	mostEarlierBytes = 64 << 10
 	// shunTicks outlasts several of the waits between two asks.
 	shunTicks = 250
 )
@@ -32,7 +34,7 @@ type landmark struct {
 	Sum   uint32 `json:"s,omitempty"`
 }
 
-// landmarks returns the latest ones up to a committed index. None is missing after the first of them.
+// landmarks returns those after the saved Earlier ones, up to a committed index. None is missing after the first of them.
 func (r *replica) landmarks(upTo uint64) []landmark {
 	if r.stateless() || r.saved.Applied < r.log.base.index || upTo > r.log.lastIndex() {
 		return nil
@@ -43,12 +45,47 @@ func (r *replica) landmarks(upTo uint64) []landmark {
 		case term != r.log.term(index-1):
 			marks = append(marks, landmark{Term: term, Index: index})
 		case len(marks) > 0 && marks[len(marks)-1] == landmark{Term: term, Index: index - 1}:
-			marks = append(marks, landmark{term, index, r.log.ref(index).sum | 1<<31})
+			marks = append(marks, landmark{term, index, r.sumAt(index)})
 		default:
 			index += uint64(sort.Search(int(upTo-index), func(i int) bool { return r.log.term(index+uint64(i)+1) != term }))
 		}
 	}
-	return marks[max(len(marks)-mostLandmarks, 0):]
+	return marks
+}
+
+// splitLandmarks parts the latest from those before them.
+func splitLandmarks(marks []landmark) (earlier, latest []landmark) {
+	at := max(len(marks)-mostLandmarks, 0)
+	return marks[:at], marks[at:]
+}
+
+// landmarksToSave returns the fields of the next checkpoint's header.
+func (r *replica) landmarksToSave() (earlier []byte, latest []landmark) {
+	passed, latest := splitLandmarks(r.landmarks(r.applied.index))
+	if len(latest) == 0 {
+		return nil, nil
+	}
+	d := decoder{rest: appendLandmarks(slices.Clip(r.saved.Earlier), passed)}
+	for len(d.rest) > mostEarlierBytes {
+		d.landmark()
+	}
+	return d.rest, latest
+}
+
+func appendLandmarks(b []byte, marks []landmark) []byte {
+	for _, m := range marks {
+		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, m.Term), m.Index), uint64(m.Sum))
+	}
+	return b
+}
+
+func (d *decoder) landmark() landmark { return landmark{d.number(), d.number(), uint32(d.number())} }
+
+func (d *decoder) landmarks() (marks []landmark) {
+	for len(d.rest) > 0 {
+		marks = append(marks, d.landmark())
+	}
+	return marks
 }
 
 // lineage is the body of a msgAsk. Only the marks up to commit are known to be committed.
@@ -58,25 +95,19 @@ type lineage struct {
 }
 
 func (r *replica) lineage(upTo uint64) lineage {
-	return lineage{r.state.Term, r.state.Commit, r.landmarks(upTo)}
+	_, latest := splitLandmarks(r.landmarks(upTo))
+	return lineage{r.state.Term, r.state.Commit, latest}
 }
 
 func (r *replica) committedLineage() lineage { return r.lineage(r.state.Commit) }
 
 func (l lineage) encode() []byte {
-	b := binary.AppendUvarint(binary.AppendUvarint(nil, l.term), l.commit)
-	for _, m := range l.marks {
-		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, m.Term), m.Index), uint64(m.Sum))
-	}
-	return b
+	return appendLandmarks(binary.AppendUvarint(binary.AppendUvarint(nil, l.term), l.commit), l.marks)
 }
 
 func decodeLineage(b []byte) lineage {
 	d := decoder{rest: b}
-	l := lineage{term: d.number(), commit: d.number()}
-	for len(d.rest) > 0 {
-		l.marks = append(l.marks, landmark{d.number(), d.number(), uint32(d.number())})
-	}
+	l := lineage{term: d.number(), commit: d.number(), marks: d.landmarks()}
 	if d.bad {
 		return lineage{}
 	}
@@ -104,13 +135,47 @@ type shunning struct {
 	until int
 }
 
-// checkLineage shuns the sender of an ask that proves a fork.
-func (h *Host) checkLineage(from NodeID, ask *message) {
-	if r := h.replicas[ask.group]; r == nil || !r.committedLineage().contradicts(decodeLineage(ask.body)) {
+// sumAt returns the checksum of an entry, or zero if it is not known.
+func (r *replica) sumAt(index uint64) uint32 {
+	switch {
+	case index > r.log.base.index && index <= r.log.lastIndex():
+		return r.log.ref(index).sum
+	case index == r.saved.Applied:
+		return r.saved.Sum
+	}
+	return 0
+}
+
+// provesFork reports whether an ask or an answer is of another history. Clones of running machines may
+// write one within a term, where there is no landmark, so an ask also has the checksum of its last committed entry.
+// An answer adds to that if only the asker's landmarks reach back to the other's.
+func (r *replica) provesFork(m *message) bool {
+	if m.kind == msgAnswer {
+		return r.forkedFrom(decodePast(m.past).lineage)
+	}
+	sum := uint64(r.sumAt(m.index))
+	differs := sum != m.commit && min(sum, m.commit) != 0 && m.index <= r.state.Commit && r.log.term(m.index) == m.logTerm
+	return differs || r.forkedFrom(decodeLineage(m.body))
+}
+
+// forkedFrom reports whether another replica has committed an entry that this one's history does not have there.
+func (r *replica) forkedFrom(other lineage) bool {
+	own := lineage{r.state.Term, r.state.Commit, r.landmarks(r.state.Commit)}
+	if len(own.marks) > 0 && len(other.marks) > 0 && other.marks[0].Index < own.marks[0].Index {
+		d := decoder{rest: r.saved.Earlier}
+		earlier := slices.DeleteFunc(d.landmarks(), func(m landmark) bool { return LossBetween(m.Term, own.marks[0].Term) })
+		own.marks = append(earlier, own.marks...)
+	}
+	return own.contradicts(other)
+}
+
+// checkLineage shuns the sender of an ask or an answer that proves a fork.
+func (h *Host) checkLineage(from NodeID, m *message) {
+	if r := h.replicas[m.group]; r == nil || !r.provesFork(m) {
 		return
 	}
 	if !h.Shuns(from) {
-		h.config.Log.Warn("ignoring a node that has confirmed other writes than this one; one of the two may run on a used clone of its disk", "node", from, "group", ask.group)
+		h.config.Log.Warn("ignoring a node that has confirmed other writes than this one; one of the two may run on a used clone of its disk", "node", from, "group", m.group)
 	}
 	h.shunned[from] = shunning{h.StartOf(from), h.ticks + shunTicks}
 }

@@ -119,5 +119,62 @@ func TestOldDisksOfOneHistoryAreNoFork(t *testing.T) {
 		leader.start()
 	}
 	r := w.nodes[0].host.replicas[0]
-	require.Len(t, r.landmarks(r.state.Commit), mostLandmarks)
+	require.Len(t, r.committedLineage().marks, mostLandmarks)
+}
+
+func (w *world) holdElections(count int) {
+	for range count {
+		w.until("a leader", 5*time.Second, w.settled)
+		leader := w.leader(0)
+		leader.kill()
+		leader.start()
+		w.write(0, 1, 10_000)
+	}
+}
+
+// The rehearsal never starts the first node, so no dispute protects the original.
+func TestAForkIsFoundAfterManyElections(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	w.write(0, 5, 100)
+	cloned := w.cloneDisks()
+	w.write(0, 5, 1000)
+	original := w.cloneDisks()
+
+	w.boot(cloned)
+	w.nodes[0].kill()
+	w.run(time.Second)
+	for _, n := range w.nodes[1:] {
+		n.host.Vouch()
+	}
+	w.holdElections(mostLandmarks)
+	w.run(20 * time.Second)
+	clones := w.cloneDisks()
+
+	for _, originalsRunFor := range []time.Duration{0, 2 * time.Second} {
+		w.boot(original)
+		w.run(originalsRunFor)
+		w.believe(clones)
+		w.nodes[2].restore(clones.disks[2].CrashClone(vfs.CrashCloneCfg{}), true)
+		w.believe(original)
+		w.run(20 * time.Second)
+		for _, n := range w.nodes[:2] {
+			require.True(t, w.nodes[2].host.Shuns(n.id))
+			require.Less(t, n.host.replicas[0].log.lastIndex(), uint64(30), "it took the clone's log")
+		}
+	}
+}
+
+func TestEarlierLandmarksAreBounded(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	w.write(0, 1, 100)
+	r := w.nodes[0].host.replicas[0]
+	marks := make([]landmark, mostEarlierBytes)
+	for i := range marks {
+		marks[i] = landmark{Term: uint64(i), Index: uint64(i)}
+	}
+	r.saved.Earlier = appendLandmarks(nil, marks)
+	earlier, _ := r.landmarksToSave()
+	require.InDelta(t, mostEarlierBytes-5, len(earlier), 5)
+	kept := (&decoder{rest: earlier}).landmarks()
+	require.Equal(t, marks[len(marks)-len(kept):], kept)
 }

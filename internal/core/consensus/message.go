@@ -67,6 +67,8 @@ const (
 //	response:  index is the follower's applied index, flag says that its disk is stuck,
 //	           and token is inDoubt if a restart would find it in doubt, or lacksState if it is stateless.
 //	           logTerm is the applied entry's, if that is from before an accepted loss
+//	ask:       index and logTerm are the last committed entry, and commit is its checksum
+//	answer:    commit is the ID of the sender's leader
 //	offer:     index and logTerm are the base of a partial snapshot, which a refusal repeats in commit if its log lacks that
 //
 // token is the reject hint in an append's response, and the index up to which every

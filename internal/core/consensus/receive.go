@@ -22,7 +22,7 @@ func (h *Host) Receive(from NodeID, msg []byte) {
 }
 
 func (h *Host) receive(from NodeID, m *message) {
-	if m.kind == msgAsk {
+	if m.kind == msgAsk || m.kind == msgAnswer {
 		h.checkLineage(from, m)
 	}
 	if h.Shuns(from) {
@@ -108,13 +108,15 @@ func (r *replica) receive(from NodeID, m *message) {
 	switch {
 	case m.kind == msgAsk:
 		r.answer(from, m)
+	case m.kind == msgAnswer && r.rejoining != nil && m.token == r.rejoining.token:
+		r.rejoining.receive(from, m)
 	case m.kind == msgAnswer && r.vouching != nil && r.vouching.heeds(m):
 		r.vouching.receive(from, m)
 	case m.kind == msgAnswer && r.recheck != nil && r.recheck.heeds(m):
 		r.recheck.receive(from, m)
 	case m.kind == msgLostAnswer:
 		r.receiveLostAnswer(from, m)
-	case r.raft != nil:
+	case r.raft != nil && !r.ignores(m.from):
 		r.receiveRaft(from, m)
 	}
 }

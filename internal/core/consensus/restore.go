@@ -8,7 +8,7 @@ func SoleMembership(node NodeID, base uint64) Membership {
 }
 
 func soleHeader(node NodeID, base uint64) header {
-	return header{headerVersion, base + firstIndex, base + 1, SoleMembership(node, base), nil}
+	return newHeader(entryID{base + 1, base + firstIndex}, SoleMembership(node, base))
 }
 
 // SoleHeader returns a checkpoint header that makes a stored state the start of a new

@@ -46,7 +46,7 @@ func (r *replica) dropState() {
 	r.followIfDeposed()
 	r.machine.Close()
 	r.shard, r.machine = nil, noMachine{}
-	r.saved = header{headerVersion, r.applied.index, r.applied.term, r.members, nil}
+	r.saved = newHeader(r.applied, r.members)
 	r.host.headerCopies.outdated = true
 	r.begin()
 }

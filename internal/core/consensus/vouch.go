@@ -78,6 +78,8 @@ type answer struct {
 	term uint64
 	// sound is set if the sender has its replica and is not in doubt.
 	sound bool
+	// led is set if it has a leader.
+	led bool
 	// last is a voter's last entry, or a learner's last committed one.
 	last        entryID
 	memberships []Membership
@@ -182,12 +184,17 @@ func (v *vouching) ask() {
 		committed := !m.Learner || m.ID <= v.memberships[0].Index
 		if committed && !slices.Contains(asked, m.ID) {
 			asked = append(asked, m.ID)
-			r.host.send(m.Node, message{
-				kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token,
-				body: r.committedLineage().encode(), past: r.host.barePast(),
-			})
+			r.ask(m, v.token, v.fence)
 		}
 	}
+}
+
+func (r *replica) ask(m Member, token, fence uint64) {
+	r.host.send(m.Node, message{
+		kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: fence, token: token,
+		index: r.state.Commit, logTerm: r.log.term(r.state.Commit), commit: uint64(r.sumAt(r.state.Commit)),
+		body: r.committedLineage().encode(), past: r.host.barePast(),
+	})
 }
 
 func (v *vouching) tick() {
@@ -216,7 +223,7 @@ func (r *replica) answer(to NodeID, ask *message) {
 		}
 	}
 	reply, known := ask.reply(msgAnswer), r.knownMemberships()
-	reply.term, reply.flag = r.state.Term, r.state.Doubt == trusted
+	reply.term, reply.flag, reply.commit = r.state.Term, r.state.Doubt == trusted, r.leader
 	last := r.log.last()
 	if !r.members.votes(r.id) && !known[0].votes(r.id) {
 		// A learner cannot run for leader, so nobody might ever reach its uncommitted entries. No
@@ -236,11 +243,15 @@ func (h *Host) answerEmpty(to NodeID, ask *message) {
 	h.send(to, reply)
 }
 
+func readAnswer(from NodeID, m *message) answer {
+	return answer{node: from, term: m.term, sound: m.flag, led: m.commit != 0, last: entryID{m.logTerm, m.index}, past: decodePast(m.past)}
+}
+
 func (v *vouching) receive(from NodeID, m *message) {
 	if m.token != v.token {
 		return
 	}
-	a := answer{node: from, term: m.term, sound: m.flag, last: entryID{m.logTerm, m.index}, past: decodePast(m.past)}
+	a := readAnswer(from, m)
 	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
 		return
 	}
