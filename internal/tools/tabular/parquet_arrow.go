@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 
 	flatbuffers "github.com/google/flatbuffers/go"
-	"github.com/parquet-go/parquet-go"
 )
 
 // Places in the tables of Arrow's Message.fbs and Schema.fbs, and members of its union Type.
@@ -18,8 +17,8 @@ const (
 // disguisedColumns returns the indexes of the columns that Parquet holds as plain ints or bytes, but that
 // the Arrow schema beside them calls something else: durations, periods, and ints of over 64 bits.
 // It panics if that schema is damaged.
-func disguisedColumns(file *parquet.File) (disguised []int, err error) {
-	encoded, _ := file.Lookup("ARROW:schema")
+func disguisedColumns(file *parquetFile) (disguised []int, err error) {
+	encoded, _ := file.lookUp("ARROW:schema")
 	message, err := base64.StdEncoding.DecodeString(encoded)
 	if err != nil || len(message) == 0 {
 		return nil, err

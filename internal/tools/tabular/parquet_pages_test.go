@@ -8,6 +8,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress"
+	"github.com/parquet-go/parquet-go/format"
 	"github.com/stretchr/testify/require"
 )
 
@@ -41,6 +42,49 @@ func TestADamagedParquetDictionaryIsRefused(t *testing.T) {
 func TestABrokenLZ4PageWithoutAChecksumIsRefused(t *testing.T) {
 	// The header gives a data page of 3 bytes that unpacks to 40, and its first match starts before the page.
 	page := "\x15\x00\x15\x50\x15\x06\x00" + "\x0f\xff\xff"
-	err := checkPage(bufio.NewReader(strings.NewReader(page)), int64(len(page)), true)
+	_, err := checkPage(bufio.NewReader(strings.NewReader(page)), int64(len(page)), format.Lz4Raw)
 	require.ErrorContains(t, err, "lz4")
+}
+
+// withFooter edits the footer of a Parquet file.
+func withFooter(t *testing.T, file []byte, edit func(footer *format.FileMetaData, data *[]byte)) []byte {
+	opened, err := readParquetFooter(bytes.NewReader(file), int64(len(file)))
+	require.NoError(t, err)
+	data := bytes.Clone(file[:opened.Size()])
+	edit(&opened.footer, &data)
+	footer, err := encodeFooter(&opened.footer)
+	require.NoError(t, err)
+	return append(data, footer...)
+}
+
+func TestSoundParquetFilesAreNotCalledDamaged(t *testing.T) {
+	type row struct{ ID int64 }
+	saved := func(codec compress.Codec, rows ...row) []byte {
+		var file bytes.Buffer
+		require.NoError(t, parquet.Write(&file, rows, parquet.Compression(codec)))
+		return file.Bytes()
+	}
+	relabelled := func(file []byte, edit func(*format.ColumnMetaData)) string {
+		return string(withFooter(t, file, func(footer *format.FileMetaData, _ *[]byte) { edit(&footer.RowGroups[0].Columns[0].MetaData) }))
+	}
+	appended := withFooter(t, saved(&parquet.Snappy, row{1}, row{2}), func(footer *format.FileMetaData, data *[]byte) {
+		withFooter(t, saved(&parquet.Zstd, row{3}), func(later *format.FileMetaData, laterData *[]byte) {
+			later.RowGroups[0].Columns[0].MetaData.DataPageOffset += int64(len(*data))
+			footer.RowGroups, footer.NumRows, *data = append(footer.RowGroups, later.RowGroups[0]), 3, append(*data, *laterData...)
+		})
+	})
+	oldLZ4 := func(chunk *format.ColumnMetaData) { chunk.Codec = format.Lz4 }
+	for _, file := range []string{string(appended), relabelled(saved(&parquet.Lz4Raw, row{1}, row{2}, row{3}), oldLZ4)} {
+		rows, _, err := read(t, file, Options{})
+		require.NoError(t, err)
+		require.Equal(t, "(1)(2)(3)", rows)
+	}
+	for feature, edit := range map[string]func(*format.ColumnMetaData){
+		"Hadoop's LZ4":         oldLZ4,
+		"compression number 3": func(chunk *format.ColumnMetaData) { chunk.Codec = format.LZO },
+		"encoding number 10":   func(chunk *format.ColumnMetaData) { chunk.Encoding = append(chunk.Encoding, 10) },
+	} {
+		_, _, err := read(t, relabelled(saved(&parquet.Snappy, row{1}), edit), Options{})
+		require.ErrorContains(t, err, "uses "+feature)
+	}
 }

@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/parquet-go/parquet-go"
-
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -46,8 +44,8 @@ func (p *parquetRows) declaresText(name string) bool {
 
 // readPandasIndex finds the index of a file that pandas wrote. One with a name is a column, wherever it is stored.
 // Ints without a name are only the places that the rows had in a larger frame.
-func (p *parquetRows) readPandasIndex(file *parquet.File, wanted []string) error {
-	text, found := file.Lookup("pandas")
+func (p *parquetRows) readPandasIndex(wanted []string) error {
+	text, found := p.file.lookUp("pandas")
 	if !found || p.total == 0 {
 		return nil
 	}

@@ -20,6 +20,8 @@ import (
 
 // parquetRows reads a Parquet file's flat columns. A row's number stands for its line.
 type parquetRows struct {
+	file    *parquetFile
+	groups  []format.RowGroup // those that are not open yet
 	reader  parquet.Rows
 	total   int64
 	header  []string
@@ -44,42 +46,26 @@ type parquetColumn struct {
 // openParquet refuses a wanted column whose values no field can hold. With none named, all are wanted.
 func openParquet(r io.ReaderAt, size int64, wanted []string) (p *parquetRows, err error) {
 	defer recoverDamage(&err)
-	file, err := parquet.OpenFile(r, size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
+	whole, err := readParquetFooter(r, size)
 	if err != nil {
 		return nil, damaged(err)
 	}
-	p = &parquetRows{columns: make([]parquetColumn, len(file.Schema().Columns()))}
+	file, err := whole.with()
+	if err != nil {
+		return nil, damaged(err)
+	}
+	p = &parquetRows{file: whole, groups: whole.footer.RowGroups, columns: make([]parquetColumn, len(file.Schema().Columns()))}
 	if err := p.pickColumns(file, wanted); err != nil {
 		return nil, err
 	}
-	for _, group := range file.RowGroups() {
-		p.total += group.NumRows()
+	for _, group := range p.groups {
+		p.total += group.NumRows
 	}
-	if stated := file.NumRows(); stated != p.total && stated != 0 { // some writers leave it 0
+	if stated := whole.footer.NumRows; stated != p.total && stated != 0 { // some writers leave it 0
 		return nil, damaged(fmt.Errorf("it should have %d rows, and has %d", stated, p.total))
 	}
-	if err := checkPages(r, size, file); err != nil {
-		return nil, damaged(err)
-	}
-	if err := p.readPandasIndex(file, wanted); err != nil {
-		return nil, err
-	}
 	p.cells = make([]cell, len(p.header))
-	if p.total != 0 {
-		p.reader = parquet.MultiRowGroup(file.RowGroups()...).Rows()
-	}
-	return p, nil
-}
-
-func damaged(cause error) error {
-	return fmt.Errorf("the Parquet file is damaged or cut short: %s", cause.Error()) // unwrapped, an io.EOF would end the rows
-}
-
-// recoverDamage turns a panic, which is how the libraries meet some damage, into an error.
-func recoverDamage(err *error) {
-	if cause := recover(); cause != nil {
-		*err = damaged(fmt.Errorf("%v", cause))
-	}
+	return p, p.readPandasIndex(wanted)
 }
 
 func (p *parquetRows) pickColumns(file *parquet.File, wanted []string) error {
@@ -93,7 +79,7 @@ func (p *parquetRows) pickColumns(file *parquet.File, wanted []string) error {
 			picked[i] = true
 		}
 	}
-	disguised, err := disguisedColumns(file)
+	disguised, err := disguisedColumns(p.file)
 	if err != nil {
 		return damaged(err)
 	}
@@ -154,11 +140,9 @@ func (p *parquetRows) next() (row []cell, err error) {
 		return nil, io.EOF
 	}
 	for len(p.ahead) == 0 {
-		n, err := p.reader.ReadRows(p.buffer[:])
-		if err != nil && (n == 0 || !errors.Is(err, io.EOF)) {
+		if err := p.readAhead(); err != nil {
 			return nil, damaged(err)
 		}
-		p.ahead = p.buffer[:n]
 	}
 	p.number++
 	p.text = p.text[:0]
@@ -180,6 +164,21 @@ func (p *parquetRows) next() (row []cell, err error) {
 	}
 	p.ahead = p.ahead[1:]
 	return p.cells, nil
+}
+
+func (p *parquetRows) readAhead() error {
+	if p.reader == nil {
+		group, err := p.file.openGroup(p.groups[0], func(leaf int) bool { return p.columns[leaf].kind != tuple.Any })
+		if err != nil {
+			return err
+		}
+		p.groups, p.reader = p.groups[1:], group.Rows()
+	}
+	n, err := p.reader.ReadRows(p.buffer[:])
+	if p.ahead = p.buffer[:n]; errors.Is(err, io.EOF) && (n > 0 || len(p.groups) > 0) {
+		p.reader, err = nil, nil
+	}
+	return err
 }
 
 func (c parquetColumn) appendText(dst []byte, value parquet.Value) []byte {

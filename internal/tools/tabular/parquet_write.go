@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -38,17 +39,30 @@ func (l Layout) parquetSchema(p *tuple.Pattern) (*parquet.Schema, error) {
 		if f.Kind == tuple.Any {
 			return nil, fmt.Errorf("a Parquet column has one type, so field %d of the pattern needs one, such as ?float", i)
 		}
-		name := fmt.Sprint("field", i)
-		if l.Names != nil {
-			name = l.Names[i]
-			if name == "" || slices.Contains(l.Names[:i], name) {
-				return nil, fmt.Errorf("field %d needs a name of its own, not %q", i, name)
-			}
+		name := l.columnName(i)
+		if l.Names != nil && (name == "" || slices.Contains(l.Names[:i], name)) {
+			return nil, fmt.Errorf("field %d needs a name of its own, not %q", i, name)
 		}
 		group.Group[name] = columnTypes[f.Kind]
 		group.columns = append(group.columns, parquet.Group{name: group.Group[name]}.Fields()...)
 	}
 	return parquet.NewSchema("tuple", group), nil
+}
+
+func (l Layout) columnName(field int) string {
+	if l.Names == nil {
+		return fmt.Sprint("field", field)
+	}
+	return l.Names[field]
+}
+
+// Columns spells out the names and types of a Parquet file's columns.
+func (l Layout) Columns(p *tuple.Pattern) string {
+	columns := make([]string, len(p.Fields))
+	for i, f := range p.Fields {
+		columns[i] = fmt.Sprintf("%q %s", l.columnName(i), f.Kind)
+	}
+	return "(" + strings.Join(columns, ", ") + ")"
 }
 
 type parquetWriter struct {

@@ -1,0 +1,165 @@
+package tabular
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+// parquetFile shows the library each row group as a file of its own, since that takes all
+// of a column's codecs from the first group.
+type parquetFile struct {
+	*io.SectionReader // ends before the footer
+	footer            format.FileMetaData
+}
+
+// A file ends with its footer's size in four bytes, and then parquetMagic.
+const parquetMagic, parquetTailBytes = "PAR1", 8
+
+func readParquetFooter(r io.ReaderAt, size int64) (*parquetFile, error) {
+	var tail [parquetTailBytes]byte
+	if _, err := r.ReadAt(tail[:], max(size-parquetTailBytes, 0)); err != nil {
+		return nil, err
+	}
+	start := size - parquetTailBytes - int64(binary.LittleEndian.Uint32(tail[:]))
+	if string(tail[4:]) != parquetMagic || start < 0 {
+		return nil, errors.New("it does not end with a footer")
+	}
+	footer := make([]byte, size-parquetTailBytes-start)
+	if _, err := r.ReadAt(footer, start); err != nil {
+		return nil, err
+	}
+	f := &parquetFile{SectionReader: io.NewSectionReader(r, 0, start)}
+	err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReaderFromBytes(footer)).Decode(&f.footer)
+	if missing, _ := errors.AsType[*thrift.MissingField](err); missing != nil && missing.Field.ID == 2 && missing.Field.Type == thrift.BINARY {
+		return nil, unreadFeature("a metadata key without a value")
+	}
+	return f, err
+}
+
+// CountParquetRows returns the number that a file's footer gives.
+func CountParquetRows(path string) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }() // it was only read
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, err
+	}
+	f, err := readParquetFooter(file, size)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", path, damaged(err))
+	}
+	return uint64(f.footer.NumRows), nil
+}
+
+func (f *parquetFile) lookUp(key string) (value string, found bool) {
+	for _, pair := range f.footer.KeyValueMetadata {
+		if pair.Key == key {
+			return pair.Value, true
+		}
+	}
+	return "", false
+}
+
+func encodeFooter(metadata *format.FileMetaData) ([]byte, error) {
+	footer, err := thrift.Marshal(new(thrift.CompactProtocol), metadata)
+	return append(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), parquetMagic...), err
+}
+
+// with opens the file as if it had only these row groups.
+func (f *parquetFile) with(groups ...format.RowGroup) (*parquet.File, error) {
+	footer, err := encodeFooter(&format.FileMetaData{Version: f.footer.Version, Schema: f.footer.Schema, RowGroups: groups})
+	if err != nil {
+		return nil, err
+	}
+	return parquet.OpenFile(newEnding{f.SectionReader, footer}, f.Size()+int64(len(footer)), parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
+}
+
+// openGroup checks the chunks of a row group's wanted leaves, and opens the group.
+func (f *parquetFile) openGroup(group format.RowGroup, wanted func(leaf int) bool) (parquet.RowGroup, error) {
+	for i := range group.Columns {
+		chunk := &group.Columns[i]
+		if !wanted(i) || group.NumRows == 0 {
+			continue
+		}
+		if err := checkFeatures(chunk); err != nil {
+			return nil, err
+		}
+		// Writers disagree about this codec. Some mean plain LZ4 by it, and others Hadoop's frames.
+		mayBeFramed := chunk.MetaData.Codec == format.Lz4
+		if mayBeFramed {
+			chunk.MetaData.Codec = format.Lz4Raw
+		}
+		if err := checkPages(f.SectionReader, &chunk.MetaData); err != nil && mayBeFramed {
+			return nil, unreadFeature("Hadoop's LZ4")
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	group.Ordinal = 0
+	file, err := f.with(group)
+	if err != nil {
+		return nil, err
+	}
+	return file.RowGroups()[0], nil
+}
+
+// newEnding is a file's data with another footer. No sound read covers both.
+type newEnding struct {
+	data   *io.SectionReader
+	footer []byte
+}
+
+func (e newEnding) ReadAt(b []byte, offset int64) (int, error) {
+	if at := offset - e.data.Size(); at >= 0 && at+int64(len(b)) <= int64(len(e.footer)) {
+		return copy(b, e.footer[at:]), nil
+	}
+	return e.data.ReadAt(b, offset)
+}
+
+// unreadFeature names a part of the format that a sound file may use, and that the library lacks.
+type unreadFeature string
+
+func (u unreadFeature) Error() string {
+	return "the Parquet file uses " + string(u) + ", which load cannot read; save it again with the default settings of pyarrow, Polars or DuckDB"
+}
+
+// checkFeatures refuses a column chunk for what its metadata declares.
+func checkFeatures(chunk *format.ColumnChunk) error {
+	if codec := chunk.MetaData.Codec; codec == format.LZO || codec > format.Lz4Raw {
+		return unreadFeature(fmt.Sprintf("compression number %d", codec))
+	}
+	for _, used := range chunk.MetaData.Encoding {
+		if _, unknown := parquet.LookupEncoding(used).(encoding.NotSupported); unknown {
+			return unreadFeature(fmt.Sprintf("encoding number %d", used))
+		}
+	}
+	if chunk.EncryptedColumnMetadata != nil {
+		return unreadFeature("encryption")
+	}
+	return nil
+}
+
+func damaged(cause error) error {
+	if feature, sound := errors.AsType[unreadFeature](cause); sound {
+		return feature
+	}
+	return fmt.Errorf("the Parquet file is damaged or cut short: %s", cause.Error()) // unwrapped, an io.EOF would end the rows
+}
+
+// recoverDamage turns a panic, which is how the libraries meet some damage, into an error.
+func recoverDamage(err *error) {
+	if cause := recover(); cause != nil {
+		*err = damaged(fmt.Errorf("%v", cause))
+	}
+}
