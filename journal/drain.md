@@ -125,3 +125,27 @@ any number may be old. A resumed drain now finishes the old round and then start
 A score of -11 beside -7.5 is in another bag. Putting `?` in the pattern would also drain text, trying every mix of int
 and float takes 2^n requests, and the list of bags may be cut short. `FindBags` probes one field at a time, and each bag
 that it finds gets a round.
+
+## Following into a folder
+
+A drain ended when its bag was empty, so users ran it in a loop, which wrote empty files and needed a new name each time.
+
+| Option | Verdict |
+|---|---|
+| Write Parquet directly, and acknowledge a file's takes once it is whole | Not built. The cluster would keep a whole file's tuples twice, and a space that is emptied after a kill would lose them all. |
+| Blocking named takes | Not built. A take that is still waiting cannot be left behind when a file ends. |
+| **A series of bounded drains under a hidden name, each ended by a rename** | Chosen. It reuses every rule for full disks, backups and lost spaces. |
+
+A round cannot end by the clock: a later run, which replays its takes at another pace, could stop before the last take of the first. So a round ends at a take's number, which is saved before it begins.
+The part is converted under its hidden name too. Converting it to its final name could be repeated after a crash, when a reader had already moved that file away.
+
+Between parts a follower only counts, since each named take leaves a record, even one that finds nothing.
+DuckDB reads all files of a pattern with the types of the first, and rounds floats without a word if that has ints. So `?int` does not take floats here, and a folder remembers its columns.
+
+| It meets | How | Test |
+|---|---|---|
+| Kills of itself and of each node, in a wide bag | Each tuple is in one part, and every visible part is whole. | `TestAKilledFollowerLosesAndRepeatsNothing` |
+| Priorities | It refuses, or puts them back and ends, as any drain. | `folderRefusals` |
+| Its own full disk; an emptied or dropped space | It stops unfinished; `--salvage` makes the part visible. | `folderAfterEachStep` |
+| Moves, `cancel`, other drains | They compete as takes do. | Those of takes |
+| A cluster's full disk, a backup, a restricted token | As any drain, within a part. Between parts it keeps nothing, so tuples that an older backup brings back are drained again. | Those of drains |

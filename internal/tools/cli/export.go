@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -31,6 +33,8 @@ type exportFlags struct {
 	strictTypes      bool
 	salvage          bool
 	forgetPriorities bool
+	// folder has a path if the output is one.
+	folder exporter.Folder
 }
 
 func newExportCommand() *cobra.Command {
@@ -41,14 +45,16 @@ func newExportCommand() *cobra.Command {
 number here, so that a score of -11 is not left out beside one of -7.5.
 
 With --drain the tuples are removed from the space and added to the file. If a drain is killed, running
-it again completes the file, with each tuple exactly once.`,
+it again completes the file, with each tuple exactly once. A drain to a folder writes whole Parquet
+files, and with --follow it goes on doing so as results arrive.`,
 		Example: `  shardline export '("result", ?int, ?float)' > results.csv
   shardline export '("result", ?int, ?float)' --top 100 --by 2 --lowest --names kind,molecule,score
-  shardline export '("result", ?int, ?float)' --drain -o results.parquet`,
+  shardline export '("result", ?int, ?float)' --drain -o results.parquet
+  shardline export '("result", ?int, ?float)' --drain --follow -o results/`,
 	}
 	var f exportFlags
 	set := cmd.Flags()
-	set.StringVarP(&f.output, "output", "o", "", "write to this `file`; a name that ends in .gz is gzipped")
+	set.StringVarP(&f.output, "output", "o", "", "write to this `file`; a name that ends in .gz is gzipped, and one that ends in / is a folder")
 	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl or parquet (default: by the file's name, else csv)")
 	set.StringSliceVar(&f.Names, "names", nil, "a name for each field, for a header, JSON keys or Parquet columns")
 	// Verbatim text reaches other programs unchanged; there is no figure to measure. It is off because a
@@ -59,6 +65,8 @@ it again completes the file, with each tuple exactly once.`,
 	set.IntVar(&f.by, "by", 0, "the `field` that --top ranks by, counted from 0 (default: the last)")
 	set.BoolVar(&f.lowest, "lowest", false, "for --top, lower is better")
 	set.BoolVar(&f.drain, "drain", false, "remove the tuples that are written; needs --output")
+	set.BoolVar(&f.folder.Follow, "follow", false, "go on draining to a folder until stopped")
+	set.DurationVar(&f.folder.Every, "every", 10*time.Second, "with --follow, how long a match may wait for its file")
 	// This lets a drain empty a bag that has priorities; there is no figure to measure. It is off because the rows
 	// would load back without them. Turn it on if the order no longer matters. See
 	// journal/bugs/50-export-loads-back.md.
@@ -80,7 +88,7 @@ it again completes the file, with each tuple exactly once.`,
 			return err
 		}
 		if f.salvage {
-			count, err := export.Salvage(f.output)
+			count, err := f.salvageDrain(export)
 			return f.report(cmd, flags, count, err)
 		}
 		connected := false
@@ -107,11 +115,18 @@ it again completes the file, with each tuple exactly once.`,
 			_ = bar.Close()
 			return f.report(cmd, flags, count, err)
 		})
-		if !connected && f.drain && exporter.HasUnfinishedDrain(f.output) {
+		if !connected && f.drain && (exporter.HasUnfinishedDrain(f.output) || f.folder.HasUnfinishedDrain()) {
 			return fmt.Errorf("%w\n%s has an unfinished drain; if its space or cluster is gone for good, add --salvage", err, f.output)
 		}
 		return err
 	})
+}
+
+func (f *exportFlags) salvageDrain(export exporter.Export) (uint64, error) {
+	if f.folder.Path != "" {
+		return export.SalvageFolder(f.folder)
+	}
+	return export.Salvage(f.output)
 }
 
 // report says how an export ended.
@@ -169,6 +184,9 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	if f.output == "-" {
 		f.output = ""
 	}
+	if err := f.findFolder(cmd); err != nil {
+		return e, err
+	}
 	named, compression := tabular.FormatOf(f.output)
 	f.Gzip = compression == ".gz"
 	if named == "" && flags.json {
@@ -178,7 +196,7 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	if slices.Contains([]tabular.Format{"json", "ndjson"}, f.Format) {
 		f.Format = tabular.JSONLines
 	}
-	e = exporter.Export{Pattern: pattern, Layout: f.Layout, ForgetPriorities: f.forgetPriorities}
+	e = exporter.Export{Pattern: pattern, Layout: f.Layout, ForgetPriorities: f.forgetPriorities, KeepsInts: f.folder.Path != ""}
 	e.Note = func(message string) { cmd.PrintErrln("shardline:", message) }
 	if isStandardOutput(cmd, f.output) {
 		f.output = ""
@@ -212,6 +230,24 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	return e, f.Check(pattern)
 }
 
+// findFolder notes whether the output is a folder, and refuses the flags that do not fit that.
+func (f *exportFlags) findFolder(cmd *cobra.Command) error {
+	info, err := os.Stat(f.output)
+	isFolder := strings.HasSuffix(f.output, "/") || err == nil && info.IsDir() && !exporter.HasUnfinishedDrain(f.output)
+	switch {
+	case f.folder.Follow && (!f.drain || !isFolder):
+		return errors.New("--follow needs --drain and a folder, as in --drain -o results/")
+	case cmd.Flags().Changed("every") && (!f.folder.Follow || f.folder.Every <= 0):
+		return errors.New("--every needs --follow, and a time above 0")
+	case isFolder && (!f.drain || f.Format != "" && f.Format != tabular.Parquet):
+		return fmt.Errorf("%s is a folder, which only a drain to Parquet files can fill; name a file", f.output)
+	case isFolder:
+		f.output = strings.TrimSuffix(f.output, "/") + "/"
+		f.folder.Path, f.Format = f.output, tabular.Parquet
+	}
+	return nil
+}
+
 // findBags widens the export to both kinds of number, and says what it adds and what it leaves out.
 func (f *exportFlags) findBags(ctx context.Context, cmd *cobra.Command, export *exporter.Export) error {
 	if f.strictTypes {
@@ -235,7 +271,7 @@ func (f *exportFlags) findBags(ctx context.Context, cmd *cobra.Command, export *
 		}
 	}
 	for _, stray := range strays {
-		cmd.PrintErrf("shardline: tuples such as %.200s are left out, because their types differ from the pattern's\n", notation.Text(stray))
+		export.NoteStray(stray)
 	}
 	return err
 }
@@ -250,6 +286,12 @@ func (f *exportFlags) run(ctx context.Context, cmd *cobra.Command, export export
 	var status admin.Status
 	if err := callAdmin(ctx, export.Space, admin.GetStatus, &status); err != nil {
 		return 0, err
+	}
+	if f.folder.Follow && !cmd.Flags().Changed("timeout") {
+		export.Space.MaxWait = math.MaxInt64 // a follower outlasts any outage
+	}
+	if f.folder.Path != "" {
+		return export.DrainToFolder(ctx, f.folder, status.Cluster)
 	}
 	return export.Drain(ctx, f.output, status.Cluster)
 }

@@ -71,7 +71,7 @@ func brokenFile(s *shell) {
 	s.start("load", "--as", "job").feed(rows(0, 100_000) + "7").exits(2)
 	s.fails(2, "--as job", "load", s.write("plain.csv", rows(0, 3)))
 	s.fails(2, "no such file", "load", "absent.csv", "--as", "job")
-	s.fails(2, "is a folder", "load", ".", "--as", "job")
+	s.fails(2, "is a folder with no file", "load", s.TempDir(), "--as", "job")
 	s.fails(2, "--columns", "load", s.write("wide.csv", strings.Repeat("1,", 63)+"1"), "--as", "job")
 	s.prints("", "load", s.write("empty.csv", ""), "--as", "job")
 	s.counts(jobs, 0, 0, 0)

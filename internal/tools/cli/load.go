@@ -24,12 +24,14 @@ func newLoadCommand() *cobra.Command {
 		Use:   "load [FILE...]",
 		Short: "Write each row of a CSV, TSV, JSON Lines, SMILES, SD or Parquet file as a tuple",
 		Long: `Write each row of a file as a tuple, and print the pattern that matches them. A text file may be
-compressed with gzip, bzip2, xz or zstd. With no file, or "-", read standard input.
+compressed with gzip, bzip2, xz or zstd. With no file, or "-", read standard input. A folder
+stands for the tables in it, and a pattern in quotes for the files that it matches.
 
 All files are checked before any row is written. Running a load again adds no duplicate: it
 completes an interrupted load, and adds only the new rows of a file that has grown.`,
 		Example: `  shardline load jobs.csv --as job
   shardline load library.smi.gz --as job --number
+  shardline load 'library/**/*.parquet' --as job
   ./make-jobs | shardline load --as job --types string,float`,
 	}
 	flags, set := addClientFlags(cmd), cmd.Flags()
@@ -40,6 +42,9 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	// rerun of an interrupted load writes each row once. Turn it on to have every row run a second time. See
 	// journal/load-exactly-once.md.
 	set.BoolVar(&o.Again, "again", false, "load the file anew, even if it was loaded before")
+	// Loading file by file gives workers jobs as soon as the first file has been checked, and not the last. It is off so that a
+	// refusal changes nothing. Turn it on for a large library while paid workers wait. See journal/many-files.md.
+	set.BoolVar(&o.FileByFile, "file-by-file", false, "write each file as soon as it is checked, so that workers can start; needs --types")
 	set.StringSliceVar(&o.Columns, "columns", nil, "keep these columns, by name or by number from 1")
 	set.StringSlice("types", nil, "the type of each column: int, float, string, bytes, bool or any (inferred)")
 	set.StringVar((*string)(&o.Format), "format", "", "csv, tsv, jsonl, smi, sdf or parquet (default: by the file's name and content)")
@@ -76,11 +81,11 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 		if len(paths) > 1 && o.As == "" {
 			return errors.New("several files need --as")
 		}
+		o.Warn = func(text string) { cmd.PrintErrln("shardline:", text) }
 		if *dryRun {
 			return previewFiles(cmd, flags, paths, o)
 		}
 		outliveClosedPipes()
-		o.Warn = func(text string) { cmd.PrintErrln("shardline:", text) }
 		o.Progress = func(stage string, bytes int64) io.WriteCloser {
 			return newProgressBar(cmd, stage, bytes, progressbar.OptionShowBytes(true))
 		}
@@ -131,6 +136,8 @@ func loadFiles(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spac
 	if _, unfinished := errors.AsType[loader.Unfinished](err); unfinished && errors.Is(err, tabular.ErrChanged) {
 		return stoppedPartway(err, "only rows of the version that was checked were written; put that back and run the load again, "+
 			"or give it up with --abandon")
+	} else if _, refused := errors.AsType[loader.Refused](err); refused {
+		return stoppedPartway(err, "earlier files were loaded; mend this one and run the load again, or give the rest up with --abandon")
 	} else if unfinished {
 		return stoppedPartway(err, "the load is unfinished; running it again completes it and adds no duplicate")
 	} else if err != nil {

@@ -3,9 +3,11 @@ package exporter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -44,6 +46,18 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 		e.Bags = append(e.Bags, tuple.AppendFields(nil, bag))
 	}
 	return strays, nil
+}
+
+// NoteStray tells the user of a bag that is left out, unless it has done so.
+func (e *Export) NoteStray(stray []byte) {
+	var kinds []byte
+	for _, f := range tuple.Fields(stray, nil) {
+		kinds = append(kinds, byte(f.Kind))
+	}
+	if !slices.Contains(e.notedStrays, string(kinds)) {
+		e.notedStrays = append(e.notedStrays, string(kinds))
+		e.Note(fmt.Sprintf("tuples such as %.200s are left out, because their types differ from the pattern's", notation.Text(stray)))
+	}
 }
 
 // probeBags settles one typed field at a time with probes that leave the later ones open, so the
@@ -127,7 +141,7 @@ func (e *Export) scanBags(ctx context.Context, open []tuple.Field, typed []int) 
 // covers reports whether the export takes tuples that have this kind in a field.
 func (e *Export) covers(field int, kind tuple.Kind) bool {
 	wanted := e.Pattern.Fields[field].Kind
-	return kind == wanted || isNumber(kind) && isNumber(wanted)
+	return kind == wanted || isNumber(kind) && (wanted == tuple.Float || wanted == tuple.Int && !e.KeepsInts)
 }
 
 func isNumber(kind tuple.Kind) bool { return kind == tuple.Int || kind == tuple.Float }

@@ -18,6 +18,8 @@ package exporter
 // that replays it. That round's "none"s may all be old, so they do not show that the bag is empty.
 // A resumed drain therefore goes on to a new round for every bag, as a new drain does.
 //
+// A drain to a folder (folder.go) also ends a round at a take's number, which it saves before the round begins.
+//
 // Tuples that have a priority are put back, and their take counts as a "none", so the round soon ends.
 
 import (
@@ -60,6 +62,10 @@ type drain struct {
 	resumed bool
 	// saved is the state as it was last written or read.
 	saved []byte
+	// roundTakes, unless it is 0, bounds each new round, and the takes after which a bag may get another.
+	// isCut says that the drain has met such a bound, and so may have left matches.
+	roundTakes uint64
+	isCut      bool
 }
 
 func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
@@ -72,6 +78,10 @@ func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error)
 		return 0, err
 	}
 	defer d.close()
+	return d.complete(ctx, cluster)
+}
+
+func (d *drain) complete(ctx context.Context, cluster string) (_ uint64, err error) {
 	if d.state.Converted {
 		return d.conclude()
 	}
@@ -81,7 +91,7 @@ func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error)
 		err = d.begin(ctx)
 	}
 	if err == nil {
-		d.state.Cluster, d.state.Space, d.state.Forgets = cluster, e.Space.ID, d.state.Forgets || e.ForgetPriorities
+		d.state.Cluster, d.state.Space, d.state.Forgets = cluster, d.Space.ID, d.state.Forgets || d.ForgetPriorities
 		if err = d.run(ctx); err == nil {
 			return d.conclude()
 		}
@@ -191,8 +201,10 @@ func (d *drain) run(ctx context.Context) error {
 	}
 	d.state.Returned = false // the new rounds show whether priorities are still there
 	var write func(batch []byte) error
-	for len(bags) > 0 {
-		d.state.startRound(bags[0])
+	for isReplay := d.resumed; len(bags) > 0; isReplay = false {
+		if d.state.startRound(bags[0]); !isReplay && d.roundTakes > 0 {
+			d.state.End = d.state.Take + d.roundTakes
+		}
 		bags = bags[1:]
 		err := d.save()
 		if err == nil && write == nil {
@@ -202,7 +214,9 @@ func (d *drain) run(ctx context.Context) error {
 			err = d.round(ctx, write)
 		}
 		if err == nil && len(bags) == 0 && d.widened && !d.state.Returned {
-			bags, err = d.otherBagsWithMatches(ctx)
+			if bags, err = d.otherBagsWithMatches(ctx); len(bags) > 0 && d.roundTakes > 0 && d.state.Take >= d.roundTakes {
+				bags, d.isCut = nil, true
+			}
 		}
 		if err != nil {
 			return err
@@ -247,7 +261,11 @@ func (d *drain) newWriter() (func(batch []byte) error, error) {
 func (d *drain) round(ctx context.Context, write func(batch []byte) error) error {
 	var takes []session.Awaited
 	startTake := func() {
-		takes = append(takes, d.Space.Start(ctx, d.request(wire.OpInp, d.state.Take+uint64(len(takes)))))
+		if take := d.state.Take + uint64(len(takes)); d.state.End == 0 || take < d.state.End {
+			takes = append(takes, d.Space.Start(ctx, d.request(wire.OpInp, take)))
+		} else {
+			d.isCut = true
+		}
 	}
 	for range session.PagesInFlight {
 		startTake()

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/bulk"
@@ -200,4 +201,41 @@ func TestADrainOfRelease01IsCompleted(t *testing.T) {
 	rows, err := os.ReadFile(b.path)
 	require.NoError(t, err)
 	require.Equal(t, "r,1,-7.5\nr,2,-11\n", string(rows))
+}
+
+// The first run has made all the takes that its bound allows, and has saved none.
+func TestPartsEndAtTheirBoundAndLoseNoTake(t *testing.T) {
+	b := newBench(t)
+	folder := Folder{Path: t.TempDir() + "/"}
+	b.path = folder.Path + hiddenPart
+	e := b.export("r", tuple.Int)
+	e.Layout.Format = tabular.Parquet
+	b.leave(e, func(d *drain) {
+		d.state.End = 6
+		for take := range d.state.End {
+			b.out("r", take)
+			_, err := b.space.Call(t.Context(), d.request(wire.OpInp, take))
+			require.NoError(t, err)
+		}
+	})
+	b.out("r", 6)
+	count, err := e.DrainToFolder(t.Context(), folder, "cluster")
+	require.NoError(t, err)
+	require.EqualValues(t, 7, count)
+
+	for range 7 { // Each fills a take.
+		b.out("large", strings.Repeat("C", limits.BatchBytes*2/3))
+	}
+	e = b.export("large", tuple.String)
+	e.Layout.Format = tabular.Parquet
+	d, err := e.openDrain(b.path)
+	require.NoError(t, err)
+	defer d.close()
+	d.roundTakes = 3
+	count, err = d.complete(t.Context(), "cluster")
+	require.NoError(t, err)
+	left, err := e.countMatches(t.Context())
+	require.NoError(t, err)
+	require.True(t, d.isCut && left > 0)
+	require.EqualValues(t, 7, count+left)
 }

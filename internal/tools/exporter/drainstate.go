@@ -33,7 +33,9 @@ type drainState struct {
 	// EarlierBag is the one before, which the last saved takes may belong to. Releases before 0.3 wrote none.
 	EarlierBag []byte `json:"earlier_bag,omitempty"`
 	Take       uint64 `json:"take"`
-	// Returning is set if that take may have been put back, and Forgets once a run may have written tuples that had a priority.
+	// End is the first take that the round must not make, or 0.
+	End uint64 `json:"end,omitempty"`
+	// Returning is set if the present take may have been put back, and Forgets once a run may have written tuples that had a priority.
 	// Later runs keep to both, whatever their options.
 	Returning bool `json:"returning,omitempty"`
 	Forgets   bool `json:"forgets,omitempty"`

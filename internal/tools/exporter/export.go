@@ -23,8 +23,14 @@ type Export struct {
 	Pattern *tuple.Pattern
 	// Bags are the encoded patterns that FindBags found, to be exported with Pattern.
 	Bags [][]byte
+	// KeepsInts leaves out the tuples that have a float for an ?int, so that all files of a pattern have the same columns.
+	KeepsInts bool
 	// widened is set once FindBags has run.
 	widened bool
+	// hasBegun is set once a drain to a folder has written a part, and so can no longer be refused.
+	hasBegun bool
+	// notedStrays are the types of the bags that the user knows to be left out.
+	notedStrays []string
 	// Layout has been checked against Pattern.
 	Layout tabular.Layout
 	// Ranking, if set, keeps only the best tuples.

@@ -25,7 +25,7 @@ const shardBytes = 4
 // checkPriorities refuses, before anything is taken, a drain that would lose priorities.
 // A shard lists its most urgent match first. What this misses, or arrives later, round puts back.
 func (d *drain) checkPriorities(ctx context.Context) error {
-	if d.ForgetPriorities {
+	if d.ForgetPriorities || d.hasBegun {
 		return nil
 	}
 	checks, ctx := errgroup.WithContext(ctx)
@@ -35,6 +35,10 @@ func (d *drain) checkPriorities(ctx context.Context) error {
 		shards, stride = known, (known+checkedAtOnce-1)/checkedAtOnce
 	}
 	for _, bag := range d.bags() {
+		checks.Go(func() error { // A scan starts at the bag's home.
+			_, err := d.checkFirstMatch(ctx, bag, nil)
+			return err
+		})
 		for first := uint32(0); first < shards; first += stride {
 			checks.Go(func() error { return d.checkShards(ctx, bag, first, first+stride) })
 		}
@@ -42,38 +46,36 @@ func (d *drain) checkPriorities(ctx context.Context) error {
 	return checks.Wait()
 }
 
-// checkShards covers a bag's shards from first up to end. A bag that has just one is covered by the part that begins with 0.
+// checkShards covers a bag's shards from first up to end.
 func (d *drain) checkShards(ctx context.Context, bag []byte, first, end uint32) error {
-	var cursor []byte
-	if first > 0 {
-		cursor = binary.BigEndian.AppendUint32(nil, first)
-	}
-	for {
-		page, err := d.Space.Call(ctx, wire.Request{Op: wire.OpScan, Pattern: bag, Max: 1, Cursor: cursor})
-		switch {
-		case cursor != nil && errors.Is(err, &errcode.Error{Code: errcode.Invalid}): // the bag does not reach that shard
+	for shard := first; shard < end; {
+		cursor, err := d.checkFirstMatch(ctx, bag, binary.BigEndian.AppendUint32(nil, shard))
+		if errors.Is(err, &errcode.Error{Code: errcode.Invalid}) { // the bag does not reach that shard
 			return nil
-		case err != nil:
+		} else if err != nil || len(cursor) == 0 {
 			return err
-		case page.Priority > 0:
-			return errPriorities
-		case page.Count == 0:
-			cursor = page.Cursor
-		default:
-			cursor = atShardStart(page.Cursor)
 		}
-		if len(cursor) == 0 || len(cursor) == shardBytes && binary.BigEndian.Uint32(cursor) >= end {
-			return nil
+		// A cursor is a shard and then a place in it. From the home of a wide bag, it may lead to a lower shard.
+		next := binary.BigEndian.Uint32(cursor)
+		if len(cursor) > shardBytes {
+			next++
 		}
+		shard = max(shard+1, next)
 	}
+	return nil
 }
 
-// atShardStart moves a scan's cursor, which is a shard and then a place in it, on to the next start of a shard.
-func atShardStart(cursor []byte) []byte {
-	if len(cursor) <= shardBytes {
-		return cursor
+// checkFirstMatch returns the cursor that follows the first match from a cursor on.
+func (d *drain) checkFirstMatch(ctx context.Context, bag, cursor []byte) ([]byte, error) {
+	for {
+		page, err := d.Space.Call(ctx, wire.Request{Op: wire.OpScan, Pattern: bag, Max: 1, Cursor: cursor})
+		switch cursor = page.Cursor; {
+		case err == nil && page.Priority > 0:
+			return nil, errPriorities
+		case err != nil || page.Count > 0 || len(cursor) == 0:
+			return cursor, err
+		}
 	}
-	return binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(cursor)+1)
 }
 
 // mustReturn reports whether the present take's tuples go back to the space, and not to the file.

@@ -24,7 +24,7 @@ func (l *load) markEarly(ctx context.Context) (end func() *runMarker, err error)
 	first := l.files[0]
 	var marker *runMarker
 	if l.name == "" {
-		marker, err = startMarker(ctx, l.space, admin.AnyName, l.files)
+		marker, err = startMarker(ctx, l.space, admin.AnyName, l.input, l.files)
 	}
 	if marker == nil || first.source.copy == nil {
 		return func() *runMarker { return marker }, err
@@ -46,7 +46,7 @@ func (l *load) markEarly(ctx context.Context) (end func() *runMarker, err error)
 			}
 			known = len(head)
 			if name := guessName(head, options); name != marker.name {
-				if better, err := startMarker(ctx, l.space, name, files); err == nil {
+				if better, err := startMarker(ctx, l.space, name, l.input, files); err == nil {
 					_ = marker.stop(ctx) // a cluster that cannot be reached fails the load
 					marker = better
 				}

@@ -94,14 +94,26 @@ func (l *ledger) add(p *plan) {
 	l.plans[p.ID], l.sorted = p, slices.Insert(slices.Clip(l.sorted), at, p)
 }
 
-// record stores a plan. It fails with IDMismatch if another plan or a move has taken its turn.
-func (l *ledger) record(ctx context.Context, space bulk.Space, p *plan) error {
-	text, _ := json.Marshal(p) // a plain struct
-	id := ""
-	if !p.Done {
-		id = session.TurnID(l.name, p.turn+l.moves)
+// plansAtOnce is how many plans one request records. Each takes a few kilobytes at most, unless its columns have very long names.
+const plansAtOnce = 256
+
+// record stores plans, which are all new or all done. It fails with IDMismatch if another plan or a move has taken a turn of theirs.
+// Those of one request appear at one instant, so nobody can ask for the turn of any but its first.
+func (l *ledger) record(ctx context.Context, space bulk.Space, plans ...*plan) error {
+	for some := range slices.Chunk(plans, plansAtOnce) {
+		id, texts := "", make([]string, len(some))
+		if !some[0].Done {
+			id = session.TurnID(l.name, some[0].turn+l.moves)
+		}
+		for i, p := range some {
+			text, _ := json.Marshal(p) // a plain struct
+			texts[i] = string(text)
+		}
+		if err := putNamedNote(ctx, space, id, planTag, l.name, texts...); err != nil {
+			return err
+		}
 	}
-	return putNamedNote(ctx, space, id, planTag, l.name, string(text))
+	return nil
 }
 
 // interrupted reports whether p is a repeated load whose command has not been seen to its end.

@@ -18,7 +18,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -39,6 +41,8 @@ type Options struct {
 	Number bool
 	// Again loads a file in full even if it was loaded before.
 	Again bool
+	// FileByFile writes each file as soon as it has been checked, so a refusal may leave the load Unfinished.
+	FileByFile bool
 	// Partitions is needed only if all the files are in the same folders named key=value.
 	Partitions Partitions
 	// Schedule is that of the new rows. Those of an interrupted load keep the one in its plan.
@@ -76,6 +80,10 @@ type load struct {
 	name  string  // the tuples' first field
 	files []*file // after the survey, only those with rows
 	shape shape
+	// input names all the files in a marker.
+	input string
+	// run is shared by the plans that the load makes.
+	run string
 
 	space  bulk.Space
 	marker *runMarker
@@ -85,8 +93,13 @@ type load struct {
 }
 
 // newLoad opens the files. The results fill in as the load goes, and release frees the copies of pipes.
-func newLoad(paths []string, o Options) (l *load, results []Result, release func(), err error) {
-	l, results = &load{Options: o, name: o.As}, make([]Result, len(paths))
+func newLoad(given []string, o Options) (l *load, results []Result, release func(), err error) {
+	l = &load{Options: o, name: o.As, run: rand.Text()}
+	paths, err := l.list(given)
+	if err := cmp.Or(err, o.checkFileByFile()); err != nil {
+		return nil, nil, nil, err
+	}
+	results = make([]Result, len(paths))
 	var sources []*source
 	release = func() {
 		for _, s := range sources {
@@ -106,18 +119,35 @@ func newLoad(paths []string, o Options) (l *load, results []Result, release func
 		l.files = append(l.files, &file{path: path, source: s, result: &results[i]})
 	}
 	l.findPartitions()
+	// A folder is the same input once a bad file has been taken out, so only what the user gave is counted.
+	l.input = andMore(append([]string{sources[0].name}, given[1:]...))
+	if paths[0] != given[0] {
+		whole, _ := filepath.Abs(given[0]) // newSource has found the working folder
+		l.input += " and the rest of " + strings.ToValidUTF8(whole, "?")
+	}
 	return l, results, release, nil
 }
 
-// surveyAll surveys the files, leaves out those without rows, and makes the rest agree.
-func (l *load) surveyAll(ctx context.Context, named func() error) error {
+// surveyEach surveys the files, and passes on those that have rows, in order.
+func (l *load) surveyEach(ctx context.Context, named func() error, passed func(*file)) error {
 	for _, f := range l.files {
 		if err := l.survey(ctx, f, named); err != nil {
 			return f.fault(err)
 		}
+		if f.schema.Rows > 0 {
+			passed(f)
+		}
 	}
-	l.files = slices.DeleteFunc(l.files, func(f *file) bool { return f.schema.Rows == 0 })
-	if len(l.files) == 0 {
+	return nil
+}
+
+// surveyAll surveys the files, leaves out those without rows, and makes the rest agree.
+func (l *load) surveyAll(ctx context.Context, named func() error) error {
+	var filled []*file
+	if err := l.surveyEach(ctx, named, func(f *file) { filled = append(filled, f) }); err != nil {
+		return err
+	}
+	if l.files = filled; len(l.files) == 0 {
 		return nil
 	}
 	return l.agree()
@@ -151,7 +181,7 @@ func Preview(ctx context.Context, paths []string, o Options, visit func(encoded 
 	return results, nil
 }
 
-// Load loads files, of which "-" is standard input. Several need Options.As. Unless its
+// Load loads files, folders and patterns, of which "-" is standard input. Unless its
 // error is Unfinished, a load that fails has written no row.
 func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]Result, error) {
 	l, results, release, err := newLoad(paths, o)
@@ -160,21 +190,56 @@ func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]R
 	}
 	defer release()
 	l.space = space
-	switch err = l.prepare(ctx); {
-	case err == nil && len(l.files) > 0:
-		l.noteOtherSchedules()
-		if err := cmp.Or(l.write(ctx), l.marker.stop(ctx)); err != nil {
+	write := l.writeAtOnce
+	if o.FileByFile {
+		write = l.writeFileByFile
+	}
+	began, err := write(ctx)
+	_, unfinished := errors.AsType[Unfinished](err)
+	switch {
+	case err == nil && began:
+		if err := l.conclude(ctx); err != nil {
 			return nil, Unfinished{err}
 		}
 		return results, nil
-	case err != nil && l.marker != nil && (ctx.Err() != nil || !errcode.From(err).Code.Refusal()):
+	case err == nil || l.marker == nil:
+	case unfinished || ctx.Err() != nil || !errcode.From(err).Code.Refusal():
 		l.marker.leave()
 		return nil, Unfinished{err}
+	case began:
+		l.marker.leave()
+		return nil, Unfinished{Refused{err}}
 	}
 	if err = cmp.Or(err, l.marker.stop(ctx)); err == nil && l.marker != nil {
 		err = l.marker.clearDead(ctx) // an input without rows also completes an interrupted load
 	}
 	return results, err
+}
+
+// writeAtOnce writes nothing until all the files have their plans. It reports whether it may have changed anything.
+func (l *load) writeAtOnce(ctx context.Context) (began bool, err error) {
+	if err := l.prepare(ctx); err != nil || len(l.files) == 0 {
+		return false, err
+	}
+	if err = l.openRuns(ctx); err == nil {
+		err = l.marker.stop(ctx) // those of the runs take over
+	}
+	if err == nil {
+		err = l.write(ctx)
+	}
+	if err != nil {
+		return true, Unfinished{err}
+	}
+	return true, nil
+}
+
+// mark starts the marker of a load that knows its name.
+func (l *load) mark(ctx context.Context) error {
+	marker, err := startMarker(ctx, l.space, l.name, l.input, l.files)
+	if err == nil {
+		l.marker, l.ledger = marker, newLedger(l.name, nil)
+	}
+	return err
 }
 
 // prepare checks the files, and records the plans for those that have rows.
@@ -188,11 +253,10 @@ func (l *load) prepare(ctx context.Context) error {
 			return nil
 		}
 		guessed := endGuessing()
-		marker, err := startMarker(ctx, l.space, l.name, l.files)
-		if l.marker = guessed; err != nil {
+		l.marker = guessed
+		if err := l.mark(ctx); err != nil {
 			return err
 		}
-		l.marker, l.ledger = marker, newLedger(l.name, nil)
 		return guessed.stop(ctx)
 	}
 	if err = mark(); err == nil {
@@ -216,13 +280,13 @@ func (l *load) plan(ctx context.Context) error {
 	if _, err := l.noteMovedIn(ctx); err != nil {
 		return err
 	}
-	run, turns := rand.Text(), -1
+	turns := -1
 	for deadline := (time.Time{}); ; {
 		if err := l.ledger.read(ctx, l.space); err != nil {
 			return err
 		}
 		plans := l.ledger.turns
-		fresh, err := l.decide(ctx, run)
+		fresh, err := l.decide(ctx)
 		if err != nil {
 			return err
 		}
@@ -236,11 +300,7 @@ func (l *load) plan(ctx context.Context) error {
 		if plans+l.ledger.moves > turns {
 			turns, deadline = plans+l.ledger.moves, time.Now().Add(l.space.MaxWait)
 		}
-		for _, p := range fresh {
-			if err == nil {
-				err = l.ledger.record(ctx, l.space, p)
-			}
-		}
+		err = l.ledger.record(ctx, l.space, fresh...)
 		if !errors.Is(err, &errcode.Error{Code: errcode.IDMismatch}) || time.Now().After(deadline) {
 			return err
 		}
@@ -251,7 +311,7 @@ func (l *load) plan(ctx context.Context) error {
 }
 
 // decide returns the plans that the load adds to the ledger.
-func (l *load) decide(ctx context.Context, run string) (fresh []*plan, err error) {
+func (l *load) decide(ctx context.Context) (fresh []*plan, err error) {
 	if err := l.follow(l.precedents()); err != nil {
 		return nil, err
 	}
@@ -261,7 +321,7 @@ func (l *load) decide(ctx context.Context, run string) (fresh []*plan, err error
 	}
 	for _, f := range l.files {
 		if err = l.compare(ctx, f); err == nil {
-			f.parts, err = f.past.decide(l.Options, run, next)
+			f.parts, err = f.past.decide(l.Options, l.run, next)
 		}
 		if err != nil {
 			return nil, f.fault(err)
@@ -272,9 +332,9 @@ func (l *load) decide(ctx context.Context, run string) (fresh []*plan, err error
 		if len(f.parts) == 0 {
 			continue
 		}
-		f.result.Earlier, f.result.Resumed = f.parts[0].From, f.parts[0].Run != run && l.ledger.plans[f.parts[0].ID] != nil
+		f.result.Earlier, f.result.Resumed = f.parts[0].From, f.parts[0].Run != l.run && l.ledger.plans[f.parts[0].ID] != nil
 		if p := f.parts[len(f.parts)-1]; l.ledger.plans[p.ID] == nil {
-			p.Run, p.Shape = run, new(l.shape)
+			p.Run, p.Shape = l.run, new(l.shape)
 			l.ledger.add(p)
 			fresh, next = append(fresh, p), max(next, p.Offset+p.Rows)
 		}
@@ -326,9 +386,9 @@ func (l *load) precedents() []*plan {
 	})
 }
 
-// write sends what is left of each file. Each step can be repeated. The markers of the runs
-// go last, since they are what tells an interrupted Again from a finished one.
-func (l *load) write(ctx context.Context) error {
+// openRuns completes the results, and sets the markers of the plans that are left to write.
+func (l *load) openRuns(ctx context.Context) error {
+	l.noteOtherSchedules()
 	for _, f := range l.files {
 		f.conform(l.shape, l.name)
 		for _, part := range f.parts {
@@ -341,10 +401,11 @@ func (l *load) write(ctx context.Context) error {
 			}
 		}
 	}
-	if err := l.marker.stop(ctx); err != nil {
-		return err
-	}
-	met := map[string]bool{}
+	return nil
+}
+
+// write sends what is left of each file. Each step can be repeated.
+func (l *load) write(ctx context.Context) error {
 	for _, f := range l.files {
 		if err := l.send(ctx, f); err != nil {
 			return f.fault(err)
@@ -360,6 +421,17 @@ func (l *load) write(ctx context.Context) error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// conclude removes the markers. Those of the runs go last, since they are what tells an interrupted Again from a finished one.
+func (l *load) conclude(ctx context.Context) error {
+	if err := l.marker.stop(ctx); err != nil {
+		return err
+	}
+	met := map[string]bool{}
+	for _, f := range l.files {
 		for _, p := range slices.Concat(f.parts, f.past.prefixes(), f.past.versions()) {
 			met[p.run()] = true
 		}

@@ -3,7 +3,6 @@ package loader
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,11 +48,8 @@ type runMarker struct {
 	done       chan struct{}
 }
 
-func startMarker(ctx context.Context, space bulk.Space, name string, files []*file) (*runMarker, error) {
-	m := &runMarker{space: space, name: name, path: files[0].source.name, run: rand.Text(), done: make(chan struct{})}
-	if len(files) > 1 {
-		m.path += fmt.Sprintf(" and %d more", len(files)-1)
-	}
+func startMarker(ctx context.Context, space bulk.Space, name, input string, files []*file) (*runMarker, error) {
+	m := &runMarker{space: space, name: name, path: input, run: rand.Text(), done: make(chan struct{})}
 	for _, f := range files {
 		m.sources = append(m.sources, f.source)
 	}
@@ -230,11 +226,14 @@ func putNote(ctx context.Context, space bulk.Space, tag, name, text string) erro
 	return putNamedNote(ctx, space, "", tag, name, text)
 }
 
-func putNamedNote(ctx context.Context, space bulk.Space, id, tag, name, text string) error {
-	encoded, err := tuple.Append(nil, tag, name, text)
-	if err == nil {
-		_, err = space.Call(ctx, wire.Request{Op: wire.OpOut, Area: wire.Loading, Tuples: encoded, Name: id})
+func putNamedNote(ctx context.Context, space bulk.Space, id, tag, name string, texts ...string) (err error) {
+	var encoded []byte
+	for _, text := range texts {
+		if encoded, err = tuple.Append(encoded, tag, name, text); err != nil {
+			return err
+		}
 	}
+	_, err = space.Call(ctx, wire.Request{Op: wire.OpOut, Area: wire.Loading, Tuples: encoded, Name: id})
 	return err
 }
 

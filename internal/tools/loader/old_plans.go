@@ -27,12 +27,8 @@ func (h *history) checkOldPlans(known uint64) error {
 		return nil
 	}
 	slices.Sort(files)
-	named := files[0]
-	if others := len(slices.Compact(files)) - 1; others > 0 {
-		named += fmt.Sprintf(" and %d more", others)
-	}
 	return fmt.Errorf("a release before 0.3 loaded %s, and its record cannot tell whether this file has those rows in another spelling; "+
-		"first load the same again, which writes nothing, or give --again if all the rows are new", named)
+		"first load the same again, which writes nothing, or give --again if all the rows are new", andMore(slices.Compact(files)))
 }
 
 // mayRespell reports whether the file may have all the rows of an old plan as other text, or be an edited version of its file.

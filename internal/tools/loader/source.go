@@ -49,8 +49,6 @@ func newSource(path string) (s *source, err error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case info.IsDir():
-		return nil, fmt.Errorf("%s is a folder; name the files in it, as in %s", path, filepath.Join(path, "*"))
 	case !info.Mode().IsRegular():
 		if s.copy, err = os.CreateTemp("", "shardline-load-"); err != nil {
 			return nil, err

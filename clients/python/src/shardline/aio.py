@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import os
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
@@ -113,6 +114,7 @@ class Space:
         columns: Sequence[str | int] | None = None,
         types: Sequence[type] | None = None,
         again: bool = False,
+        file_by_file: bool = False,
         priority: int = 0,
         delay: float = 0,
         timeout: float | None = None,
@@ -121,6 +123,7 @@ class Space:
         from ._files import tables
 
         options = {"number": number, "columns": columns, "types": types, "again": again}
+        options["file_by_file"] = file_by_file
         arguments = tables.load_arguments(name, options, priority, delay, layout)
         command = tables.Command(self._client, self.name, timeout)
         return await _in_thread(command, partial(tables.load, command, source, arguments))
@@ -300,6 +303,22 @@ class Space:
 
         command = tables.Command(self._client, self.name, timeout)
         return await _in_thread(command, partial(tables.table, command, pattern, names))
+
+    async def drain(
+        self,
+        *pattern: object,
+        to: str | os.PathLike[str],
+        names: Sequence[str] | None = None,
+        follow: bool = False,
+        every: float | None = None,
+        forget_priorities: bool = False,
+        timeout: float | None = None,
+    ) -> int:
+        from ._files import tables
+
+        arguments = tables.drain_arguments(pattern, to, names, follow, every, forget_priorities)
+        command = tables.Command(self._client, self.name, timeout)
+        return await _in_thread(command, partial(tables.drain, command, arguments))
 
     async def top(
         self,

@@ -4,9 +4,11 @@ import fcntl
 import gc
 import io
 import os
+import re
 import stat
 import threading
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from typing import Any
 
 from ..errors import Invalid
@@ -31,19 +33,12 @@ def path_of_finished(file: Any) -> str:
     return path
 
 
-def is_open_for_writing(path: str) -> bool:
-    return bool(_writing_descriptors(path))
-
-
-def flush_own_files(path: str) -> bool:
-    """Flush the program's files at path, and return whether it cannot be in the middle of a row.
+def flush_own_files(descriptors: set[int]) -> bool:
+    """Flush these files of the program, and return whether it cannot be in the middle of a row.
 
     It cannot if its only thread is the one that waits for the load. Otherwise the flush may write
     half a row, which the command holds back.
     """
-    descriptors = _writing_descriptors(path)
-    if not descriptors:
-        return False
     is_finished = all(
         thread is threading.current_thread() or thread.name == "shardline"
         for thread in threading.enumerate()
@@ -62,19 +57,32 @@ def _has_lock(file: Any) -> bool:
     return isinstance(getattr(buffer, "raw", None), io.FileIO)
 
 
-def _writing_descriptors(path: str) -> set[int]:
-    """Find none where there is no /proc, since `shardline load` sees no writers there either."""
+def open_for_writing(paths: list[str]) -> set[int]:
+    """Return the descriptors that write to these files, or to those of a folder or pattern.
+
+    It finds none where there is no /proc, since `shardline load` sees no writers there either.
+    """
+    files = [os.stat(path) for path in paths if os.path.isfile(path)]
+    patterns = [_widened(path) for path in paths if not os.path.isfile(path)]
     found: set[int] = set()
-    wanted = os.stat(path)
-    if not stat.S_ISREG(wanted.st_mode):  # the flush of a full pipe would wait for the load
-        return found
     with suppress(FileNotFoundError):
         for descriptor in map(int, os.listdir("/proc/self/fd")):
             with suppress(OSError):  # it has been closed
+                status, name = os.fstat(descriptor), os.readlink(f"/proc/self/fd/{descriptor}")
                 mode = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
-                if mode != os.O_RDONLY and os.path.samestat(os.fstat(descriptor), wanted):
+                # The flush of a full pipe would wait for the load.
+                if mode == os.O_RDONLY or not stat.S_ISREG(status.st_mode):
+                    continue
+                if any(os.path.samestat(status, file) for file in files) or any(
+                    fnmatchcase(name, pattern) for pattern in patterns
+                ):
                     found.add(descriptor)
     return found
+
+
+def _widened(path: str) -> str:
+    """Return a pattern for fnmatch that covers the files of a folder or pattern."""
+    return re.sub(r"\*\*/|\{.*\}|\[.*\]", "*", os.path.realpath(path)) + "*"
 
 
 def _descriptor(file: Any) -> int | None:

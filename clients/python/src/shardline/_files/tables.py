@@ -1,4 +1,4 @@
-"""`Space.load` and `Space.table`, which run `shardline load` and `shardline export`."""
+"""`Space.load`, `table` and `drain`, which run `shardline load` and `shardline export`."""
 
 from __future__ import annotations
 
@@ -18,26 +18,30 @@ from .._log import warn
 from .._requests import schedule
 from .._requests.fields import as_fields, as_value
 from .._requests.operations import Fields, Loaded, check_name
+from .._transport.call import seconds
 from ..errors import Invalid, InvalidField, ScanLost, ShardlineError
-from .own_files import flush_own_files, is_open_for_writing, path_of_finished
+from .own_files import flush_own_files, open_for_writing, path_of_finished
 from .program import Command as Command
-from .program import Feed, field_to_json, kind_name, pattern_from_json, pattern_to_json
+from .program import Feed, duration, field_to_json, kind_name, pattern_from_json, pattern_to_json
 
 if TYPE_CHECKING:
     import pyarrow
 
 Source = str | os.PathLike[str] | IO[Any] | Iterable[Fields] | Iterable[Mapping[str, object]] | Any
-"""A path, a finished file, rows, or anything with Arrow's stream interface, like a data frame."""
+"""A path or a list of them, a finished file, rows, or anything with Arrow's stream interface."""
 
 _LAYOUT = ("format", "encoding", "delimiter", "decimal", "header", "notes", "partitions", "skip")
 # The flags that the program's messages name, in the form of arguments.
 _ARGUMENTS = {
     **{name: f"{name}=" for name in (*_LAYOUT, "columns", "types", "names")},
     **{name: f"{name}=True" for name in ("again", "number", "header")},
+    "file-by-file": "file_by_file=True",
+    "forget-priorities": "forget_priorities=True",
     "no-header": "header=False",
     "as": "name=",
 }
 _FLAG = re.compile(rf"(?<!\S)--({'|'.join(_ARGUMENTS)})\b(?: (skip|load|job|csv)\b)?")
+_PATTERN = re.compile(r"[*?[{]")
 _ROWS_AT_ONCE = 4096
 _GZIP_BITS = 31
 _SCAN_TRIES = 5
@@ -60,13 +64,18 @@ def load_arguments(
         "as": None if name is None else check_name("name", name),
         "number": bool(options["number"]),
         "again": bool(options["again"]),
+        "file-by-file": bool(options["file_by_file"]),
         "columns": _listed("columns", options["columns"]),
         "types": _listed("types", types and list(map(kind_name, types))),
         "priority": schedule.check_priority(priority),
         "delay": f"{schedule.delay_millis(delay)}ms",
         **layout,
     }
-    return ["load", "--json", *(f"--{k}={v}" for k, v in flags.items() if v is not None)]
+    return ["load", "--json", *_as_flags(flags)]
+
+
+def _as_flags(values: Mapping[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in values.items() if value is not None]
 
 
 def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
@@ -76,18 +85,8 @@ def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
     is_finished = not is_frame and hasattr(source, "fileno")
     if is_finished:
         source = path_of_finished(source)
-    if isinstance(source, (str, os.PathLike)):
-        # Unlike abspath, this keeps a `..`, which leads elsewhere after a symbolic link.
-        path = os.path.expanduser(source)
-        path = path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
-        os.stat(path)  # for Python's own FileNotFoundError
-        arguments = [*arguments, path]
-        if flush_own_files(path) or is_finished:
-            command.variables["SHARDLINE_FINISHED_WRITER"] = str(os.getpid())
-        elif is_open_for_writing(path):
-            advice = (
-                "; if this program has finished the file, pass the file object and not its name"
-            )
+    if paths := _paths_of(source):
+        arguments, advice = [*arguments, *paths], _hand_over(command, paths, is_finished)
     elif is_frame:
         feed, arguments = partial(_write_frame, source), [*arguments, "--format=parquet"]
     elif isinstance(source, Iterable) and not isinstance(source, (bytes, Mapping)):
@@ -99,25 +98,94 @@ def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
         )
     try:
         with command.run(arguments, feed) as (output, _):
-            report = json.load(output)
+            reports = list(map(json.loads, output))
     except ShardlineError as error:
         error.args = (
             _in_python_terms(str(error)) + (advice if "no line end" in str(error) else ""),
         )
         raise
-    loaded = Loaded(
-        pattern_from_json(report["pattern"] or ()), report["rows"], report["already_loaded"]
-    )
-    notes = report["notes"]
-    if loaded.already_loaded == loaded.rows:
+    return _summed_up(reports)
+
+
+def _paths_of(source: Source) -> list[str]:
+    """Return the files, folders or patterns that source names, or none if it has rows itself."""
+    if isinstance(source, (str, os.PathLike)):
+        source = [source]
+    elif not (isinstance(source, (list, tuple)) and source and _is_path(source[0])):
+        return []
+    # Unlike abspath, this keeps a `..`, which leads elsewhere after a symbolic link.
+    paths = [os.path.expanduser(path) for path in source]
+    paths = [path if os.path.isabs(path) else os.path.join(os.curdir, path) for path in paths]
+    for path in paths:
+        if not _PATTERN.search(path):
+            os.stat(path)  # for Python's own FileNotFoundError
+    return paths
+
+
+def _is_path(first: object) -> bool:
+    """A list of other strings is more likely meant as rows, and gets their error."""
+    return isinstance(first, os.PathLike) or (isinstance(first, str) and os.path.exists(first))
+
+
+def _hand_over(command: Command, paths: list[str], is_finished: bool) -> str:
+    """Flush the files that this program writes, and return the advice for a held-back row."""
+    own = open_for_writing(paths)
+    if (own and flush_own_files(own)) or is_finished:
+        command.variables["SHARDLINE_FINISHED_WRITER"] = str(os.getpid())
+    elif own:
+        return "; if this program has finished the file, pass the file object and not its name"
+    return ""
+
+
+def _summed_up(reports: list[dict[str, Any]]) -> Loaded:
+    """Add up what the program has said of each file, and log its notes."""
+    pattern = next((report["pattern"] for report in reports if report["pattern"]), ())
+    rows, earlier = (sum(report[key] for report in reports) for key in ("rows", "already_loaded"))
+    notes = [f"{report['file']}: {note}" for report in reports for note in report["notes"]]
+    if earlier == rows:
+        files = reports[0]["file"] + (f" and {len(reports) - 1} more" if reports[1:] else "")
         notes.append(
-            "was loaded before, so nothing was written; --again loads it anew"
-            if loaded.rows
-            else "there are no rows to load"
+            f"{files}: was loaded before, so nothing was written; --again loads it anew"
+            if rows
+            else f"{files}: there are no rows to load"
         )
     for note in notes:
-        warn(_in_python_terms(f"{report['file']}: {note}"))
-    return loaded
+        warn(_in_python_terms(note))
+    return Loaded(pattern_from_json(pattern), rows, earlier)
+
+
+def drain_arguments(
+    pattern: Fields,
+    to: str | os.PathLike[str],
+    names: Sequence[str] | None,
+    follow: bool,
+    every: float | None,
+    forget_priorities: bool,
+) -> list[str]:
+    path = os.path.expanduser(to)
+    # A Path drops the slash by which the program knows a new folder.
+    if follow or not (os.path.splitext(path)[1] or os.path.exists(path)):
+        path = os.path.join(path, "")
+    flags = {
+        "output": path,
+        "names": _listed("names", names),
+        "follow": bool(follow),
+        "every": None if every is None else duration(seconds("every", every)),
+        "forget-priorities": bool(forget_priorities),
+    }
+    return ["export", "--drain", "--json", *_as_flags(flags), pattern_to_json(pattern)]
+
+
+def drain(command: Command, arguments: list[str]) -> int:
+    try:
+        with command.run(arguments) as (output, notes):
+            count: int = json.load(output)["tuples"]
+    except ShardlineError as error:
+        error.args = (_in_python_terms(str(error)),)
+        raise
+    for note in notes:
+        warn(note.removeprefix("shardline: "))
+    return count
 
 
 def table(command: Command, pattern: Fields, names: Sequence[str] | None) -> pyarrow.Table:

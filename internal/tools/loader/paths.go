@@ -1,0 +1,127 @@
+package loader
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"github.com/shardline/shardline/internal/tools/tabular"
+)
+
+// listing finds the files that folders and patterns stand for.
+type listing struct {
+	// anyName is set if the user has given the format, so that a file's name need not show it.
+	anyName bool
+	files   []string
+	// leftOut are the other files of the folders, apart from hidden ones.
+	leftOut []string
+}
+
+// list replaces each folder or pattern among paths with its files, in the order of their names.
+func (l *load) list(paths []string) (files []string, err error) {
+	for _, path := range paths {
+		found := listing{anyName: l.Format != ""}
+		switch info, statErr := os.Stat(path); {
+		case path != "-" && statErr == nil && info.IsDir():
+			if err = found.addFolder(path); err == nil {
+				err = found.checkOneFormat(path)
+			}
+		case errors.Is(statErr, fs.ErrNotExist) && strings.ContainsAny(path, "*?[{"):
+			err = found.addMatches(path)
+		default:
+			found.files = []string{path}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(found.leftOut) > 0 && l.Warn != nil {
+			l.Warn(fmt.Sprintf("left out %s, going by the name; a pattern such as '%s' takes any file", andMore(found.leftOut), within(path, "*")))
+		}
+		files = append(files, found.files...)
+	}
+	return files, nil
+}
+
+func andMore(names []string) string {
+	if len(names) == 1 {
+		return names[0]
+	}
+	return fmt.Sprintf("%s and %d more", names[0], len(names)-1)
+}
+
+// within is filepath.Join, but keeps a "..", which leads elsewhere after a link.
+func within(folder, name string) string { return strings.TrimSuffix(folder, "/") + "/" + name }
+
+func (l *listing) addMatches(pattern string) error {
+	matches, err := doublestar.FilepathGlob(pattern, doublestar.WithFailOnIOErrors(), doublestar.WithNoHidden())
+	if err != nil {
+		return fmt.Errorf("%s: %w", pattern, err)
+	}
+	for _, match := range matches {
+		if info, err := os.Stat(match); err != nil || !info.IsDir() { // an error comes up again when the file is opened
+			l.files = append(l.files, match)
+		} else if err := l.addFolder(match); err != nil {
+			return err
+		}
+	}
+	slices.Sort(l.files)
+	if l.files = slices.Compact(l.files); len(l.files) == 0 {
+		return fmt.Errorf("no file matches %s", pattern)
+	}
+	l.leftOut = slices.DeleteFunc(l.leftOut, func(path string) bool {
+		_, matched := slices.BinarySearch(l.files, path)
+		return matched
+	})
+	return nil
+}
+
+// addFolder passes over what Spark and others keep beside a table, such as _SUCCESS and _temporary.
+func (l *listing) addFolder(folder string) error {
+	entries, err := os.ReadDir(folder)
+	for _, entry := range entries {
+		name, path := entry.Name(), within(folder, entry.Name())
+		format, _ := tabular.FormatOf(name)
+		isAside := name[0] == '_' && !isPartition(name)
+		if name == "_delta_log" || name == ".hoodie" {
+			return fmt.Errorf("%s is a Delta or Hudi table, whose files also hold its deleted rows; save its present rows as plain Parquet", folder)
+		}
+		if name[0] == '.' || isAside && format == "" {
+			continue
+		}
+		info, err := os.Stat(path)
+		switch {
+		case err != nil:
+		case info.IsDir():
+			err = l.addFolder(path)
+		case !isAside && info.Mode().IsRegular() && (format != "" || l.anyName):
+			l.files = append(l.files, path)
+		default:
+			l.leftOut = append(l.leftOut, path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// checkOneFormat refuses a folder with several, since that is mostly a table beside its copy or its description.
+func (l *listing) checkOneFormat(folder string) error {
+	if len(l.files) == 0 {
+		return fmt.Errorf("%s is a folder with no file whose name shows a table's format; give --format, or name the files", folder)
+	}
+	first, _ := tabular.FormatOf(l.files[0])
+	for _, path := range l.files {
+		if format, _ := tabular.FormatOf(path); format != first {
+			return fmt.Errorf("%s is a folder with files of several formats, such as %s and %s; pick some, as in '%s'",
+				folder, l.files[0], path, within(folder, "**/*"+filepath.Ext(path)))
+		}
+	}
+	return nil
+}
