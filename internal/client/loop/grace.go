@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/rule"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -150,11 +151,7 @@ func (d *deferral) writes(pattern *tuple.Pattern) bool {
 		}
 	}
 	return slices.ContainsFunc(d.effects.Updates, func(u wire.Update) bool {
-		changed := tuple.Fields(u.Pattern, nil)
-		if u.Kind == wire.Add && int(u.Field) < len(changed) {
-			changed[u.Field] = tuple.Field{Kind: tuple.Any, Wild: true}
-		}
-		return overlap(changed, pattern.Fields) || pattern.Matches(u.Operand) || u.Initial != nil && pattern.Matches(u.Initial)
+		return overlap(rule.Footprint(&u), pattern.Fields) || pattern.Matches(u.Operand) || u.Initial != nil && pattern.Matches(u.Initial)
 	})
 }
 

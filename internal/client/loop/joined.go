@@ -42,7 +42,7 @@ func (s *settlement) join(request *wire.Request) bool {
 }
 
 func canJoin(a, b wire.Update) bool {
-	return a.MayHaveOperands() && a.Kind == b.Kind && a.Field == b.Field && bytes.Equal(a.Pattern, b.Pattern) && bytes.Equal(a.Initial, b.Initial)
+	return a.MayHaveOperands() && a.Numbers|b.Numbers == 0 && a.Kind == b.Kind && a.Field == b.Field && bytes.Equal(a.Pattern, b.Pattern) && bytes.Equal(a.Initial, b.Initial)
 }
 
 // commute reports whether each update has a bag to itself, since a group's tuples are all stored first and its updates

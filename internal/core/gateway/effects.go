@@ -49,10 +49,14 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 	}
 	for i := range updates {
 		to, err := r.checkOperands(&updates[i])
+		checked := updates[i : i+1 : i+1]
+		if err == nil && updates[i].Numbers != 0 {
+			checked, err = r.checkNumbers(updates[i], to)
+		}
 		if err != nil {
 			return nil, err
 		}
-		r.addUpdate(to.span.Home(), updates[i:i+1:i+1])
+		r.addUpdate(to.span.Home(), checked)
 	}
 	return slices.Clip(r.parcels), nil
 }

@@ -26,6 +26,9 @@ func (o *update) check(p *preparer) (err error) {
 	if len(o.Updates) != 1 {
 		return errcode.New(errcode.Invalid, "an update request holds one update, not %d", len(o.Updates))
 	}
+	if o.Updates[0].Numbers != 0 {
+		return errcode.New(errcode.Invalid, "only a finish's update can compare ints with floats")
+	}
 	if err := o.checkSize(); err != nil {
 		return err
 	}

@@ -143,7 +143,7 @@ func (bounds *Bounds) check() error {
 		return errors.New("a range has at most one lower bound and one upper bound")
 	case isNaN(low) || isNaN(high):
 		return errors.New("NaN cannot bound a range")
-	case low != nil && high != nil && compareNumbers(low, high) > 0:
+	case low != nil && high != nil && CompareNumbers(low, high) > 0:
 		return fmt.Errorf("a range's lower bound, %v, is above its upper bound, %v", low.Value(), high.Value())
 	}
 	return nil

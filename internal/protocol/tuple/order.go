@@ -137,14 +137,14 @@ func (v Interval) Below(o Ordinal) Interval {
 func (f *Field) Interval() Interval {
 	v, bounds := EveryNumber(f.Kind), f.Bounds()
 	if bound, strict := bounds.side(Gt, Ge); bound != nil {
-		if near := bound.nearest(f.Kind); compareNumbers(&near, bound) < boolNumber(strict) {
+		if near := bound.nearest(f.Kind); CompareNumbers(&near, bound) < boolNumber(strict) {
 			v = v.Above(near.Ordinal())
 		} else {
 			v.Low = near.Ordinal()
 		}
 	}
 	if bound, strict := bounds.side(Lt, Le); bound != nil {
-		if near := bound.nearest(f.Kind); compareNumbers(bound, &near) < boolNumber(strict) {
+		if near := bound.nearest(f.Kind); CompareNumbers(bound, &near) < boolNumber(strict) {
 			v = v.Below(near.Ordinal())
 		} else {
 			v.High = min(v.High, near.Ordinal())
@@ -174,13 +174,13 @@ func (f *Field) nearest(kind Kind) Field {
 	}
 }
 
-// compareNumbers compares ints and floats exactly, with no rounding. Neither is NaN.
-func compareNumbers(a, b *Field) int {
+// CompareNumbers compares ints and floats exactly, with no rounding. Neither is NaN.
+func CompareNumbers(a, b *Field) int {
 	if a.Kind == b.Kind {
 		return cmp.Compare(a.Ordinal(), b.Ordinal())
 	}
 	if a.Kind == Int {
-		return -compareNumbers(b, a)
+		return -CompareNumbers(b, a)
 	}
 	x, n := a.Float(), int64(b.Bits)
 	switch {

@@ -320,6 +320,9 @@ type Update struct {
 	Operand  []byte     `msg:"operand,zerocopy"`
 	Expected []byte     `msg:"expected,omitempty,zerocopy"`
 	Initial  []byte     `msg:"initial,omitempty,zerocopy"`
+	// Numbers has a bit for each field in which ints and floats are compared by value. Only a finish's update
+	// that package rule has made may have it, and only in a space that joins numbers.
+	Numbers uint64 `msg:"numbers,omitempty"`
 }
 
 // Reply is a frame from a node. It is final unless it has Offer or Move.

@@ -3141,8 +3141,8 @@ func (z Schedule) Msgsize() (s int) {
 func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Field == 0 {
 		zb0001Len--
@@ -3155,6 +3155,10 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Initial == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Numbers == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3184,6 +3188,11 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "initial"
 			o = append(o, 0xa7, 0x69, 0x6e, 0x69, 0x74, 0x69, 0x61, 0x6c)
 			o = msgp.AppendBytes(o, z.Initial)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "numbers"
+			o = append(o, 0xa7, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendUint64(o, z.Numbers)
 		}
 	}
 	return
@@ -3247,6 +3256,12 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Initial")
 				return
 			}
+		case "numbers":
+			z.Numbers, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Numbers")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3261,7 +3276,7 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Update) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint8Size + 8 + msgp.BytesPrefixSize + len(z.Pattern) + 6 + msgp.Uint32Size + 8 + msgp.BytesPrefixSize + len(z.Operand) + 9 + msgp.BytesPrefixSize + len(z.Expected) + 8 + msgp.BytesPrefixSize + len(z.Initial)
+	s = 1 + 5 + msgp.Uint8Size + 8 + msgp.BytesPrefixSize + len(z.Pattern) + 6 + msgp.Uint32Size + 8 + msgp.BytesPrefixSize + len(z.Operand) + 9 + msgp.BytesPrefixSize + len(z.Expected) + 8 + msgp.BytesPrefixSize + len(z.Initial) + 8 + msgp.Uint64Size
 	return
 }
 

@@ -7,7 +7,65 @@ import (
 )
 
 func TestRulesKeepOneExactTuple(t *testing.T) {
-	runAll(t, map[string]func(*shell){"large IDs": largeIDs, "many fields": manyFields, "the claim's space": finishInTheClaimsSpace})
+	runAll(t, map[string]func(*shell){"large IDs": largeIDs, "many fields": manyFields, "the claim's space": finishInTheClaimsSpace,
+		"other sums": firstFloatConvertsOtherSums, "exact order": largeIntsCompareExactly, "wide bags": rulesInWideBags, "keys": keysKeepTheirTypes})
+}
+
+// finishWith finishes a new job with these results and flags.
+func (s *shell) finishWith(args ...string) *process {
+	s.ok("out", `("job", 1, "a")`)
+	return s.start(append([]string{"finish", s.claimID(jobs), "--keep-max", "best:1", "--add", "total:2"}, args...)...)
+}
+
+func firstFloatConvertsOtherSums(s *shell) {
+	s.ok("out", `("total", "urgent", 5)`, `("best", 3)`, "--priority", "4")
+	s.finishWith(`("total", "a", 1)`, `("total", "b", 2)`).exits(0)
+	s.finishWith(`("total", "a", 0.5)`, `("total", "c", 3)`, `("best", 3.5)`).exits(0)
+	s.sameLines(`("total", "a", 1.5)
+("total", "b", 2.0)
+("total", "c", 3.0)
+("total", "urgent", 5.0)`, s.ok("scan", `("total", ?string, ?)`))
+	s.prints(`("total", "urgent", 5.0)`, "rd", `("total", ?string, ?float)`)
+	s.prints(`("best", 3.5)`, "scan", `("best", ?)`)
+}
+
+func largeIntsCompareExactly(s *shell) {
+	for _, step := range [][2]string{
+		{"nan", "nan"}, {"9007199254740992.0", "9.007199254740992e+15"}, {"9007199254740993", "9007199254740993"},
+		{"9007199254740992.0", "9007199254740993"}, {"nan", "9007199254740993"}, {"1e16", "1e+16"},
+	} {
+		s.finishWith(`("best", ` + step[0] + `)`).exits(0)
+		s.counts(`("best", ?)`, 1, 0, 0)
+		s.counts(`("best", `+step[1]+`)`, 1, 0, 0)
+	}
+}
+
+func rulesInWideBags(s *shell) {
+	s.finishWith(`("total", "a", 1)`, `("best", 4)`).exits(0)
+	s.ok("bag", "set", `("total", ?string, ?float)`, "--wide")
+	s.ok("bag", "set", `("best", ?float)`, "--wide")
+	s.finishWith(`("total", "a", 2)`, `("best", 3)`).exits(0)
+	s.finishWith(`("total", "a", 0.5)`, `("best", 3.5)`).exits(0)
+	s.prints(`("total", "a", 3.5)`, "scan", `("total", ?string, ?)`)
+	s.prints(`("best", 4.0)`, "scan", `("best", ?)`)
+
+	s.ok("bag", "set", `("total", ?bool, ?int)`, "--wide")
+	s.finishWith(`("total", true, 2)`).exits(0)
+	s.finishWith(`("total", true, 0.5)`).exits(2)
+	s.prints(`("total", true, 2)`, "scan", `("total", ?bool, ?)`)
+}
+
+func keysKeepTheirTypes(s *shell) {
+	s.space += "-keyed"
+	s.ok("space", "create", s.space, "--key", "total:1")
+	var results []string
+	for key := range 20 {
+		results = append(results, fmt.Sprintf(`("total", %d, 1)`, key), fmt.Sprintf(`("total", %d.5, 1)`, key), fmt.Sprintf(`("total", %d, 0.5)`, key))
+	}
+	s.finishWith(results...).exits(0)
+	for key := range 20 {
+		s.counts(fmt.Sprintf(`("total", %d, 1.5)`, key), 1, 0, 0)
+	}
 }
 
 func largeIDs(s *shell) {

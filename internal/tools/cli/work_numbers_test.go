@@ -1,121 +1,24 @@
 package cli_test
 
 import (
-	"context"
-	"net"
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/claimid"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
-	"github.com/shardline/shardline/internal/tools/worker/results"
 )
 
 func TestNoSilentWrongAnswers(t *testing.T) {
 	runAll(t, map[string]func(*shell){
-		"first float": func(s *shell) {
-			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", int64(-11), 0.0}, false)
-		},
-		"first float of a finish": func(s *shell) {
-			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", -11.0, int64(0)}, true)
-		},
-		"first float in another field": func(s *shell) {
-			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", -11.0, int64(0)}, false)
-		},
-		"two readings": twoReadingsNeedAFlag, "overflow": sumOverflows, "lost notice": lostNoticeIsNoTuple,
-		"notices' shard": noticesNeedNoOtherShard, "repeated finish": repeatedFinishGetsItsAnswer,
-		"suspended int": suspendedIntFailsNoFinish,
+		"two readings": twoReadingsNeedAFlag, "overflow": sumOverflows, "repeated finish": repeatedFinishGetsItsAnswer,
 	})
 }
 
-func firstFloatWaitsForAnIntOnItsWay(s *shell, better shardline.Tuple, byHand bool) {
-	client, err := shardline.Connect(s.Context(), s.cluster.Addrs())
-	require.NoError(s, err)
-	defer client.Close()
-	client = client.Space(s.space)
-	rules, whole := results.Rules{KeepMin: map[string]int{"best": 1}}, []shardline.Tuple{better}
-	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`)
-	claim, err := client.Claim(s.Context(), shardline.Pattern{"job", 1, "a"}, shardline.WithLease(maxWait))
-	require.NoError(s, err)
-	done := results.NewMerger(client, rules).Widen(s.Context(), whole)
-
-	args := []string{"work", jobs, "--keep-min", "best:1", "--", s.script(`echo '("best", -7.5, 0.5)'`)}
-	if byHand {
-		args = []string{"finish", s.claimID(jobs), `("best", -7.5, 0.5)`, "--keep-min", "best:1"}
-	}
-	other := s.start(args...)
-	if byHand {
-		defer other.exits(0)
-	} else {
-		defer other.kill()
-	}
-	s.untilPrints(`"claimed":3`, "count", `(?string, ?string, true)`, "--json") // one for each float of the two
-	require.NoError(s, claim.Finish(s.Context(), rules.Effects(whole)))
-	s.counts(jobs, 0, 1, 0)
-	done()
-	s.ok("wait", jobs)
-	s.prints(`("best", -11.0, 0.0)`, "scan", `("best", ?, ?)`)
-	require.NotContains(s, s.ok("status"), wire.MergeNotice)
-}
-
-func suspendedIntFailsNoFinish(s *shell) {
-	client, err := shardline.Connect(s.Context(), s.cluster.Addrs(), shardline.WithSpace(s.space))
-	require.NoError(s, err)
-	defer client.Close()
-	rules := results.Rules{KeepMin: map[string]int{"best": 1}}
-	s.ok("out", `("job", 1, "a")`, `("best", -9)`)
-	claim, err := client.ResumeClaim(s.claimID(jobs))
-	require.NoError(s, err)
-	defer results.NewMerger(client, rules).Widen(s.Context(), []shardline.Tuple{{"best", int64(-3)}})()
-
-	require.NoError(s, results.NewMerger(client, rules).Finish(shortOfTime{s.Context()}, claim, []shardline.Tuple{{"best", -7.5}}))
-	require.Contains(s, s.ok("count", `(?string, ?string, false)`, "--json"), `"claimed":1`, "the finish outwaited the notice")
-	s.counts(jobs, 0, 0, 0)
-	s.prints(`("best", -9.0)`, "scan", `("best", ?)`)
-}
-
-// shortOfTime always has a second left, so that no slow machine makes it run out.
-type shortOfTime struct{ context.Context }
-
-func (shortOfTime) Deadline() (time.Time, bool) { return time.Now().Add(time.Second), true }
-
 func (s *shell) claimID(pattern string) string {
 	return strings.Fields(s.ok("claim", pattern, "--lease", "1h"))[0]
-}
-
-func noticesNeedNoOtherShard(s *shell) {
-	client, err := shardline.Connect(s.Context(), s.cluster.Addrs(), shardline.WithSpace(s.space))
-	require.NoError(s, err)
-	defer client.Close()
-	shardOf := func(t shardline.Tuple) uint32 {
-		require.NoError(s, client.Out(s.Context(), t))
-		claim, err := client.Claim(s.Context(), shardline.Pattern(t))
-		require.NoError(s, err)
-		handle, err := claimid.Parse(claim.ID())
-		require.NoError(s, err)
-		require.NoError(s, claim.Finish(s.Context(), shardline.Effects{}))
-		return handle.Claim.Shard
-	}
-	for _, name := range strings.Fields("a b c d e f g h") {
-		sum, notices := shardline.Tuple{name, int64(1)}, 0
-		merger := results.NewMerger(client, results.Rules{Add: map[string]int{name: 1}})
-		done := merger.Widen(s.Context(), []shardline.Tuple{sum})
-		for notice, err := range client.Held(s.Context(), shardline.Pattern{shardline.String, shardline.String, false}) {
-			require.NoError(s, err)
-			require.Equal(s, shardOf(sum), shardOf(notice.Tuple))
-			notices++
-		}
-		require.Equal(s, 1, notices)
-		done()
-		require.NoError(s, merger.Settle(s.Context()))
-	}
 }
 
 func repeatedFinishGetsItsAnswer(s *shell) {
@@ -146,30 +49,6 @@ func twoReadingsNeedAFlag(s *shell) {
 	s.ok("parked", "requeue", jobs)
 	s.ok("work", jobs, "--until-done", "--tries", "1", "--results", shape, "--", s.script(`printf 'scored\t%s\t%s\t0.5\n' "$2" "$3"`))
 	s.counts(`("scored", ?int, "", 0.5)`, 2, 0, 0)
-}
-
-func lostNoticeIsNoTuple(s *shell) {
-	const notices = `(?string, ?string, ?bool)`
-	alive, die := context.WithCancel(s.Context())
-	defer die()
-	client, err := shardline.Connect(s.Context(), s.cluster.Addrs(), shardline.WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(alive, "tcp", addr)
-		if err == nil {
-			context.AfterFunc(alive, func() { _ = conn.Close() })
-		}
-		return conn, err
-	}))
-	require.NoError(s, err)
-	defer client.Close()
-	merger := results.NewMerger(client.Space(s.space), results.Rules{Add: map[string]int{"done": 1}})
-	merger.Widen(s.Context(), []shardline.Tuple{{"done", int64(1)}})
-	die()
-	s.untilPrints(`"claimed":0`, "count", notices, "--json")
-	s.counts(notices, 0, 0, 1)
-
-	s.ok("out", `("job", 1, "a")`)
-	s.ok("work", jobs, "--until-done", "--add", "done:1", "--", s.script(`echo '("done", 1)'`))
-	s.counts(notices, 0, 0, 0)
 }
 
 func sumOverflows(s *shell) {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -24,8 +25,6 @@ type finish struct {
 	effects claimed.Effects
 	// err is why the effects cannot be stored.
 	err error
-	// endWidening must be called once the job's claim has ended.
-	endWidening func()
 }
 
 func (f *finish) Encoded() (claimed.Effects, error) {
@@ -39,24 +38,17 @@ func (f *finish) Release() {}
 
 // finishOf applies the rules to a job's results. Schedules has one for each result, or is nil.
 func (w *worker) finishOf(job *claimed.Job, made []shardline.Tuple, schedules []wire.Schedule) *finish {
-	f := &finish{job: job, endWidening: w.merger.Widen(w.merging, made)}
-	w.finishes.Store(&job.Tuple[0], f)
-	var inForce wire.Schedule
-	for i, result := range made {
-		if update, hasRule := w.Results.Rules.EncodedUpdate(result); hasRule {
-			f.effects.Updates = append(f.effects.Updates, update)
-			continue
-		}
-		schedule := w.Schedule
-		if schedules != nil {
-			schedule = cmp.Or(schedules[i], schedule)
-		}
-		if schedule != inForce {
-			f.effects.Tuples, inForce = wire.Append(f.effects.Tuples, &schedule), schedule
-		}
-		f.effects.Tuples = append(f.effects.Tuples, encode(result)...)
-	}
+	f := &finish{job: job, effects: w.Results.Effects(made, schedules, w.Schedule)}
+	w.sums.Note(f.effects.Updates)
+	w.keepForLauncher(f)
 	return f
+}
+
+func (w *worker) keepForLauncher(f *finish) {
+	if w.Launcher != nil && w.Launcher.wantsFinishes {
+		f.effects.Tuples = bytes.Clone(f.effects.Tuples) // the child's next message takes their place
+		w.finishes.Store(&f.job.Tuple[0], f)
+	}
 }
 
 // finishOfAnswer reads a child's done.
@@ -80,14 +72,11 @@ func (w *worker) finishOfAnswer(job *claimed.Job, m *workmsg.Message) *finish {
 		f.effects.Updates = append(f.effects.Updates, updates...)
 		return f
 	}
-	f := &finish{job: job, effects: claimed.Effects{Tuples: outs, Updates: updates}, endWidening: func() {}}
+	f := &finish{job: job, effects: claimed.Effects{Tuples: outs, Updates: updates}}
 	if err != nil {
 		f.effects, f.err = claimed.Effects{}, errcode.New(cmp.Or(errcode.Code(shardline.ErrorCode(err)), errcode.Invalid), "%v", err)
 	}
-	if w.Launcher != nil && w.Launcher.wantsFinishes {
-		f.effects.Tuples = append([]byte(nil), f.effects.Tuples...) // the child's next message takes their place
-		w.finishes.Store(&job.Tuple[0], f)
-	}
+	w.keepForLauncher(f)
 	return f
 }
 

@@ -38,10 +38,6 @@ func (w *worker) observe(r loop.Report) {
 	}
 	if f != nil && r.Outcome != loop.JobHeldUp {
 		w.finishes.Delete(&r.Job[0])
-		f.endWidening()
-	}
-	if r.Outcome == loop.JobFinished {
-		w.merger.Follow(w.merging)
 	}
 }
 
@@ -49,10 +45,8 @@ func (w *worker) observe(r loop.Report) {
 func (w *worker) reportUnconfirmed() {
 	for _, found := range w.finishes.Range {
 		f := found.(*finish)
-		if f.endWidening(); w.Launcher != nil {
-			err := errcode.New(errcode.OutcomeUnknown, "the job's finish was not confirmed before the worker ended")
-			w.Launcher.sendJob("unknown", loop.Report{Job: f.job.Tuple, Failures: f.job.Failures, Err: err}, f)
-		}
+		err := errcode.New(errcode.OutcomeUnknown, "the job's finish was not confirmed before the worker ended")
+		w.Launcher.sendJob("unknown", loop.Report{Job: f.job.Tuple, Failures: f.job.Failures, Err: err}, f)
 	}
 }
 

@@ -21,13 +21,12 @@ import (
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
-	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/worker/process"
 	"github.com/shardline/shardline/internal/tools/worker/results"
 )
 
 const (
-	// lastCallWait is how long a worker that was told to stop goes on merging its results.
+	// lastCallWait bounds the checks of its results with which a worker ends.
 	lastCallWait = 10 * time.Second
 	// hintWait bounds the requests that only serve a warning.
 	hintWait = 2 * time.Second
@@ -61,11 +60,9 @@ type worker struct {
 	guard  *process.Guard
 	gate   *gate.Server
 	slots  []slot
-	merger *results.Merger
+	sums   results.SumWatch
 	shapes results.ShapeWatch
-	// merging outlasts a stop by lastCallWait.
-	merging context.Context
-	// finishes has a *finish for each job whose end must be followed up. Equal jobs differ by their first field's address.
+	// finishes has a *finish for each job whose results a launcher is to be told. Equal jobs differ by their first field's address.
 	finishes sync.Map
 
 	mu     sync.Mutex
@@ -87,7 +84,7 @@ type slot struct {
 func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals, err error) {
 	connection, space := session.Of(client)
 	c.Env = append(slices.Clip(c.Env), client.ClusterEnv())
-	w := &worker{Config: c, space: space, slots: make([]slot, c.Loop.Slots), merger: results.NewMerger(client, c.Results.Rules)}
+	w := &worker{Config: c, space: space, slots: make([]slot, c.Loop.Slots)}
 	if w.path, err = exec.LookPath(c.Command[0]); err != nil {
 		return totals, err
 	}
@@ -95,9 +92,11 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 		return totals, err
 	}
 	defer w.guard.Stop()
-	var cancel context.CancelFunc
-	w.merging, cancel = pace.Outlive(ctx, lastCallWait)
-	defer cancel()
+	if err := w.Results.FitSpace(ctx, client); ctx.Err() != nil {
+		return totals, c.Loop.Stopped(ctx)
+	} else if err != nil {
+		return totals, err
+	}
 	if w.gate, err = gate.Listen(w.awaitVisible); err != nil {
 		return totals, err
 	}
@@ -108,17 +107,19 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 		c.Loop.Handle = w.runInChild
 	}
 	stopProgress := w.reportProgress(client)
-	// The loop has a space of its own, so that the merger's requests do not wait for its finishes.
+	// The loop has a space of its own, so that the worker's other requests do not wait for its finishes.
 	err = loop.Run(ctx, loop.NewSpace(connection, space), c.Loop)
 	w.dismissChildren()
 	w.reportUnconfirmed()
 	stopProgress()
-	w.compareShapes(client)
-	mergeErr := w.merger.Settle(w.merging)
+	checking, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastCallWait)
+	defer cancel()
+	w.compareShapes(checking, client)
+	sumsErr := w.sums.Check(checking, client)
 	if errors.Is(err, loop.ErrLimit) || errors.Is(err, loop.ErrDrained) || errors.Is(err, shardline.ErrParked) {
-		return w.totals, cmp.Or(mergeErr, err)
+		return w.totals, cmp.Or(sumsErr, err)
 	}
-	return w.totals, cmp.Or(err, mergeErr)
+	return w.totals, cmp.Or(err, sumsErr)
 }
 
 func (w *worker) prepare(ctx context.Context, inLoop *loop.Slot) error {
@@ -163,19 +164,18 @@ func (w *worker) start(cmd *exec.Cmd, output *process.ErrorOutput) (*process.Ses
 }
 
 // compareShapes logs the results of other workers that have another shape. It is only a hint, so it keeps its own errors.
-func (w *worker) compareShapes(client *shardline.Client) {
+func (w *worker) compareShapes(ctx context.Context, client *shardline.Client) {
 	if w.shapes.IsEmpty() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(w.merging, hintWait)
+	ctx, cancel := context.WithTimeout(ctx, hintWait)
 	defer cancel()
-	spaces, _ := client.Spaces(ctx)
-	own := slices.IndexFunc(spaces, func(space shardline.SpaceInfo) bool { return space.Name == w.space })
-	if own < 0 {
+	own, found, _ := results.OwnSpace(ctx, client)
+	if !found {
 		return
 	}
 	bags, _ := client.Bags(ctx)
-	for _, warning := range w.shapes.Compare(bags, spaces[own].ID, tuple.MustParsePattern(encode(w.Loop.Pattern))) {
+	for _, warning := range w.shapes.Compare(bags, own.ID, tuple.MustParsePattern(encode(w.Loop.Pattern))) {
 		_, _ = fmt.Fprintln(w.Log, "shardline:", warning)
 	}
 }

@@ -23,6 +23,8 @@ type campaign struct {
 	params
 	// parks is set if a few failures park a job.
 	parks, over bool
+	// mixesNumbers adds the updates of numbers.go to each job.
+	mixesNumbers bool
 }
 
 type run struct {
@@ -160,6 +162,9 @@ func (s *simulation) addRun(request *wire.Request, job int64) *run {
 	for part := range parts {
 		request.Tuples = append(request.Tuples, encode("result", job, len(s.jobs.runs), part)...)
 	}
+	if s.jobs.mixesNumbers {
+		request.Updates = append(request.Updates, mixedUpdates(job)...)
+	}
 	request.Updates = append(request.Updates,
 		wire.Update{Kind: wire.Add, Pattern: encode("total", tuple.Int), Field: 1, Operand: encode(1), Initial: encode("total", 0)},
 		wire.Update{Kind: wire.KeepMax, Pattern: encode("best", tuple.Int), Field: 1, Operand: encode("best", job), Initial: encode("best", -1)})
@@ -236,6 +241,9 @@ func (s *simulation) auditCampaign(t *world.Task, c *client) {
 	if s.jobs.loaded > 0 {
 		s.expectOnly(t, c, "total", s.jobs.loaded)
 		s.expectOnly(t, c, "best", s.jobs.loaded-1)
+	}
+	if s.jobs.loaded > 0 && s.jobs.mixesNumbers {
+		s.auditMixedNumbers(t, c)
 	}
 }
 

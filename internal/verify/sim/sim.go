@@ -43,6 +43,7 @@ type Report struct {
 // simulation is one run.
 type simulation struct {
 	*world.World
+	seed    uint64
 	shape   shape
 	servers []*server
 	// twins run copies of servers' folders.
@@ -83,7 +84,7 @@ type simulation struct {
 func Run(seed uint64, log io.Writer) (Report, error) { return perform(seed, log, (*simulation).play) }
 
 func perform(seed uint64, log io.Writer, script func(*simulation, *world.Task)) (report Report, err error) {
-	s := &simulation{World: world.New(seed, log), counts: map[string]int{}, spans: newSpans()}
+	s := &simulation{World: world.New(seed, log), seed: seed, counts: map[string]int{}, spans: newSpans()}
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.Failf("panic: %v\n%s", cause, debug.Stack())
@@ -114,6 +115,7 @@ func (s *simulation) play(t *world.Task) {
 		keys := map[string]int{"job": 1, "result": 1, "a": 1, "steady": 1}
 		s.space = operator.createSpace(t, admin.Space{Name: "keyed", Keys: keys}).ID
 	}
+	s.chooseMixedNumbers(t, operator)
 	s.spreadSingles(t, operator)
 	s.startWideWork(t, operator, wideWorkloads)
 	s.startBag()

@@ -66,7 +66,9 @@ func (s *simulation) noteBags(request *wire.Request) {
 		}
 	}
 	for _, update := range request.Updates {
-		if len(update.Initial) > 0 {
+		if update.Numbers != 0 {
+			s.bagOf(request.Space, allFloats(&update))
+		} else if len(update.Initial) > 0 {
 			s.bagOf(request.Space, update.Initial)
 		}
 	}

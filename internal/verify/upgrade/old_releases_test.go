@@ -66,9 +66,22 @@ func upgradeStopped(t *testing.T, from release) {
 	require.NoError(t, f.replace(2, present))
 	f.awaitLatestVersion(present)
 	c.finish()
+	f.checkRulesInAnOldSpace(present)
 	if from.version == wire.Version2 {
 		f.requireRefusal("release 0.2; upgrade them", released, "count", `("job", ?int)`)
 	}
+}
+
+func (f *fleet) checkRulesInAnOldSpace(program string) {
+	work := func(flags ...string) []string {
+		return append(append([]string{"work", `("scored", ?int)`, "--until-done", "--keep-min", "low:1"}, flags...), "--", "sh", "-c", `echo "('low', $1)"`)
+	}
+	f.mustRun(program, "out", `("scored", -11)`, `("low", 0)`)
+	f.requireRefusal("--results", program, work()...)
+	f.requireRefusal(`the stored ("low", 0)`, program, work("--results", `("low", ?float)`)...)
+	f.mustRun(program, "in", `("low", 0)`)
+	f.mustRun(program, work("--results", `("low", ?float)`)...)
+	require.Equal(f.t, `("low", -11.0)`, strings.TrimSpace(f.mustRun(program, "scan", `("low", ?)`)))
 }
 
 func (f *fleet) awaitLatestVersion(program string) {

@@ -20,6 +20,13 @@ func Replaces(u *wire.Update, holder []byte) bool {
 }
 
 func isBetter(ours, theirs *tuple.Field, higher bool) bool {
+	if ours.Kind != theirs.Kind {
+		if ours.Kind == tuple.Float && math.IsNaN(ours.Float()) || theirs.Kind == tuple.Float && math.IsNaN(theirs.Float()) {
+			return ours.Kind == tuple.Int
+		}
+		order := tuple.CompareNumbers(ours, theirs)
+		return higher && order > 0 || !higher && order < 0
+	}
 	if theirs.Kind == tuple.Int {
 		a, b := int64(ours.Bits), int64(theirs.Bits)
 		return higher && a > b || !higher && a < b

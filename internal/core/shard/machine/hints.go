@@ -55,8 +55,14 @@ func (m *Machine) UpdatesToSearch(effects command.Command, visit func(space uint
 			continue
 		}
 		for _, u := range m.open(&messages[i]).Updates {
-			if m.NeedsPick(messages[i].Space, &u) {
-				visit(messages[i].Space, u.Pattern)
+			patterns := [][]byte{u.Pattern}
+			if u.Numbers != 0 && u.Kind == wire.Add {
+				patterns = m.patternsOf(messages[i].Space, u)
+			}
+			for _, pattern := range patterns {
+				if m.NeedsPick(messages[i].Space, &wire.Update{Pattern: pattern}) {
+					visit(messages[i].Space, pattern)
+				}
 			}
 		}
 	}

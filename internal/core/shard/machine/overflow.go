@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -22,12 +23,16 @@ func (m *Machine) hasOverflowed(target *target) (overflowed bool) {
 	}
 	parked, budget := target.bag.In(wire.Parked), math.MaxInt
 	m.store.Find(parked, target.pattern, 0, &budget, func(seq uint64, _ []byte) bool {
-		var seen command.Outcome
-		m.CopyMatch(parked, seq, nil, &seen)
-		overflowed = len(seen.Notes) > 0 && seen.Notes[0].Error == overflowNote
+		overflowed = m.isPartOfSum(parked, seq)
 		return !overflowed
 	})
 	return overflowed
+}
+
+func (m *Machine) isPartOfSum(parked store.BagKey, seq uint64) bool {
+	var seen command.Outcome
+	m.CopyMatch(parked, seq, nil, &seen)
+	return len(seen.Notes) > 0 && seen.Notes[0].Error == overflowNote
 }
 
 // overflow refuses an add that does not fit, or parks its delta in a copy of sum.

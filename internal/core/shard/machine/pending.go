@@ -135,7 +135,9 @@ func withoutInitial(u *wire.Update) *wire.Update {
 
 // UpdatesWideBag reports whether a Settle's effects on this shard include an update that may become pending.
 func (m *Machine) UpdatesWideBag(c *command.Settle) bool {
-	isWide := func(u wire.Update) bool { return m.IsWide(c.Space(), wire.Waiting, u.Pattern) }
+	isWide := func(u wire.Update) bool {
+		return m.IsWide(c.Space(), wire.Waiting, u.Pattern) || u.Numbers != 0 && m.familyOf(c.Space(), &u).hasWide
+	}
 	return len(c.Local) > 0 && m.Epoch(c.Space()) != 0 && slices.ContainsFunc(c.Local, func(message command.Message) bool {
 		return !message.IsPacked() && slices.ContainsFunc(m.open(&message).Updates, isWide)
 	})

@@ -110,9 +110,17 @@ type unbeaten struct {
 	holder []byte
 }
 
-// applyEffect is update for a finish, whose outcome nobody sees. Nearly every job's
-// keep-best loses to the same tuple, so that is not looked up again.
+// applyEffect is update for a finish, whose outcome nobody sees.
 func (m *Machine) applyEffect(space uint64, u *wire.Update) {
+	if u.Numbers != 0 {
+		m.applyRule(space, u)
+	} else {
+		m.applyTypedEffect(space, u)
+	}
+}
+
+// applyTypedEffect ignores Numbers. Nearly every job's keep-best loses to the same tuple, so that is not looked up again.
+func (m *Machine) applyTypedEffect(space uint64, u *wire.Update) {
 	if m.IsWide(space, wire.Waiting, u.Pattern) {
 		m.applyWideEffect(space, u)
 		return

@@ -133,9 +133,9 @@ func (s Spec) accept(result shardline.Tuple, doubt error) (shardline.Tuple, erro
 	}
 	for _, pattern := range s.Shapes {
 		widened := slices.Clone(result)
-		for i, field := range pattern.Fields {
-			if field.Kind == tuple.Float {
-				toFloats(widened, 1<<i)
+		for i, field := range pattern.Fields[:min(len(pattern.Fields), len(result))] {
+			if whole, isInt := widened[i].(int64); isInt && field.Kind == tuple.Float {
+				widened[i] = float64(whole)
 			}
 		}
 		if pattern.Matches(encode(widened)) {

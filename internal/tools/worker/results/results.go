@@ -14,6 +14,8 @@ type Spec struct {
 	Rules Rules
 	// Shapes are those that the program may print. With none, it may print any.
 	Shapes []*tuple.Pattern
+	// isTyped is set if the rules must tell ints from floats; see [Spec.FitSpace].
+	isTyped bool
 }
 
 // IsEmpty reports whether every result is stored just as it is given.

@@ -1,11 +1,12 @@
 package results
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/rule"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -45,42 +46,30 @@ func (r Rules) CheckResult(result shardline.Tuple) error {
 	return nil
 }
 
-// Effects returns what to write for results that have passed [Rules.CheckResult].
-func (r Rules) Effects(results []shardline.Tuple) (effects shardline.Effects) {
-	for _, result := range results {
-		if field := r.field(result); field > 0 {
-			effects.Updates = append(effects.Updates, r.update(result, field))
-		} else {
-			effects.Outs = append(effects.Outs, result)
+// Effects returns what to write for results that have passed [Rules.CheckResult]. Schedules has one for each
+// result, or is nil. A result that has none gets the usual one.
+func (s Spec) Effects(results []shardline.Tuple, schedules []wire.Schedule, usual wire.Schedule) (effects claimed.Effects) {
+	var inForce wire.Schedule
+	for i, result := range results {
+		if field := s.Rules.field(result); field > 0 {
+			fields := fieldsOf(result)
+			update := rule.Update(s.Rules.kind(result), field, fields)
+			if !s.isTyped {
+				update.Numbers = rule.Numbers(fields)
+			}
+			effects.Updates = append(effects.Updates, update)
+			continue
 		}
+		schedule := usual
+		if schedules != nil {
+			schedule = cmp.Or(schedules[i], usual)
+		}
+		if schedule != inForce {
+			effects.Tuples, inForce = wire.Append(effects.Tuples, &schedule), schedule
+		}
+		effects.Tuples = append(effects.Tuples, encode(result)...)
 	}
 	return effects
-}
-
-// update keeps one best tuple for each signature, and one sum for each value of the other fields.
-func (r Rules) update(result shardline.Tuple, field int) shardline.Update {
-	switch r.kind(result) {
-	case wire.KeepMax:
-		return shardline.KeepMax(bagOf(result), field, result).OrCreate(result)
-	case wire.KeepMin:
-		return shardline.KeepMin(bagOf(result), field, result).OrCreate(result)
-	}
-	pattern, zero := sumOf(result, field)
-	return shardline.Add(pattern, field, result[field]).OrCreate(zero)
-}
-
-// EncodedUpdate returns the update that [Rules.Effects] would make of a result, or false if it has no rule.
-func (r Rules) EncodedUpdate(result shardline.Tuple) (wire.Update, bool) {
-	field := r.field(result)
-	if field == 0 {
-		return wire.Update{}, false
-	}
-	kind, pattern, operand, initial := r.kind(result), bagOf(result), result, result
-	if kind == wire.Add {
-		pattern, initial = sumOf(result, field)
-		operand = result[field : field+1]
-	}
-	return wire.Update{Kind: kind, Pattern: encode(pattern), Field: uint32(field), Operand: encode(operand), Initial: encode(initial)}, true
 }
 
 // kind returns the kind of a result's rule.
@@ -93,17 +82,4 @@ func (r Rules) kind(result shardline.Tuple) wire.UpdateKind {
 	default:
 		return wire.Add
 	}
-}
-
-// sumOf returns the pattern of the sum that a result's field is added to, and the tuple from which that sum starts.
-func sumOf(result shardline.Tuple, field int) (pattern shardline.Pattern, zero shardline.Tuple) {
-	kind := fieldsOf(result)[field].Kind
-	zero, pattern = slices.Clone(result), shardline.Pattern(slices.Clone(result))
-	zero[field], pattern[field] = (&tuple.Field{Kind: kind}).Value(), kind
-	return pattern, zero
-}
-
-// bagOf returns the pattern of all the tuples with t's signature.
-func bagOf(t shardline.Tuple) shardline.Pattern {
-	return shardline.Pattern(decode(tuple.AppendSignature(nil, fieldsOf(t)).Pattern()))
 }

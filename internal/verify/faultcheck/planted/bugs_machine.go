@@ -24,6 +24,11 @@ var machineBugs = []Bug{
 		faults: "", breaks: repeated,
 	},
 	{
+		Name:  "sum-splits-between-int-and-float",
+		edits: []edit{{"internal/core/shard/machine/update.go", "if u.Numbers != 0 {", "if false {"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "tuples of ints and floats should be"},
+	},
+	{
 		Name:   "outbox-delivers-twice",
 		edits:  []edit{{"internal/core/shard/machine/outbox.go", "if c.First+uint64(i) != received+1 {", "if received = min(received, c.First+uint64(i)-1); c.First+uint64(i) != received+1 {"}},
 		faults: "failovers", breaks: repeated,

@@ -1,0 +1,187 @@
+package machine
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/rule"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// An update with Numbers looks for its match in a family of bags: those that differ from its own only by int against
+// float, which all have their home here. A field is stored as a float once any of them has a float there.
+// See journal/ints-and-floats.md.
+
+// widenedAtOnce bounds the stored tuples that a field's first float converts. The others follow when they are next updated.
+var widenedAtOnce = threshold.Of(1<<15, 2)
+
+// family is the bags in which an update may have a match.
+type family struct {
+	// bags hold tuples, and are not wide. A sum's include the parked ones.
+	bags []store.BagKey
+	// floats has the fields in which any bag of the family has floats.
+	floats uint64
+	// wideInts has those in which a wide bag has ints. They cannot be converted, since other shards hold them.
+	wideInts uint64
+	hasWide  bool
+}
+
+func (m *Machine) familyOf(space uint64, u *wire.Update) (f family) {
+	own := m.target(space, u.Pattern).bag.Signature()
+	for _, wide := range m.WideBags(space) {
+		if rule.AreAlike(own, wide.Signature, u.Numbers) {
+			f.floats, f.wideInts, f.hasWide = f.floats|rule.FieldsOf(wide.Signature, tuple.Float), f.wideInts|rule.FieldsOf(wide.Signature, tuple.Int), true
+		}
+	}
+	areas, open := []wire.Area{}, tuple.MustParsePattern(tuple.AppendFields(nil, rule.Footprint(u)))
+	for priority := range m.Priorities(space, "").Descending {
+		areas = append(areas, wire.Waiting.At(priority))
+	}
+	if u.Kind == wire.Add {
+		areas = append(areas, wire.Parked)
+	}
+	for _, area := range areas {
+		for bag, found := m.store.NextBag(space, area, open, ""); found; bag, found = m.store.NextBag(space, area, open, bag) {
+			if s := bag.Signature(); rule.AreAlike(own, s, u.Numbers) && m.Span(space, s) == nil {
+				f.bags, f.floats = append(f.bags, bag), f.floats|rule.FieldsOf(s, tuple.Float)
+			}
+		}
+	}
+	return f
+}
+
+// applyRule is applyEffect for an update with Numbers.
+func (m *Machine) applyRule(space uint64, u *wire.Update) {
+	f, own := m.familyOf(space, u), m.target(space, u.Pattern).bag.Signature()
+	isOther := func(bag store.BagKey) bool { return !bytes.Equal(bag.Signature(), own) }
+	if !f.hasWide && !slices.ContainsFunc(f.bags, isOther) {
+		m.applyTypedEffect(space, u)
+		return
+	}
+	floats := (f.floats | rule.FieldsOf(own, tuple.Float)) &^ f.wideInts & u.Numbers
+	if floats&^f.floats != 0 {
+		m.widenStored(u, f.bags, floats)
+		f = m.familyOf(space, u)
+	}
+	if u.Kind == wire.Add {
+		m.addInFamily(space, u, f.bags, floats)
+	} else {
+		m.keepInFamily(space, u, f.bags, floats)
+	}
+}
+
+// storedTuple is a copy of a tuple, and its place.
+type storedTuple struct {
+	bag   store.BagKey
+	seq   uint64
+	tuple []byte
+}
+
+// findStored returns up to `most` matches, oldest first. A nil pattern has none.
+func (m *Machine) findStored(bag store.BagKey, pattern []byte, most int) (found []storedTuple) {
+	if pattern == nil || most == 0 {
+		return nil
+	}
+	budget, from := math.MaxInt, uint64(0)
+	if bag.Area() == wire.Waiting && most == 1 {
+		from = m.hinted(bag, pattern)
+	}
+	m.store.Find(bag, m.target(bag.Space(), pattern).pattern, from, &budget, func(seq uint64, match []byte) bool {
+		found = append(found, storedTuple{bag, seq, bytes.Clone(match)})
+		return len(found) < most
+	})
+	return found
+}
+
+func (m *Machine) widenStored(u *wire.Update, bags []store.BagKey, floats uint64) {
+	room := widenedAtOnce
+	for _, bag := range bags {
+		if bag.Area() != wire.Waiting {
+			continue
+		}
+		all := bag.Signature().Pattern()
+		found := m.findStored(bag, all, room)
+		room -= len(found)
+		for _, old := range found {
+			if fields := tuple.Fields(old.tuple, nil); rule.Widen(u, fields, floats) {
+				m.removeReplaced(bag, old.seq, all, nil)
+				m.insertFields(bag.Space(), bag.Priority(), fields)
+			}
+		}
+	}
+}
+
+func (m *Machine) insertFields(space uint64, priority uint8, fields []tuple.Field) {
+	encoded := tuple.AppendFields(nil, fields)
+	m.insert(m.BagOf(space, wire.Waiting.At(priority), encoded), 1, encoded)
+}
+
+// addInFamily first moves what other bags hold of the sum to the one that it now belongs in. That includes the parked parts of an int that overflowed.
+func (m *Machine) addInFamily(space uint64, u *wire.Update, bags []store.BagKey, floats uint64) {
+	widened := func(part []tuple.Field) *wire.Update {
+		rule.Widen(u, part, floats)
+		return new(rule.Update(wire.Add, int(u.Field), part))
+	}
+	own := widened(rule.Result(u))
+	for _, bag := range bags {
+		pattern, isParked, most := rule.PatternIn(u, bag.Signature()), bag.Area() == wire.Parked, 1
+		if bytes.Equal(bag.Signature(), m.target(space, own.Pattern).bag.Signature()) {
+			continue
+		} else if isParked {
+			most = math.MaxInt
+		}
+		for _, part := range m.findStored(bag, pattern, most) {
+			switch {
+			case !isParked:
+				m.removeReplaced(bag, part.seq, pattern, nil)
+			case m.isPartOfSum(bag, part.seq):
+				m.remove(bag, command.Span{First: part.seq, End: part.seq + 1}, &command.Outcome{})
+			default:
+				continue
+			}
+			m.applyTypedEffect(space, widened(tuple.Fields(part.tuple, nil)))
+		}
+	}
+	m.applyTypedEffect(space, own)
+}
+
+// keepInFamily leaves the best of the update's tuple and the oldest one of each bag. A stored one wins a tie.
+func (m *Machine) keepInFamily(space uint64, u *wire.Update, bags []store.BagKey, floats uint64) {
+	var holders []storedTuple
+	for _, bag := range bags {
+		holders = append(holders, m.findStored(bag, bag.Signature().Pattern(), 1)...)
+	}
+	best, priority := *u, uint8(0)
+	for _, holder := range slices.Backward(holders) {
+		if priority = holder.bag.Priority(); !command.Replaces(&best, holder.tuple) {
+			best.Operand = holder.tuple
+		}
+	}
+	winner := tuple.Fields(best.Operand, nil)
+	if !rule.Widen(u, winner, floats) && len(holders) == 1 && bytes.Equal(best.Operand, holders[0].tuple) {
+		return
+	}
+	for _, holder := range holders {
+		m.removeReplaced(holder.bag, holder.seq, holder.bag.Signature().Pattern(), nil)
+	}
+	if typed := rule.Update(u.Kind, int(u.Field), winner); m.IsWide(space, wire.Waiting, typed.Pattern) {
+		m.applyWideEffect(space, &typed)
+	} else {
+		m.insertFields(space, priority, winner)
+	}
+}
+
+// patternsOf returns those by which applying an update with Numbers may search a bag.
+func (m *Machine) patternsOf(space uint64, u wire.Update) (patterns [][]byte) {
+	for _, bag := range m.familyOf(space, &u).bags {
+		if pattern := rule.PatternIn(&u, bag.Signature()); pattern != nil && bag.Area() != wire.Parked {
+			patterns = append(patterns, pattern)
+		}
+	}
+	return patterns
+}
