@@ -68,6 +68,9 @@ type pipeline struct {
 func newPipeline(l *loop, limit int) *pipeline {
 	p := &pipeline{loop: l, due: supply.Never}
 	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit})
+	if l.Batches.Size > 0 {
+		p.planner.SkipBoot()
+	}
 	p.timer = time.AfterFunc(supply.Never, func() { p.update(func(time.Duration) { p.due = supply.Never }) })
 	return p
 }
@@ -195,7 +198,7 @@ func (p *pipeline) dismiss(time.Duration) {
 func (p *pipeline) Claim(jobs int) {
 	p.loop.background.Go(func() {
 		sentAt := clock()
-		claims := p.loop.claimUpTo(jobs)
+		claims := p.loop.claimUpTo(p.loop.claiming, jobs)
 		p.update(func(now time.Duration) {
 			p.planner.Claimed(jobs, len(claims), now-sentAt, now)
 			if len(claims) > 0 {

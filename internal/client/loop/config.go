@@ -16,6 +16,8 @@ type Config struct {
 	Lease  wire.Lease
 	Reads  *claimed.ReadPlan
 	Handle Handler
+	// Batches takes the place of Handle if it has a size.
+	Batches Batches
 	// Prepare, unless it is nil, is called before a slot that has no job waits for one. An error ends the loop.
 	Prepare func(context.Context, *Slot) error
 	// Observe is told what becomes of each job, unless it is nil.
@@ -47,7 +49,7 @@ func (c *Config) defersInBackground() bool {
 // aheadLimit returns the most unstarted jobs that a loop may hold.
 func (c *Config) aheadLimit() int {
 	switch {
-	case c.Lease.Detached:
+	case c.Lease.Detached || c.Batches.Size > 0:
 		return 0
 	case c.Ahead != nil:
 		return *c.Ahead
@@ -60,7 +62,7 @@ func (c *Config) aheadLimit() int {
 
 // hasPipeline reports whether the slots share their requests. Several do so even without a stock, unless they were told to hold no job ahead.
 func (c *Config) hasPipeline() bool {
-	return c.aheadLimit() > 0 || c.Slots > 1 && c.Ahead == nil && !c.Lease.Detached
+	return c.aheadLimit() > 0 || c.Batches.Size > 0 || c.Slots > 1 && c.Ahead == nil && !c.Lease.Detached
 }
 
 // fromMillis returns a time of a lease, or about the longest duration if it is longer.

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -47,7 +46,7 @@ func (l *loop) finishAfterGrace(claim *claimed.Job, effects claimed.Effects, run
 	if !l.resultsRefused.Load() {
 		l.noteSuccess(claim, &run)
 	}
-	d := &deferral{job: claim.Tuple, effects: cloneEffects(effects)}
+	d := &deferral{job: claim.Tuple, effects: effects.Clone()}
 	finish := func() error {
 		e := ending{claim, wire.EndFinish, d.effects, run}
 		if l.ahead != nil && l.ahead.storeDeferred(e) {
@@ -132,15 +131,6 @@ func (p *pipeline) storeDeferred(e ending) bool {
 		<-stored
 	}
 	return stored != nil
-}
-
-func cloneEffects(effects claimed.Effects) claimed.Effects {
-	clone := claimed.Effects{Tuples: bytes.Clone(effects.Tuples)}
-	var operands []byte
-	for _, u := range effects.Updates {
-		clone.Updates = append(clone.Updates, keepUpdate(&operands, u))
-	}
-	return clone
 }
 
 // writes reports whether the ending could add or change a match. Waiting for it takes long, so tuples are matched exactly.

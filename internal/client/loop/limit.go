@@ -44,7 +44,7 @@ func (l *loop) isAtLimit() bool {
 // callWithinLimit calls the handler, unless that would pass the loop's limit.
 func (l *loop) callWithinLimit(claim *claimed.Job, slot *Slot) (Results, error) {
 	if l.Limit == 0 {
-		return l.callHandler(claim, slot)
+		return l.callHandler(claim, slot, l.Handle)
 	}
 	l.mu.Lock()
 	if l.begun == l.Limit {
@@ -53,13 +53,21 @@ func (l *loop) callWithinLimit(claim *claimed.Job, slot *Slot) (Results, error) 
 	}
 	l.begun++
 	l.mu.Unlock()
-	results, err := l.callHandler(claim, slot)
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	results, err := l.callHandler(claim, slot, l.Handle)
 	if errors.Is(err, ErrNotStarted) {
-		l.begun--
-	} else if l.ran++; l.ran == l.Limit {
-		l.stopSoftly(ErrLimit)
+		l.countTowardsLimit(0, 1)
+	} else {
+		l.countTowardsLimit(1, 0)
 	}
 	return results, err
+}
+
+// countTowardsLimit notes how many of the jobs that had begun have run, and how many have not.
+func (l *loop) countTowardsLimit(ran, unstarted int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.begun -= unstarted
+	if l.ran += ran; ran > 0 && l.ran == l.Limit {
+		l.stopSoftly(ErrLimit)
+	}
 }

@@ -2,7 +2,7 @@
 // their effects only as the protocol does, so it needs a session and a handler, and nothing of the library.
 //
 // This file has the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
-// settle.go, queue.go and visibility.go, and the wait for a late signal in grace.go.
+// settle.go, queue.go and visibility.go, batches in batch.go, and the wait for a late signal in grace.go.
 // The policy is in failures.go, suspects.go and done.go. Decisions that need
 // neither a clock nor a connection are in packages supply, depth, losses and health, where the simulation can drive them.
 package loop
@@ -54,6 +54,9 @@ type loop struct {
 	startLimit time.Duration
 	// patience is how long a job with a maximum age may wait for its turn, and then for its reads. It is 0 for other jobs.
 	patience time.Duration
+	// runLimit is the maximum age that the user has asked for, in a loop with batches.
+	runLimit time.Duration
+	pool     batchPool
 	// ahead is nil if each slot claims and finishes by itself.
 	ahead *pipeline
 	// background has the goroutines that end claims beside the slots.
@@ -109,7 +112,10 @@ func Run(ctx context.Context, space *Space, config Config) error {
 	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
 	l.startLimit = min(oldestStart, lease)
 	l.patience = min(fromMillis(l.Lease.MaxAgeMillis)/4, lease)
-	if l.Lease.MaxAgeMillis > 0 {
+	if l.Lease.MaxAgeMillis > 0 && l.Batches.Size > 0 {
+		l.runLimit = fromMillis(l.Lease.MaxAgeMillis)
+		l.Lease.MaxAgeMillis = delayMillis(l.Batches.maxAge(l.runLimit + l.SignalGrace))
+	} else if l.Lease.MaxAgeMillis > 0 {
 		l.Lease.MaxAgeMillis += delayMillis(l.SignalGrace)
 	}
 	if l.aheadLimit() > 0 && l.Lease.MaxAgeMillis > 0 { // the time in stock is not the job's
@@ -209,10 +215,14 @@ func (l *loop) drain(ctx context.Context) {
 // serve runs one job after another in a slot.
 func (l *loop) serve(index int) {
 	slot := &Slot{Index: index, loop: l, given: make(chan *claimed.Job, 1)}
+	if l.Batches.Size > 0 {
+		l.serveBatches(slot)
+		return
+	}
 	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) {
 		if l.ahead != nil {
 			l.stopOn(l.runChain(l.ahead.next(slot), slot))
-		} else if claims := l.claimUpTo(1); len(claims) > 0 {
+		} else if claims := l.claimUpTo(l.claiming, 1); len(claims) > 0 {
 			l.stopOn(l.runChain(&claims[0], slot))
 		}
 	}
@@ -251,25 +261,25 @@ func (l *loop) nextLease() *wire.Lease {
 }
 
 // claimUpTo waits for jobs from the bag. After an error it returns none, and has paused or stopped the loop.
-func (l *loop) claimUpTo(jobs int) []claimed.Job {
-	claims, err := l.claim(jobs)
+func (l *loop) claimUpTo(ctx context.Context, jobs int) []claimed.Job {
+	claims, err := l.claim(ctx, jobs)
 	switch {
-	case err == nil || l.claiming.Err() != nil:
+	case err == nil || ctx.Err() != nil:
 	case l.passing(err):
-		pace.Sleep(l.claiming, retryPause)
+		pace.Sleep(ctx, retryPause)
 	case !l.spaceWasEmptied(err):
 		l.stopOn(err)
 	}
 	return claims
 }
 
-func (l *loop) claim(jobs int) ([]claimed.Job, error) {
+func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 	l.blocked.Add(1)
 	defer l.blocked.Add(-1)
 	terms := &claimed.Terms{Session: l.space.Session, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
 	request, sentAt := terms.Request(wire.OpClaim), clock()
 	request.Max = uint32(jobs)
-	reply, err := l.space.callAtOnce(l.claiming, &request)
+	reply, err := l.space.callAtOnce(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
@@ -396,12 +406,16 @@ func (l *loop) runWithReads(claim *claimed.Job, slot *Slot) (*claimed.Job, healt
 func (l *loop) runJob(claim *claimed.Job, slot *Slot, started time.Duration) (next *claimed.Job, verdict health.Verdict, err error) {
 	slot.defers = false
 	results, err := l.callWithinLimit(claim, slot)
-	run := jobRun{started: started, took: slot.lengthOf(clock() - started)}
+	return l.endRun(claim, slot, jobRun{started: started, took: slot.lengthOf(clock() - started)}, results, err)
+}
+
+// endRun sees to the end of a claim whose handler has returned. It returns what runJob does.
+func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Results, failure error) (next *claimed.Job, verdict health.Verdict, err error) {
 	if slot.defers {
 		run.deferring = slot
 	}
-	if err != nil {
-		verdict, err = l.handlerFailed(claim, slot.Index, run, err)
+	if failure != nil {
+		verdict, err = l.handlerFailed(claim, slot.Index, run, failure)
 		return nil, verdict, err
 	}
 	l.slotHealth.Succeeded(slot.Index, run.took, func() uint64 { return hashJob(claim.Tuple) })
@@ -435,7 +449,7 @@ func (l *loop) finishInSlot(claim *claimed.Job, effects claimed.Effects, run job
 	return next, verdict, err
 }
 
-func (l *loop) callHandler(claim *claimed.Job, slot *Slot) (Results, error) {
+func (l *loop) callHandler(claim *claimed.Job, slot *Slot, handle Handler) (Results, error) {
 	l.running.Add(1)
 	l.enterCallback()
 	defer func() {
@@ -451,14 +465,15 @@ func (l *loop) callHandler(claim *claimed.Job, slot *Slot) (Results, error) {
 		}
 	}()
 	h := &handling{Context: l.working, loop: l, claim: claim, slot: slot}
-	return l.Handle(h, claim.Tuple)
+	return handle(h, claim.Tuple)
 }
 
 func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause error) (verdict health.Verdict, err error) {
 	_, aborted := errors.AsType[abortError](cause)
-	_, excused := errors.AsType[excusedError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	switch {
+	case l.isChargeable(cause):
+		return l.chargeInSlot(claim, slot, run, cause)
 	case errors.Is(cause, ErrNotStarted):
 		return verdict, l.returnUnstarted(claim)
 	case interrupted || errors.Is(l.working.Err(), context.DeadlineExceeded):
@@ -467,9 +482,15 @@ func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause err
 		return verdict, l.releaseOnStop(claim)
 	case aborted:
 		return verdict, cmp.Or(l.release(claim, nil), cause)
-	case excused || isClustersTrouble(cause):
-		return health.Verdict{Pause: retryPause}, l.release(claim, cause)
 	default:
-		return l.chargeInSlot(claim, slot, run, cause)
+		return health.Verdict{Pause: retryPause}, l.release(claim, cause)
 	}
+}
+
+// isChargeable reports whether a handler's error may be its job's fault.
+func (l *loop) isChargeable(cause error) bool {
+	_, aborted := errors.AsType[abortError](cause)
+	_, excused := errors.AsType[excusedError](cause)
+	_, interrupted := errors.AsType[Interruption](cause)
+	return !aborted && !excused && !interrupted && !errors.Is(cause, ErrNotStarted) && l.working.Err() == nil && !isClustersTrouble(cause)
 }

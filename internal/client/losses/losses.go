@@ -15,6 +15,18 @@ const (
 	Suspect = 8
 )
 
+// BatchSize is how large a batch may be that has a job with these losses. It shrinks, so that a killer's neighbours get away.
+func BatchSize(usual, losses int) int {
+	switch {
+	case losses <= Free:
+		return usual
+	case losses >= Suspect-1:
+		return 1
+	default:
+		return max(usual>>(4*(losses-Free)), 1)
+	}
+}
+
 // Spread limits how many often lost jobs a worker runs at once. It is safe for concurrent use.
 type Spread struct {
 	// Slots is how many jobs the worker runs at once.

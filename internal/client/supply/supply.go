@@ -146,6 +146,9 @@ func (p *Planner[J]) Wait(now time.Duration) {
 	}
 }
 
+// SkipBoot is for a loop whose slots never wait here, since they claim their own jobs.
+func (p *Planner[J]) SkipBoot() { p.bootEnd = 0 }
+
 // Dismiss forgets the idle slots of a loop that has stopped.
 func (p *Planner[J]) Dismiss() { p.idle = 0 }
 

@@ -25,9 +25,12 @@ const (
 const (
 	BatchTuples = 65536
 	BatchClaims = 1024
-	BatchHeld   = 4096                    // claims in one page of a listing
-	BatchParked = BatchBytes / ErrorBytes // each parked job comes with its error
-	BatchBytes  = 1 << 20
+	// BatchJobs and BatchJobBytes bound the jobs that a worker's handler gets at once.
+	BatchJobs     = 1 << 16
+	BatchJobBytes = 256 << 20
+	BatchHeld     = 4096                    // claims in one page of a listing
+	BatchParked   = BatchBytes / ErrorBytes // each parked job comes with its error
+	BatchBytes    = 1 << 20
 	// TopBytes bounds the answer to a top, which is refused rather than cut short.
 	TopBytes = 4 << 20
 	// The reads in a reply may take ReadBytes, and ClaimReadBytes more for each claim.

@@ -32,10 +32,10 @@ type Message struct {
 	// IsJSON is the encoding, which Outs, Updates and Patterns are still in.
 	IsJSON bool
 
-	Version, N                                      int64
-	Queue, Hold, Last, Finishes, Progress, Counting bool
-	Error, Code, Key, Space                         string
-	Files                                           []int
+	Version, N                                             int64
+	Queue, Batch, Hold, Last, Finishes, Progress, Counting bool
+	Error, Code, Key, Space                                string
+	Files                                                  []int
 	// These are nil if they are absent, and are valid only until the reader is next used.
 	Outs, Updates, Patterns jsontext.Value
 
@@ -66,6 +66,8 @@ func (m *Message) field(key []byte) any {
 		return &m.Version
 	case "queue":
 		return &m.Queue
+	case "batch":
+		return &m.Batch
 	case "finishes":
 		return &m.Finishes
 	case "progress":

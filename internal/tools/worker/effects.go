@@ -51,14 +51,25 @@ func (w *worker) keepForLauncher(f *finish) {
 	}
 }
 
-// finishOfAnswer reads a child's done.
-func (w *worker) finishOfAnswer(job *claimed.Job, m *workmsg.Message) *finish {
+// answer is the results that a child has given for a job, unchecked.
+type answer struct {
+	outs    []byte
+	updates []wire.Update
+	err     error
+}
+
+// readAnswer reads a child's done. The answer shares its memory.
+func readAnswer(m *workmsg.Message) answer {
 	outs, outsErr := readOuts(m)
 	updates, updatesErr := readUpdates(m)
+	return answer{outs, updates, cmp.Or(outsErr, updatesErr)}
+}
+
+func (w *worker) finishOfAnswer(job *claimed.Job, a answer) *finish {
 	var made []shardline.Tuple
 	var schedules []wire.Schedule
 	isPlain := w.Results.IsEmpty() && w.Schedule == wire.Schedule{}
-	err := cmp.Or(outsErr, updatesErr, checkOuts(outs, func(encoded []byte, schedule wire.Schedule) error {
+	err := cmp.Or(a.err, checkOuts(a.outs, func(encoded []byte, schedule wire.Schedule) error {
 		if isPlain {
 			return nil
 		}
@@ -69,10 +80,10 @@ func (w *worker) finishOfAnswer(job *claimed.Job, m *workmsg.Message) *finish {
 	}))
 	if err == nil && !isPlain {
 		f := w.finishOf(job, made, schedules)
-		f.effects.Updates = append(f.effects.Updates, updates...)
+		f.effects.Updates = append(f.effects.Updates, a.updates...)
 		return f
 	}
-	f := &finish{job: job, effects: claimed.Effects{Tuples: outs, Updates: updates}}
+	f := &finish{job: job, effects: claimed.Effects{Tuples: a.outs, Updates: a.updates}}
 	if err != nil {
 		f.effects, f.err = claimed.Effects{}, errcode.New(cmp.Or(errcode.Code(shardline.ErrorCode(err)), errcode.Invalid), "%v", err)
 	}

@@ -45,6 +45,8 @@ func (w *worker) provideChild(ctx context.Context, s *slot) error {
 	s.child.Store(c)
 	m, err := c.receive(ctx, deadlineAfter(w.StartLimit))
 	switch {
+	case err == nil && m.Type == "ready" && w.Loop.Batches.Size > 0 && !m.Batch:
+		err = errors.New("with --batch, its ready must say batch")
 	case err == nil && m.Type == "ready":
 		c.writer.IsJSON, c.mayQueue = m.IsJSON, m.Queue
 		return nil
@@ -105,19 +107,31 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 	if err != nil {
 		return nil, s.endWithoutAnswer(ctx, n, err)
 	}
+	if err := s.errorOf(m); err != nil {
+		return nil, err
+	}
+	return w.finishOfAnswer(job, readAnswer(m)), nil
+}
+
+// errorOf heeds an answer's hold, and returns the handler's error for it.
+func (s *slot) errorOf(m *workmsg.Message) error {
 	if m.Hold {
 		s.inLoop.Load().Defer()
 	}
 	switch m.Type {
 	case "done":
-		return w.finishOfAnswer(job, m), nil
+		return nil
 	case "fail":
-		return nil, errors.New(cmp.Or(m.Error, "its child gave no reason"))
+		return failureOf(m)
 	case "release":
-		return nil, loop.Excuse(errors.New(cmp.Or(m.Error, "its child gave no reason")))
+		return loop.Excuse(failureOf(m))
 	default:
-		return nil, loop.ErrNotStarted
+		return loop.ErrNotStarted
 	}
+}
+
+func failureOf(m *workmsg.Message) error {
+	return errors.New(cmp.Or(m.Error, "its child gave no reason"))
 }
 
 // send gives the child a job, unless that was queued, and queues further ones. It returns the job's number.
@@ -189,6 +203,7 @@ func (s *slot) endWithoutAnswer(ctx context.Context, n int64, cause error) error
 	c.isLeaving = true
 	_, aborted := errors.AsType[abort](cause)
 	_, timedOut := errors.AsType[timeLimit](cause)
+	_, isUnreadable := errors.AsType[unreadableRows](cause)
 	switch isGone := errors.Is(cause, errGone); {
 	case aborted:
 		return loop.Abort(cause)
@@ -202,7 +217,7 @@ func (s *slot) endWithoutAnswer(ctx context.Context, n int64, cause error) error
 		s.dismissChild(process.KillGrace)
 		s.inLoop.Load().Defer()
 		return &jobFailure{errors.New("the job's process " + describeExit(c.state)), c.output.Tail()}
-	case timedOut || cause == workmsg.ErrTooLarge: //nolint:errorlint // errors.Is would match any error of that code
+	case timedOut || isUnreadable || cause == workmsg.ErrTooLarge: //nolint:errorlint // errors.Is would match any error of that code
 		s.dismissChild(0)
 		return &jobFailure{cause, c.output.Tail()}
 	default:

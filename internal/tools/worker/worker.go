@@ -104,7 +104,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 
 	c.Loop.Prepare, c.Loop.Handle, c.Loop.Observe = w.prepare, w.runProgram, w.observe
 	if c.Persistent {
-		c.Loop.Handle = w.runInChild
+		c.Loop.Handle, c.Loop.Batches.Handle = w.runInChild, w.runBatchInChild
 	}
 	stopProgress := w.reportProgress(client)
 	// The loop has a space of its own, so that the worker's other requests do not wait for its finishes.

@@ -245,6 +245,8 @@ class Space:
         processes: int = 1,
         time_limit: float | None = None,
         ahead: int | None = None,
+        batch: int | None = None,
+        batch_wait: float | None = None,
         progress: bool | None = None,
         on_finish: Callable[[Finish], object] | None = None,
         stop_event: Event | None = None,
@@ -267,7 +269,9 @@ class Space:
         options = check_options(
             self.name, pattern, terms, reads, limit, idle_timeout, until_done, after, allow_parked
         )
-        arguments = work_arguments(options, processes, time_limit, ahead, grace, stop_after)
+        arguments = work_arguments(
+            options, processes, time_limit, ahead, grace, stop_after, batch, batch_wait
+        )
         run = Launcher(self._client, options, progress, on_finish, stop_event)
         try:
             run.start(function, setup, arguments)

@@ -8,6 +8,6 @@
 | `task` | both | Carries the function and its `setup` to the children. |
 | `by_value` | both | Copies a function with its variables and the libraries' settings. |
 | `randomness` | both | Keeps the global random generators from repeating numbers. |
-| `child`, `job` | a child | Run one job after another. |
+| `child`, `job`, `batch` | a child | Run one job or batch after another. |
 | `imports` | a child | Acts on a library once it has been imported. |
 """

@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from .._jobs.results import Results
 from .._requests.fields import Tuple
+from .._transport.wire import Message
 from ..errors import Invalid, ShardlineError
+
+_Job = TypeVar("_Job", bound="WorkJob")
 
 
 class WorkJob(Results):
@@ -29,6 +32,16 @@ class WorkJob(Results):
         super().__init__()
         self.tuple, self.reads, self.failures, self.priority = fields, reads, failures, priority
         self.state = state
+
+    @classmethod
+    def _of(cls: type[_Job], message: Message, state: Any) -> _Job:
+        get = message.get
+        return cls(
+            message["tuple"], get("reads", ()), get("failures", 0), get("priority", 0), state
+        )
+
+    def _has_written(self) -> bool:
+        return bool(self._tuples or self._updates)
 
     def __repr__(self) -> str:
         return f"<WorkJob {self.tuple!r}>"

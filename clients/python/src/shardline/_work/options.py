@@ -15,6 +15,7 @@ from .._transport.call import seconds
 from ..errors import Invalid
 
 _MOST_PROCESSES = 1024
+_LARGEST_BATCH = 1 << 16
 _PAST_MAX_AGE_SECONDS = 5.0
 
 
@@ -25,6 +26,8 @@ def work_arguments(
     ahead: int | None,
     grace: float | None,
     stop_after: float | None,
+    batch: int | None,
+    batch_wait: float | None,
 ) -> list[str]:
     terms = options.terms
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
@@ -32,7 +35,11 @@ def work_arguments(
         raise Invalid("time_limit must be above 0")
     if "max_age_ms" in terms:  # Past it, the job's results could not be stored.
         limit = min(limit, terms["max_age_ms"] / 1000 + _PAST_MAX_AGE_SECONDS)
+    if (batch_wait if batch is None else ahead) is not None:
+        raise Invalid("batch_wait needs batch, and a worker with batches holds no jobs ahead")
     flags = {
+        "batch": None if batch is None else positive("batch", batch, _LARGEST_BATCH),
+        "batch-wait": None if batch_wait is None else duration(seconds("batch_wait", batch_wait)),
         "jobs": positive("processes", processes, _MOST_PROCESSES),
         "ahead": ahead and positive("ahead", ahead, sys.maxsize),
         "limit": None if options.limit > sys.maxsize else options.limit,

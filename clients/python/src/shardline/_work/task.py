@@ -16,11 +16,12 @@ from typing import IO, Any, NamedTuple
 
 from ..errors import Invalid
 from . import randomness
+from .batch import WorkBatch
 from .by_value.unsent import REMEDY
 from .imports import after_import
 from .job import WorkJob
 
-Function = Callable[[WorkJob], object] | str
+Function = Callable[[WorkJob], object] | Callable[[WorkBatch], object] | str
 Setup = Callable[[], object] | str | None
 
 MUST_NOT_YIELD = "the function must not yield or return a generator; give results to job.out"
@@ -32,7 +33,7 @@ class NotLoaded(Exception):
 
 
 class Task(NamedTuple):
-    function: Callable[[WorkJob], object]
+    function: Callable[[Any], object]
     setup: Callable[[], object]
     seeds: randomness.LostSeeds
 

@@ -1,0 +1,142 @@
+"""What the function of `space.work(batch=...)` is given."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Iterator, Sequence
+from itertools import repeat
+from typing import Any, NoReturn, overload
+
+from .._jobs import blame
+from .._requests.fields import INT_BITS, encode_checked, encode_tuple
+from .._transport import lifecycle
+from .._transport.wire import Message
+from ..errors import Invalid
+from .job import WorkJob
+
+# Larger rows go job by job, since the worker limits the size of a message.
+_ROWS_BYTES = 8 << 20
+
+
+class BatchJob(WorkJob):
+    """One job of a batch."""
+
+    _failure: str | None = None
+
+    def fail(self, reason: object = "") -> None:  # type: ignore[override]
+        """Count a failed try for this job alone when the function returns, and drop its results."""
+        self._check_open()
+        self._failure = str(reason) or "the function has failed this job"
+
+
+class WorkBatch(Sequence[BatchJob]):
+    """The jobs of one call. They are finished when the function returns."""
+
+    state: Any
+    """What `setup=` returned in this process, or None."""
+
+    def __init__(self, messages: list[Message], state: Any) -> None:
+        self.state = state
+        self._messages = messages
+        # Jobs are made on first use, since a function that works on columns needs none.
+        self._jobs: dict[int, BatchJob] = {}
+        # Each has one encoded tuple for each job.
+        self._rows: list[bytes] = []
+        self._open_in: int | None = lifecycle.pid
+        self._lock = threading.Lock()
+
+    def __repr__(self) -> str:
+        return f"<WorkBatch of {len(self)} jobs>"
+
+    def __len__(self) -> int:
+        return len(self._messages)
+
+    def __iter__(self) -> Iterator[BatchJob]:
+        return map(self._job, range(len(self)))
+
+    @overload
+    def __getitem__(self, index: int) -> BatchJob: ...
+    @overload
+    def __getitem__(self, index: slice) -> list[BatchJob]: ...
+    def __getitem__(self, index: int | slice) -> BatchJob | list[BatchJob]:
+        chosen = range(len(self))[index]
+        return self._job(chosen) if isinstance(chosen, int) else list(map(self._job, chosen))
+
+    def column(self, position: int) -> list[Any]:
+        """Return one field of every job. Fields count from 0."""
+        return [message["tuple"][position] for message in self._messages]
+
+    def out_columns(self, name: object, *columns: Any) -> None:
+        """Add a result to each job: name, and then that job's value in each column.
+
+        A column is a sequence, or an array of NumPy, pandas, Polars, Arrow or PyTorch.
+        """
+        lists = [_as_list(column, len(self)) for column in columns]
+        rows = list(zip(repeat(name, len(self)), *lists, strict=True))
+        first = encode_tuple(rows[0])
+        if _is_plain([name]) and all(map(_is_plain, lists)):
+            encoded = encode_checked(rows)
+        else:
+            encoded = b"".join([first, *map(encode_tuple, rows[1:])])
+        with self._lock:
+            if self._open_in != lifecycle.pid:
+                raise Invalid("this batch has ended, or belongs to another process")
+            if len(encoded) <= _ROWS_BYTES:
+                self._rows.append(encoded)
+                return
+        for job, row in zip(self, rows, strict=True):
+            job.out(*row)
+
+    def __reduce__(self) -> NoReturn:
+        raise Invalid("results added to a copy of this batch would be lost; pass its columns")
+
+    def _job(self, index: int) -> BatchJob:
+        if index not in self._jobs:
+            job = BatchJob._of(self._messages[index], self.state)
+            with self._lock:
+                job._open_in = self._open_in
+                self._jobs.setdefault(index, job)
+        return self._jobs[index]
+
+    def _close(self) -> None:
+        with self._lock:
+            self._open_in = None
+        for job in list(self._jobs.values()):
+            job._close()
+
+    def _has_written(self) -> bool:
+        jobs = self._jobs.values()
+        return bool(self._rows) or any(job._has_written() or job._failure for job in jobs)
+
+    def _answers(self, n: int) -> Iterator[Message]:
+        """Yield what comes before the batch's own `done`."""
+        for rows in self._rows:
+            yield {"type": "rows", "n": n, "outs": rows}
+        for index, job in list(self._jobs.items()):
+            own = n + 1 + index
+            if job._failure is not None:
+                yield {"type": "fail", "n": own, "error": blame.clip(job._failure)}
+            elif job._has_written():
+                yield {"type": "done", "n": own, "outs": job._tuples, "updates": job._updates}
+
+
+def _as_list(column: Any, length: int) -> list[Any]:
+    if isinstance(column, (str, bytes, dict, set, frozenset)) or not hasattr(column, "__iter__"):
+        raise Invalid(f"a column has a value for each job in order, so it is no {type(column)}")
+    convert = getattr(column, "to_pylist", None) or getattr(column, "tolist", None)
+    # NumPy turns fine times into bare ints, which a single result would refuse.
+    is_time = getattr(getattr(column, "dtype", None), "kind", "") in ("m", "M")
+    values = list(convert() if convert and not is_time else column)
+    if len(values) != length:
+        raise Invalid(f"a column has {len(values)} values, and the batch has {length} jobs")
+    return values
+
+
+def _is_plain(values: list[Any]) -> bool:
+    """Tell whether these values need no check of their own."""
+    kinds = set(map(type, values))
+    if kinds == {int}:
+        return max(max(values), -min(values)).bit_length() < INT_BITS  # type: ignore[no-any-return]
+    if kinds == {str}:
+        return all(map(str.isascii, values))
+    return kinds <= {float, bool}

@@ -1,0 +1,228 @@
+package loop
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/client/losses"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// A loop with batches calls its handler for many jobs at once. Each job still has its own claim, results and ending, since the
+// jobs may come from several shards. A batch that fails is run again in halves, so only a job that fails alone is charged.
+// batch_pool.go gathers the jobs. See journal/batches-of-jobs.md.
+
+// DefaultBatchWait is how long a job waits for others unless the user says otherwise.
+const DefaultBatchWait = time.Second
+
+// Batches says how a loop runs many jobs at once.
+type Batches struct {
+	// Size is the most jobs of a batch. With 0, the loop has no batches.
+	Size int
+	// Wait is how long a job waits for others while none are in the bag.
+	Wait time.Duration
+	// Handle returns an answer for each job, or an error for all.
+	Handle func(ctx context.Context, jobs []*claimed.Job) ([]Answer, error)
+}
+
+// Answer is what a [Handler] would return for one job of a batch.
+type Answer struct {
+	Results Results
+	Err     error
+}
+
+// CheckBatches refuses batches that the loop could not run.
+func (c *Config) CheckBatches() error {
+	switch {
+	case c.Batches.Size < 1 || c.Batches.Size > limits.BatchJobs || c.Batches.Wait < 0:
+		return errcode.New(errcode.Invalid, "a batch has from 1 to %d jobs, and its wait cannot be negative", limits.BatchJobs)
+	case c.Ahead != nil || c.Lease.Detached:
+		return errcode.New(errcode.Invalid, "a worker with batches holds no jobs ahead and no detached claims; leave out that option")
+	}
+	return nil
+}
+
+// maxAge returns that of a claim whose runs may each take this long. It leaves time to find one job that hangs.
+func (b *Batches) maxAge(run time.Duration) time.Duration {
+	halvings := bits.Len(uint(b.Size - 1))
+	return min(min(b.Wait, limits.MaxLease)+lateClaimWait+min(run, limits.MaxLease)*time.Duration(1+2*halvings), limits.MaxLease)
+}
+
+// serveBatches is serve for a loop with batches.
+func (l *loop) serveBatches(slot *Slot) {
+	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) && l.ahead.awaitBacklog() {
+		if jobs := l.gatherBatch(); len(jobs) > 0 {
+			b := batch{loop: l, slot: slot, seat: seat{crew: l.crew}}
+			verdict, err := b.run(jobs)
+			if err == nil {
+				err = l.obey(verdict)
+			}
+			l.stopOn(err)
+		}
+	}
+}
+
+// awaitBacklog waits while so many results are unstored that no job may start. It reports false once the loop has stopped claiming.
+func (p *pipeline) awaitBacklog() bool {
+	for isFull := false; ; {
+		p.update(func(time.Duration) { isFull = p.backlog >= backlogBytes })
+		if !isFull || !pace.Sleep(p.loop.claiming, time.Millisecond) {
+			return !isFull
+		}
+	}
+}
+
+// batch is the jobs that a slot has gathered.
+type batch struct {
+	*loop
+	slot *Slot
+	seat seat
+	// parts have yet to run, the last one first.
+	parts [][]*claimed.Job
+	// judged counts the jobs that have finished or failed.
+	judged int
+}
+
+// run ends every job's claim. It hands the rest back as soon as the slot must pause or stop.
+func (b *batch) run(jobs []*claimed.Job) (verdict health.Verdict, err error) {
+	b.parts = firstParts(jobs)
+	defer func() { // also after a panic
+		b.ahead.handBack(slices.Concat(b.parts...)...)
+		b.seat.leave()
+		b.countTowardsLimit(int64(b.judged), int64(len(jobs)-b.judged))
+	}()
+	lost := slices.MaxFunc(jobs, func(a, b *claimed.Job) int { return a.Losses - b.Losses }).Losses
+	if !b.spread.Enter(lost) {
+		b.parts = nil
+		for _, job := range jobs {
+			err = cmp.Or(err, b.postpone(job))
+		}
+		return verdict, err
+	}
+	defer b.spread.Leave(lost)
+	if lost > losses.Free { // no other job need share the next loss
+		b.returnPool()
+		ctx, cancel := context.WithTimeout(b.starting, turnWait)
+		b.drain(ctx)
+		cancel()
+	}
+	for len(b.parts) > 0 && err == nil && verdict.Pause == 0 && !verdict.Broken {
+		if b.Prepare != nil {
+			err = b.Prepare(b.starting, b.slot)
+		}
+		if b.starting.Err() != nil {
+			return verdict, nil
+		}
+		if err == nil {
+			part := b.parts[len(b.parts)-1]
+			b.parts = b.parts[:len(b.parts)-1]
+			verdict, err = b.runPart(part)
+		}
+	}
+	return verdict, err
+}
+
+// firstParts runs each job that has failed before by itself, since it would probably spoil its batch again.
+func firstParts(jobs []*claimed.Job) (parts [][]*claimed.Job) {
+	var untried []*claimed.Job
+	for i, job := range jobs {
+		if job.Failures > 0 {
+			parts = append(parts, jobs[i:i+1])
+		} else {
+			untried = append(untried, job)
+		}
+	}
+	if slices.Reverse(parts); len(untried) > 0 {
+		parts = append(parts, untried)
+	}
+	return parts
+}
+
+// runPart ends the claims of some jobs, and adds the others to the parts.
+func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error) {
+	first, run := jobs[0], jobRun{started: clock()}
+	if b.Lease.MaxAgeMillis > 0 && run.started-first.Arrived+b.runLimit > fromMillis(b.Lease.MaxAgeMillis) && b.judged > 0 {
+		b.ahead.handBack(jobs...) // its shard would charge them all
+		return verdict, nil
+	}
+	if err := b.beforeAged(func(ctx context.Context) error { return b.ready(ctx, jobs) }); err != nil {
+		if reactionTo(err) == failsJob && b.split(jobs) {
+			return verdict, nil
+		}
+		b.ahead.handBack(jobs[1:]...)
+		return b.blame(first, run, err, "its reads were refused")
+	}
+	b.slot.defers = false
+	answers, err := b.call(jobs)
+	if run.took = clock() - run.started; err != nil {
+		if b.isChargeable(err) && b.split(jobs) {
+			return verdict, nil
+		}
+		b.ahead.handBack(jobs[1:]...)
+		answers = []Answer{{Err: err}}
+	}
+	err = nil
+	for i, answer := range answers {
+		if !errors.Is(answer.Err, ErrNotStarted) {
+			b.judged++
+		}
+		var own error
+		_, verdict, own = b.endRun(jobs[i], b.slot, run, answer.Results, answer.Err)
+		err = cmp.Or(err, own)
+	}
+	return verdict, err
+}
+
+// split has jobs run again in halves, under the same claims. It reports false for a single job.
+func (b *batch) split(jobs []*claimed.Job) bool {
+	if len(jobs) > 1 {
+		b.parts = append(b.parts, jobs[len(jobs)/2:], jobs[:len(jobs)/2])
+	}
+	return len(jobs) > 1
+}
+
+// ready waits until jobs may start, and gives them fresh reads. The first is the oldest, so its claim speaks for all.
+func (b *batch) ready(ctx context.Context, jobs []*claimed.Job) error {
+	if err := b.admit(ctx, jobs[0], &b.seat); err != nil || len(b.readPatterns) == 0 {
+		return err
+	}
+	return b.insist(ctx, func() error {
+		copies, now := make([]claimed.Job, len(jobs)), clock()
+		for i, job := range jobs {
+			copies[i] = *job
+			copies[i].Unread = b.slot.missingReads(job, now)
+		}
+		return jobs[0].Terms.CompleteReads(ctx, wire.OpRd, copies)
+	})
+}
+
+// call turns a panic into an error until it is one job's.
+func (b *batch) call(jobs []*claimed.Job) (answers []Answer, err error) {
+	_, err = b.callHandler(jobs[0], b.slot, func(ctx context.Context, _ []any) (_ Results, err error) {
+		hasReturned := false
+		defer func() {
+			switch {
+			case hasReturned:
+			case len(jobs) > 1:
+				err = fmt.Errorf("panic: %v", recover())
+			default:
+				b.ahead.handBack(slices.Concat(b.parts...)...)
+				b.parts = nil
+			}
+		}()
+		answers, err = b.Batches.Handle(ctx, jobs)
+		hasReturned = true
+		return nil, err
+	})
+	return answers, err
+}

@@ -1,0 +1,110 @@
+package loop
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/losses"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// One claim seldom fills a batch: a reply has a limited size, and comes from one shard. So a slot claims again and again.
+// The slots take turns at that, and each claims for all that are waiting. Few jobs then make one full batch and not many small ones.
+
+// lateClaimWait bounds each further claim once a batch has waited long enough.
+const lateClaimWait = time.Second
+
+// batchPool is the jobs that have been claimed for the waiting slots.
+type batchPool struct {
+	waiting atomic.Int64
+	// turn is held while a slot fills its batch.
+	turn sync.Mutex
+	mu   sync.Mutex
+	jobs []*claimed.Job
+}
+
+// gatherBatch waits for a slot's next jobs. It returns none if the loop may start no more.
+func (l *loop) gatherBatch() (jobs []*claimed.Job) {
+	pool := &l.pool
+	pool.waiting.Add(1)
+	pool.turn.Lock()
+	defer pool.turn.Unlock()
+	allowed := l.leftOfLimit()
+	size, bytes := min(l.Batches.Size, allowed), 0
+	isFull := func() bool {
+		pool.mu.Lock()
+		defer pool.mu.Unlock()
+		for ; len(pool.jobs) > 0; pool.jobs = pool.jobs[1:] {
+			next := pool.jobs[0]
+			if size = min(size, losses.BatchSize(l.Batches.Size, next.Losses)); len(jobs) >= size || bytes+next.Size > limits.BatchJobBytes {
+				return true
+			}
+			jobs, bytes = append(jobs, next), bytes+next.Size
+		}
+		return len(jobs) >= size
+	}
+	for goesOn := true; !isFull() && goesOn && l.claiming.Err() == nil; {
+		wanted := min(min(size*int(pool.waiting.Load()), allowed)-len(jobs), limits.BatchClaims)
+		var claims []claimed.Job
+		if len(jobs) == 0 {
+			claims = l.claimUpTo(l.claiming, wanted)
+		} else {
+			claims, goesOn = l.claimMore(wanted, l.Batches.Wait-(clock()-jobs[0].Arrived))
+		}
+		pool.mu.Lock()
+		for i := range claims {
+			pool.jobs = append(pool.jobs, &claims[i])
+		}
+		pool.mu.Unlock()
+	}
+	if pool.waiting.Add(-1) == 0 {
+		l.returnPool()
+	}
+	if l.claiming.Err() != nil {
+		l.ahead.handBack(jobs...)
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.begun += int64(len(jobs))
+	return jobs
+}
+
+// claimMore adds to a batch that may wait this much longer. After that it takes only jobs that are in the bag, and reports whether it got any.
+func (l *loop) claimMore(wanted int, patience time.Duration) (claims []claimed.Job, goesOn bool) {
+	isLate := patience <= 0
+	if isLate {
+		patience = lateClaimWait
+	}
+	ctx, cancel := context.WithTimeout(l.claiming, patience)
+	defer cancel()
+	if isLate {
+		if seen, _ := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded}); seen.Count == 0 { // the next batch meets any error
+			return nil, false
+		}
+	}
+	claims = l.claimUpTo(ctx, wanted)
+	return claims, !isLate || len(claims) > 0
+}
+
+func (l *loop) returnPool() {
+	l.pool.mu.Lock()
+	defer l.pool.mu.Unlock()
+	l.ahead.handBack(l.pool.jobs...)
+	l.pool.jobs = nil
+}
+
+// leftOfLimit is how many more jobs the loop may start.
+func (l *loop) leftOfLimit() int {
+	if l.Limit == 0 {
+		return math.MaxInt
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int(l.Limit - l.begun)
+}

@@ -1,0 +1,48 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWorkInBatches(t *testing.T) {
+	runAll(t, map[string]func(*shell){"a whole exchange": batchExchange, "slips": batchSlips})
+}
+
+// batchChild starts a worker whose child reads a batch of two, and then says these lines.
+func (s *shell) batchChild(ready, answers string) *process {
+	return s.start("work", jobs, "--persistent", "--batch", "2", "--batch-wait", "1h", "--limit", "2", "--add", "total:1", "--", s.script(`exec <&3 >&3
+echo '{"type":"ready","version":1`+ready+`}'
+read -r batch; read -r first; read -r second
+printf '%s\n' "$batch" "$second" > got
+printf '%s\n' `+answers+`
+cat`))
+}
+
+func batchExchange(s *shell) {
+	s.add("a", "b", "c")
+	s.batchChild(`,"batch":true`, `'{"type":"rows","n":1,"outs":[["result",0],["result",1]]}' '{"type":"rows","n":1,"outs":[["total",1],["total",0.5]]}' `+
+		`'{"type":"done","n":3,"outs":[["result",2]]}' '{"type":"done","n":1}'`).exits(0)
+	require.Contains(s, s.read("got"), `{"type":"batch","n":1,"count":2}`+"\n"+`{"type":"job","n":3,"tuple":["job",1,"b"]`)
+	s.counts(childResults, 3, 0, 0)
+	s.counts(jobs, 1, 0, 0)
+	s.prints(`("total", 1.5)`, "scan", `("total", ?)`)
+}
+
+func batchSlips(s *shell) {
+	s.add("a", "b")
+	s.fails(2, "--persistent", "work", jobs, "--batch", "2", "--", "true")
+	s.fails(2, "65536", "work", jobs, "--persistent", "--batch", "0", "--", "true")
+	for says, child := range map[string][2]string{
+		"must say batch":     {"", "''"},
+		"one tuple for each": {`,"batch":true`, `'{"type":"rows","n":1,"outs":[["result",0]]}'`},
+		"without results":    {`,"batch":true`, `'{"type":"done","n":1,"outs":[["result",0]]}'`},
+		"one done or fail":   {`,"batch":true`, `'{"type":"done","n":2,"outs":[["result",0]]}' '{"type":"done","n":2}'`},
+	} {
+		worker := s.batchChild(child[0], child[1])
+		worker.exits(2)
+		require.Contains(s, worker.stderr.String(), says)
+	}
+	s.isUntouched(2)
+}

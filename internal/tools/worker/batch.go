@@ -1,0 +1,121 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/loop"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/protocol/workmsg"
+)
+
+// batchJob is what a child has said about one job of a batch.
+type batchJob struct {
+	answer
+	isAnswered bool
+	failure    error
+}
+
+// runBatchInChild is the handler of a persistent worker with batches.
+func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]loop.Answer, error) {
+	_, index := loop.JobOf(ctx)
+	s := &w.slots[index]
+	c := s.child.Load()
+	if !c.takesJobs() || ctx.Err() != nil {
+		return nil, loop.ErrNotStarted
+	}
+	c.sent++
+	c.writer.Begin("batch").Int("n", c.sent).Int("count", int64(len(jobs))).End()
+	for _, job := range jobs {
+		c.addJob(job, time.Time{})
+	}
+	c.flush()
+	said := make([]batchJob, len(jobs))
+	m, err := w.awaitBatch(ctx, c, said)
+	if err != nil {
+		err = s.endWithoutAnswer(ctx, c.sent, err)
+	} else {
+		err = s.errorOf(m)
+	}
+	if _, isCrash := errors.AsType[*jobFailure](err); (isCrash || m != nil && m.Type == "fail") && len(jobs) > (w.Loop.Batches.Size+1)/2 {
+		cause, _, _ := strings.Cut(err.Error(), "\n")
+		_, _ = fmt.Fprintf(w.Log, "shardline: a batch of %d jobs failed, and is run again in halves: %s\n", len(jobs), cause)
+	}
+	if err != nil {
+		return nil, err
+	}
+	answers := make([]loop.Answer, len(jobs))
+	for i, job := range jobs {
+		if answers[i].Err = said[i].failure; said[i].failure == nil {
+			answers[i].Results = w.finishOfAnswer(job, said[i].answer)
+		}
+	}
+	return answers, nil
+}
+
+// awaitBatch takes in the messages about the last batch's jobs, and returns the answer to the batch itself.
+func (w *worker) awaitBatch(ctx context.Context, c *child, jobs []batchJob) (*workmsg.Message, error) {
+	for n, deadline := c.sent-int64(len(jobs)), deadlineAfter(w.TimeLimit); ; {
+		m, err := c.receive(ctx, deadline)
+		switch {
+		case errors.Is(err, errLate):
+			err = timeLimit(w.TimeLimit)
+		case err != nil:
+		case m.Type == "abort":
+			err = abort{m.Error, m.Code}
+		case m.N == n && m.Type == "rows":
+			err = addRows(jobs, m)
+		case m.N == n && (m.Type == "done" && m.Outs == nil && m.Updates == nil || m.Type == "fail" || m.Type == "release"):
+			c.answered, c.isLeaving = c.sent, m.Last
+			return m, nil
+		case m.N == n:
+			err = errors.New("a batch is answered by fail, release or a done without results; give those in rows, or for each job")
+		case m.N < n || m.N > c.sent || jobs[m.N-n-1].isAnswered || m.Type != "done" && m.Type != "fail":
+			err = fmt.Errorf("it sent %.40q for job %d; each of the jobs %d to %d may have one done or fail", m.Type, m.N, n+1, c.sent)
+		default:
+			jobs[m.N-n-1].add(m)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (j *batchJob) add(m *workmsg.Message) {
+	if j.isAnswered = true; m.Type == "fail" {
+		j.failure = failureOf(m)
+		return
+	}
+	own := readAnswer(m)
+	own.outs, own.updates = append(j.outs, own.outs...), claimed.Effects{Updates: own.updates}.Clone().Updates
+	j.answer = own
+}
+
+// addRows gives each job one tuple.
+func addRows(jobs []batchJob, m *workmsg.Message) error {
+	rows, err := readOuts(m)
+	if err != nil {
+		return unreadableRows{err}
+	}
+	for i := range jobs {
+		rest, err := msgp.Skip(rows)
+		switch j := &jobs[i]; {
+		case err != nil || wire.StartsWithSchedule(rows) || i == len(jobs)-1 && len(rest) > 0 || j.isAnswered || m.Updates != nil:
+			return fmt.Errorf("rows must have just one tuple for each of the batch's %d jobs, and come before their own answers", len(jobs))
+		case len(j.outs) <= limits.RequestBytes: // beyond that, its finish is refused
+			j.outs = append(j.outs, rows[:len(rows)-len(rest)]...)
+		}
+		rows = rest
+	}
+	return nil
+}
+
+// unreadableRows fails a batch, since one job's result may be the cause.
+type unreadableRows struct{ error }
