@@ -128,15 +128,13 @@ func TestAKilledFollowerLosesAndRepeatsNothing(t *testing.T) {
 	s.counts(jobs, 0, 0, 0)
 }
 
-// Each name has another home, and the parts before an empty home once led the check for priorities round in a circle.
+// A gateway sends each large out to the next part. The part just below an empty home once led the check for priorities round in a circle.
 func drainOfWideBags(s *shell) {
-	for _, name := range []string{"a", "b"} {
-		pattern := fmt.Sprintf("(%q, ?int)", name)
-		s.ok("bag", "set", pattern, "--wide")
-		s.untilPrints("on 8 shards", "bag", "show", pattern)
-		for n := range 20 { // The ID picks the part.
-			s.ok("out", fmt.Sprintf("(%q, 1)", name), fmt.Sprintf("(%q, 2)", name), "--id", fmt.Sprint(name, n))
-			s.prints("wrote 2 tuples to out.csv", "export", pattern, "--drain", "-o", "out.csv")
-		}
+	s.ok("bag", "set", jobs, "--wide")
+	s.untilPrints("on 8 shards", "bag", "show", jobs)
+	gateway := "--addr=" + s.cluster.Addrs()[0]
+	for n := range 17 {
+		s.ok("out", fmt.Sprintf(`("job", %d, %q)`, n, strings.Repeat("C", 70_000)), "--id", fmt.Sprint(n), gateway)
+		s.prints("wrote 1 tuple to out.csv", "export", jobs, "--drain", "-o", "out.csv", gateway)
 	}
 }
