@@ -8,7 +8,7 @@ import (
 
 // What the cluster says about itself.
 type (
-	// SpaceInfo is a space's name, keys and current ID.
+	// SpaceInfo is a space's name, keys, settings and current ID.
 	SpaceInfo = admin.Space
 	// Status is the nodes and shards, and advice on what is wrong.
 	Status = admin.Status
@@ -50,9 +50,29 @@ func (c *Client) endSpace(ctx context.Context, command, name string) error {
 	return c.Admin(ctx, command, admin.Space{ID: id, Name: name}, nil)
 }
 
+// SpaceSettings are what an operator may choose for a space. One that is nil stays as it is.
+type SpaceSettings struct {
+	// MaxBytes is the quota, at which new tuples are refused with [ErrDiskFull]. With 0 there is none.
+	MaxBytes *int64
+	// Share is the space's weight where spaces compete for workers or servers, from 1 to 1,000.
+	Share *int
+}
+
+// SetSpace changes a space's settings. It needs an admin token that is not limited to spaces.
+func (c *Client) SetSpace(ctx context.Context, name string, settings SpaceSettings) (space SpaceInfo, err error) {
+	err = c.Admin(ctx, admin.SetSpace, admin.SpaceChange{Name: name, MaxBytes: settings.MaxBytes, Share: settings.Share}, &space)
+	return space, err
+}
+
 // Spaces lists the spaces.
 func (c *Client) Spaces(ctx context.Context) (spaces []SpaceInfo, err error) {
 	err = c.Admin(ctx, admin.ListSpaces, nil, &spaces)
+	return spaces, err
+}
+
+// Usage is Spaces with their sizes, for which it asks every shard.
+func (c *Client) Usage(ctx context.Context) (spaces []SpaceInfo, err error) {
+	err = c.Admin(ctx, admin.ListSpaces, admin.SpaceQuery{Sizes: true}, &spaces)
 	return spaces, err
 }
 

@@ -26,7 +26,7 @@ var (
 	ErrScanLost = sentinel(errcode.ScanLost)
 	// ErrOverflow means that an add would leave the 64-bit range.
 	ErrOverflow = sentinel(errcode.Overflow)
-	// ErrDiskFull means that writes are refused until disk space is freed.
+	// ErrDiskFull means that writes are refused until disk space is freed, or until the space is below its quota.
 	ErrDiskFull = sentinel(errcode.DiskFull)
 	// ErrOverloaded means that a queue is full. Try again later.
 	ErrOverloaded = sentinel(errcode.Overloaded)

@@ -244,7 +244,7 @@ func (c *Cluster) vouch(body []byte) error {
 
 var changeKinds = map[string]catalog.Kind{
 	admin.CreateSpace: catalog.CreateSpace, admin.DropSpace: catalog.DropSpace, admin.EmptySpace: catalog.EmptySpace,
-	admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove,
+	admin.SetSpace: catalog.SetSpace, admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove,
 	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting, admin.SetBag: catalog.ChooseWidth,
 }
 
@@ -267,6 +267,8 @@ func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *er
 	case catalog.CreateSpace:
 		change.Space = &catalog.Space{Name: fields.Name, Keys: fields.Keys}
 		return change, change.Space.Check()
+	case catalog.SetSpace:
+		return change, c.parseSpaceChange(body, change)
 	case catalog.ChooseWidth:
 		bag, err := c.parseChoice(body)
 		change.Bag = bag

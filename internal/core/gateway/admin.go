@@ -34,7 +34,10 @@ func (o *catalogCommand) inDoubt(err error) error {
 	return errcode.New(errcode.OutcomeUnknown, "the command may have taken effect, and is safe to repeat: %v", errcode.OfLaterStep(err))
 }
 
-func (o *catalogCommand) start() {
+func (o *catalogCommand) start() { o.run(func(body []byte) { o.reply(&wire.Reply{Body: body}) }) }
+
+// run asks the catalog for the client's own command, and goes on if that succeeds.
+func (o *catalogCommand) run(next func(body []byte)) {
 	o.ask(o.Name, o.identifiedBody(), func(body []byte, err error) {
 		if errors.Is(err, &errcode.Error{Code: errcode.Overloaded}) { // the catalog itself knows a repeat
 			err = o.inDoubt(err)
@@ -42,7 +45,7 @@ func (o *catalogCommand) start() {
 		if err != nil {
 			o.fail(err)
 		} else {
-			o.reply(&wire.Reply{Body: body})
+			next(body)
 		}
 	})
 }
@@ -50,7 +53,7 @@ func (o *catalogCommand) start() {
 // ask runs a command of the catalog. Programs use spaces while they work, so those commands wait
 // out a lost majority as other requests do. The others are an operator's, who is told the cause.
 func (o *catalogCommand) ask(command string, body []byte, done func([]byte, error)) {
-	waits := slices.Contains([]string{admin.CreateSpace, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
+	waits := slices.Contains([]string{admin.CreateSpace, admin.SetSpace, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
 	answered := func() {}
 	if waits {
 		answered = o.moveIfUnanswered()
@@ -69,6 +72,11 @@ func (o *catalogCommand) ask(command string, body []byte, done func([]byte, erro
 	})
 }
 
+func (r *Request) replyJSON(value any) {
+	body, _ := json.Marshal(value) // plain data
+	r.reply(&wire.Reply{Body: body})
+}
+
 // bagList adds up what the shards report of their bags.
 type bagList struct{ Request }
 
@@ -80,10 +88,7 @@ func (o *bagList) askShards() {
 	answer := sync.OnceFunc(func() {
 		o.withdrawCalls()
 		total := sumBags(reports, shards)
-		o.gateway.completeBags(&total, work, func() {
-			body, _ := json.Marshal(total) // plain data
-			o.reply(&wire.Reply{Body: body})
-		})
+		o.gateway.completeBags(&total, work, func() { o.replyJSON(total) })
 	})
 	inspect := &command.Inspect{}
 	for shard := range shards {

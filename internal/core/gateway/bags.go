@@ -48,10 +48,7 @@ func (r *Request) findBagSpan(found func(admin.BagSpan), refused func(*command.O
 	})
 }
 
-func (r *Request) replyBagSpan(span admin.BagSpan) {
-	body, _ := json.Marshal(span) // plain data
-	r.reply(&wire.Reply{Body: body})
-}
+func (r *Request) replyBagSpan(span admin.BagSpan) { r.replyJSON(span) }
 
 // bagSet has the catalog record a bag's width, which its home then follows. It answers as bagShow does, once the home has begun to.
 type bagSet struct {

@@ -73,6 +73,10 @@ func newAdminOperation(name string) operation {
 	switch name {
 	case admin.ListBags:
 		return new(bagList)
+	case admin.ListSpaces:
+		return new(spaceList)
+	case admin.SetSpace:
+		return new(spaceSet)
 	case admin.DropSpace, admin.EmptySpace:
 		return new(spaceDrop)
 	default:

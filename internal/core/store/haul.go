@@ -25,6 +25,7 @@ func (s *Shard) RemoveTo(k BagKey, from, end uint64, h *Haul) (count int) {
 	return s.remove(k, from, end, func(b *bag, blk *block, first, stop int) {
 		tuples, rowBytes := b.mixed(blk, first, stop)
 		h.size, h.mixed = h.size+rowBytes, h.mixed || blk.isClosed()
+		b.resize(-rowBytes)
 		last := len(h.pieces) - 1
 		switch whole := stop-first == blk.slots() && !blk.open; {
 		case whole && s.engine.mayReuse(blk):

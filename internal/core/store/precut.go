@@ -62,6 +62,7 @@ func (b *bag) appendBlock(p packed) {
 	p.first, p.end = b.tail, b.tail+uint64(p.slots())
 	last.packed, last.live, last.dirty = p, p.slots(), true
 	b.live, b.tail = b.live+uint64(p.slots()), p.end
+	b.resize(p.rowBytes())
 	b.accountBlock(last)
 	b.markDirty()
 }

@@ -154,7 +154,11 @@ func (s *Shard) Measure(k BagKey, from, end uint64) (count, bytes int) {
 
 // Remove appends the live tuples of [from, end) to dst and removes them.
 func (s *Shard) Remove(k BagKey, from, end uint64, dst []byte) (out []byte, count int) {
-	count = s.remove(k, from, end, func(b *bag, blk *block, first, stop int) { dst = b.appendRows(dst, blk, first, stop) })
+	count = s.remove(k, from, end, func(b *bag, blk *block, first, stop int) {
+		before := len(dst)
+		dst = b.appendRows(dst, blk, first, stop)
+		b.resize(before - len(dst))
+	})
 	return dst, count
 }
 
@@ -163,9 +167,13 @@ func (s *Shard) remove(k BagKey, from, end uint64, visit runVisitor) (count int)
 	if b == nil {
 		return 0
 	}
+	b.countBeforeRemoval(from, end)
 	count = b.collect(from, end, true, visit)
 	if b.live == 0 {
 		b.space.bagCount--
+	}
+	if b.space.bagCount == 0 {
+		b.space.usage = Usage{}
 	}
 	return count
 }

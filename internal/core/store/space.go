@@ -15,6 +15,7 @@ type space struct {
 	id       uint64
 	bagCount uint64 // bags with a live tuple
 	coldBags uint64 // those of them that are not in memory
+	usage    Usage
 
 	// listed has every live bag that is in memory. A bag that empties stays until
 	// a walk meets it, so one that empties and refills costs nothing here.

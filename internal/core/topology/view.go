@@ -33,10 +33,11 @@ type View struct {
 	// Restoring, unless it is nil, is why clients must still wait for a restored cluster.
 	Restoring *errcode.Error
 
-	state  *catalog.State
-	byName map[string]admin.Space
-	byID   map[uint64]admin.Space
-	bags   map[uint64]spaceBags
+	state      *catalog.State
+	byName     map[string]admin.Space
+	byID       map[uint64]admin.Space
+	bags       map[uint64]spaceBags
+	withQuotas []admin.Space
 	// gateways is worked out when the first client comes.
 	gateways func() *gateways
 }
@@ -53,6 +54,9 @@ func NewView(state *catalog.State) *View {
 	}
 	for _, space := range state.Spaces {
 		v.byName[space.Name], v.byID[space.ID] = admin.Space(space), admin.Space(space)
+		if space.MaxBytes > 0 {
+			v.withQuotas = append(v.withQuotas, admin.Space(space))
+		}
 	}
 	return v
 }
@@ -86,6 +90,9 @@ func (v *View) Spaces() []admin.Space {
 	}
 	return spaces
 }
+
+// SpacesWithQuotas returns those in order of ID.
+func (v *View) SpacesWithQuotas() []admin.Space { return v.withQuotas }
 
 // Setting returns a cluster-wide value.
 func (v *View) Setting(key string) (string, bool) { return v.state.Setting(key) }

@@ -11,7 +11,7 @@ import (
 const (
 	GetStatus      = "status"               // → Status
 	ListBags       = "bags"                 // → Bags
-	ListSpaces     = "space.list"           // → []Space
+	ListSpaces     = "space.list"           // SpaceQuery → []Space
 	CreateSpace    = "space.create"         // Space (Name, Keys) → Space; "exists" only if the keys differ
 	DropSpace      = "space.drop"           // Space (ID, and Name if known); the default space is emptied instead
 	EmptySpace     = "space.empty"          // Space (ID); the name and keys stay, under a new ID
@@ -52,6 +52,12 @@ type Space struct {
 	Width string `json:"width,omitempty"`
 	// JoinsNumbers says that tuples which differ only by int against float share a shard.
 	JoinsNumbers bool `json:"joins_numbers,omitempty"`
+	// MaxBytes is its quota, unless it is 0. A Share of 0 stands for 1.
+	MaxBytes int64 `json:"max_bytes,omitempty"`
+	Share    int   `json:"share,omitempty"`
+	// Bytes is the size of its tuples, if that was asked for. AtLeast says that some shard's part is missing from it.
+	Bytes   *int64 `json:"bytes,omitempty"`
+	AtLeast bool   `json:"at_least,omitempty"`
 }
 
 // NodeRef names a node by its NodeStatus.ID, or else by an address that no other member has.

@@ -20,7 +20,7 @@ const (
 	ClaimLost    Code = "claim_lost"   // the claim ran out or has already ended
 	ScanLost     Code = "scan_lost"    // the scan cannot go on without missing or repeating tuples
 	Overflow     Code = "overflow"     // an add would leave the 64-bit range
-	DiskFull     Code = "disk_full"    // writes are refused until space is freed
+	DiskFull     Code = "disk_full"    // a disk is full, or the space has reached its quota
 	Overloaded   Code = "overloaded"   // a queue is full; try again later
 	Unauthorized Code = "unauthorized" // missing, unknown or revoked token
 	Forbidden    Code = "forbidden"    // the token does not allow this

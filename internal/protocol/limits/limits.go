@@ -112,6 +112,14 @@ const (
 	CatalogRequests = 8192
 )
 
+// Spaces that share a cluster.
+const (
+	// One write may take a space 1/QuotaWriteMargin above its quota, and claims are refused from 1/QuotaClaimMargin above it.
+	QuotaWriteMargin, QuotaClaimMargin = 10, 4
+	QuotaBytes                         = 1_000_000_000 << 30
+	Share                              = 1000
+)
+
 // HTTP.
 const (
 	HTTPBodyBytes = 16 << 20

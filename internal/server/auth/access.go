@@ -100,6 +100,9 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 		if err := g.checkName(space.Name); space.Name != "" && err != nil { // a drop may go by the name too
 			return err
 		}
+		if r.Name == admin.DropSpace && hasQuota(space.ID, space.Name, catalog) { // A new space of its name would have none.
+			return errcode.New(errcode.Forbidden, "only an admin token that is not limited to spaces may drop a space with a quota; empty it instead")
+		}
 		// A resend names the ID that its first copy has retired. It can reach only that ID's heir, or the space of its name.
 		if heir, emptied := catalog.Heir(space.ID, ""); emptied {
 			return g.checkID(heir, catalog)
@@ -110,6 +113,15 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 	default:
 		return errcode.New(errcode.Forbidden, "%.64s needs an admin token that is not limited to spaces", r.Name)
 	}
+}
+
+// hasQuota is for the space that a drop would reach.
+func hasQuota(id uint64, name string, catalog Catalog) bool {
+	if heir, emptied := catalog.Heir(id, name); emptied {
+		id = heir
+	}
+	space, _ := catalog.SpaceByID(id)
+	return space.MaxBytes > 0
 }
 
 // Show returns an admin command's reply as the token may see it: without other

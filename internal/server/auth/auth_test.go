@@ -45,6 +45,27 @@ func TestALimitedAdminMayRepeatTheEndOfItsOwnSpaceOnly(t *testing.T) {
 	}
 }
 
+// withQuotas gives every space one.
+type withQuotas struct{ settings }
+
+func (q withQuotas) SpaceByID(id uint64) (admin.Space, bool) {
+	space, ok := q.settings.SpaceByID(id)
+	space.MaxBytes = 1000
+	return space, ok
+}
+
+func TestALimitedAdminCannotEscapeItsQuota(t *testing.T) {
+	limited, operator := Grant{Name: "lab", Role: Admin, Spaces: []string{"mine"}}, Grant{Role: Admin}
+	check := func(g Grant, command string) error {
+		return g.Check(&wire.Request{Op: wire.OpAdmin, Name: command, Body: []byte(`{"id":1,"name":"mine","max_bytes":0}`)}, withQuotas{})
+	}
+	for _, command := range []string{admin.SetSpace, admin.DropSpace} {
+		require.ErrorContains(t, check(limited, command), "not limited to spaces")
+		require.NoError(t, check(operator, command))
+	}
+	require.NoError(t, check(limited, admin.EmptySpace))
+}
+
 func (s settings) put(r Record) { s[r.Setting().Key] = r.Setting().Value }
 
 func newFolder(t *testing.T) (Folder, *Node) {

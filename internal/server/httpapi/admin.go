@@ -46,7 +46,7 @@ func serveStatus(x *exchange) error {
 
 func serveSpaces(x *exchange) error {
 	var spaces []admin.Space
-	err := x.admin(admin.ListSpaces, nil, &spaces)
+	err := x.admin(admin.ListSpaces, admin.SpaceQuery{Sizes: true}, &spaces)
 	return x.reply(object{"spaces": append([]admin.Space{}, spaces...)}, err)
 }
 
@@ -55,6 +55,19 @@ func createSpace(x *exchange) error {
 	err := x.readBody(func(m *members) { m.decode("keys", &space.Keys, `an object such as {"job":1}`) })
 	if err == nil {
 		err = x.admin(admin.CreateSpace, space, &space)
+	}
+	return x.reply(space, err)
+}
+
+func setSpace(x *exchange) error {
+	var space admin.Space
+	change := admin.SpaceChange{Name: x.r.PathValue("space")}
+	err := x.readBody(func(m *members) {
+		m.decode("max_bytes", &change.MaxBytes, "a whole number")
+		m.decode("share", &change.Share, "a whole number")
+	})
+	if err == nil {
+		err = x.admin(admin.SetSpace, change, &space)
 	}
 	return x.reply(space, err)
 }

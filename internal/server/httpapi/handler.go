@@ -79,6 +79,7 @@ func endpoints() map[string]endpoint {
 		"GET /v1/bags":                  serveBags,
 		"GET /v1/spaces":                serveSpaces,
 		"PUT /v1/spaces/{space}":        createSpace,
+		"PATCH /v1/spaces/{space}":      setSpace,
 		"DELETE /v1/spaces/{space}":     dropSpace,
 		"POST /v1/spaces/{space}/empty": emptySpace,
 	}

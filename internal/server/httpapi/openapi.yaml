@@ -559,6 +559,22 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Space"}}}}
         default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setSpace
+      summary: Change a space's quota or share.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                max_bytes: {type: integer, minimum: 0, description: "0 ends the quota."}
+                share: {type: integer, minimum: 1, maximum: 1000}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Space"}}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: dropSpace
       summary: Delete a space. The default space is emptied instead.
@@ -804,6 +820,10 @@ components:
         keys: {$ref: "#/components/schemas/Keys"}
         width: {type: string, enum: [auto], description: "Present if the space's bags widen by themselves."}
         joins_numbers: {type: boolean, description: "True if tuples that differ only by int against float share a shard."}
+        max_bytes: {type: integer, description: "The quota, if there is one."}
+        share: {type: integer, description: "Absent, it is 1."}
+        bytes: {type: integer, description: "The size of the space's tuples."}
+        at_least: {type: boolean, description: "True if some shard's part is missing from bytes."}
     Width: {type: string, enum: [auto, ordered, wide]}
     BagSpan:
       type: object

@@ -205,6 +205,8 @@ func exerciseSpaces(a *api) {
 	}
 	contains("PUT", "/v1/spaces/screen", `{"keys":{"job":1}}`, `"name":"screen"`)
 	a.refused("PUT", "/v1/spaces/screen", ``, 409, "exists", "")
+	contains("PATCH", "/v1/spaces/screen", `{"max_bytes":1000,"share":2}`, `"max_bytes":1000,"share":2,"bytes":0`)
+	a.refused("PATCH", "/v1/spaces/screen", `{"max_bytes":-1}`, 400, "invalid", "a quota is")
 	contains("GET", "/v1/spaces", ``, `"keys":{"job":1}`)
 	for range 8 { // so that each of the node's sessions has the space's ID
 		contains("POST", "/v1/spaces/screen/out", `{"tuple":["job",1]}`, `{}`)

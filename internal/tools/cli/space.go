@@ -9,13 +9,14 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
 )
 
 func newSpaceCommand() *cobra.Command {
-	return commandFamily("space", "Create, list, empty and drop spaces", newSpaceCreateCommand(), newSpaceListCommand(),
+	return commandFamily("space", "Create, set, list, empty and drop spaces", newSpaceCreateCommand(), newSpaceSetCommand(), newSpaceListCommand(),
 		endSpaceCommand("empty", "Delete a space's tuples, claims and request IDs, and keep its name and keys", (*shardline.Client).EmptySpace),
 		endSpaceCommand("drop", "Delete a space and all that it holds", (*shardline.Client).DropSpace))
 }
@@ -44,18 +45,76 @@ func newSpaceCreateCommand() *cobra.Command {
 	return cmd
 }
 
+func newSpaceSetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "set NAME",
+		Short:   "Give a space a quota, or a share of workers and servers",
+		Example: "  shardline space set kinases --max-bytes 500GiB --share 2",
+		Args:    exactArgs(1),
+	}
+	flags, quota := addClientFlags(cmd), new(quotaFlag)
+	cmd.Flags().Var(quota, "max-bytes", "refuse new tuples once the space holds this much; 0 ends the quota")
+	share := cmd.Flags().Int("share", 0, "the space's weight where spaces compete, from 1, which it starts with, to 1000")
+	cmd.MarkFlagsOneRequired("max-bytes", "share")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		var settings shardline.SpaceSettings
+		if cmd.Flags().Changed("max-bytes") {
+			settings.MaxBytes = new(int64(quota.sizeFlag))
+		}
+		if cmd.Flags().Changed("share") {
+			settings.Share = share
+		}
+		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
+			space, err := client.SetSpace(ctx, args[0], settings)
+			if err != nil {
+				return err
+			}
+			return flags.reportChange(cmd, space, "%s", describeSpace(space))
+		})
+	}
+	return cmd
+}
+
+// quotaFlag is a size that may be 0.
+type quotaFlag struct{ sizeFlag }
+
+func (f *quotaFlag) Set(text string) error {
+	if f.sizeFlag = 0; text == "0" {
+		return nil
+	}
+	return f.sizeFlag.Set(text)
+}
+
+// describeSpace separates the name, the keys and the rest by tabs.
+func describeSpace(space shardline.SpaceInfo) string {
+	var words []string
+	if space.AtLeast {
+		words = append(words, "at least")
+	}
+	if space.Bytes != nil {
+		words = append(words, humanize.IBytes(uint64(*space.Bytes)))
+	}
+	if space.MaxBytes > 0 {
+		words = append(words, "of", humanize.IBytes(uint64(space.MaxBytes)))
+	}
+	if space.Share > 1 {
+		words = append(words, fmt.Sprintf("(share %d)", space.Share))
+	}
+	return strings.TrimSpace(space.Name + "\t" + fieldsFlag(space.Keys).String() + "\t" + strings.Join(words, " "))
+}
+
 func newSpaceListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "Print each space and its keys", Args: exactArgs(0)}
+	cmd := &cobra.Command{Use: "list", Short: "Print each space with its keys, size, quota and share", Args: exactArgs(0)}
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
-			spaces, err := client.Spaces(ctx)
+			spaces, err := client.Usage(ctx)
 			if err != nil {
 				return err
 			}
 			var lines []string
 			for _, space := range spaces {
-				lines = append(lines, strings.TrimSpace(space.Name+"\t"+fieldsFlag(space.Keys).String()))
+				lines = append(lines, describeSpace(space))
 			}
 			return flags.report(cmd, spaces, "%s", strings.Join(lines, "\n"))
 		})

@@ -108,3 +108,13 @@ func (s *simulation) auditFlood(t *world.Task, c *client) {
 		})
 	}
 }
+
+// clearFlood audits the floods so far, and removes what they have left.
+func (s *simulation) clearFlood(t *world.Task, c *client) {
+	s.auditFlood(t, c)
+	s.flood.outs, s.flood.takes = nil, nil
+	take := wire.Request{Op: wire.OpInp, Space: s.space, Pattern: floodTuple("flood", tuple.Int), Max: limits.BatchTuples}
+	for c.do(t, take).Count > 0 {
+		s.counts["batches cleared after a flood"]++
+	}
+}

@@ -44,6 +44,10 @@ func TestWideBags(t *testing.T) {
 		"widenings met", "tuples parked beside a drain", "tuples undone beside a drain", "tuples moved beside a drain")
 }
 
+func TestQuotas(t *testing.T) {
+	playSeeds(t, sim.RunQuotas, "refused by a quota: an out", "refused by a quota: a move")
+}
+
 // playSeeds plays the seeds that the flags name. Together, enough of them must reach each rare event.
 func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), rareEvents ...string) {
 	if *seed != 0 {

@@ -44,6 +44,15 @@ func (s *simulation) playWide(t *world.Task) {
 		chosen = append(chosen, wideWorkloads[i])
 	}
 	s.startWideWork(t, operator, chosen)
+	s.raceFaults(t, func() {})
+	s.stopped = true
+	s.require(t.Await(progressTime, func() bool { return s.busy == 0 }), "requests are stuck at the end", s.openCalls)
+	s.auditWideWork(t, operator)
+	s.auditLeftovers(t, operator)
+}
+
+// raceFaults plays three rounds, and calls atRest after each.
+func (s *simulation) raceFaults(t *world.Task, atRest func()) {
 	// No fault may be needed to wake a request. Then comes one of the faults that these protocols fear most, and then any.
 	favourite := []mishap{world.Pick(s.World, racingFaults...)}
 	for _, round := range []func(){func() { t.Sleep(0, time.Second) }, func() { s.strike(t, 5*time.Second, favourite) }, func() { s.wreak(t) }} {
@@ -52,11 +61,8 @@ func (s *simulation) playWide(t *world.Task) {
 		s.paused = true
 		s.mend(t)
 		s.require(t.Await(progressTime, s.atRest), "requests are stuck in a whole cluster", s.openCalls)
+		atRest()
 	}
-	s.stopped = true
-	s.require(t.Await(progressTime, func() bool { return s.busy == 0 }), "requests are stuck at the end", s.openCalls)
-	s.auditWideWork(t, operator)
-	s.auditLeftovers(t, operator)
 }
 
 var racingFaults = []mishap{

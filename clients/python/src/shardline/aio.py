@@ -14,7 +14,7 @@ from ._jobs.campaign import Stages, check_options
 from ._jobs.claims import BaseJob, Claimed
 from ._jobs.loop import JobLoop
 from ._jobs.unended import HandOver
-from ._requests import bags, held, operations
+from ._requests import bags, held, operations, spaces
 from ._requests.bags import BagInfo, Width
 from ._requests.fields import Tuple
 from ._requests.held import HeldJob
@@ -29,6 +29,7 @@ from ._requests.operations import (
 )
 from ._requests.progress import Progress
 from ._requests.scan import Scan
+from ._requests.spaces import SpaceInfo
 from ._transport import wire
 from ._transport.call import Call, Steps, ignore, seconds
 from ._transport.dial import Addresses, Path, find_space, find_target
@@ -390,6 +391,19 @@ class Space:
         created = self.space(name)
         await self._run(operations.create_space(name, keys), timeout)
         return created
+
+    async def set_space(
+        self,
+        name: str,
+        *,
+        max_bytes: int | None = None,
+        share: int | None = None,
+        timeout: float | None = None,
+    ) -> SpaceInfo:
+        return await self._run(spaces.choose(name, max_bytes, share), timeout)
+
+    async def usage(self, *, timeout: float | None = None) -> dict[str, SpaceInfo]:
+        return await self._run(spaces.usage(), timeout)
 
     async def drop_space(self, name: str, *, timeout: float | None = None) -> None:
         found = await self._run(operations.lookup(name), timeout)

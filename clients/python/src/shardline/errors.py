@@ -68,7 +68,7 @@ class Overflow(Refused):
 
 
 class DiskFull(Refused):
-    """Writes are refused until disk space is freed."""
+    """Writes are refused until disk space is freed, or until the space is below its quota."""
 
     code = "disk_full"
 

@@ -37,6 +37,8 @@ const (
 	FromLoad
 	// Wide says that the call is for a narrow bag, and that this one is wide for good. Nothing was recorded.
 	Wide
+	// OverQuota is only the Ending of a Close, from version 4 on. It refuses a request for a space's quota.
+	OverQuota
 )
 
 // Outcome is the part of an answer that a shard records for retries.

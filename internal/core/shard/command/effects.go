@@ -35,6 +35,14 @@ func (p *Parcel) tupleBytes() (size int) {
 	return size
 }
 
+// RowBytes is the size of the tuples as rows.
+func (p *Parcel) RowBytes() (size int) {
+	for _, run := range p.Runs {
+		size += tuple.RowBytes(run.Tuples)
+	}
+	return size
+}
+
 // columnBytes is the size of the runs that begin with columns.
 func (p *Parcel) columnBytes() (size int) {
 	for _, run := range p.Runs {

@@ -45,6 +45,7 @@ const (
 	KindTry         Kind = 48
 	KindTried       Kind = 49
 	KindRenumber    Kind = 50
+	KindCountOn     Kind = 63
 
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
@@ -76,6 +77,8 @@ const (
 	KindPartReport  Kind = 103
 	KindSeek        Kind = 104
 	KindQueue       Kind = 110
+	KindMeasure     Kind = 124
+	KindBook        Kind = 125
 )
 
 // kinds has a row for each kind. Its type is in the file of its feature, the leader serves it by
@@ -121,6 +124,7 @@ var kinds = [Kinds]struct {
 	KindTry:         {empty[Try], wire.Version4},
 	KindTried:       {empty[Tried], wire.Version4},
 	KindRenumber:    {empty[Renumber], wire.Version3},
+	KindCountOn:     {empty[CountOn], wire.Version4},
 
 	KindRead:        {empty[Read], wire.Version1},
 	KindWatch:       {empty[Watch], wire.Version1},
@@ -152,6 +156,8 @@ var kinds = [Kinds]struct {
 	KindPartReport:  {empty[PartReport], wire.Version4},
 	KindSeek:        {empty[Seek], wire.Version4},
 	KindQueue:       {empty[Queue], wire.Version3},
+	KindMeasure:     {empty[Measure], wire.Version4},
+	KindBook:        {empty[Book], wire.Version4},
 }
 
 func empty[T any, C interface {

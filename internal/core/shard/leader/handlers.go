@@ -107,6 +107,10 @@ func init() {
 		command.KindTry:     {serve: l.proposeEffects, diskFull: l.noteDiskFull, applied: l.tryApplied},
 		command.KindTried:   {applied: l.triedApplied},
 
+		// Quotas
+		command.KindMeasure: {serve: l.confirm, confirmed: typed(l.answerMeasure)},
+		command.KindBook:    {serve: typed(l.serveBook)},
+
 		// Upkeep
 		command.KindKeep: {serve: l.propose},
 		command.KindDrop: {serve: l.propose, applied: l.dropApplied},

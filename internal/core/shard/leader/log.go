@@ -74,6 +74,9 @@ func (l *leader) propose(c *call) {
 	if l.host.memory.claimsFull {
 		l.withholdJobs(c)
 	}
+	if len(l.quotas.bySpace) > 0 {
+		l.withholdForQuota(c)
+	}
 	if l.host.diskFull(l.shard) {
 		l.run(handlers[c.Kind].diskFull, c)
 	}

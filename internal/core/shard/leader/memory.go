@@ -172,9 +172,12 @@ func (l *leader) withholdJobs(c *call) {
 	if c.Pick == nil || c.lease == nil || l.host.useReserve(c.Space, machine.ClaimMemory(c.pickedCount(), int(c.Pick.Bytes))) {
 		return
 	}
-	l.release(c.held)
-	c.held, c.Pick, c.Deferred = nil, nil, 0
-	if c.Kind == command.KindTake {
+	if l.dropPick(c); c.Kind == command.KindTake {
 		c.become(&command.Close{Request: *c.request(), Ending: command.Refused})
 	}
+}
+
+func (l *leader) dropPick(c *call) {
+	l.release(c.held)
+	c.held, c.Pick, c.Deferred = nil, nil, 0
 }

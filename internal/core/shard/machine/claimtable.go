@@ -104,8 +104,8 @@ type claimedBag struct {
 	lengths *jobLengths
 }
 
-// claimTotal counts claims and the memory that they hold.
-type claimTotal struct{ count, bytes int }
+// claimTotal counts claims and the memory that they hold. That of a space also has the size of their jobs.
+type claimTotal struct{ count, bytes, tupleBytes int }
 
 // These are about the sizes of a run, of a claim in it, of a claim's timer and its gateway's hold, of a note and of a bag.
 const runBytes, claimBytes, inForceBytes, noteBytes, claimedBagBytes = 192, 64, 192, 48, 192
@@ -193,6 +193,7 @@ func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lea
 				claim.Tuple, tuples = tuple.Cut(tuples)
 			}
 			run.memory += claimBytes + len(claim.Tuple)
+			bag.space.tupleBytes += len(claim.Tuple)
 			if len(bag.indexes) > 0 {
 				bag.updateIndexes(claim.Tuple, 1)
 			}
@@ -226,6 +227,7 @@ func (t *claimTable) totalIn(space uint64) claimTotal {
 
 // remove ends a claim, which stays readable.
 func (t *claimTable) remove(claim *Claim) {
+	claim.run.bag.space.tupleBytes -= len(claim.Tuple)
 	run, bag := claim.run, claim.run.bag
 	for _, w := range t.walks {
 		w.ending(claim)

@@ -44,7 +44,8 @@ func init() {
 		command.KindForget:    plain(func(m m, c *command.Forget) { m.forget(c.Before) }),
 		command.KindDrop:      plain(func(m m, c *command.Drop) { m.drop(c.Space) }),
 		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields) }),
-		command.KindVersion:   plain(func(m m, c *command.Version) { m.ledger.version = max(m.ledger.version, c.Number) }),
+		command.KindVersion:   plain(m.reachVersion),
+		command.KindCountOn:   plain(func(m m, c *command.CountOn) { m.store.CountOn(c.Space, int(c.Bytes)) }),
 		command.KindRenumber:  plain(m.renumber),
 
 		command.KindResolve: plain(m.resolve),

@@ -94,6 +94,7 @@ func (m *Machine) Save() {
 	record.Replacers = m.ledger.replacers.records()
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
 	record.Untallied = m.untalliedSpaces()
+	record.Usage = m.usageRecords()
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
@@ -192,6 +193,7 @@ func (m *Machine) loadLedger() {
 	m.loadUntallied(record.Untallied)
 	m.loadSpans(record.Spans)
 	m.loadParts(record.Parts)
+	m.loadUsage(record.Usage)
 	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced

@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord
+//msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -130,6 +130,17 @@ type ledgerRecord struct {
 	// Pending and LastPending are empty before version 4.
 	Pending     []pendingRecord `msg:"pu,omitempty"`
 	LastPending uint64          `msg:"lp,omitempty"`
+	// Usage is empty before version 4.
+	Usage []usageRecord `msg:"us,omitempty"`
+}
+
+// usageRecord is the store.Usage of a space.
+type usageRecord struct {
+	Space     uint64
+	Bytes     int64
+	IsPartial bool
+	Bag       string
+	From, End uint64
 }
 
 // spansRecord is a spaceSpans.

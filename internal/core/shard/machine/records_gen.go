@@ -923,8 +923,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1013,6 +1013,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LastPending == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1311,6 +1315,18 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "lp"
 			o = append(o, 0xa2, 0x6c, 0x70)
 			o = msgp.AppendUint64(o, z.LastPending)
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "us"
+			o = append(o, 0xa2, 0x75, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0027 := range z.Usage {
+				o, err = z.Usage[za0027].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0027)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -2106,6 +2122,25 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastPending")
 				return
 			}
+		case "us":
+			var zb0043 uint32
+			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Usage")
+				return
+			}
+			if cap(z.Usage) >= int(zb0043) {
+				z.Usage = (z.Usage)[:zb0043]
+			} else {
+				z.Usage = make([]usageRecord, zb0043)
+			}
+			for za0027 := range z.Usage {
+				bts, err = z.Usage[za0027].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0027)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2184,7 +2219,10 @@ func (z *ledgerRecord) Msgsize() (s int) {
 			s += z.Pending[za0025].Updates[za0026].Msgsize()
 		}
 	}
-	s += 3 + msgp.Uint64Size
+	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
+	for za0027 := range z.Usage {
+		s += z.Usage[za0027].Msgsize()
+	}
 	return
 }
 
@@ -3206,5 +3244,71 @@ func (z *tryRecord) Msgsize() (s int) {
 	for za0001 := range z.Outcomes {
 		s += z.Outcomes[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *usageRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendBool(o, z.IsPartial)
+	o = msgp.AppendString(o, z.Bag)
+	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendUint64(o, z.End)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *usageRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.IsPartial, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsPartial")
+		return
+	}
+	z.Bag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.From, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.End, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *usageRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bag) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

@@ -64,6 +64,8 @@ func (s *State) apply(c *Change) (result Result) {
 		result.Space, result.Err = s.createSpace(*c.Space, s.nextSpaceID(c))
 	case DropSpace, EmptySpace:
 		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace, s.nextSpaceID(c))
+	case SetSpace:
+		result.Space, result.Err = s.setSpace(c)
 	case ChooseWidth:
 		result.Err = s.chooseWidth(*c.Bag)
 	case ListBag:

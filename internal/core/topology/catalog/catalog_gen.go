@@ -110,8 +110,8 @@ func (z *Bag) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -157,9 +157,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.ClusterVersion == 0 {
+	if z.MaxBytes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Share == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -284,6 +292,24 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "max_bytes"
+			o = append(o, 0xa9, 0x6d, 0x61, 0x78, 0x5f, 0x62, 0x79, 0x74, 0x65, 0x73)
+			if z.MaxBytes == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendInt64(o, *z.MaxBytes)
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "share"
+			o = append(o, 0xa5, 0x73, 0x68, 0x61, 0x72, 0x65)
+			if z.Share == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendInt(o, *z.Share)
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
@@ -568,6 +594,40 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "max_bytes":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.MaxBytes = nil
+			} else {
+				if z.MaxBytes == nil {
+					z.MaxBytes = new(int64)
+				}
+				*z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MaxBytes")
+					return
+				}
+			}
+		case "share":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Share = nil
+			} else {
+				if z.Share == nil {
+					z.Share = new(int)
+				}
+				*z.Share, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Share")
+					return
+				}
+			}
 		case "version":
 			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -621,6 +681,18 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Bag.Msgsize()
+	}
+	s += 10
+	if z.MaxBytes == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 6
+	if z.Share == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.IntSize
 	}
 	s += 8 + msgp.Uint32Size
 	return
@@ -1237,8 +1309,8 @@ func (z Setting) Msgsize() (s int) {
 func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
@@ -1247,6 +1319,14 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.JoinsNumbers == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.MaxBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Share == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1275,6 +1355,16 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "JoinsNumbers"
 			o = append(o, 0xac, 0x4a, 0x6f, 0x69, 0x6e, 0x73, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.JoinsNumbers)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "MaxBytes"
+			o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.MaxBytes)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Share"
+			o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x65)
+			o = msgp.AppendInt(o, z.Share)
 		}
 	}
 	return
@@ -1350,6 +1440,18 @@ func (z *Space) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "JoinsNumbers")
 				return
 			}
+		case "MaxBytes":
+			z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxBytes")
+				return
+			}
+		case "Share":
+			z.Share, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Share")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1371,7 +1473,7 @@ func (z *Space) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.IntSize
 		}
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Width) + 13 + msgp.BoolSize
+	s += 6 + msgp.StringPrefixSize + len(z.Width) + 13 + msgp.BoolSize + 9 + msgp.Int64Size + 6 + msgp.IntSize
 	return
 }
 

@@ -32,6 +32,8 @@ const (
 	// ChooseWidth gives Bag its Width, and ListBag its Token if it has none. They need version 4.
 	ChooseWidth
 	ListBag
+	// SetSpace gives the space named Space.Name the MaxBytes and Share that are set. It needs version 4.
+	SetSpace
 )
 
 // Change is one command to the catalog.
@@ -51,6 +53,9 @@ type Change struct {
 	// Given must all hold for a PutSetting, with no Value for an absent setting. It needs version 3.
 	Given []Setting `msg:"given,omitempty"`
 	Bag   *Bag      `msg:"bag,omitempty"`
+
+	MaxBytes *int64 `msg:"max_bytes,omitempty"`
+	Share    *int   `msg:"share,omitempty"`
 
 	ClusterVersion uint32 `msg:"version,omitempty"`
 }

@@ -67,6 +67,21 @@ func (s *State) createSpace(space Space, newID uint64) (Space, *errcode.Error) {
 	return s.addSpace(space, newID), nil
 }
 
+func (s *State) setSpace(c *Change) (Space, *errcode.Error) {
+	i := slices.IndexFunc(s.Spaces, func(space Space) bool { return space.Name == c.Space.Name })
+	if i < 0 {
+		return Space{}, errcode.New(errcode.NoSpace, "there is no space %q; make it with: shardline space create", c.Space.Name)
+	}
+	s.Spaces = slices.Clone(s.Spaces)
+	if c.MaxBytes != nil {
+		s.Spaces[i].MaxBytes = *c.MaxBytes
+	}
+	if c.Share != nil {
+		s.Spaces[i].Share = *c.Share
+	}
+	return s.Spaces[i], nil
+}
+
 // nextSpaceID returns the ID that c gives out, if it gives one and is the next change to be applied.
 func (s *State) nextSpaceID(c *Change) uint64 { return max(s.LastSpace+1, c.LeastID) }
 

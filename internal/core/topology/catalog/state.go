@@ -98,6 +98,10 @@ type Space struct {
 	// Width is empty in the spaces of cluster versions before 4.
 	Width        string `msg:",omitempty"`
 	JoinsNumbers bool   `msg:",omitempty"`
+	MaxBytes     int64  `msg:",omitempty"`
+	Share        int    `msg:",omitempty"`
+	Bytes        *int64 `msg:"-"`
+	AtLeast      bool   `msg:"-"`
 }
 
 // Setting is admin.Setting as it is stored.

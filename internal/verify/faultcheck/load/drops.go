@@ -26,11 +26,10 @@ const tuplesToDrop = 8
 func startDrops(r *Run) (audit func()) {
 	d := &drops{Run: r}
 	r.repeat(1, d.round)
-	kept := r.plain[0].in(r.plain[0].space + "-kept")
-	kept.insist("create space", kept.space, func(ctx context.Context) (any, error) { return kept.CreateSpace(ctx, kept.space, nil) })
+	kept, drop := r.ownSpace("kept", nil)
 	r.repeat(1, func() { d.emptyTwice(kept) })
 	return func() {
-		kept.insist("drop space", kept.space, func(ctx context.Context) (any, error) { return nil, kept.DropSpace(ctx, kept.space) })
+		drop()
 		d.audit()
 	}
 }

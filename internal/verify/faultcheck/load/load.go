@@ -77,6 +77,7 @@ var workloads = map[string]workload{
 	"stages":     startStages,
 	"steady":     startSteady,
 	"abandons":   startAbandons,
+	"quotas":     startQuotas,
 }
 
 // Workloads lists the names that Config.Workloads may hold.

@@ -41,6 +41,7 @@ var Bugs = slices.Concat(
 	repairBugs,
 	scheduleBugs,
 	settleBugs,
+	sharingBugs,
 	shortcutBugs,
 	siteBugs,
 	storeBugs,

@@ -28,6 +28,7 @@ const (
 	FairTries    Promise = "no-try-without-cause"
 	InOrder      Promise = "in-order"
 	NotEarly     Promise = "never-early"
+	WithinQuota  Promise = "within-quota"
 	Live         Promise = "live"
 	NoLeftovers  Promise = "nothing-stranded"
 	Repairs      Promise = "repairs-itself"

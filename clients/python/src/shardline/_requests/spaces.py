@@ -1,0 +1,50 @@
+"""A space's size, quota and share."""
+
+from __future__ import annotations
+
+from operator import index
+from typing import Any, NamedTuple
+
+from .._transport.call import Call
+from ..errors import Invalid
+from .operations import admin
+
+
+class SpaceInfo(NamedTuple):
+    """What a space holds and may use. With at_least, some shard's part is missing from bytes."""
+
+    bytes: int
+    max_bytes: int | None
+    share: int
+    at_least: bool
+
+
+def choose(name: str, max_bytes: int | None, share: int | None) -> Call[SpaceInfo]:
+    body: dict[str, object] = {"name": name}
+    for key, value in ("max_bytes", max_bytes), ("share", share):
+        if value is not None:
+            body[key] = _whole(key, value)
+    change = admin("space.set", body)
+    return Call(change.request, lambda reply: _info(change.parse(reply)))
+
+
+def usage() -> Call[dict[str, SpaceInfo]]:
+    listing = admin("space.list", {"sizes": True})
+    return Call(
+        listing.request,
+        lambda reply: {space["name"]: _info(space) for space in listing.parse(reply)},
+    )
+
+
+def _whole(key: str, value: Any) -> int:
+    if isinstance(value, float) and value.is_integer():
+        return int(value)
+    try:
+        return index(value)
+    except TypeError:
+        raise Invalid(f"{key} must be a whole number, not {value!r}") from None
+
+
+def _info(space: dict[str, Any]) -> SpaceInfo:
+    at_least = space.get("at_least", "bytes" not in space)
+    return SpaceInfo(space.get("bytes", 0), space.get("max_bytes"), space.get("share", 1), at_least)

@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"encoding/json"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// parseSpaceChange reads the body of admin.SetSpace into change.
+func (c *Cluster) parseSpaceChange(body []byte, change *catalog.Change) *errcode.Error {
+	var asked admin.SpaceChange
+	switch err := json.Unmarshal(body, &asked); {
+	case err != nil:
+		return errcode.New(errcode.Invalid, "the body of %s is malformed: %v", admin.SetSpace, err)
+	case c.version() < wire.Version4:
+		return errcode.New(errcode.Version, "a space can have a quota or share once every node runs release 0.4 or later")
+	case asked.MaxBytes == nil && asked.Share == nil:
+		return errcode.New(errcode.Invalid, "give the space's quota in bytes, its share, or both")
+	case asked.MaxBytes != nil && (*asked.MaxBytes < 0 || *asked.MaxBytes > limits.QuotaBytes):
+		return errcode.New(errcode.Invalid, "a quota is from 1 byte to %d GiB, or 0 for none, and not %d", limits.QuotaBytes>>30, *asked.MaxBytes)
+	case asked.Share != nil && (*asked.Share < 1 || *asked.Share > limits.Share):
+		return errcode.New(errcode.Invalid, "a share is a whole number from 1 to %d, and not %d", limits.Share, *asked.Share)
+	}
+	change.Space, change.MaxBytes, change.Share = &catalog.Space{Name: asked.Name}, asked.MaxBytes, asked.Share
+	return change.Space.Check()
+}

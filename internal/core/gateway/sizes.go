@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// quotaTimeout is how long a new quota's answer waits for a shard to enforce it.
+const quotaTimeout = 3 * time.Second
+
+// spaceList adds the spaces' sizes to the catalog's list, if it is asked to.
+type spaceList struct{ catalogCommand }
+
+func (o *spaceList) start() {
+	o.run(func(body []byte) {
+		var query admin.SpaceQuery
+		var spaces []admin.Space
+		if json.Unmarshal(o.Body, &query) != nil || !query.Sizes || o.gateway.clusterVersion() < wire.Version4 || json.Unmarshal(body, &spaces) != nil {
+			o.reply(&wire.Reply{Body: body})
+			return
+		}
+		o.inTurn(listing, func() { o.measure(spaces, &command.Measure{}, inspectTimeout, func() { o.replyJSON(spaces) }) })
+	})
+}
+
+// spaceSet changes a space's quota or share, and answers once the shards' leaders go by that.
+type spaceSet struct{ catalogCommand }
+
+func (o *spaceSet) start() {
+	o.run(func(body []byte) {
+		spaces := make([]admin.Space, 1)
+		_ = json.Unmarshal(body, &spaces[0]) // this node has encoded it
+		o.measure(spaces, &command.Measure{Catalog: o.gateway.cluster.View().Version}, quotaTimeout, func() { o.replyJSON(spaces[0]) })
+	})
+}
+
+// measure adds up the sizes of spaces, from the shards that answer in time.
+func (r *Request) measure(spaces []admin.Space, measure *command.Measure, timeout time.Duration, done func()) {
+	byID, pending := map[uint64]*admin.Space{}, r.gateway.cluster.View().Shards
+	for i := range spaces {
+		byID[spaces[i].ID], spaces[i].Bytes = &spaces[i], new(int64)
+	}
+	end := sync.OnceFunc(func() {
+		for i := range spaces {
+			spaces[i].AtLeast = spaces[i].AtLeast || pending > 0
+		}
+		done()
+	})
+	var ask func(shard uint32)
+	ask = func(shard uint32) {
+		r.call(shard, measure, func(a *command.Answer) {
+			var sizes command.Sizes
+			if _, err := sizes.UnmarshalMsg(a.Body); a.Outcome.Status != command.Done || err != nil {
+				r.after(0, func() { ask(shard) })
+				return
+			}
+			for _, size := range sizes {
+				if space := byID[size.Space]; space != nil {
+					*space.Bytes, space.AtLeast = *space.Bytes+size.Bytes, space.AtLeast || size.IsPartial
+				}
+			}
+			if pending--; pending == 0 {
+				end()
+			}
+		})
+	}
+	for shard := range pending {
+		ask(shard)
+	}
+	r.after(timeout, end)
+}

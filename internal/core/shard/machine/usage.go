@@ -1,0 +1,55 @@
+package machine
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// SizeOf measures a space's tuples on this shard, be they waiting, delayed, claimed or parked.
+func (m *Machine) SizeOf(space uint64) command.Size {
+	stored := m.store.Usage(space)
+	return command.Size{Space: space, Bytes: stored.Bytes + int64(m.claims.totalIn(space).tupleBytes), IsPartial: stored.IsPartial}
+}
+
+// Spaces returns, in order, those that have tuples or claims here.
+func (m *Machine) Spaces() []uint64 {
+	spaces := m.store.Spaces()
+	for space, claims := range m.claims.spaces {
+		if claims.count > 0 {
+			spaces = append(spaces, space)
+		}
+	}
+	slices.Sort(spaces)
+	return slices.Compact(spaces)
+}
+
+// reachVersion counts all tuples anew at version 4, since no earlier checkpoint has their size.
+func (m *Machine) reachVersion(c *command.Version) {
+	if m.ledger.version < wire.Version4 && c.Number >= wire.Version4 {
+		m.loadUsage(nil)
+	}
+	m.ledger.version = max(m.ledger.version, c.Number)
+}
+
+func (m *Machine) usageRecords() (records []usageRecord) {
+	if m.Version() < wire.Version4 {
+		return nil
+	}
+	for _, space := range m.store.Spaces() {
+		u := m.store.Usage(space)
+		records = append(records, usageRecord{space, u.Bytes, u.IsPartial, string(u.Bag), u.From, u.End})
+	}
+	return records
+}
+
+func (m *Machine) loadUsage(records []usageRecord) {
+	for _, space := range m.store.Spaces() {
+		m.store.SetUsage(space, store.Usage{IsPartial: true})
+	}
+	for _, r := range records {
+		m.store.SetUsage(r.Space, store.Usage{Bytes: r.Bytes, IsPartial: r.IsPartial, Bag: store.BagKey(r.Bag), From: r.From, End: r.End})
+	}
+}

@@ -1,0 +1,18 @@
+package admin
+
+// SetSpace changes a space's quota or share. Its body is a SpaceChange, it answers with the Space, and it needs cluster version 4.
+const SetSpace = "space.set"
+
+// SpaceChange leaves as it is what is absent.
+type SpaceChange struct {
+	Name string `json:"name"`
+	// MaxBytes of 0 ends the quota.
+	MaxBytes *int64 `json:"max_bytes,omitempty"`
+	Share    *int   `json:"share,omitempty"`
+}
+
+// SpaceQuery is the body of ListSpaces, if that has one.
+type SpaceQuery struct {
+	// Sizes asks for each space's Bytes, which takes a call to every shard.
+	Sizes bool `json:"sizes,omitempty"`
+}
