@@ -3,7 +3,7 @@
 One node of three is away while the others confirm more than their logs keep. Then both their stores are destroyed. The logs are sound, but do not reach back to the third store.
 [Kept snapshots](../damage.md#a-sound-store-behind-the-kept-log) bridge that gap if there is room and time for them. Otherwise the shard stops, with no wrong answer, until `shardline recover` gives up what the third store lacks.
 
-**What to avoid.** Bring a node back, or replace it, before the tuples stored since it left take an eighth of the others' free disk, and at once if those are half full.
+**What to avoid.** Bring a node back, or replace it, before the tuples stored since it left take a quarter of the disk that the others then had free.
 
 ## Why no fix exists
 
@@ -18,35 +18,46 @@ The five promises cover the loss of a minority of replicas, and this is the loss
 
 ## What was closed
 
-A node kept no snapshot at all unless its whole store fitted, although in a larger cluster only some of its shards have the member that lags. It now counts only those, and keeps as many as fit, smallest first
-(`consensus/kept_room.go`, `TestAShardKeepsItsSnapshotAlthoughTheWholeStoreWouldNotFit`).
+At first a node kept one whole snapshot of each shard, if its whole store fitted in a quarter of its free disk. Three steps followed.
 
-It also needed room for tuples that the member already had. The first case had a third of a 300 MiB disk stored before the node left, and nothing after it but tuples that were taken again.
-If whole snapshots do not fit, a kept one is now **partial**: a block from before a base that all members have reached becomes a list of its live tuples, which the receiver takes from its own checkpoint
-(`consensus/kept_base.go`, `store/snapshot_partial.go`, `TestAKeptSnapshotNeedsRoomOnlyForWhatTheLaggingStoreLacks`). That case then kept 1 MiB in place of 96, and passed.
-Its writes beside the dead node took 7.3, 7.1 and 7.1 s, against 7.0, 7.0 and 7.8 s before. The bounds on room and on work are the old ones, so no write is refused sooner.
-With small thresholds every kept snapshot is partial, and 12 seeds of the simulation's "the only sound store lags" passed so, with an absence of ten times `--log-size`.
+| Step | The case, on disks of 1,200 MiB |
+|---|---|
+| **Partial snapshots.** A block from before a base that all members have reached becomes a list of its live tuples, which the receiver takes from its own checkpoint (`store/snapshot_partial.go`). | Old tuples need no room. 150 MiB of new ones pass, and 220 fail. |
+| **A chain.** Each snapshot leaves out the tuples of the one before, so a renewal needs no room for two. The chain may take all that the store can spare, and that room counts as free when a node decides whether to refuse writes (`consensus/kept_draft.go`). | Not run alone |
+| **Sharing.** When the chain no longer fits, one replica drops its newest snapshots, and the other its oldest. They lead in turn, and each sends what it has (`consensus/kept_room.go`). | 360 MiB pass, and 400 fail. BIG |
+
+The first base is now saved in each checkpoint's header, so it survives a restart and travels with a snapshot. A later one needs no state: it is the tails of the bags in the file before.
+The old blocks of a bag that has lost tuples only at its head are not read, and no shard is passed over for its size. A chain starts anew once a third of it is outdated.
+Whole snapshots are still kept where they are cheap, since they serve any receiver.
+
+`consensus/kept_draft_test.go` tests this. Twelve seeds of the simulation's "the only sound store lags" passed with an absence of ten times `--log-size`, with and without small thresholds.
 
 | Option | Outcome |
 |---|---|
 | Hard links to the store's tables | They would pass the case, which deletes the folder, but they are no second copy of damaged bytes. Not built. |
-| Use all free room, and give it back on demand | A renewal needs room for two, which that case did not have. A compaction or a burst of writes could also come sooner than the deletion. Not built. |
+| Keep the log for as long as the disk has room | Tuples that are put and taken would fill it. Not built. |
+| Merge the chain as it is sent | The receiver would write its shard once, where it now does so for each snapshot. But two logs could not share a chain. Not built. |
 | Leave out keys that have not changed | Replicas cut their blocks differently, so the receiver has other keys. Only a tuple's bag and number are the same everywhere. |
 | Call a tuple old if its number is below the shard's count at the base | Wrong: a bag's numbers run on from its own tail. A base therefore notes the tail of each bag that grows, in 8,192 buckets. |
 
 I had written that this needs a store that knows which keys changed after any index. It needs only one moment, since tuples never change.
+I had also assumed that a snapshot is no larger than its store. Pebble compresses records, so partial snapshots now do too.
 
 ## What lies between the product and the argument
 
-The case now stores 810 MiB of random tuples after C has left, on disks of 1,200 MiB, which the argument covers. With `MIB=150` it passes, and with `MIB=220` it fails.
-So from about a sixth to two thirds of a disk, a fix could exist and is not built. The repair also fails below that in the other rows of this table.
+Let each disk have F bytes free when C leaves, and N bytes of random tuples be stored. If a program leaves R bytes of each disk to other uses, the two log folders hold at most 2(F − R − N).
+That must be at least N, so **no program gets past N = 2(F − R)/3.** The product's R is one and a half reserves, the ballast, and the part of the log that repeats the chain. That is about 500 MiB in the case,
+which gives 470, and at most about 4 GiB on any disk. Each replica also drops whole snapshots, of up to an eighth of the disk that was free when they were written. The case stores 400 MiB, the least that was seen to fail.
 
-| No snapshot bridges the gap if | What would help | Why it is not built |
+The rows below are open by choice. Only their costs are argued.
+
+| No chain bridges the gap if | What any fix costs | What is lost |
 |---|---|---|
-| What is new takes over a quarter of the free disk. Records, and bags of under 2 KiB, always count as new. A shard that has once run out of room makes no further partial one | Use all of the disk, renew in place, and share the tuples between the two logs | The log takes a quarter, and the store needs the rest for its compactions and for users' writes. |
-| The shards that lag are over four times the log's bound, as on a disk that is half full, or writes use up the log before one is whole | Slow the writes | Even a partial snapshot reads its whole shard. One dead node would slow the campaign, for the sake of two further faults. |
-| Whole ones do not fit, and both nodes have restarted, or got their replicas from snapshots, since C left. The last file serves until the log has passed it | Save the base with each checkpoint | It is only in memory. |
-| The snapshot is partial, and C runs release 0.3, has gone back to before the base, or has no room for the shard twice | Only a whole snapshot | C refuses and deletes nothing, so the repair goes on once it is upgraded or has room. |
+| N lies between the product's limit and 2F/3 | Smaller snapshots would gain a part, and the receiver would write its shard once more for each. By the bound, the rest must come out of R. A take or a compaction on a full disk would then wait for a deletion, or the log would be too short for a member that lags briefly. | What C lacks |
+| Records and bags of under 2 KiB do not fit in the spare room. Every snapshot repeats them. | To leave one out, a snapshot must name it or name what was deleted. The first saves little of so small a bag. The second needs a saved list of all keys deleted since the base, which every take would feed while a member lags. | What C lacks |
+| The stores are lost while a snapshot is being written, and the log has passed the last one. That needs writes that use up half of the log meanwhile, or a chain that starts anew with no room beside the old. The gap closes when the snapshot is whole. | In the first case, the entries since the last snapshot exceed the log's bound. So a fix breaks that documented bound, slows the writes, or only moves the limit by writing faster. The second needs snapshots that are rewritten in place. | What C lacks |
+| The snapshots are partial, and C's disk has also gone back to before the base | The argument above, with N as the whole store, since C may go back to any time. | What C lacks |
+| The snapshots are partial, and C runs release 0.3 or has no room for one shard twice | A change to 0.3, or an install that destroys the only sound store as it goes. | Nothing. C refuses and deletes nothing, and the repair goes on once it is upgraded or has room. |
 
 ## An independent try at refuting the argument
 

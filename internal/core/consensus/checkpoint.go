@@ -28,7 +28,8 @@ type header struct {
 	// Sum is that of the applied entry, or zero if that is unknown.
 	Sum uint32 `json:"sum,omitempty"`
 	// Earlier has the landmarks before those, encoded.
-	Earlier []byte `json:"earlier,omitempty"`
+	Earlier []byte    `json:"earlier,omitempty"`
+	Base    savedBase `json:"base,omitzero"`
 }
 
 func newHeader(at entryID, members Membership) header {
@@ -132,7 +133,7 @@ func (h *Host) checkpointIfDue() {
 		}
 		r.machine.Save()
 		next := newHeader(r.applied, r.members)
-		next.Sum = r.sumAt(r.applied.index)
+		next.Sum, next.Base = r.sumAt(r.applied.index), r.bases.shared.saved()
 		next.Earlier, next.Landmarks = r.landmarksToSave()
 		if r.foundsNext() {
 			next = soleHeader(h.config.Self, h.base(r.group))

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -23,6 +24,9 @@ type Holding struct {
 	// A Stateless replica can bring a sound store up to date if that has the entries up to RepairsFrom.
 	Stateless   bool   `json:"stateless,omitempty"`
 	RepairsFrom uint64 `json:"repairs_from,omitempty"`
+	// Its kept snapshots take a sound store from KeptFrom or later to KeptTo.
+	KeptFrom uint64 `json:"kept_from,omitempty"`
+	KeptTo   uint64 `json:"kept_to,omitempty"`
 	// Changing is set while the replica founds its group again, or is saving another such change. That ends without any message.
 	Changing bool `json:"changing,omitempty"`
 }
@@ -48,15 +52,15 @@ func (h *Host) Holdings() (holdings []Holding) {
 		o := Holding{
 			Group: r.group, Node: h.config.Self, Replica: r.id, Term: r.state.Term, Memberships: r.knownMemberships(),
 			Ends: []termEnd{{r.commitTerm(), r.state.Commit}}, Trusted: r.state.Doubt == trusted, Stateless: r.stateless(),
-			Changing: r.founding || r.installing || r.trustWritten > h.delivered,
+			RepairsFrom: r.log.base.index, Changing: r.founding || r.installing || r.trustWritten > h.delivered,
 		}
 		for index := r.state.Commit + 1; index <= r.log.lastIndex(); index++ {
 			if term := r.log.term(index); term != r.log.term(index+1) {
 				o.Ends = append(o.Ends, termEnd{term, index})
 			}
 		}
-		if _, kept := h.kept.byGroup[r.group]; !kept {
-			o.RepairsFrom = r.log.base.index
+		if chain := h.kept.byGroup[r.group]; len(chain) > 0 {
+			o.KeptFrom, o.KeptTo = chain[0].base.index, chain.end()
 		}
 		holdings = append(holdings, o)
 	}
@@ -127,6 +131,11 @@ func GoesOn(replicas []Holding) bool {
 			repairsFrom = append(repairsFrom, o.RepairsFrom)
 		} else {
 			soundUpTo = max(soundUpTo, o.last().index)
+		}
+	}
+	for _, o := range slices.SortedFunc(slices.Values(replicas), func(a, b Holding) int { return cmp.Compare(a.KeptFrom, b.KeptFrom) }) {
+		if o.Stateless && soundUpTo >= max(o.KeptFrom, 1) {
+			soundUpTo = max(soundUpTo, o.KeptTo)
 		}
 	}
 	if soundUpTo == 0 || len(repairsFrom) > 0 && soundUpTo < slices.Min(repairsFrom) {

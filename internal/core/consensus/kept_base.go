@@ -2,7 +2,7 @@ package consensus
 
 import "github.com/shardline/shardline/internal/core/store"
 
-// If whole snapshots do not fit, a kept one leaves out the tuples that every member has: those that were
+// If whole snapshots are not cheap, the first of a chain leaves out the tuples that every member has: those that were
 // stored by some entry up to allHave. That entry is its base. The receiver first applies and saves its own
 // log as far as the base, and then takes those tuples from its own checkpoint.
 
@@ -13,6 +13,29 @@ type keptBase struct {
 
 // keptBases are the latest base that all members have reached, and the one to follow it. Either may be zero.
 type keptBases struct{ shared, next keptBase }
+
+// savedBase is the shared base in a checkpoint's header. Tuples have the same numbers everywhere, so it also
+// holds for a replica that installs the checkpoint.
+type savedBase struct {
+	Term   uint64 `json:"term"`
+	Index  uint64 `json:"index"`
+	Tuples []byte `json:"tuples"`
+}
+
+func (b keptBase) saved() savedBase {
+	if b.Base == nil {
+		return savedBase{}
+	}
+	return savedBase{b.term, b.index, b.Encode()}
+}
+
+func (b savedBase) resume(shard *store.Shard) keptBases {
+	if b.Index == 0 || shard == nil {
+		return keptBases{}
+	}
+	base := keptBase{entryID{b.Term, b.Index}, shard.ResumeBase(b.Tuples)}
+	return keptBases{base, base}
+}
 
 func (r *replica) advanceBases() {
 	b := &r.bases

@@ -78,7 +78,7 @@ func TestAStoreFromBeforeTheBaseRefusesAPartialSnapshot(t *testing.T) {
 	w.until("a leader to give up", 30*time.Second, func() bool {
 		return w.nodes[0].host.replicas[0].shortLog.found || w.nodes[1].host.replicas[0].shortLog.found
 	})
-	require.NotZero(t, w.nodes[0].host.kept.byGroup[0].base)
+	require.NotZero(t, w.nodes[0].host.kept.byGroup[0][0].base)
 	require.Zero(t, old.host.stats.SnapshotsReceived)
 	require.False(t, old.host.replicas[0].stateless())
 }

@@ -2,17 +2,18 @@ package consensus
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minlz"
 
 	"github.com/shardline/shardline/internal/core/store"
 )
 
-// The file of a kept snapshot has a frame for its header, one for its base if it is partial, and one for each chunk. All this blocks.
+// The file of a kept snapshot has a frame for its header, one for its base if it is partial, and one for each chunk.
+// The chunks of a partial one are compressed. All this blocks.
 
 // frameHead comes before a frame's body, which Sum covers.
 type frameHead struct {
@@ -21,11 +22,10 @@ type frameHead struct {
 	Sum   uint64
 }
 
-// writeFrame syncs each frame, so that the log's own syncs never queue behind a large one.
 func writeFrame(file vfs.File, body []byte, last bool) (bytes int64, err error) {
 	frame, _ := binary.Append(nil, binary.BigEndian, frameHead{uint32(len(body)), last, xxhash.Sum64(body)}) // fixed-size
 	n, err := file.Write(append(frame, body...))
-	return int64(n), errors.Join(err, file.SyncData())
+	return int64(n), err
 }
 
 // writeHead marks the header's frame as the last if a base follows.
@@ -60,7 +60,7 @@ func readFrame(file vfs.File) (body []byte, last bool, err error) {
 	if err := binary.Read(file, binary.BigEndian, &head); err != nil {
 		return nil, false, err
 	}
-	body = make([]byte, min(head.Bytes, store.MostChunkBytes))
+	body = make([]byte, min(int64(head.Bytes), int64(minlz.MaxEncodedLen(store.MostChunkBytes))))
 	if _, err := io.ReadFull(file, body); err != nil {
 		return nil, false, err
 	}
@@ -76,7 +76,8 @@ type keptReader struct {
 	path   string
 	header []byte
 	// file is nil until the first read.
-	file vfs.File
+	file      vfs.File
+	isPartial bool
 }
 
 func (k *keptReader) open() (header []byte, base entryID, err error) {
@@ -85,7 +86,9 @@ func (k *keptReader) open() (header []byte, base entryID, err error) {
 		return nil, base, err
 	}
 	k.file = file
-	return readHead(file)
+	header, base, err = readHead(file)
+	k.isPartial = base.index > 0
+	return header, base, err
 }
 
 func (k *keptReader) Header() []byte { return k.header }
@@ -97,11 +100,18 @@ func (k *keptReader) Next(int) (chunk []byte, last bool, err error) {
 			return nil, false, err
 		}
 	}
-	return readFrame(k.file)
+	if chunk, last, err = readFrame(k.file); err == nil && k.isPartial {
+		chunk, err = minlz.Decode(nil, chunk)
+	}
+	return chunk, last, err
 }
 
 func (k *keptReader) Close() {
 	if k.file != nil {
 		_ = k.file.Close() // It was only read.
 	}
+}
+
+func (k keptSnapshot) reader(disk vfs.FS) *keptReader {
+	return &keptReader{disk: disk, path: k.path, header: k.encoded}
 }

@@ -56,7 +56,7 @@ func TestASoundStoreBehindTheKeptLogRepairsTheOthers(t *testing.T) {
 			if i == damaged {
 				file, err := n.disk.OpenReadWrite(keptOfGroup0, vfs.WriteCategoryUnspecified)
 				require.NoError(t, err)
-				_, err = file.WriteAt([]byte("damage"), n.host.kept.byGroup[0].bytes-10)
+				_, err = file.WriteAt([]byte("damage"), n.host.kept.byGroup[0][0].bytes-10)
 				require.NoError(t, err)
 			}
 		}

@@ -4,7 +4,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/core/store"
 )
 
 const (
@@ -67,21 +70,18 @@ func (h *Host) measureDisk() {
 	}
 	t.measuring = true
 	disk, dir := h.env.Disk(), h.config.Dir
-	groups, groupBytes := h.kept.toMeasure, map[uint32]int64{}
+	kept := h.kept.bytesOnDisk()
 	var (
-		free  uint64
-		known bool
+		usage vfs.DiskUsage
+		err   error
 		saved int64
 	)
 	h.env.Go(func() {
-		usage, err := disk.GetDiskUsage(dir)
-		free, known, saved = usage.AvailBytes, err == nil, h.engine.SavedBytes()
-		for _, group := range groups {
-			groupBytes[group] = h.engine.GroupBytes(group)
-		}
+		usage, err = disk.GetDiskUsage(dir)
+		saved = h.engine.SavedBytes()
 	}, func() {
-		t.freeBytes, t.freeKnown, t.savedBytes, t.measuring = int64(free), known, saved, false
-		h.kept.groupBytes = groupBytes
+		t.freeBytes, t.freeKnown, t.savedBytes, t.measuring = int64(usage.AvailBytes), err == nil, saved, false
+		h.kept.room = kept + store.SpareBytes(usage)
 	})
 }
 

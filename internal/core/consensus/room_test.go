@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// smallDisk reports the free space that a test sets, of a size that suits commands which are mostly zeros.
+// smallDisk reports the free space that a test sets, less the kept snapshots. It has a size that suits commands which are mostly zeros.
 type smallDisk struct {
 	vfs.FS
 	node *node
@@ -16,6 +17,12 @@ type smallDisk struct {
 
 func (d smallDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if free := d.node.freeBytes.Load(); free > 0 {
+		names, _ := d.List("log") // Without the folder, nothing is kept.
+		for _, name := range names {
+			if info, err := d.Stat("log/" + name); err == nil && strings.Contains(name, "snapshot") {
+				free -= min(free, uint64(info.Size()))
+			}
+		}
 		return vfs.DiskUsage{AvailBytes: free, TotalBytes: 256 << 10}, nil
 	}
 	return d.FS.GetDiskUsage(path)

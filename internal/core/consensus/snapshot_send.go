@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -106,7 +107,7 @@ func (l *leadership) checkSnapshotNeed(f *follower) {
 
 func (l *leadership) wantSnapshot(f *follower) {
 	r, h := l.r, l.r.host
-	if r.stateless() && !r.keptFor(f) {
+	if _, isKept := r.keptFor(f); r.stateless() && !isKept {
 		r.shortLog.found = r.shortLog.found || !f.stateless && f.missing == 0
 		return
 	}
@@ -164,7 +165,11 @@ func (h *Host) startSends() {
 		if s.ended || s.r.leadership == nil {
 			continue
 		}
-		exporter, index, base, err := s.r.snapshot()
+		exporter, index, base, err := s.r.snapshot(s.to)
+		if errors.Is(err, errNotKept) {
+			h.endSend(s)
+			continue
+		}
 		if err != nil {
 			h.fail(fmt.Errorf("export group %d: %w", s.r.group, err))
 			return

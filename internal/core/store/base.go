@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -49,4 +50,32 @@ func (b *Base) firstNew(k BagKey) uint64 {
 	return b.end
 }
 
-func (b *Base) clone() *Base { return &Base{b.end, maps.Clone(b.tails)} }
+// Encode returns the base as it must be saved with a checkpoint that is captured now.
+func (b *Base) Encode() []byte {
+	encoded := appendVarints(nil, b.end)
+	for _, bucket := range slices.Sorted(maps.Keys(b.tails)) {
+		encoded = appendVarints(encoded, bucket, b.end-b.tails[bucket])
+	}
+	return encoded
+}
+
+// decodeBase takes a damaged base for one from before all tuples.
+func decodeBase(encoded []byte) *Base {
+	d := decoder{rest: encoded}
+	b := &Base{end: d.number(), tails: map[uint64]uint64{}}
+	for len(d.rest) > 0 && !d.bad {
+		bucket := d.number()
+		b.tails[bucket] = b.end - d.number()
+	}
+	if d.bad {
+		return &Base{}
+	}
+	return b
+}
+
+// ResumeBase goes on with the base that was saved with the checkpoint. The shard must not have changed since.
+func (s *Shard) ResumeBase(encoded []byte) *Base {
+	base := s.NewBase(nil)
+	*base = *decodeBase(encoded)
+	return base
+}

@@ -64,5 +64,6 @@
 // rest of the key after home, size and value), a byte that is 1 in the last
 // chunk, and the 8-byte xxHash of all that. A partial snapshot has an entry of kind 126 in place
 // of an old block, its mask and its digest. Its value is end less first, the size of the BagKey
-// and that key, and a mask with a bit for each live tuple, by its number less first.
+// and that key, and a mask with a bit for each live tuple, by its number less first. Without a mask, it stands
+// for any number of blocks, all of whose tuples are live.
 package store

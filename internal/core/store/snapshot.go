@@ -29,9 +29,9 @@ type Exporter struct {
 	resume []byte // where to go on in kinds[0]; nil at its start
 	// splitting is the value that goes out in pieces, before anything else.
 	splitting *splitValue
-	// since is nil unless the snapshot is partial, and oldBags are those sent so far that may have blocks from before it.
-	since   *Base
-	oldBags map[bagName]oldBag
+	// firstNew is nil unless the snapshot is partial, and oldBags are those sent so far that may have blocks from before its base.
+	firstNew func(BagKey) uint64
+	oldBags  map[bagName]*oldBag
 }
 
 // Export starts a snapshot of the last checkpoint that has ended. The exporter
@@ -74,12 +74,13 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 	}
 	// What is left out counts towards maxBytes, since it is as much work for both sides.
 	leftOut := 0
-	for empty := true; len(x.kinds) > 0 && x.splitting == nil; x.kinds = x.kinds[1:] {
+	for empty := true; len(x.kinds) > 0 && x.splitting == nil; {
 		k := x.kinds[0]
 		prefix := x.home.key(k)
 		lower := append(slices.Clip(prefix), x.resume...)
 		x.resume = nil
 		var failure error
+		skips := false
 		err := x.view.scan(lower, prefixEnd(prefix), func(key, value []byte) bool {
 			const framing = 1 + 2*binary.MaxVarintLen32 + 1 + checksumBytes
 			key = key[homeBytes:]
@@ -87,6 +88,10 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 			switch size := len(chunk) + len(key) + len(value) + framing; {
 			case !empty && size+leftOut > min(maxBytes, MostChunkBytes):
 				x.resume = slices.Clone(key)
+			case isOld && k == kindBlock && old.isDense:
+				var bytes int
+				chunk, x.resume, bytes, failure = x.appendRun(chunk, old, key, len(value), maxBytes-leftOut)
+				leftOut, empty, skips = leftOut+bytes, false, true
 			case isOld && k == kindBlock:
 				chunk, failure = old.appendReference(chunk, x.view, key, value)
 				leftOut, empty = leftOut+len(value), false
@@ -102,7 +107,9 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 			x.view.disk.fail(err)
 			return nil, false, classify(err)
 		}
-		if x.resume != nil {
+		if x.resume == nil {
+			x.kinds = x.kinds[1:]
+		} else if !skips {
 			break
 		}
 	}
@@ -175,12 +182,11 @@ func (im *Importer) write(chunk []byte) error {
 			im.pieces = append(im.pieces, value...)
 			continue
 		}
-		var block *packed
 		if k == kindReference && !d.bad && im.own != nil {
-			if block, err = im.own.resolve(key, value); err != nil {
+			if err := im.resolve(key, value); err != nil {
 				return err
 			}
-			k, value, im.unchecked = kindBlock, nil, im.unchecked+len(block.data)
+			continue
 		}
 		if d.bad || k < im.kind || !slices.Contains(snapshotKinds, k) {
 			return errBadChunk
@@ -190,7 +196,7 @@ func (im *Importer) write(chunk []byte) error {
 		}
 		im.advance(k)
 		im.key = append(im.key[:homeBytes], key...)
-		im.tables.add(im.labels.shorten(edit{key: im.key, value: value, block: block}))
+		im.tables.add(im.labels.shorten(edit{key: im.key, value: value}))
 	}
 	if last && im.pieces != nil {
 		return errBadChunk

@@ -1,14 +1,17 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 )
 
 // A partial snapshot is for a replica whose own checkpoint is no older than some Base. A block of tuples from before
 // that base is only a reference, which lists those that are still live. A tuple never changes and its number is never
 // reused, so each of them was live in between too, and the receiver finds it in its own checkpoint.
+// A bag that has lost tuples only at its head is dense. One reference then stands for a run of its blocks, which are not read.
 
 // kindReference is in partial snapshots only.
 const kindReference kind = 126
@@ -22,25 +25,91 @@ type oldBag struct {
 	key      BagKey
 	source   blockSource
 	firstNew uint64
+	isDense  bool
+	// referred is where a dense bag's next run begins.
+	referred uint64
 }
 
-// LeaveOut makes the snapshot partial. It is called on the loop, before the first chunk.
-func (x *Exporter) LeaveOut(since *Base) { x.since, x.oldBags = since.clone(), map[bagName]oldBag{} }
+// LeaveOut makes the snapshot partial, given the encoded Base that was saved with its checkpoint. Call it before the first chunk.
+func (x *Exporter) LeaveOut(base []byte) {
+	x.firstNew, x.oldBags = decodeBase(base).firstNew, map[bagName]*oldBag{}
+}
+
+// Follow is LeaveOut with an earlier snapshot as the base. It calls next for that one's chunks, until it has seen the bags.
+func (x *Exporter) Follow(next func(maxBytes int) (chunk []byte, last bool, err error)) error {
+	tails := map[BagKey]uint64{}
+	x.firstNew, x.oldBags = func(k BagKey) uint64 { return tails[k] }, map[bagName]*oldBag{}
+	for number, last := uint64(0), false; !last; number++ {
+		chunk, _, err := next(MostChunkBytes)
+		if err != nil {
+			return err
+		}
+		d, isLast, err := openChunk(chunk, number)
+		if err != nil {
+			return err
+		}
+		if last = isLast; number == 0 {
+			d.bytes()
+		}
+		for len(d.rest) > 0 {
+			k, key, value := kind(d.number()), d.bytes(), d.bytes()
+			if d.bad || k != kindBag {
+				return nil
+			}
+			if b, ok := referableBag(key, value); ok {
+				tails[BagKey(key)] = b.tail
+			}
+		}
+	}
+	return nil
+}
+
+// Measure estimates the snapshot that LeaveOut would give: its new blocks, and all that every snapshot repeats.
+func (x *Exporter) Measure(base []byte) (blocks, repeated int64) {
+	since := decodeBase(base)
+	sizeFrom := func(prefix []byte, numbers ...uint64) int64 {
+		size, _ := x.view.disk.db.EstimateDiskUsage(appendNumbers(slices.Clip(prefix), numbers...), prefixEnd(prefix))
+		return int64(size)
+	}
+	for _, k := range snapshotKinds {
+		if k != kindBlock && k != kindMask && k != kindDigest {
+			repeated += sizeFrom(x.home.key(k))
+		}
+	}
+	bags := x.home.key(kindBag)
+	// What cannot be read counts as empty, and fails the export itself.
+	_ = x.view.scan(bags, prefixEnd(bags), func(key, value []byte) bool {
+		if b, isReferable := referableBag(key[homeBytes:], value); b.storedEnd > b.head {
+			k := BagKey(key[homeBytes:])
+			if isReferable {
+				b.head = max(b.head, since.firstNew(k))
+			}
+			blocks += sizeFrom(x.home.key(kindBlock, k.Space(), b.id), b.head+1)
+		}
+		return true
+	})
+	return blocks, repeated
+}
+
+// referableBag reports whether a bag has blocks for which references can stand. A long key would make
+// each reference as large as its block. A damaged record is sent as it is.
+func referableBag(key, value []byte) (b bag, ok bool) {
+	_, err := b.decodeCounts(value)
+	return b, err == nil && b.storedEnd > b.head && len(key) <= mostReferredKeyBytes
+}
 
 // oldBagOf must see each pair of the export. It returns the bag if the pair is a block, mask or digest from before the base.
-func (x *Exporter) oldBagOf(k kind, key, value []byte) (old oldBag, ok bool) {
+func (x *Exporter) oldBagOf(k kind, key, value []byte) (old *oldBag, ok bool) {
 	switch {
-	case x.since == nil, k == kindRecord:
+	case x.firstNew == nil, k == kindRecord:
 		return old, false
 	case k != kindBag:
 		old, ok = x.oldBags[bagName{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[spaceBytes:])}]
 		return old, ok && lastNumber(key) <= old.firstNew
 	}
-	var b bag
-	// A long key would make each reference as large as its block. A damaged record is sent as it is.
-	if _, err := b.decodeCounts(value); err == nil && b.storedEnd > b.head && len(key) <= mostReferredKeyBytes {
+	if b, ok := referableBag(key, value); ok {
 		k := BagKey(key)
-		x.oldBags[bagName{k.Space(), b.id}] = oldBag{k, b.sourceIn(x.home, k.Space()), x.since.firstNew(k)}
+		x.oldBags[bagName{k.Space(), b.id}] = &oldBag{k, b.sourceIn(x.home, k.Space()), x.firstNew(k), b.live == b.tail-b.head, b.head}
 	}
 	return old, false
 }
@@ -57,8 +126,27 @@ func (old *oldBag) appendReference(chunk []byte, v *view, key, value []byte) ([]
 		offset := int(blk.seq(i) - blk.first)
 		live.set(offset, offset+1)
 	}
-	reference := appendSized(appendVarints(nil, blk.end-blk.first), []byte(old.key))
-	return appendPair(chunk, kindReference, key, append(reference, live.encode()...)), nil
+	return old.refer(chunk, key, blk.end-blk.first, live), nil
+}
+
+func (old *oldBag) refer(chunk, key []byte, width uint64, live mask) []byte {
+	reference := appendSized(appendVarints(nil, width), []byte(old.key))
+	return appendPair(chunk, kindReference, key, append(reference, live.encode()...))
+}
+
+// appendRun refers to about maxBytes of a dense bag's old blocks, judging by the first, which has this key and size.
+// It returns where the export goes on, and the bytes that it has left out.
+func (x *Exporter) appendRun(chunk []byte, old *oldBag, key []byte, size, maxBytes int) (_, resume []byte, bytes int, err error) {
+	name, width := slices.Clip(key[:len(key)-8]), max(lastNumber(key), old.referred+1)-old.referred
+	limit := min(lastNumber(key)+width*uint64(max(maxBytes, 0)/size), old.firstNew)
+	if !x.view.points.SeekLT(appendNumbers(append(x.home.key(kindBlock), name...), limit+1)) {
+		return nil, nil, 0, cmp.Or(x.view.points.Error(), damaged("a bag's blocks"))
+	}
+	first, end := old.referred, lastNumber(x.view.points.Key())
+	if end > first {
+		chunk, old.referred = old.refer(chunk, appendNumbers(name, end), end-first, nil), end
+	}
+	return chunk, appendNumbers(name, end+1), size * int((old.referred-first)/width), nil
 }
 
 // ImportPartial is Import for a snapshot whose base is no later than the shard's last checkpoint.
@@ -77,32 +165,51 @@ func (im *Importer) closeOwn() {
 	}
 }
 
-// resolve returns the block that a reference stands for, from the checkpoint of x.
-func (x *Exporter) resolve(key, reference []byte) (*packed, error) {
+// resolve adds what a reference stands for, from the replica's own checkpoint. A run has no mask, and is cut as the own blocks are.
+func (im *Importer) resolve(key, reference []byte) error {
 	d := decoder{rest: reference}
 	width, bagKey, live := d.number(), BagKey(d.bytes()), decodeMask(d.rest)
-	if d.bad || len(key) != 3*8 || len(bagKey) < signatureStart || width > min(lastNumber(key), math.MaxUint16) {
-		return nil, errBadChunk
+	isRun := len(d.rest) == 0
+	if d.bad || len(key) != 3*8 || len(bagKey) < signatureStart || width > lastNumber(key) || !isRun && width > math.MaxUint16 {
+		return errBadChunk
 	}
-	p := &packed{first: lastNumber(key) - width, end: lastNumber(key)}
-	err := x.visitBlocks(bagKey, p.first, func(own *block) bool {
-		own.openRows()
-		for seq := max(own.first, p.first); seq < min(own.end, p.end); seq++ {
+	im.advance(kindBlock)
+	first, end, lacking := lastNumber(key)-width, lastNumber(key), uint64(live.count())
+	if isRun {
+		lacking = width
+	}
+	p := &packed{first: first}
+	addBlock := func(upTo uint64) {
+		if p.end = upTo; p.slots() > 0 {
+			lacking, im.unchecked = lacking-uint64(p.slots()), im.unchecked+len(p.data)
+			im.key = appendNumbers(append(im.key[:homeBytes], key[:len(key)-8]...), upTo)
+			im.tables.add(edit{key: im.key, block: p})
+		}
+		p = &packed{}
+	}
+	err := im.own.visitBlocks(bagKey, first, func(own *block) bool {
+		if own.openRows(); isRun {
+			p.first = max(own.first, first)
+		}
+		for seq := max(own.first, first); seq < min(own.end, end); seq++ {
 			offset := int(seq - p.first)
-			if t := own.tupleAt(seq); t != nil && live.next(offset, offset+1, true) == offset {
+			if t := own.tupleAt(seq); t != nil && (isRun || live.next(offset, offset+1, true) == offset) {
 				p.starts, p.offsets, p.data = append(p.starts, uint16(len(p.data))), append(p.offsets, uint16(offset)), append(p.data, t...)
 			}
 		}
-		return own.end < p.end
+		if isRun {
+			addBlock(min(own.end, end))
+		}
+		return own.end < end
 	})
 	if err != nil {
-		x.view.disk.fail(err)
-		return nil, classify(err)
+		im.own.view.disk.fail(err)
+		return classify(err)
 	}
-	if p.slots() == 0 || p.slots() != live.count() {
-		return nil, errLacksTuples
+	if addBlock(end); lacking > 0 {
+		return errLacksTuples
 	}
-	return p, nil
+	return nil
 }
 
 // visitBlocks visits, in order, a saved bag's blocks that end after from, until visit returns false.

@@ -15,10 +15,14 @@ import (
 
 // catchUp installs a partial snapshot of from, and returns its size.
 func (r *rig) catchUp(from *rig, since *Base) (bytes int, err error) {
+	return r.installPartial(from, func(x *Exporter) { x.LeaveOut(since.Encode()) })
+}
+
+func (r *rig) installPartial(from *rig, leaveOut func(*Exporter)) (bytes int, err error) {
 	x, err := from.shard.Export()
 	require.NoError(r.tb, err)
 	defer x.Close()
-	x.LeaveOut(since)
+	leaveOut(x)
 	im, err := r.shard.ImportPartial()
 	require.NoError(r.tb, err)
 	for last := false; !last; {
@@ -115,4 +119,28 @@ func TestAPartialSnapshotIsSmallAndNeedsItsBase(t *testing.T) {
 	bytes, err := lagging.catchUp(ahead, base)
 	require.NoError(t, err)
 	require.Less(t, bytes, 10_000, "that is a byte for each tuple")
+}
+
+func TestASnapshotFollowsAnotherWithoutReadingItsDenseBlocks(t *testing.T) {
+	ahead, lagging := memoryRig(t, 1<<20), memoryRig(t, 1<<20)
+	k := keyOf(1, encode("result", 0))
+	for i := range 100_000 {
+		ahead.shard.Append(k, 1, encode("result", i))
+		lagging.shard.Append(k, 1, encode("result", i))
+	}
+	ahead.checkpoint()
+	lagging.checkpoint()
+	earlier, err := ahead.shard.Export()
+	require.NoError(t, err)
+	defer earlier.Close()
+	ahead.shard.Remove(k, 0, 1500, nil)
+	ahead.shard.Append(k, 1, encode("result", -1))
+	ahead.checkpoint()
+
+	bytes, err := lagging.installPartial(ahead, func(x *Exporter) { require.NoError(t, x.Follow(earlier.Next)) })
+	require.NoError(t, err)
+	require.Less(t, bytes, 100_000/8, "a block that is read takes a bit for each tuple")
+	want, _ := ahead.shard.Read(k, 0, math.MaxUint64, nil)
+	got, _ := lagging.shard.Read(k, 0, math.MaxUint64, nil)
+	require.Equal(t, want, got)
 }
