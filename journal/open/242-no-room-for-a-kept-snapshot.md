@@ -24,7 +24,7 @@ At first a node kept one whole snapshot of each shard, if its whole store fitted
 |---|---|
 | **Partial snapshots.** A block from before a base that all members have reached becomes a list of its live tuples, which the receiver takes from its own checkpoint (`store/snapshot_partial.go`). | Old tuples need no room. 150 MiB of new ones pass, and 220 fail. |
 | **A chain.** Each snapshot leaves out the tuples of the one before, so a renewal needs no room for two. The chain may take all that the store can spare, and that room counts as free when a node decides whether to refuse writes (`consensus/kept_draft.go`). | Not run alone |
-| **Sharing.** When the chain no longer fits, one replica drops its newest snapshots, and the other its oldest. They lead in turn, and each sends what it has (`consensus/kept_room.go`). | 360 MiB pass, and 400 fail. BIG |
+| **Sharing.** When the chain no longer fits, one replica drops its newest snapshots, and the other its oldest. They lead in turn, and each sends what it has (`consensus/kept_room.go`). | 360 MiB pass, and 400 fail. On disks of 3,000 MiB, 1,400 are repaired, though in 34 s where the case waits 25. |
 
 The first base is now saved in each checkpoint's header, so it survives a restart and travels with a snapshot. A later one needs no state: it is the tails of the bags in the file before.
 The old blocks of a bag that has lost tuples only at its head are not read, and no shard is passed over for its size. A chain starts anew once a third of it is outdated.

@@ -67,7 +67,9 @@ func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {
 	if c.host.RefusedRoom() { // as by a quota that the file system does not report
 		c.engine.NoteRefusedRoom()
 	}
-	usage.AvailBytes = c.engine.FreeBytes() + c.host.YieldingBytes()
+	if usage.AvailBytes = c.engine.FreeBytes(); usage.AvailBytes > 0 {
+		usage.AvailBytes += c.host.YieldingBytes()
+	}
 	c.disk.freeBytes = usage.AvailBytes
 	reserve := store.DiskReserve(usage.TotalBytes)
 	switch {

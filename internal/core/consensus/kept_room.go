@@ -59,9 +59,6 @@ func (h *Host) spareToKeep() int64 {
 
 // YieldingBytes is the room that kept snapshots give back as it is needed. No write should be refused for lack of it.
 func (h *Host) YieldingBytes() uint64 {
-	if h.engine.OutOfRoom() {
-		return 0
-	}
 	bytes := h.kept.bytesOnDisk()
 	for group, chain := range h.kept.byGroup {
 		if r := h.replicas[group]; r != nil && r.stateless() {

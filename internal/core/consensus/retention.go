@@ -46,6 +46,9 @@ func (h *Host) tickRetention() {
 	if h.engine.ShortOfRoom() {
 		h.log.ShedSpare()
 	}
+	if len(h.kept.byGroup) > 0 { // They must go as fast as a checkpoint or a compaction takes room.
+		h.measureDisk()
+	}
 	if h.ticks%releaseTicks != 0 {
 		return
 	}
@@ -82,6 +85,7 @@ func (h *Host) measureDisk() {
 	}, func() {
 		t.freeBytes, t.freeKnown, t.savedBytes, t.measuring = int64(usage.AvailBytes), err == nil, saved, false
 		h.kept.room = kept + store.SpareBytes(usage)
+		h.dropKept()
 	})
 }
 
