@@ -21,9 +21,19 @@ const (
 	Wide Width = admin.Wide
 )
 
-// BagSettings are what the owner of a bag may choose.
+// KeepAll, as the Keep of BagSettings, has a bag keep all its tuples again.
+const KeepAll = admin.KeepAll
+
+// BagSettings are what the owner of a bag may choose. SetBag leaves a zero Width or Keep as it is.
 type BagSettings struct {
 	Width Width `json:"width"`
+	// Keep has the bag keep only this many tuples on each of its shards: those whose Field is highest, or else Lowest.
+	// Fields count from 0, and a Field of zero means the last.
+	Keep   int  `json:"keep,omitempty"`
+	Field  int  `json:"field,omitempty"`
+	Lowest bool `json:"lowest,omitempty"`
+	// Confirm lets Keep delete tuples that are stored already. Without it, SetBag refuses a bag that has too many.
+	Confirm bool `json:"confirm,omitempty"`
 }
 
 // BagInfo is a bag's settings, and where its tuples may be.

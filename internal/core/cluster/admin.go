@@ -245,7 +245,7 @@ func (c *Cluster) vouch(body []byte) error {
 var changeKinds = map[string]catalog.Kind{
 	admin.CreateSpace: catalog.CreateSpace, admin.DropSpace: catalog.DropSpace, admin.EmptySpace: catalog.EmptySpace,
 	admin.SetSpace: catalog.SetSpace, admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove,
-	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting, admin.SetBag: catalog.ChooseWidth,
+	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting, admin.SetBag: catalog.SetBag,
 }
 
 func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) {
@@ -269,7 +269,7 @@ func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *er
 		return change, change.Space.Check()
 	case catalog.SetSpace:
 		return change, c.parseSpaceChange(body, change)
-	case catalog.ChooseWidth:
+	case catalog.SetBag:
 		bag, err := c.parseChoice(body)
 		change.Bag = bag
 		return change, err

@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-var errWidthsTooNew = errcode.New(errcode.Version, "a bag's width can be set once every node runs release 0.4 or later")
+var errWidthsTooNew = errcode.New(errcode.Version, "a bag's settings can be changed once every node runs release 0.4 or later")
 
 // ListBag has the catalog list a bag that its home has made wide. It calls done within a few seconds.
 // If there is no error, View has the listing by then. The catalog refuses a bag whose width is admin.Ordered.
@@ -43,6 +43,10 @@ func (c *Cluster) parseChoice(body []byte) (*catalog.Bag, *errcode.Error) {
 	if err != nil {
 		return nil, errcode.From(err)
 	}
-	bag := &catalog.Bag{Space: choice.Space, Signature: signature, Width: choice.Width}
+	chosen, err := choice.Cap(signature)
+	if err != nil {
+		return nil, errcode.From(err)
+	}
+	bag := &catalog.Bag{Space: choice.Space, Signature: signature, Width: choice.Width, Cap: catalog.Cap(chosen)}
 	return bag, bag.Check()
 }

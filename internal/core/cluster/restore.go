@@ -146,7 +146,7 @@ func restoredCatalog(cluster uint64, seed Seed, members consensus.Membership) *c
 		state.Settings = append(state.Settings, catalog.Setting(setting))
 	}
 	for _, bag := range seed.Catalog.Bags {
-		state.Bags = append(state.Bags, catalog.Bag(bag))
+		state.Bags = append(state.Bags, catalog.StoredBag(bag))
 	}
 	return state
 }

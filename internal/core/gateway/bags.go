@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -9,7 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// bagShow answers with a bag's width and span.
+// bagShow answers with a bag's settings and span.
 type bagShow struct{ readOnly }
 
 func (o *bagShow) check(*preparer) error {
@@ -44,46 +46,82 @@ func (r *Request) findBagSpan(found func(admin.BagSpan), refused func(*command.O
 				}
 			}
 		}
-		found(span)
+		r.call(home, &command.Describe{Bag: r.bag()}, func(a *command.Answer) {
+			if a.Outcome.Status != command.Done {
+				refused(&a.Outcome)
+				return
+			}
+			// The home follows the catalog, unless a recovery has taken that back in time.
+			if span.Cap = view.Cap(r.Space, r.signature); a.Shown.Description.Cap.Serial > span.Serial {
+				span.Cap = admin.Cap(a.Shown.Description.Cap)
+			}
+			span.Serial = 0
+			found(span)
+		})
 	})
 }
 
+func (r *Request) bag() command.Bag { return command.Bag{Space: r.Space, Signature: r.signature} }
+
 func (r *Request) replyBagSpan(span admin.BagSpan) { r.replyJSON(span) }
 
-// bagSet has the catalog record a bag's width, which its home then follows. It answers as bagShow does, once the home has begun to.
+// bagSet has the catalog record a bag's settings, which its home then follows. It answers as bagShow does, once the home has begun to.
 type bagSet struct {
 	catalogCommand
-	width string
+	choice admin.BagChoice
+	// cap has no Serial if the bag's is to stay as it is. See caps.go.
+	cap admin.Cap
+	// lastSerial is the highest on the bag's shards.
+	lastSerial uint64
 }
 
 func (o *bagSet) check(*preparer) error {
-	var choice admin.BagChoice
-	if err := json.Unmarshal(o.Body, &choice); err != nil {
+	if err := json.Unmarshal(o.Body, &o.choice); err != nil {
 		return errcode.New(errcode.Invalid, "the bag's settings are malformed: %v", err)
 	}
-	choice.Space, choice.Pattern, o.width = o.Space, o.Pattern, choice.Width
-	o.Body, _ = json.Marshal(choice) // plain data
-	return nil
+	o.choice.Space, o.choice.Pattern, o.choice.After = o.Space, o.Pattern, 0
+	signature, err := o.placement.BagOf(o.Pattern)
+	if err == nil {
+		o.cap, err = o.choice.Cap(signature)
+	}
+	return err
 }
 
 func (o *bagSet) start() {
-	o.ask(admin.SetBag, o.identifiedBody(), func(_ []byte, err error) {
+	if o.cap.Serial == 0 {
+		o.record(o.awaitHome)
+		return
+	}
+	o.afterSync(func() {
+		if o.gateway.cluster.View().ClusterVersion < wire.Version4 {
+			o.fail(errcode.New(errcode.Version, "a bag can keep only its best tuples once every node runs release 0.4 or later"))
+		} else {
+			o.checkCap(func() { o.record(func() { o.spreadCap(o.awaitHome) }) })
+		}
+	})
+}
+
+func (o *bagSet) record(next func()) {
+	// Copies of the request may find different serials, so those are no part of its identity.
+	o.Body, _ = json.Marshal(o.choice) // plain data
+	body := fmt.Appendf(bytes.TrimSuffix(o.identifiedBody(), []byte("}")), `,"after":%d}`, o.lastSerial)
+	o.ask(admin.SetBag, body, func(_ []byte, err error) {
 		if err != nil {
 			o.fail(err)
 		} else {
-			o.awaitHome()
+			next()
 		}
 	})
 }
 
 func (o *bagSet) cancel() {
-	o.fail(errcode.New(errcode.OutcomeUnknown, "the bag's width may have been set, and it is safe to set it again"))
+	o.fail(errcode.New(errcode.OutcomeUnknown, "the bag's settings may have been changed, and it is safe to set them again"))
 }
 
 func (o *bagSet) awaitHome() {
 	o.findBagSpan(func(span admin.BagSpan) {
 		open, shards := len(span.Shards)-len(span.Draining), int(o.gateway.cluster.View().Shards)
-		if span.Width == o.width && (o.width == admin.Wide && open < min(2, shards) || o.width == admin.Ordered && open > 1) {
+		if width := o.choice.Width; span.Width == width && (width == admin.Wide && open < min(2, shards) || width == admin.Ordered && open > 1) {
 			o.after(0, o.awaitHome)
 		} else {
 			o.replyBagSpan(span)

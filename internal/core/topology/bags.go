@@ -8,7 +8,7 @@ import (
 
 // spaceBags indexes the catalog's records of one space's bags.
 type spaceBags struct {
-	choices map[string]string
+	records map[string]catalog.Bag
 	// listings are in the order in which they were made. bySignature and byToken give places in it, from 1.
 	listings    []tuple.Signature
 	bySignature map[string]int
@@ -21,9 +21,9 @@ func indexBags(records []catalog.Bag) map[uint64]spaceBags {
 	for _, bag := range records {
 		bags, known := index[bag.Space]
 		if !known {
-			bags = spaceBags{choices: map[string]string{}, bySignature: map[string]int{}, byToken: map[uint64]int{}}
+			bags = spaceBags{records: map[string]catalog.Bag{}, bySignature: map[string]int{}, byToken: map[uint64]int{}}
 		}
-		bags.choices[string(bag.Signature)] = bag.Width
+		bags.records[string(bag.Signature)] = bag
 		if bag.Token != 0 {
 			bags.listings, bags.latestToken = append(bags.listings, bag.Signature), bag.Token
 			bags.bySignature[string(bag.Signature)], bags.byToken[bag.Token] = len(bags.listings), len(bags.listings)
@@ -36,7 +36,12 @@ func indexBags(records []catalog.Bag) map[uint64]spaceBags {
 // Width returns admin.Auto, admin.Ordered or admin.Wide: the owner's choice for a bag, or else its space's default.
 func (v *View) Width(space uint64, signature tuple.Signature) string {
 	record := catalog.Space(v.byID[space])
-	return record.WidthOf(v.bags[space].choices[string(signature)])
+	return record.WidthOf(v.bags[space].records[string(signature)].Width)
+}
+
+// Cap returns the last that a bag's owner has chosen.
+func (v *View) Cap(space uint64, signature tuple.Signature) admin.Cap {
+	return admin.Cap(v.bags[space].records[string(signature)].Cap)
 }
 
 // IsListed reports whether the catalog lists a bag as wide. A bag may be wide before it is listed.
@@ -67,10 +72,10 @@ func (v *View) ProvesWide(space uint64, signature tuple.Signature, token uint64)
 	return place > 0 && bags.byToken[token] >= place
 }
 
-// Bags returns every bag that is listed or whose owner has chosen a width.
+// Bags returns every bag that is listed or whose owner has chosen a width or a cap.
 func (v *View) Bags() (bags []admin.BagRecord) {
 	for _, bag := range v.state.Bags {
-		bags = append(bags, admin.BagRecord(bag))
+		bags = append(bags, bag.Record())
 	}
 	return bags
 }

@@ -42,7 +42,7 @@ func (c *bagCatalog) list(space uint64, bag tuple.Signature, token uint64) *errc
 }
 
 func (c *bagCatalog) choose(space uint64, bag tuple.Signature, width string) *errcode.Error {
-	return c.apply(catalog.Change{Kind: catalog.ChooseWidth, Bag: &catalog.Bag{Space: space, Signature: bag, Width: width}})
+	return c.apply(catalog.Change{Kind: catalog.SetBag, Bag: &catalog.Bag{Space: space, Signature: bag, Width: width}})
 }
 
 func (c *bagCatalog) view() *View { return NewView(c.state) }

@@ -18,6 +18,14 @@ type BagChoice struct {
 	Space   uint64 `json:"space"`
 	Pattern []byte `json:"pattern"`
 	Width   string `json:"width,omitempty"`
+	// Keep is 0 to leave the bag's cap as it is, KeepAll, or as in a Cap. Field is the last if it is nil.
+	Keep   int  `json:"keep,omitempty"`
+	Field  *int `json:"field,omitempty"`
+	Lowest bool `json:"lowest,omitempty"`
+	// Confirm lets the cap delete stored tuples.
+	Confirm bool `json:"confirm,omitempty"`
+	// After is the highest Serial that the gateway has found on the bag's shards.
+	After uint64 `json:"after,omitempty"`
 }
 
 // BagSpan is where a bag's tuples may be.
@@ -28,6 +36,8 @@ type BagSpan struct {
 	Shards []uint32 `json:"shards"`
 	// Draining are those that take no new tuples.
 	Draining []uint32 `json:"draining,omitempty"`
+	// Cap has no Serial here.
+	Cap
 }
 
 // BagRecord is what the catalog knows of one bag.
@@ -38,4 +48,5 @@ type BagRecord struct {
 	Width string `json:"width,omitempty"`
 	// Token is zero until the bag is listed as wide.
 	Token uint64 `json:"token,omitempty"`
+	Cap   Cap    `json:"cap,omitzero"`
 }

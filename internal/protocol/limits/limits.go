@@ -106,7 +106,7 @@ const (
 	CatalogBytes = 4 << 20  // all spaces and settings together
 	// NarrowTuples is the size from which a bag may widen by itself.
 	NarrowTuples = 1_000_000
-	// SpaceBags is how many bags of a space can be wide or have a width of their own, and WideSignatureBytes the largest signature of one.
+	// SpaceBags is how many bags of a space can be wide or have settings of their own, and WideSignatureBytes the largest signature of one.
 	SpaceBags, WideSignatureBytes = 1024, 512
 	// CatalogRequests is how many creates and changes of settings are remembered, so that each runs once.
 	CatalogRequests = 8192
@@ -138,6 +138,9 @@ const (
 	RowBytes    = 8 << 20 // one row as it is written, with the columns that are not kept
 	FileColumns = 16384   // columns or JSON keys, with those that are not kept
 )
+
+// KeptTuples is the highest N for a bag that keeps only its best N.
+const KeptTuples = 100_000
 
 // TopTuples is how many best tuples an export can keep.
 const TopTuples = 10_000_000

@@ -285,3 +285,18 @@ func readColumns(dst []column, batch []byte) []column {
 	}
 	return dst
 }
+
+// ColumnExtent returns the least interval with a field's values in the checked block at the start of batch. It leaves out NaN.
+func ColumnExtent(batch []byte, field int) Interval {
+	var scratch [8]column
+	_, count, _ := ColumnsHeader(batch)
+	c, extent := &readColumns(scratch[:0], batch)[field], NoNumber
+	var f Field
+	for i := range count {
+		c.load(i, &f)
+		if value := f.Ordinal(); value != NaN || f.Kind == Int {
+			extent = extent.Including(Interval{value, value})
+		}
+	}
+	return extent
+}

@@ -91,7 +91,7 @@ const (
 	OpHeld                      // Pattern, Max, Cursor → Tuples (claimed matches), Count, Held, Space, Cursor (empty at the end)
 	OpUndo                      // the next Seq in an unnamed take's slot, with its Stamp, Pattern and Attempt; Kept → Count tuples stored again
 	OpBag                       // Pattern → Body, an admin.BagSpan
-	OpSetBag                    // Pattern, and a Body with the Width of an admin.BagChoice → as OpBag
+	OpSetBag                    // Pattern, and a Body with the settings of an admin.BagChoice → as OpBag
 
 	// LastOp is the highest.
 	LastOp = iota

@@ -289,7 +289,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
       operationId: setBag
-      summary: Choose whether a bag may spread over several shards.
+      summary: Choose whether a bag may spread over several shards, and whether it keeps only its best tuples.
       requestBody:
         required: true
         content:
@@ -297,10 +297,16 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [pattern, width]
+              required: [pattern]
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 width: {$ref: "#/components/schemas/Width"}
+                keep:
+                  description: How many of its best tuples the bag keeps on each of its shards.
+                  oneOf: [{type: integer, minimum: 1, maximum: 100000}, {type: string, enum: [all]}]
+                field: {type: integer, minimum: 1, maximum: 63, description: "The int or float field to rank by, counted from 0. The default is the last."}
+                lowest: {type: boolean, description: Lower is better.}
+                confirm: {type: boolean, description: Lets keep delete tuples that are stored already.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -833,6 +839,9 @@ components:
         width: {$ref: "#/components/schemas/Width"}
         shards: {type: array, items: {type: integer}, description: "Where the bag's tuples may be, its home first."}
         draining: {type: array, items: {type: integer}, description: Those that take no new tuples.}
+        keep: {type: integer, description: Present if the bag keeps only this many of its best tuples.}
+        field: {type: integer}
+        lowest: {type: boolean}
     Spaces:
       type: object
       additionalProperties: false

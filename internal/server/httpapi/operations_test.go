@@ -52,6 +52,12 @@ func exerciseBags(a *api) {
 	require.Equal(a.t, admin.Wide, wide.Width)
 	require.Greater(a.t, len(wide.Shards), 1)
 	a.refused("POST", inDefault+"set_bag", `{`+spread+`}`, 400, "invalid", "width")
+	a.ok("out", `{"tuples":[["spread",1],["spread",2]]}`)
+	a.refused("POST", inDefault+"set_bag", `{`+spread+`,"keep":1}`, 400, "invalid", "would delete")
+	a.refused("POST", inDefault+"set_bag", `{`+spread+`,"keep":0}`, 400, "invalid", "keep")
+	capped := decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"keep":1,"field":1,"lowest":true,"confirm":true}`))
+	require.Equal(a.t, admin.Cap{Keep: 1, Field: 1, Lowest: true}, capped.Cap)
+	require.Zero(a.t, decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"keep":"all"}`)).Cap)
 	a.refused("POST", inDefault+"bag", `{"pattern":["spread",1]}`, 400, "invalid", "a type in each other")
 }
 

@@ -40,6 +40,12 @@ func readPattern(m *members, r *wire.Request) { r.Pattern = m.pattern() }
 func readBagSettings(m *members, r *wire.Request) {
 	var choice admin.BagChoice
 	m.decode("width", &choice.Width, `"auto", "ordered" or "wide"`)
+	if choice.Keep = admin.KeepAll; string(m.raw("keep")) != `"all"` {
+		choice.Keep = int(m.number("keep", 1, limits.KeptTuples))
+	}
+	m.decode("field", &choice.Field, "a whole number")
+	m.decode("lowest", &choice.Lowest, "true or false")
+	m.decode("confirm", &choice.Confirm, "true or false")
 	r.Body, _ = json.Marshal(choice) // plain data
 }
 

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -11,14 +13,15 @@ import (
 )
 
 func newBagCommand() *cobra.Command {
-	return commandFamily("bag", "Choose and show how far a bag spreads", newBagSetCommand(), newBagShowCommand())
+	return commandFamily("bag", "Choose and show how far a bag spreads, and what it keeps", newBagSetCommand(), newBagShowCommand())
 }
 
 func newBagSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "set PATTERN",
-		Short:   "Choose whether a bag may spread over several shards",
-		Example: `  shardline bag set '("job", ?int, ?string)' --ordered`,
+		Use:   "set PATTERN",
+		Short: "Choose whether a bag may spread over several shards, or keeps only its best tuples",
+		Example: `  shardline bag set '("job", ?int, ?string)' --ordered
+  shardline bag set '("result", ?int, ?float)' --keep 10000 --field 2 --lowest`,
 	}
 	set := cmd.Flags()
 	chosen := map[shardline.Width]*bool{
@@ -26,10 +29,20 @@ func newBagSetCommand() *cobra.Command {
 		shardline.Ordered: set.Bool("ordered", false, "keep the bag on one shard, in one order"),
 		shardline.Auto:    set.Bool("auto", false, "widen the bag when it is large or busy"),
 	}
-	cmd.MarkFlagsOneRequired("wide", "ordered", "auto")
+	var settings shardline.BagSettings
+	set.Func("keep", "keep only the best `N` tuples, or all", func(text string) (err error) {
+		settings.Keep, err = parseKeep(text)
+		return err
+	})
+	set.IntVar(&settings.Field, "field", 0, "the int or float `field` to rank by, counted from 0 (default: the last)")
+	set.BoolVar(&settings.Lowest, "lowest", false, "lower is better")
+	set.BoolVarP(&settings.Confirm, "yes", "y", false, "let --keep delete tuples that are stored already")
+	cmd.MarkFlagsOneRequired("wide", "ordered", "auto", "keep")
 	cmd.MarkFlagsMutuallyExclusive("wide", "ordered", "auto")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
-		var settings shardline.BagSettings
+		if set.Changed("field") && settings.Field == 0 {
+			return errors.New("field 0 is the same in all of a bag's tuples, so it cannot rank them")
+		}
 		for width, isChosen := range chosen {
 			if *isChosen {
 				settings.Width = width
@@ -45,8 +58,19 @@ func newBagSetCommand() *cobra.Command {
 	})
 }
 
+func parseKeep(text string) (int, error) {
+	if text == "all" {
+		return shardline.KeepAll, nil
+	}
+	keep, err := strconv.Atoi(text)
+	if err != nil || keep < 1 {
+		return 0, errors.New(`give a number from 1, or "all"`)
+	}
+	return keep, nil
+}
+
 func newBagShowCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show PATTERN", Short: "Print a bag's width, and how many shards it is on"}
+	cmd := &cobra.Command{Use: "show PATTERN", Short: "Print a bag's settings, and how many shards it is on"}
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
 			info, err := client.Bag(ctx, valuesOf(pattern.Encoded))
@@ -62,6 +86,13 @@ func describeBag(info shardline.BagInfo) string {
 	text := fmt.Sprintf("%s, on %s", info.Width, plural(len(info.Shards), "shard"))
 	if len(info.Draining) > 0 {
 		text += fmt.Sprintf(" (%d draining)", len(info.Draining))
+	}
+	if info.Keep > 0 {
+		best := "highest"
+		if info.Lowest {
+			best = "lowest"
+		}
+		text += fmt.Sprintf(", keeps the %d %s by field %d", info.Keep, best, info.Field)
 	}
 	return text
 }

@@ -48,6 +48,10 @@ func TestQuotas(t *testing.T) {
 	playSeeds(t, sim.RunQuotas, "refused by a quota: an out", "refused by a quota: a move")
 }
 
+func TestCappedBags(t *testing.T) {
+	playSeeds(t, sim.RunCaps, "tops of capped bags", "caps lifted", "parts closed")
+}
+
 // playSeeds plays the seeds that the flags name. Together, enough of them must reach each rare event.
 func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), rareEvents ...string) {
 	if *seed != 0 {

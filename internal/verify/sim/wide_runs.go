@@ -31,17 +31,17 @@ var wideWorkloads = []wideWorkload{
 
 // RunWide is Run for only one or two workloads, on bags whose spans keep changing. Each bag then changes far more often.
 func RunWide(seed uint64, log io.Writer) (Report, error) {
-	return perform(seed, log, (*simulation).playWide)
+	return perform(seed, log, func(s *simulation, t *world.Task) { s.playWide(t, wideWorkloads) })
 }
 
-func (s *simulation) playWide(t *world.Task) {
+func (s *simulation) playWide(t *world.Task, workloads []wideWorkload) {
 	s.startWidths()
 	s.found(t)
 	s.space, s.pace = 1, world.Pick(s.World, 2*time.Millisecond, 20*time.Millisecond)
 	operator := s.newClient()
 	var chosen []wideWorkload
-	for _, i := range s.Rand.Perm(len(wideWorkloads))[:1+s.Rand.IntN(2)] {
-		chosen = append(chosen, wideWorkloads[i])
+	for _, i := range s.Rand.Perm(len(workloads))[:min(1+s.Rand.IntN(2), len(workloads))] {
+		chosen = append(chosen, workloads[i])
 	}
 	s.startWideWork(t, operator, chosen)
 	s.raceFaults(t, func() {})

@@ -15,7 +15,7 @@ from ._jobs.claims import BaseJob, Claimed
 from ._jobs.loop import JobLoop
 from ._jobs.unended import HandOver
 from ._requests import bags, held, operations, spaces
-from ._requests.bags import BagInfo, Width
+from ._requests.bags import BagInfo, Keep, Width
 from ._requests.fields import Tuple
 from ._requests.held import HeldJob
 from ._requests.operations import (
@@ -290,9 +290,19 @@ class Space:
         return await self._run(bags.show(self.name, pattern), timeout)
 
     async def set_bag(
-        self, *pattern: object, width: Width, timeout: float | None = None
+        self,
+        *pattern: object,
+        width: Width | None = None,
+        keep: Keep | None = None,
+        field: int | None = None,
+        lowest: bool = False,
+        confirm: bool = False,
+        timeout: float | None = None,
     ) -> BagInfo:
-        return await self._run(bags.choose(self.name, pattern, width), timeout)
+        call = bags.choose(
+            self.name, pattern, width=width, keep=keep, field=field, lowest=lowest, confirm=confirm
+        )
+        return await self._run(call, timeout)
 
     async def scan(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[Tuple]:
         with self._scan(pattern, wire.WAITING, timeout) as scan:

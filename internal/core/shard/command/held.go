@@ -31,8 +31,10 @@ type Inspect struct{}
 
 // Shown is what a leader says of its claims, for display.
 type Shown struct {
-	Held     []HeldJob
-	Activity []Activity
+	// Description answers a Describe.
+	Description *Description `msg:"bag,omitempty"`
+	Held        []HeldJob
+	Activity    []Activity
 }
 
 // HeldJob is a claim, and the ID of the client that made it. That ID never reaches another client.

@@ -414,8 +414,17 @@ func (z Inspect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shown) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	if z.Description == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Description.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Description")
+			return
+		}
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
 		// array header, size 3
@@ -447,9 +456,25 @@ func (z *Shown) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Description = nil
+	} else {
+		if z.Description == nil {
+			z.Description = new(Description)
+		}
+		bts, err = z.Description.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Description")
+			return
+		}
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -513,7 +538,13 @@ func (z *Shown) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shown) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
+	s = 1
+	if z.Description == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Description.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Held {
 		s += 1 + z.Held[za0001].Holding.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Held[za0001].Tuple)
 	}

@@ -46,6 +46,8 @@ const (
 	KindTried       Kind = 49
 	KindRenumber    Kind = 50
 	KindCountOn     Kind = 63
+	KindSetCap      Kind = 37
+	KindTrim        Kind = 38
 
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
@@ -79,6 +81,7 @@ const (
 	KindQueue       Kind = 110
 	KindMeasure     Kind = 124
 	KindBook        Kind = 125
+	KindDescribe    Kind = 106
 )
 
 // kinds has a row for each kind. Its type is in the file of its feature, the leader serves it by
@@ -125,6 +128,8 @@ var kinds = [Kinds]struct {
 	KindTried:       {empty[Tried], wire.Version4},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 	KindCountOn:     {empty[CountOn], wire.Version4},
+	KindSetCap:      {empty[SetCap], wire.Version4},
+	KindTrim:        {empty[Trim], wire.Version4},
 
 	KindRead:        {empty[Read], wire.Version1},
 	KindWatch:       {empty[Watch], wire.Version1},
@@ -158,6 +163,7 @@ var kinds = [Kinds]struct {
 	KindQueue:       {empty[Queue], wire.Version3},
 	KindMeasure:     {empty[Measure], wire.Version4},
 	KindBook:        {empty[Book], wire.Version4},
+	KindDescribe:    {empty[Describe], wire.Version4},
 }
 
 func empty[T any, C interface {

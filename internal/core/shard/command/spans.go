@@ -41,6 +41,8 @@ type Obey struct {
 	Home  uint32
 	Order Order
 	Epoch uint64
+	// Cap is the home's.
+	Cap Cap
 }
 
 // ClosePart closes a draining part, if it has drained when the entry is applied.

@@ -243,8 +243,8 @@ func (z Listed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Obey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Bag.Space)
@@ -252,6 +252,11 @@ func (z *Obey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Home)
 	o = msgp.AppendUint8(o, uint8(z.Order))
 	o = msgp.AppendUint64(o, z.Epoch)
+	o, err = z.Cap.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cap")
+		return
+	}
 	return
 }
 
@@ -263,8 +268,8 @@ func (z *Obey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -306,13 +311,18 @@ func (z *Obey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
+	bts, err = z.Cap.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cap")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Obey) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Bag.Signature) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Bag.Signature) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + z.Cap.Msgsize()
 	return
 }
 

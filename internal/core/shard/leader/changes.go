@@ -15,7 +15,7 @@ import (
 type observer interface {
 	// inserted follows an insert of count tuples, which are numbered from first.
 	inserted(bag store.BagKey, first uint64, count int)
-	// removing comes just before a span's tuples leave. They are replaced if the same command stores them again, perhaps changed.
+	// removing comes just before a span's tuples leave. They are replaced if the same command stores them again, perhaps changed, or better ones that push them out.
 	removing(bag store.BagKey, span command.Span, areReplaced bool)
 }
 

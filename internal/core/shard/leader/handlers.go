@@ -111,6 +111,11 @@ func init() {
 		command.KindMeasure: {serve: l.confirm, confirmed: typed(l.answerMeasure)},
 		command.KindBook:    {serve: typed(l.serveBook)},
 
+		// Caps
+		command.KindDescribe: {serve: l.confirm, confirmed: typed(l.describeBag)},
+		command.KindSetCap:   {serve: typed(l.serveSetCap), applied: l.capSet},
+		command.KindTrim:     {applied: l.trimmed},
+
 		// Upkeep
 		command.KindKeep: {serve: l.propose},
 		command.KindDrop: {serve: l.propose, applied: l.dropApplied},

@@ -131,7 +131,7 @@ func (l *leader) mayNeedDisk(c *call) bool {
 	case min(p.Spans[0].First, p.Spans[len(p.Spans)-1].First)+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
 		return true
 	}
-	return c.isNamed() || len(c.SearchHints) > 0 || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
+	return c.isNamed() || len(c.SearchHints) > 0 || c.Kind == command.KindTrim || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
 }
 
 // proposeOwn logs a command that no caller waits for.

@@ -35,6 +35,7 @@ func (l *leader) obeyed(c *call, _ result) {
 		l.parts.draining = append(l.parts.draining, c)
 	}
 	l.followUndos()
+	l.trimNext()
 }
 
 // answersOrder answers an Obey unless its part still drains, and reports whether it did. A part

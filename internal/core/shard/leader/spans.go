@@ -94,7 +94,8 @@ func (l *leader) sendOrders(space uint64) {
 		}
 		l.withdrawOrder(id)
 		bag := bagOf(id.bag)
-		call := l.host.links.Call(id.shard, &command.Obey{Bag: bag, Home: l.shard, Order: part.Order, Epoch: part.Epoch}, func(a *command.Answer) {
+		order := &command.Obey{Bag: bag, Home: l.shard, Order: part.Order, Epoch: part.Epoch, Cap: l.machine.Cap(id.bag)}
+		call := l.host.links.Call(id.shard, order, func(a *command.Answer) {
 			if part.Order == command.Drain && a.Outcome.Status == command.Done && !l.deposed {
 				l.proposeOwn(&command.Unlist{Bag: bag, Shard: id.shard, Epoch: part.Epoch})
 			}

@@ -272,6 +272,16 @@ func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byt
 	l.inserts += uint64(count)
 	l.delays.insertedBytes += len(batch)
 	l.host.Stats.Inserts += uint64(count)
+	l.noteWritten(bag, count)
+	l.tellInserted(bag, first, count)
+	if bag.Area() == wire.Delayed {
+		l.noteDelayed(bag, first, batch)
+	}
+	l.announceRun(bag, first, count, batch)
+}
+
+// noteWritten also sees the tuples that a cap keeps out, since they make their bag as busy as any.
+func (l *leader) noteWritten(bag store.BagKey, count int) {
 	if len(l.written) >= trackedBags {
 		clear(l.written)
 	}
@@ -279,11 +289,6 @@ func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byt
 		l.written[bag.At(0)] += uint64(count)
 	}
 	l.noteInflow(bag, uint64(count))
-	l.tellInserted(bag, first, count)
-	if bag.Area() == wire.Delayed {
-		l.noteDelayed(bag, first, batch)
-	}
-	l.announceRun(bag, first, count, batch)
 }
 
 // announce tells the waiters of tuples that are new or free again. They are at or

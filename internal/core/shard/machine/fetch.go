@@ -52,6 +52,10 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 		return
 	case *command.Try:
 		needs.Record(c.Space, tryPrefix+string(c.Signature))
+	case *command.Trim:
+		if b, bag, rest := m.nextUnranked(c); b != nil {
+			needs.Tuples(bag, rest.First, rest.First+uint64(c.Max))
+		}
 	case *command.Out:
 		if m.store.HasColdBags(c.Space) {
 			for _, run := range c.Parcel.Runs {

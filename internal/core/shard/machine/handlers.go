@@ -58,6 +58,9 @@ func init() {
 		command.KindObey:      plain(m.obey),
 		command.KindClosePart: plain(m.closePart),
 		command.KindRespan:    plain(m.respan),
+
+		command.KindSetCap: plain(m.setCap),
+		command.KindTrim:   plain(m.trim),
 	}
 }
 

@@ -25,8 +25,10 @@ type Machine struct {
 	// OnInsert, if set, sees every tuple that appears, however it does. The batch is mixed, and
 	// valid during the call only.
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
-	// OnRemove, if set, sees every span just before its tuples leave, and whether they are replaced. It must not change the shard.
+	// OnRemove, if set, sees every span just before its tuples leave, and whether they are replaced, or pushed out by better ones. It must not change the shard.
 	OnRemove func(bag store.BagKey, span command.Span, areReplaced bool)
+	// OnLose, if set, is told of new tuples that a cap has kept out.
+	OnLose func(bag store.BagKey, count int)
 	// OnFail, if set, sees every failed try. The reason is valid during the call only.
 	OnFail func(bag store.BagKey, reason string)
 	// OnTime, if set, is called when a Promote is applied.
@@ -54,6 +56,7 @@ type Machine struct {
 	previews  previews
 	takenBack takenBack
 	pending   pending
+	caps      caps
 	lengths   map[store.BagKey]*jobLengths
 
 	// answerBytes is the size of the tuples in slots.
@@ -155,6 +158,7 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 	if command.Needs(logged.Command) > m.ledger.version {
 		panic("machine: the log holds a command ahead of its version")
 	}
+	defer m.dropExcess()
 	m.searchHints = indexHints(logged.SearchHints)
 	if settle, ok := logged.Command.(*command.Settle); ok {
 		if len(settle.Requests) > 1 {
@@ -217,6 +221,8 @@ func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parc
 			m.insertDelayed(bag, int(run.Count), tuple.Rows(run.Tuples), run.Schedule.DelayMillis, 0)
 		} else if ready := m.takePrecut(run.Tuples); ready != nil {
 			m.insertPrecut(bag, ready[0].pieces)
+		} else if b := m.capped(bag); b != nil {
+			m.insertWinners(b, bag, int(run.Count), run.Tuples)
 		} else {
 			m.insert(bag, int(run.Count), run.Tuples)
 		}
@@ -253,6 +259,7 @@ func (m *Machine) inserted(bag store.BagKey, first uint64, count int, batch []by
 		m.eraseMarks(bag, batch)
 	}
 	m.Views.Inserted(bag, first)
+	m.rankInserted(bag, first, batch)
 	if m.OnInsert != nil {
 		m.OnInsert(bag, first, count, batch)
 	}
@@ -298,6 +305,7 @@ func (m *Machine) drop(space uint64) {
 	m.dropReplacements(space)
 	m.dropWideBags(space)
 	m.dropPending(space)
+	m.dropCaps(space)
 	m.returned.dropSpace(space)
 	m.store.DropSpace(space)
 }

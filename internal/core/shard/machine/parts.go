@@ -57,6 +57,7 @@ func (m *Machine) Parts() []store.BagKey {
 }
 
 func (m *Machine) obey(c *command.Obey) {
+	m.setCap(&command.SetCap{Bag: c.Bag, Cap: c.Cap})
 	if !m.Dropped(c.Space) && c.Epoch > m.Part(c.Space, c.Signature).Epoch {
 		m.ledger.parts[m.bag(c.Space, wire.Waiting, c.Signature)] = Part{Home: c.Home, Order: c.Order, Epoch: c.Epoch}
 	}

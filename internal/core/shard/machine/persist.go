@@ -26,6 +26,7 @@ const (
 	homePrefix    = "h"
 	notePrefix    = "f"
 	tryPrefix     = "T"
+	capPrefix     = "K"
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
 	// These are followed by the space whose buckets they hold.
@@ -95,6 +96,7 @@ func (m *Machine) Save() {
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
 	record.Untallied = m.untalliedSpaces()
 	record.Usage = m.usageRecords()
+	record.Capped = m.saveCaps()
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
@@ -194,6 +196,7 @@ func (m *Machine) loadLedger() {
 	m.loadSpans(record.Spans)
 	m.loadParts(record.Parts)
 	m.loadUsage(record.Usage)
+	m.loadCaps(record.Capped)
 	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced

@@ -127,6 +127,14 @@ func (m *Machine) takePrecut(source []byte) (runs []precutRun) {
 }
 
 func (m *Machine) insertPrecut(bag store.BagKey, pieces []store.Precut) {
+	if b := m.capped(bag); b != nil {
+		count, batches := 0, make([][]byte, len(pieces))
+		for i := range pieces {
+			count, batches[i] = count+pieces[i].Count, pieces[i].Tuples()
+		}
+		m.insertWinners(b, bag, count, batches...)
+		return
+	}
 	for i := range pieces {
 		first := m.store.AppendPrecut(bag, &pieces[i])
 		m.inserted(bag, first, pieces[i].Count, pieces[i].Tuples())

@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord
+//msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -130,6 +130,8 @@ type ledgerRecord struct {
 	// Pending and LastPending are empty before version 4.
 	Pending     []pendingRecord `msg:"pu,omitempty"`
 	LastPending uint64          `msg:"lp,omitempty"`
+	// Capped has the key of each bag that has a capRecord.
+	Capped []string `msg:"cb,omitempty"`
 	// Usage is empty before version 4.
 	Usage []usageRecord `msg:"us,omitempty"`
 }
@@ -156,6 +158,13 @@ type partRecord struct {
 	Order    uint8
 	Epoch    uint64
 	IsClosed bool
+}
+
+// capRecord is a cappedBag. Ranked has a rank and a place for each tuple, the worst first.
+type capRecord struct {
+	Cap      command.Cap
+	Unranked []command.Span
+	Ranked   []uint64
 }
 
 type pendingRecord struct {

@@ -414,6 +414,98 @@ func (z bucketValue) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *capRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Cap.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cap")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unranked)))
+	for za0001 := range z.Unranked {
+		o, err = z.Unranked[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unranked", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranked)))
+	for za0002 := range z.Ranked {
+		o = msgp.AppendUint64(o, z.Ranked[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *capRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Cap.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cap")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unranked")
+		return
+	}
+	if cap(z.Unranked) >= int(zb0002) {
+		z.Unranked = (z.Unranked)[:zb0002]
+	} else {
+		z.Unranked = make([]command.Span, zb0002)
+	}
+	for za0001 := range z.Unranked {
+		bts, err = z.Unranked[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unranked", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ranked")
+		return
+	}
+	if cap(z.Ranked) >= int(zb0003) {
+		z.Ranked = (z.Ranked)[:zb0003]
+	} else {
+		z.Ranked = make([]uint64, zb0003)
+	}
+	for za0002 := range z.Ranked {
+		z.Ranked[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranked", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *capRecord) Msgsize() (s int) {
+	s = 1 + z.Cap.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Unranked {
+		s += z.Unranked[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Ranked) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -923,8 +1015,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1014,9 +1106,13 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Usage == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1317,13 +1413,21 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.LastPending)
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "cb"
+			o = append(o, 0xa2, 0x63, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
+			for za0027 := range z.Capped {
+				o = msgp.AppendString(o, z.Capped[za0027])
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0027 := range z.Usage {
-				o, err = z.Usage[za0027].MarshalMsg(o)
+			for za0028 := range z.Usage {
+				o, err = z.Usage[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0027)
+					err = msgp.WrapError(err, "Usage", za0028)
 					return
 				}
 			}
@@ -2122,22 +2226,41 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastPending")
 				return
 			}
-		case "us":
+		case "cb":
 			var zb0043 uint32
 			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Capped")
+				return
+			}
+			if cap(z.Capped) >= int(zb0043) {
+				z.Capped = (z.Capped)[:zb0043]
+			} else {
+				z.Capped = make([]string, zb0043)
+			}
+			for za0027 := range z.Capped {
+				z.Capped[za0027], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Capped", za0027)
+					return
+				}
+			}
+		case "us":
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0043) {
-				z.Usage = (z.Usage)[:zb0043]
+			if cap(z.Usage) >= int(zb0044) {
+				z.Usage = (z.Usage)[:zb0044]
 			} else {
-				z.Usage = make([]usageRecord, zb0043)
+				z.Usage = make([]usageRecord, zb0044)
 			}
-			for za0027 := range z.Usage {
-				bts, err = z.Usage[za0027].UnmarshalMsg(bts)
+			for za0028 := range z.Usage {
+				bts, err = z.Usage[za0028].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0027)
+					err = msgp.WrapError(err, "Usage", za0028)
 					return
 				}
 			}
@@ -2220,8 +2343,12 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		}
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0027 := range z.Usage {
-		s += z.Usage[za0027].Msgsize()
+	for za0027 := range z.Capped {
+		s += msgp.StringPrefixSize + len(z.Capped[za0027])
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0028 := range z.Usage {
+		s += z.Usage[za0028].Msgsize()
 	}
 	return
 }

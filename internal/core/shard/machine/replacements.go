@@ -49,8 +49,9 @@ func (m *Machine) removing(bag store.BagKey, span command.Span) {
 	if m.replacedBy != nil {
 		m.Views.Replacing(bag, span)
 	}
+	m.unrank(bag, span)
 	if m.OnRemove != nil {
-		m.OnRemove(bag, span, m.replacedBy != nil)
+		m.OnRemove(bag, span, m.replacedBy != nil || m.caps.isDropping)
 	}
 }
 

@@ -63,7 +63,7 @@ func (m *Machine) settle(c *command.Settle, d *command.Decision) []command.Outco
 		s.outcomes, s.runs = append(s.outcomes, outcome), append(s.runs, run)
 	}
 	m.storeEffects(s)
-	if d.Pick != nil && !m.hasMostClaims(c.Space()) {
+	if d.Pick != nil && !m.hasMostClaims(c.Space()) && !m.picksCapped(c.Space(), d.Pick) {
 		m.claimNext(s)
 	}
 	return s.outcomes

@@ -19,6 +19,9 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return command.Refuse(errcode.New(errcode.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
+	if c.Lease != nil && m.picksCapped(c.Space, pick) {
+		return command.Refuse(errCappedJobs)
+	}
 	if c.Move != nil && m.Dropped(c.Move.Space) {
 		return command.SpaceDropped()
 	}

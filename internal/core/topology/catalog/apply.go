@@ -66,8 +66,8 @@ func (s *State) apply(c *Change) (result Result) {
 		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace, s.nextSpaceID(c))
 	case SetSpace:
 		result.Space, result.Err = s.setSpace(c)
-	case ChooseWidth:
-		result.Err = s.chooseWidth(*c.Bag)
+	case SetBag:
+		result.Err = s.choose(*c.Bag)
 	case ListBag:
 		result.Err = s.list(*c.Bag)
 	case Raise:

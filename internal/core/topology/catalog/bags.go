@@ -17,13 +17,33 @@ type Bag struct {
 	Signature []byte
 	Width     string `msg:",omitempty"`
 	Token     uint64 `msg:",omitempty"`
+	Cap       Cap
+}
+
+// Cap is admin.Cap as it is stored.
+type Cap struct {
+	Serial uint64 `msg:",omitempty"`
+	Keep   uint32 `msg:",omitempty"`
+	Field  uint32 `msg:",omitempty"`
+	Lowest bool   `msg:",omitempty"`
+}
+
+// StoredBag undoes Record.
+func StoredBag(r admin.BagRecord) Bag { return Bag{r.Space, r.Signature, r.Width, r.Token, Cap(r.Cap)} }
+
+// Record returns the bag as other packages know it.
+func (bag *Bag) Record() admin.BagRecord {
+	return admin.BagRecord{Space: bag.Space, Signature: bag.Signature, Width: bag.Width, Token: bag.Token, Cap: admin.Cap(bag.Cap)}
 }
 
 // Check refuses a record that could never be stored.
 func (bag *Bag) Check() *errcode.Error {
 	switch {
 	case len(bag.Signature) > limits.WideSignatureBytes:
-		return errcode.New(errcode.TooLarge, "a bag whose first field is so long always stays on one shard")
+		return errcode.New(errcode.TooLarge, "a bag whose first field is so long always stays on one shard, and keeps all its tuples")
+	case bag.Width == "" && bag.Cap.Serial != 0:
+	case bag.Width == "" && bag.Token == 0:
+		return errcode.New(errcode.Invalid, "give the bag a width, or a number of tuples to keep")
 	case bag.Token == 0 && !slices.Contains([]string{admin.Auto, admin.Ordered, admin.Wide}, bag.Width):
 		return errcode.New(errcode.Invalid, "a bag's width is %q, %q or %q, and not %.32q", admin.Auto, admin.Ordered, admin.Wide, bag.Width)
 	}
@@ -46,13 +66,20 @@ func (s *State) Begin(clusterVersion uint32) {
 	s.Spaces[0].adoptDefaults(clusterVersion)
 }
 
-// chooseWidth records the owner's choice. A listed bag keeps its place among the listings.
-func (s *State) chooseWidth(choice Bag) *errcode.Error {
+// choose records the owner's choices. A listed bag keeps its place among the listings.
+func (s *State) choose(choice Bag) *errcode.Error {
 	i, err := s.recordOf(choice)
-	if err == nil {
-		s.Bags[i].Width = choice.Width
+	if err != nil {
+		return err
 	}
-	return err
+	bag := &s.Bags[i]
+	bag.Width = cmp.Or(choice.Width, bag.Width)
+	if choice.Cap.Serial != 0 {
+		// The version outgrows the serials that a recovery has lost.
+		choice.Cap.Serial = max(choice.Cap.Serial, bag.Cap.Serial+1, s.Version)
+		bag.Cap = choice.Cap
+	}
+	return nil
 }
 
 // list notes that a bag's home has made it wide. That is for good, so a repeat changes nothing.
@@ -69,7 +96,7 @@ func (s *State) list(listing Bag) *errcode.Error {
 	}
 	i, err := s.recordOf(listing)
 	if err == nil {
-		listing.Width = known.Width
+		listing.Width, listing.Cap = known.Width, known.Cap
 		s.Bags = append(slices.Delete(s.Bags, i, i+1), listing)
 	}
 	return err
@@ -91,7 +118,7 @@ func (s *State) recordOf(bag Bag) (int, *errcode.Error) {
 		}
 	}
 	if count >= limits.SpaceBags {
-		return 0, errcode.New(errcode.TooLarge, "at most %d bags of a space can be wide or have a width of their own", limits.SpaceBags)
+		return 0, errcode.New(errcode.TooLarge, "at most %d bags of a space can be wide or have settings of their own", limits.SpaceBags)
 	}
 	if err := s.roomFor(bag.Msgsize()); err != nil {
 		return 0, err
@@ -130,8 +157,8 @@ func (s *State) passOnBags(space, heir uint64) {
 		switch {
 		case bag.Space != space:
 			kept = append(kept, bag)
-		case heir != 0 && bag.Width != "":
-			kept = append(kept, Bag{Space: heir, Signature: bag.Signature, Width: bag.Width})
+		case heir != 0 && (bag.Width != "" || bag.Cap.Keep > 0):
+			kept = append(kept, Bag{Space: heir, Signature: bag.Signature, Width: bag.Width, Cap: bag.Cap})
 		}
 	}
 	s.Bags = kept

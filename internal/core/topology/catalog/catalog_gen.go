@@ -10,8 +10,8 @@ import (
 func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
@@ -41,6 +41,13 @@ func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Token"
 			o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Token)
+		}
+		// string "Cap"
+		o = append(o, 0xa3, 0x43, 0x61, 0x70)
+		o, err = z.Cap.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cap")
+			return
 		}
 	}
 	return
@@ -88,6 +95,12 @@ func (z *Bag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Token")
 				return
 			}
+		case "Cap":
+			bts, err = z.Cap.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cap")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -102,7 +115,119 @@ func (z *Bag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bag) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Signature) + 6 + msgp.StringPrefixSize + len(z.Width) + 6 + msgp.Uint64Size
+	s = 1 + 6 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Signature) + 6 + msgp.StringPrefixSize + len(z.Width) + 6 + msgp.Uint64Size + 4 + z.Cap.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Cap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Serial == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Keep == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Field == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Lowest == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Serial"
+			o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+			o = msgp.AppendUint64(o, z.Serial)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Keep"
+			o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
+			o = msgp.AppendUint32(o, z.Keep)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Field"
+			o = append(o, 0xa5, 0x46, 0x69, 0x65, 0x6c, 0x64)
+			o = msgp.AppendUint32(o, z.Field)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Lowest"
+			o = append(o, 0xa6, 0x4c, 0x6f, 0x77, 0x65, 0x73, 0x74)
+			o = msgp.AppendBool(o, z.Lowest)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Serial":
+			z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serial")
+				return
+			}
+		case "Keep":
+			z.Keep, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keep")
+				return
+			}
+		case "Field":
+			z.Field, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Field")
+				return
+			}
+		case "Lowest":
+			z.Lowest, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lowest")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Cap) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.Uint32Size + 6 + msgp.Uint32Size + 7 + msgp.BoolSize
 	return
 }
 

@@ -29,8 +29,8 @@ const (
 	Raise
 	// Vacate records that Member.ID, which is leaving, has no replica of any shard. It needs version 3.
 	Vacate
-	// ChooseWidth gives Bag its Width, and ListBag its Token if it has none. They need version 4.
-	ChooseWidth
+	// SetBag gives Bag its Width or Cap, and ListBag its Token if it has none. They need version 4.
+	SetBag
 	ListBag
 	// SetSpace gives the space named Space.Name the MaxBytes and Share that are set. It needs version 4.
 	SetSpace

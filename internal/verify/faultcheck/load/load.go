@@ -72,6 +72,7 @@ var workloads = map[string]workload{
 	"oldest":     startOldest,
 	"ladders":    startLadders,
 	"bounds":     startBounds,
+	"best":       startBest,
 	"delays":     startDelays,
 	"moves":      startMoves,
 	"stages":     startStages,

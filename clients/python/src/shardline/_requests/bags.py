@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, SupportsIndex
 
 from .._transport import wire
 from .._transport.call import Call
@@ -12,32 +12,58 @@ from .fields import encode_pattern
 from .operations import Fields, new_call
 
 Width = Literal["auto", "ordered", "wide"]
+Keep = int | Literal["all"]
+
+_KEEP_ALL = -1
 
 
 class BagInfo(NamedTuple):
-    """Where a bag's tuples may be, its home first. The draining shards take no new ones."""
+    """A bag's settings, and its shards, home first. The draining shards take no new tuples."""
 
     width: Width
     shards: list[int]
     draining: list[int]
+    keep: int | None = None
+    field: int | None = None
+    lowest: bool = False
 
 
 def show(space: str, pattern: Fields) -> Call[BagInfo]:
     return new_call(space, {"op": wire.BAG, "pattern": encode_pattern(pattern)}, _info)
 
 
-def choose(space: str, pattern: Fields, width: Width) -> Call[BagInfo]:
+def choose(
+    space: str,
+    pattern: Fields,
+    *,
+    width: Width | None,
+    keep: Keep | None,
+    field: int | None,
+    lowest: bool,
+    confirm: bool,
+) -> Call[BagInfo]:
     import json
 
-    if not isinstance(width, str):
+    if not isinstance(width, str | None):
         raise Invalid(f'width must be "auto", "ordered" or "wide", not {width!r}')
-    body = json.dumps({"width": width}).encode()
+    settings: dict[str, object] = {"width": width, "lowest": bool(lowest), "confirm": bool(confirm)}
+    if keep is not None:
+        settings["keep"] = _KEEP_ALL if keep == "all" else _from_one("keep", keep)
+    if field is not None:
+        settings["field"] = _from_one("field", field)
+    body = json.dumps(settings).encode()
     request: Message = {"op": wire.SET_BAG, "pattern": encode_pattern(pattern), "body": body}
     return new_call(space, request, _info)
+
+
+def _from_one(name: str, value: object) -> int:
+    if isinstance(value, bool) or not isinstance(value, SupportsIndex) or int(value) < 1:
+        raise Invalid(f"{name} must be a whole number from 1, not {value!r}")
+    return int(value)
 
 
 def _info(reply: Message) -> BagInfo:
     import json
 
-    found = json.loads(reply["body"])
-    return BagInfo(found["width"], found["shards"], found.get("draining", []))
+    found = {"draining": [], **json.loads(reply["body"])}
+    return BagInfo(**{name: found[name] for name in BagInfo._fields if name in found})

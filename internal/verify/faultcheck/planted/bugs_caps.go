@@ -1,0 +1,30 @@
+package planted
+
+const capsFile = "internal/core/shard/machine/caps.go"
+
+var capDropsOneTooMany = []edit{{capsFile, "for b.ranked.count() > int(b.Keep) {", "for b.ranked.count() > int(b.Keep)-1 {"}}
+
+// capBugs are in bags that keep only their best tuples.
+var capBugs = []Bug{
+	{Name: "cap-drops-one-too-many-under-load", edits: capDropsOneTooMany, faults: "delay", flags: []string{"--workloads=best"}, breaks: wrongAnswer},
+	{
+		Name:  "cap-drops-one-too-many",
+		edits: capDropsOneTooMany,
+		test:  goTest{"./internal/verify/sim", "TestCappedBags", "a capped bag has lost one of its best"},
+	},
+	{
+		Name:  "orders-carry-no-cap",
+		edits: []edit{{leaderDir + "spans.go", ", Cap: l.machine.Cap(id.bag)}", "}"}},
+		test:  goTest{leaderTests, "TestPartsGetTheirHomesCap", "Not equal"},
+	},
+	{
+		Name:  "top-misses-dropped-tuples",
+		edits: []edit{{"internal/core/shard/machine/replacements.go", " || m.caps.isDropping", ""}},
+		test:  goTest{leaderTests, "TestTopIsExactWhileBetterTuplesPushItsMatchesOut", "it has"},
+	},
+	{
+		Name:  "cap-counts-taken-tuples",
+		edits: []edit{{capsFile, "b.ranked.remove(at)", ""}},
+		test:  goTest{leaderTests, "TestACappedBagBehavesLikeTheModel", "elements differ"},
+	},
+}
