@@ -23,6 +23,7 @@ There is no new message or state, so there is no model. The precheck needs no ch
 | Each sum has its own type | `rd ("total", "a", ?float)` worked in 0.3 once any sum of that name had a float. So a first float converts the stored sums. It stops at 32,768, since applying has no budget. |
 | Converting by adding each sum anew | Each add searches the growing bag. The target of a first float is empty, so an insert does. |
 | A wildcard for "any number" | It would reach every index, waiter and client for the sake of three flags. |
+| Asking `space.list` what kind the space is | Built first. It needs the catalog's leader, so a worker could not start while that was down. The look-up of the space's ID now says it. |
 | Keep the merger for old spaces | That is all of its code, for spaces that one flag serves. They refuse, and also if a stored tuple has other types than `--results`. |
 
 ## Where it meets other features

@@ -29,3 +29,15 @@ def test_a_requeue_puts_back_each_job_once(space: shardline.Space) -> None:
             requeued += park_all()
     assert sorted(requeued, key=repr) == sorted(jobs, key=repr)
     assert end.value.value == len(jobs)
+
+
+def test_try_claim_and_drop_parked(either_api, space):
+    assert either_api.try_claim("job", int) is None
+    space.out_many([("job", 1), ("job", 2), ("job", 3), ("param", 7)])
+    job = space.try_claim("job", int, tries=1, reads=[("param", int)])
+    assert (job.tuple, job.reads[0]) == (("job", 1), ("param", 7))
+    job.fail("bad")
+    held = either_api.try_claim("job", int)
+    assert held.tuple == ("job", 2)
+    assert either_api.drop_parked("job", int) == 1
+    assert space.count("job", int) == (1, 1, 0)

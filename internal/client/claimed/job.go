@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/client/history"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -39,6 +40,9 @@ type Job struct {
 	Requested, Arrived time.Duration
 	// Waited is how long after the request they began at the earliest, by the node's clock.
 	Waited time.Duration
+	// Try is the job's run in a loop that records those. IsRecordedByFinish says that it is among the results.
+	Try                *history.Try
+	IsRecordedByFinish bool
 }
 
 // Terms is what a chain of claims has in common.

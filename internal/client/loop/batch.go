@@ -172,6 +172,7 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 		answers = []Answer{{Err: err}}
 	}
 	err = nil
+	b.slot.noteTry(run, jobs[:len(answers)]...)
 	for i, answer := range answers {
 		if !errors.Is(answer.Err, ErrNotStarted) {
 			b.judged++

@@ -27,6 +27,8 @@ type Config struct {
 	Slots int
 	// Ahead is the most unstarted jobs that the loop holds. If it is nil, the loop decides.
 	Ahead *int
+	// Record keeps a tuple for each try; see record.go.
+	Record bool
 	// UntilDone ends the loop with the campaign.
 	UntilDone bool
 	// IdleLimit ends the loop after this long without a job, unless it is 0.

@@ -194,6 +194,7 @@ func (l *loop) letGo(claim *claimed.Job, callErr error) {
 }
 
 func (l *loop) report(claim *claimed.Job, outcome Outcome, cause error) {
+	l.recordApart(claim, outcome, cause)
 	if l.Observe != nil {
 		l.enterCallback()
 		defer l.leaveCallback()

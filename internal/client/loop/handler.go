@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/history"
 )
 
 // Handler does one job. An error fails the job, and comes without results.
@@ -40,6 +41,10 @@ const (
 	JobLost
 	JobHeldUp
 )
+
+func (o Outcome) String() string {
+	return [...]string{JobFinished: "finished", JobFailed: "failed", JobParked: "parked", JobReleased: "released", JobLost: "lost", JobHeldUp: "held_up"}[o]
+}
 
 // Abort marks a handler's error as the worker's fault and not the job's.
 func Abort(err error) error { return abortError{err} }
@@ -76,6 +81,7 @@ type Slot struct {
 	deferrals sync.Map
 	// readsFrom is when the slot last stored a deferred result that its jobs' reads could find.
 	readsFrom time.Duration
+	usage     history.Usage
 }
 
 // handling is a handler's context.

@@ -7,6 +7,11 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// IdleError ends a loop that has reached its idle limit.
+type IdleError struct{ error }
+
+func (e IdleError) Unwrap() error { return e.error }
+
 // idleSpell is a time in which a loop with an idle limit holds no claim. The loop's lock guards it.
 type idleSpell struct {
 	timer *time.Timer
@@ -35,7 +40,7 @@ func (l *loop) idleFor(limit time.Duration) {
 		case lost > 0:
 			l.idleFor(min(lost, limit))
 		default:
-			l.stopClaiming(errcode.New(errcode.Timeout, "no job came for %v", l.IdleLimit))
+			l.stopClaiming(IdleError{errcode.New(errcode.Timeout, "no job came for %v", l.IdleLimit)})
 		}
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/client/campaign"
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/client/history"
 	"github.com/shardline/shardline/internal/client/losses"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -104,6 +105,9 @@ type loop struct {
 
 // Run works until ctx ends, or until the loop ends by itself.
 func Run(ctx context.Context, space *Space, config Config) error {
+	if _, err := history.Pattern(config.Pattern); config.Record && err != nil {
+		return err
+	}
 	l := &loop{
 		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
 		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots), spread: losses.Spread{Slots: config.Slots},
@@ -406,7 +410,9 @@ func (l *loop) runWithReads(claim *claimed.Job, slot *Slot) (*claimed.Job, healt
 func (l *loop) runJob(claim *claimed.Job, slot *Slot, started time.Duration) (next *claimed.Job, verdict health.Verdict, err error) {
 	slot.defers = false
 	results, err := l.callWithinLimit(claim, slot)
-	return l.endRun(claim, slot, jobRun{started: started, took: slot.lengthOf(clock() - started)}, results, err)
+	run := jobRun{started: started, took: slot.lengthOf(clock() - started)}
+	slot.noteTry(run, claim)
+	return l.endRun(claim, slot, run, results, err)
 }
 
 // endRun sees to the end of a claim whose handler has returned. It returns what runJob does.
@@ -420,7 +426,8 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 	}
 	l.slotHealth.Succeeded(slot.Index, run.took, func() uint64 { return hashJob(claim.Tuple) })
 	defer results.Release()
-	switch encoded, err := results.Encoded(); {
+	encoded, err := results.Encoded()
+	switch encoded = withRecord(claim, encoded); {
 	case err != nil:
 		verdict, err = l.conclude(claim, run, err)
 		return nil, verdict, err

@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"strings"
 
 	"github.com/shardline/shardline/internal/client/gate"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -29,7 +28,7 @@ func (s *Session) spaceName(id uint64) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for name, cached := range s.spaces {
-		if cached == id && !strings.HasPrefix(name, "#") { // see NameFor
+		if cached == id {
 			return name
 		}
 	}

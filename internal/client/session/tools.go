@@ -1,7 +1,5 @@
 package session
 
-import "fmt"
-
 // These serve the commands that are built on the Go library, and need more than it exports.
 
 // Of returns the session of a *shardline.Client, and the name of its space. The library sets it.
@@ -12,13 +10,4 @@ func (s *Session) Shards() uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.shards
-}
-
-// NameFor returns a name that stands for a space's ID in this session, and that no space can have.
-func (s *Session) NameFor(space uint64) string {
-	name := fmt.Sprintf("#%d", space)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.spaces[name] = space
-	return name
 }

@@ -22,7 +22,7 @@ func (o *spaceLookup) start() {
 	o.after(catalogTimeout, func() { o.confirmCachedSpace(0) })
 	o.afterSync(func() {
 		if space, ok := o.gateway.cluster.View().SpaceByName(o.Name); ok {
-			o.reply(&wire.Reply{Space: space.ID})
+			o.reply(&wire.Reply{Space: space.ID, JoinsNumbers: space.JoinsNumbers})
 		} else {
 			o.fail(errcode.New(errcode.NoSpace, "there is no space %q; make it with: shardline space create", o.Name))
 		}
@@ -42,7 +42,7 @@ func (o *spaceLookup) confirmCachedSpace(asked uint32) {
 	for end := min(4*asked+4, view.Shards); asked < end; asked++ {
 		o.call((uint32(o.gateway.cluster.Self())%view.Shards+asked)%view.Shards, probe, func(a *command.Answer) {
 			if status := a.Outcome.Status; status == command.Done || status == command.None {
-				o.reply(&wire.Reply{Space: space.ID})
+				o.reply(&wire.Reply{Space: space.ID, JoinsNumbers: space.JoinsNumbers})
 			}
 		})
 	}

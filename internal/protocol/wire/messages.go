@@ -358,10 +358,12 @@ type Reply struct {
 	Claims  []ClaimID `msg:"claims,omitempty"`
 	Notes   []Note    `msg:"notes,omitempty"`
 	Changed bool      `msg:"changed,omitempty"`
-	Claimed uint64    `msg:"claimed,omitempty"`
-	Parked  uint64    `msg:"parked,omitempty"`
-	Cursor  []byte    `msg:"cursor,omitempty,zerocopy"`
-	Body    []byte    `msg:"body,omitempty,zerocopy"`
+	// JoinsNumbers comes with the ID of a space in which updates may have Numbers.
+	JoinsNumbers bool   `msg:"joins_numbers,omitempty"`
+	Claimed      uint64 `msg:"claimed,omitempty"`
+	Parked       uint64 `msg:"parked,omitempty"`
+	Cursor       []byte `msg:"cursor,omitempty,zerocopy"`
+	Body         []byte `msg:"body,omitempty,zerocopy"`
 	// Delayed is the part of Claimed that is delayed tuples.
 	Delayed uint64 `msg:"delayed,omitempty"`
 	// Past comes with a count that found no match. See past.go.

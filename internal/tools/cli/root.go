@@ -100,7 +100,7 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Try and measure:", newDemoCommand(), newBenchCommand(), newDemoWorkerCommand())
 	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newGuardCommand(), newWaitCommand(), newExportCommand(),
-		newStatusCommand(), newHeldCommand(), newParkedCommand(), newCancelCommand(), newMoveCommand(), newBagCommand(), newSpaceCommand())
+		newStatusCommand(), newHeldCommand(), newHistoryCommand(), newParkedCommand(), newCancelCommand(), newMoveCommand(), newBagCommand(), newSpaceCommand())
 	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
 		newUpdateCommand(), newCountCommand(), newScanCommand(), newTopCommand())
 	addGroup(root, "Hold jobs by hand:", newClaimCommand(), newFinishCommand(), newReleaseCommand(), newFailCommand(), newRenewCommand())

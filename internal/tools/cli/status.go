@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,12 +84,12 @@ func newStatusCommand() *cobra.Command {
 func showStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, space bulk.Space) error {
 	ctx, cancel := flags.waiting(ctx)
 	defer cancel()
-	report, err := readStatus(ctx, flags, space)
+	report, err := readStatus(ctx, cmd, flags, space)
 	if err != nil {
 		return err
 	}
 	for report.Restoring != "" && flags.timeout != 0 && pace.Sleep(ctx, drainPoll) {
-		if later, err := readStatus(ctx, flags, space); err == nil {
+		if later, err := readStatus(ctx, cmd, flags, space); err == nil {
 			report = later
 		}
 	}
@@ -108,7 +109,7 @@ func watchStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, sp
 	}
 	var recent []*statusReport
 	for ticks := time.Tick(interval); ctx.Err() == nil; {
-		report, err := readStatus(ctx, flags, space)
+		report, err := readStatus(ctx, cmd, flags, space)
 		switch {
 		case err == nil:
 			recent = append(recent[max(0, len(recent)-rateWindow):], report)
@@ -138,7 +139,7 @@ func callAdmin(ctx context.Context, space bulk.Space, command string, answer any
 	return json.Unmarshal(reply.Body, answer)
 }
 
-func readStatus(ctx context.Context, flags *clientFlags, space bulk.Space) (*statusReport, error) {
+func readStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, space bulk.Space) (*statusReport, error) {
 	ctx, cancel := flags.bounded(ctx)
 	defer cancel()
 	brief, cancel := context.WithTimeout(ctx, bagsWait)
@@ -167,6 +168,9 @@ func readStatus(ctx context.Context, flags *clientFlags, space bulk.Space) (*sta
 		report.Advice = append(report.Advice, "Clients must wait: "+report.Restoring+".")
 	} else if bagsErr != nil || spacesErr != nil || len(bags.Missing) > 0 {
 		report.Advice = append(report.Advice, "Not every shard answered, so some bags may be missing here.")
+	}
+	if cmd.Flags().Changed("space") {
+		spaces = slices.DeleteFunc(spaces, func(other admin.Space) bool { return other.Name != flags.space })
 	}
 	report.addBags(bags, spaces)
 	for _, load := range report.Loads {

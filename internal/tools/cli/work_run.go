@@ -61,7 +61,9 @@ func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfte
 		totals, err = worker.Run(ctx, client, c)
 	}
 	stopExplaining()
-	switch {
+	switch _, isIdle := errors.AsType[loop.IdleError](err); {
+	case isIdle && cmd.Flags().Changed("exit-when-idle"):
+		err = nil
 	case errors.Is(err, shardline.ErrNoJobs):
 		flags.explain(cmd, pattern, true)
 		return exitError{exitNoMatch, err}

@@ -31,6 +31,9 @@ func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]lo
 	if !c.takesJobs() || ctx.Err() != nil {
 		return nil, loop.ErrNotStarted
 	}
+	if w.Loop.Record {
+		defer s.measure()()
+	}
 	c.sent++
 	c.writer.Begin("batch").Int("n", c.sent).Int("count", int64(len(jobs))).End()
 	for _, job := range jobs {

@@ -40,6 +40,7 @@ type child struct {
 	// wasRefused is set if the socket was closed before the last jobs were sent.
 	wasRefused bool
 	output     *process.ErrorOutput
+	pid        int
 	terminate  context.CancelFunc
 	// exited is closed once the process has ended, and state says how. gone follows once all that it started has too.
 	exited, gone chan struct{}
@@ -69,14 +70,17 @@ func (w *worker) startChild(slot int) (*child, error) {
 	life, terminate := context.WithCancel(context.Background())
 	c := &child{socket: own, terminate: terminate, exited: make(chan struct{}), gone: make(chan struct{})}
 	cmd, log := w.command(life, slot, nil), w.Log
-	if w.Launcher != nil {
+	if w.Launcher != nil && !w.Loop.Record {
 		log = io.Discard
 	}
 	var started *process.Session
 	if c.output, err = process.NewErrorOutput(log); err == nil {
 		cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = c.output.Pipe, c.output.Pipe, []*os.File{other}
 		if w.Launcher != nil {
-			cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, append([]*os.File{other, c.output.Pipe}, w.Launcher.files...)
+			cmd.Stdout, cmd.ExtraFiles = os.Stdout, append([]*os.File{other, c.output.Pipe}, w.Launcher.files...)
+		}
+		if log == io.Discard {
+			cmd.Stderr = os.Stderr
 		}
 		started, err = w.start(cmd, c.output)
 	}
@@ -85,6 +89,7 @@ func (w *worker) startChild(slot int) (*child, error) {
 		c.socket.close()
 		return nil, err
 	}
+	c.pid = cmd.Process.Pid
 	go func() {
 		_ = cmd.Wait() // its state says it all
 		c.state = cmd.ProcessState

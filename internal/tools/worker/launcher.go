@@ -28,16 +28,11 @@ const (
 	parentPoll = 200 * time.Millisecond
 )
 
-var outcomeNames = map[loop.Outcome]string{
-	loop.JobFinished: "finished", loop.JobFailed: "failed", loop.JobParked: "parked",
-	loop.JobReleased: "released", loop.JobLost: "lost", loop.JobHeldUp: "held_up",
-}
-
 func outcomeName(r loop.Report) string {
 	if r.Outcome == loop.JobLost && errors.Is(r.Err, shardline.ErrOutcomeUnknown) {
 		return "unknown"
 	}
-	return outcomeNames[r.Outcome]
+	return r.Outcome.String()
 }
 
 // Launcher is the program that has started a worker, and that follows and steers it through a socket.

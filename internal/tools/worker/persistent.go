@@ -102,6 +102,9 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 	if c.queued == 0 && (!c.takesJobs() || ctx.Err() != nil) {
 		return nil, loop.ErrNotStarted
 	}
+	if w.Loop.Record {
+		defer s.measure()()
+	}
 	n := s.send(c, job)
 	m, err := w.awaitAnswer(ctx, s, n)
 	if err != nil {

@@ -79,7 +79,11 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	case err == nil:
 		made, err = w.Results.Read(fields, stdout.text)
 	}
-	if tail := stderr.Tail(); err != nil {
+	tail := stderr.Tail()
+	if cmd.ProcessState != nil {
+		w.slots[slot].inLoop.Load().NoteUsage(usageOf(cmd.ProcessState, tail))
+	}
+	if err != nil {
 		return nil, &jobFailure{err, tail}
 	}
 	return made, nil

@@ -40,6 +40,8 @@ type Config struct {
 	Command    []string
 	Persistent bool
 	Env        []string
+	// GPUs are shared out among the slots in turn.
+	GPUs []string
 	// GuardCommand starts a process that calls [process.RunGuard] on its standard input.
 	GuardCommand []string
 	Results      results.Spec
@@ -88,6 +90,9 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	if w.path, err = exec.LookPath(c.Command[0]); err != nil {
 		return totals, err
 	}
+	if w.GPUs, err = resolveGPUs(c.GPUs); err != nil {
+		return totals, err
+	}
 	if w.guard, err = process.StartGuard(c.GuardCommand); err != nil {
 		return totals, err
 	}
@@ -116,7 +121,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	defer cancel()
 	w.compareShapes(checking, client)
 	sumsErr := w.sums.Check(checking, client)
-	if errors.Is(err, loop.ErrLimit) || errors.Is(err, loop.ErrDrained) || errors.Is(err, shardline.ErrParked) {
+	if _, isIdle := errors.AsType[loop.IdleError](err); isIdle || errors.Is(err, loop.ErrLimit) || errors.Is(err, loop.ErrDrained) || errors.Is(err, shardline.ErrParked) {
 		return w.totals, cmp.Or(sumsErr, err)
 	}
 	return w.totals, cmp.Or(err, sumsErr)
@@ -150,6 +155,9 @@ func (w *worker) command(ctx context.Context, slot int, arguments []string) *exe
 	cmd := exec.CommandContext(ctx, w.path, slices.Concat(w.Command[1:], arguments)...)
 	cmd.Args[0] = w.Command[0]
 	cmd.Env = append(slices.Clip(w.Env), fmt.Sprint("SHARDLINE_SLOT=", slot), w.gate.Env(slot))
+	if len(w.GPUs) > 0 {
+		cmd.Env = append(cmd.Env, visibleDevices+"="+w.GPUs[slot%len(w.GPUs)])
+	}
 	return cmd
 }
 
@@ -170,12 +178,13 @@ func (w *worker) compareShapes(ctx context.Context, client *shardline.Client) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, hintWait)
 	defer cancel()
-	own, found, _ := results.OwnSpace(ctx, client)
-	if !found {
+	connection, name := session.Of(client)
+	own, err := connection.SpaceID(ctx, name)
+	if err != nil {
 		return
 	}
 	bags, _ := client.Bags(ctx)
-	for _, warning := range w.shapes.Compare(bags, own.ID, tuple.MustParsePattern(encode(w.Loop.Pattern))) {
+	for _, warning := range w.shapes.Compare(bags, own, tuple.MustParsePattern(encode(w.Loop.Pattern))) {
 		_, _ = fmt.Fprintln(w.Log, "shardline:", warning)
 	}
 }

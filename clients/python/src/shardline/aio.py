@@ -13,11 +13,13 @@ from ._jobs import campaign, claims
 from ._jobs.campaign import Stages, check_options
 from ._jobs.claims import BaseJob, Claimed
 from ._jobs.loop import JobLoop
+from ._jobs.try_claim import TryClaim
 from ._jobs.unended import HandOver
-from ._requests import bags, held, operations, spaces
+from ._requests import bags, held, history, operations, spaces
 from ._requests.bags import BagInfo, Keep, Width
 from ._requests.fields import Tuple
 from ._requests.held import HeldJob
+from ._requests.history import Try
 from ._requests.operations import (
     Counts,
     Fields,
@@ -179,6 +181,21 @@ class Space:
         _, steps = claims.claim_with_reads(self.name, pattern, 1, terms, reads, id, timeout)
         return Job(self, (await self._drive(steps))[0])
 
+    async def try_claim(
+        self,
+        *pattern: object,
+        reads: Iterable[Fields] = (),
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        timeout: float | None = None,
+    ) -> Job | None:
+        terms = lease_terms(lease, max_age, tries, detached)
+        attempts = TryClaim(self.name, pattern, terms, reads, timeout)
+        claimed = await self._drive(attempts.steps())
+        return None if claimed is None else Job(self, claimed)
+
     async def claim_many(
         self,
         *pattern: object,
@@ -243,7 +260,9 @@ class Space:
         function: Function,
         *pattern: object,
         setup: Setup = None,
-        processes: int = 1,
+        processes: int | None = None,
+        gpus: Iterable[int | str] | None = None,
+        record: bool = False,
         time_limit: float | None = None,
         ahead: int | None = None,
         batch: int | None = None,
@@ -271,7 +290,16 @@ class Space:
             self.name, pattern, terms, reads, limit, idle_timeout, until_done, after, allow_parked
         )
         arguments = work_arguments(
-            options, processes, time_limit, ahead, grace, stop_after, batch, batch_wait
+            options,
+            processes,
+            time_limit,
+            ahead,
+            grace,
+            stop_after,
+            batch,
+            batch_wait,
+            gpus,
+            record,
         )
         run = Launcher(self._client, options, progress, on_finish, stop_event)
         try:
@@ -367,6 +395,19 @@ class Space:
                 await scan.next_signal()
                 for found in operations.with_history(scan.pop()):
                     yield found
+
+    async def history(
+        self, *pattern: object, slowest: int | None = None, timeout: float | None = None
+    ) -> list[Try]:
+        if slowest is not None:
+            return history.tries(
+                await self._run(history.slowest(self.name, pattern, slowest), timeout)
+            )
+        records = history.pattern_of(pattern)
+        return history.oldest_first([each async for each in self.scan(*records, timeout=timeout)])
+
+    async def drop_parked(self, *pattern: object, timeout: float | None = None) -> int:
+        return await self._drive(operations.drop_parked(self.name, pattern, timeout))
 
     async def requeue(self, *pattern: object, timeout: float | None = None) -> int:
         return await self._drive(operations.requeue(self.name, pattern, timeout))

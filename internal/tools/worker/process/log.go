@@ -1,10 +1,13 @@
 package process
 
 import (
+	"errors"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -26,6 +29,10 @@ type ErrorOutput struct {
 	Pipe   *os.File
 	log    io.Writer
 	closed chan struct{}
+	reader syscall.RawConn
+	// reading is held from a read until its bytes have been passed on.
+	reading sync.Mutex
+	buffer  [2 << 10]byte
 
 	mu   sync.Mutex
 	text []byte
@@ -38,21 +45,48 @@ func NewErrorOutput(log io.Writer) (*ErrorOutput, error) {
 		return nil, err
 	}
 	o := &ErrorOutput{Pipe: writer, log: log, closed: make(chan struct{})}
+	o.reader, _ = reader.SyscallConn() // it is open
 	go func() {
 		defer close(o.closed)
 		defer reader.Close()
-		_, _ = Copy(o, reader) // error output is only for people to read
+		_ = o.reader.Read(func(pipe uintptr) bool { return o.read(pipe, math.MaxInt) }) // error output is only for people to read
 	}()
 	return o, nil
 }
 
-func (o *ErrorOutput) Write(b []byte) (int, error) {
+// read takes in about this many bytes, or all that the pipe has. It reports whether the pipe has ended.
+func (o *ErrorOutput) read(pipe uintptr, most int) (hasEnded bool) {
+	for most > 0 {
+		o.reading.Lock()
+		n, err := syscall.Read(int(pipe), o.buffer[:])
+		if n > 0 {
+			o.add(o.buffer[:n])
+		}
+		o.reading.Unlock()
+		if n <= 0 {
+			return !errors.Is(err, syscall.EAGAIN)
+		}
+		most -= n
+	}
+	return false
+}
+
+// Take returns the end of what the program has written since the last call.
+func (o *ErrorOutput) Take() (text []byte) {
+	const largestPipe = 1 << 20
+	_ = o.reader.Control(func(pipe uintptr) { o.read(pipe, largestPipe) }) // it may have ended
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	text, o.text = o.text, nil
+	return text
+}
+
+func (o *ErrorOutput) add(b []byte) {
 	o.mu.Lock()
 	o.text = append(o.text, b...)
 	o.text = slices.Delete(o.text, 0, max(0, len(o.text)-limits.ErrorBytes))
 	o.mu.Unlock()
 	_, _ = o.log.Write(b) // a full log must not fail the job
-	return len(b), nil
 }
 
 // Tail returns the end of the output of a program that has exited.

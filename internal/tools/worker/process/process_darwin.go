@@ -1,7 +1,9 @@
 package process
 
 import (
+	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,3 +38,12 @@ func processIDs() (pids []int) {
 	}
 	return pids
 }
+
+// PeakBytes is the most resident memory of a process that has exited.
+func PeakBytes(state *os.ProcessState) int64 { return state.SysUsage().(*syscall.Rusage).Maxrss }
+
+// Usage knows nothing of a running process here.
+func Usage(int) (cpu time.Duration, peakBytes int64) { return 0, 0 }
+
+// ResetPeak does nothing here.
+func ResetPeak(int) {}

@@ -5,7 +5,9 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -45,4 +47,24 @@ func processIDs() (pids []int) {
 		}
 	}
 	return pids
+}
+
+// PeakBytes is the most resident memory of a process that has exited.
+func PeakBytes(state *os.ProcessState) int64 { return state.SysUsage().(*syscall.Rusage).Maxrss << 10 }
+
+// Usage returns a running process's processor time, with that of the children which it has waited for, and its most resident memory since ResetPeak.
+func Usage(pid int) (cpu time.Duration, peakBytes int64) {
+	const tick = 10 * time.Millisecond // USER_HZ is fixed
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, 0
+	}
+	stat, _ := process.Stat() // the process may be gone
+	status, _ := process.NewStatus()
+	return tick * time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime), int64(status.VmHWM)
+}
+
+// ResetPeak lowers a process's most resident memory to what it has now.
+func ResetPeak(pid int) {
+	_ = os.WriteFile("/proc/"+strconv.Itoa(pid)+"/clear_refs", []byte("5"), 0) // without it, the peak is that of the process's life
 }

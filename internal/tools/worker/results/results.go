@@ -20,7 +20,7 @@ type Spec struct {
 
 // IsEmpty reports whether every result is stored just as it is given.
 func (s Spec) IsEmpty() bool {
-	return len(s.Shapes)+len(s.Rules.KeepMax)+len(s.Rules.KeepMin)+len(s.Rules.Add) == 0
+	return len(s.Shapes) == 0 && s.Rules.IsEmpty()
 }
 
 // Fit returns a result that came as a tuple with the floats that its shape calls for, or why it fits none.

@@ -14,6 +14,9 @@ import (
 // the field to compare or add.
 type Rules struct{ KeepMax, KeepMin, Add map[string]int }
 
+// IsEmpty reports whether there is no rule.
+func (r Rules) IsEmpty() bool { return len(r.KeepMax)+len(r.KeepMin)+len(r.Add) == 0 }
+
 // Check refuses a name with two rules, or a rule for the first field.
 func (r Rules) Check() error {
 	seen := map[string]bool{}

@@ -22,8 +22,9 @@ func (s *Spec) FitSpace(ctx context.Context, client *shardline.Client) error {
 	if len(names) == 0 {
 		return nil
 	}
-	space, found, err := OwnSpace(ctx, client)
-	if s.isTyped = found && !space.JoinsNumbers; !s.isTyped {
+	connection, spaceName := session.Of(client)
+	space, err := connection.Call(ctx, &wire.Request{Op: wire.OpSpace, Name: spaceName})
+	if s.isTyped = err == nil && !space.JoinsNumbers; !s.isTyped {
 		return err
 	}
 	for _, name := range names {
@@ -32,7 +33,7 @@ func (s *Spec) FitSpace(ctx context.Context, client *shardline.Client) error {
 		})
 		if len(shapes) != 1 || slices.ContainsFunc(shapes[0].Fields, func(f tuple.Field) bool { return f.Kind == tuple.Any }) {
 			return errcode.New(errcode.Invalid, "the space %q is from before release 0.4, and keeps ints and floats apart. "+
-				"Give the types of the %q tuples in one --results, such as '(%q, ?float, ?int)', or use a new space", space.Name, name, name)
+				"Give the types of the %q tuples in one --results, such as '(%q, ?float, ?int)', or use a new space", spaceName, name, name)
 		}
 		if err := checkStoredTypes(ctx, client, name, shapes[0].Fields); err != nil {
 			return err
@@ -99,20 +100,4 @@ func (s *SumWatch) Check(ctx context.Context, client *shardline.Client) error {
 		}
 	}
 	return nil
-}
-
-// OwnSpace describes the client's space.
-func OwnSpace(ctx context.Context, client *shardline.Client) (own shardline.SpaceInfo, found bool, err error) {
-	connection, name := session.Of(client)
-	id, err := connection.SpaceID(ctx, name)
-	if err != nil {
-		return own, false, err
-	}
-	spaces, err := client.Spaces(ctx)
-	for _, space := range spaces {
-		if space.ID == id {
-			return space, true, nil
-		}
-	}
-	return own, false, err
 }

@@ -349,6 +349,13 @@ def cancel(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     return removed.count
 
 
+def drop_parked(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
+    request = {"op": wire.INP, "pattern": encode_pattern(pattern), "max": wire.MAX_BATCH_TUPLES}
+    with Progress("parked jobs were removed") as removed:
+        yield from _repeat(_Batches(space), request | {"area": wire.PARKED}, timeout, removed)
+    return removed.count
+
+
 def _repeat(
     batches: _Batches, request: Message, timeout: float | None, done: Progress
 ) -> Steps[Message]:

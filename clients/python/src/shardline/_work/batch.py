@@ -12,7 +12,7 @@ from .._requests.fields import INT_BITS, encode_checked, encode_tuple
 from .._transport import lifecycle
 from .._transport.wire import Message
 from ..errors import Invalid
-from .job import WorkJob
+from .job import InSlot, WorkJob
 
 # Larger rows go job by job, since the worker limits the size of a message.
 _ROWS_BYTES = 8 << 20
@@ -29,7 +29,7 @@ class BatchJob(WorkJob):
         self._failure = str(reason) or "the function has failed this job"
 
 
-class WorkBatch(Sequence[BatchJob]):
+class WorkBatch(Sequence[BatchJob], InSlot):
     """The jobs of one call. They are finished when the function returns."""
 
     state: Any

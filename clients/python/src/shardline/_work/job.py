@@ -12,7 +12,12 @@ from ..errors import Invalid, ShardlineError
 _Job = TypeVar("_Job", bound="WorkJob")
 
 
-class WorkJob(Results):
+class InSlot:
+    slot: int = 0
+    """The number of this process among those of its `space.work`, from 0."""
+
+
+class WorkJob(Results, InSlot):
     """A job as the function of `space.work` gets it. It is finished when that returns."""
 
     tuple: Tuple

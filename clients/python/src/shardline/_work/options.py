@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import math
 import sys
+from collections.abc import Iterable
 
 from .._files.program import duration, field_to_json, pattern_to_json
 from .._jobs.campaign import Options
@@ -21,13 +22,15 @@ _PAST_MAX_AGE_SECONDS = 5.0
 
 def work_arguments(
     options: Options,
-    processes: int,
+    processes: int | None,
     time_limit: float | None,
     ahead: int | None,
     grace: float | None,
     stop_after: float | None,
     batch: int | None,
     batch_wait: float | None,
+    gpus: Iterable[int | str] | None,
+    record: bool,
 ) -> list[str]:
     terms = options.terms
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
@@ -37,7 +40,12 @@ def work_arguments(
         limit = min(limit, terms["max_age_ms"] / 1000 + _PAST_MAX_AGE_SECONDS)
     if (batch_wait if batch is None else ahead) is not None:
         raise Invalid("batch_wait needs batch, and a worker with batches holds no jobs ahead")
+    devices = _devices(gpus)
+    if processes is None:
+        processes = len(devices) or 1
     flags = {
+        "gpus": ",".join(devices) or None,
+        "record": bool(record),
         "batch": None if batch is None else positive("batch", batch, _LARGEST_BATCH),
         "batch-wait": None if batch_wait is None else duration(seconds("batch_wait", batch_wait)),
         "jobs": positive("processes", processes, _MOST_PROCESSES),
@@ -61,6 +69,14 @@ def work_arguments(
         *(f"--after={pattern_to_json(decode_pattern(stage))}" for stage in options.after),
         *(f"--read={_template_to_json(template)}" for template in options.reads.templates),
     ]
+
+
+def _devices(gpus: Iterable[int | str] | None) -> list[str]:
+    if gpus is None:
+        return []
+    if isinstance(gpus, Iterable) and not isinstance(gpus, str) and (named := list(map(str, gpus))):
+        return named
+    raise Invalid(f"gpus must list devices, such as [0, 1], and is {gpus!r}")
 
 
 def _at_least_a_moment(name: str, value: float | None) -> str | None:

@@ -1,0 +1,59 @@
+"""A claim that does not wait. The protocol has none, so a probe comes before a brief claim."""
+
+from __future__ import annotations
+
+import math
+import time
+from collections.abc import Iterable
+from functools import partial
+
+from .._requests.fields import encode_pattern
+from .._requests.operations import Fields, new_call
+from .._transport import wire
+from .._transport.call import Steps, seconds
+from .._transport.wire import Message
+from ..errors import Timeout
+from .claims import Claimed, claim_with_reads
+
+# How much longer than a few round trips a claim waits for a job that the probe has seen.
+_CLAIM_SECONDS = 0.1
+
+
+class TryClaim:
+    def __init__(
+        self,
+        space: str,
+        pattern: Fields,
+        terms: Message,
+        reads: Iterable[Fields],
+        timeout: float | None,
+    ) -> None:
+        self._space, self._pattern = space, encode_pattern(pattern)
+        self._claim = partial(claim_with_reads, space, pattern, 1, terms, list(reads), None)
+        # The claim to undo if its caller is interrupted. This one only checks the arguments.
+        self.latest, _ = self._claim(timeout)
+        self._deadline = (
+            math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
+        )
+
+    def steps(self) -> Steps[Claimed | None]:
+        """Only the probe can say None, since another worker may win the job that it saw."""
+        patience = _CLAIM_SECONDS
+        while True:
+            began, request = time.monotonic(), {"op": wire.RDP, "pattern": self._pattern}
+            probe = new_call(self._space, request, lambda reply: bool(reply.get("count")))
+            probe.timeout = None if self._deadline == math.inf else self._left()
+            if not (yield probe):
+                return None
+            self.latest, steps = self._claim(
+                min(patience + 4 * (time.monotonic() - began), self._left())
+            )
+            try:
+                return (yield from steps)[0]
+            except Timeout:
+                if not self._left():
+                    raise
+            patience *= 2
+
+    def _left(self) -> float:
+        return max(self._deadline - time.monotonic(), 0.0)
