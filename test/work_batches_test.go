@@ -142,3 +142,28 @@ func TestThePanicOfOneJobHandsBackTheRestOfItsBatch(t *testing.T) {
 	s.requireDoneOnce(2)
 	s.requireAllBack(intJobs, 6)
 }
+
+func TestABatchBesideSteering(t *testing.T) {
+	s := newSpace(t, nil)
+	owner := s.another()
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(6)))
+	require.NoError(t, s.Out(s.ctx, job(9), sl.WithPriority(5)))
+	working, stop := context.WithCancel(s.ctx)
+	defer stop()
+	require.NoError(t, s.WorkBatches(working, intJobs, 3, func(ctx context.Context, jobs []*sl.BatchJob) error {
+		if jobs[0].Priority == 0 {
+			stop()
+			return new(batchLog).succeed(ctx, jobs)
+		}
+		left, err := owner.InpMany(s.ctx, intJobs, 100)
+		require.NoError(t, err)
+		require.Equal(t, manyJobs(6)[2:], left, "no job is held ahead")
+		require.NoError(t, owner.EmptySpace(s.ctx, s.name))
+		require.NoError(t, owner.OutMany(s.ctx, manyJobs(2)))
+		return new(batchLog).succeed(ctx, jobs)
+	}, sl.WithRecord(), sl.WithBatchWait(0)))
+	owner.requireDoneOnce(2)
+	tries, err := owner.Slowest(s.ctx, intJobs, 10)
+	require.NoError(t, err)
+	require.Len(t, tries, 2, "the records of an emptied space go with it")
+}

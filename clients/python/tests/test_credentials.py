@@ -155,3 +155,22 @@ def test_a_certificate_outside_its_dates_is_an_outage_for_a_client_that_has_conn
         dialer._tls.wrap_socket = refuse
         with pytest.raises(outcome, match=reason):
             dialer.open(address, hello)
+
+
+def test_a_limited_token_sees_only_its_own_spaces_history(secured, program, tmp_path):
+    address, folder = secured
+    admin, limited = folder / "admin.json", tmp_path / "chemists.json"
+    create = [program, "token", "create", "chemists", "--space=chemists"]
+    with shardline.connect(address, credentials=admin) as owner:
+        for name in "chemists", "rivals":
+            owner.create_space(name)
+            owner.space(name).out("job", name)
+        owner.space("rivals").work(lambda job: None, "job", str, record=True, until_done=True)
+    as_admin = f"--addr={address}", f"--credentials={admin}"
+    subprocess.run([*create, f"--out={limited}", *as_admin], check=True)
+    with shardline.connect(address, credentials=limited, space="chemists") as space:
+        space.work(lambda job: None, "job", str, record=True, until_done=True)
+        assert [each.tuple for each in space.history("job", str)] == [("job", "chemists")]
+        for slowest in None, 1:
+            with pytest.raises(shardline.Forbidden):
+                space.space("rivals").history("job", str, slowest=slowest)

@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pyarrow
@@ -92,3 +93,45 @@ def test_a_limit_cuts_the_last_batch_short(space):
 def test_bad_options_are_refused(space, options):
     with pytest.raises(shardline.Invalid, match="batch"):
         space.work(print, "job", int, **options)
+
+
+def test_batches_and_their_records_count_once_while_a_node_dies(trio):
+    def score(jobs):
+        if 1000 in jobs.column(1):
+            space.out("halfway")
+            space.read("killed")
+        jobs.out_columns("result", jobs.column(1))
+
+    with shardline.connect(trio.nodes[0]) as space, ThreadPoolExecutor() as pool:
+        space.set_bag("job", int, width="wide")
+        for first in range(0, 3000, 50):
+            space.out_many(("job", n) for n in range(first, first + 50))
+        options = {"batch": 200, "processes": 2, "record": True, "until_done": True}
+        worker = pool.submit(space.work, score, "job", int, **options)
+        space.read("halfway")
+        trio.kill(trio.nodes[0])
+        space.out("killed")
+        worker.result()
+        assert sorted(space.scan("result", int)) == [("result", n) for n in range(3000)]
+        counted = [each.tuple for each in space.history("job", int) if each.ending == "finished"]
+        assert sorted(counted) == [("job", n) for n in range(3000)]
+
+
+def test_a_job_that_kills_the_whole_worker_is_parked_without_its_batch(space, spawn):
+    code = """
+        import os, signal, time
+        program = os.getpid()
+        def score(jobs):
+            if 50 in jobs.column(1):
+                os.kill(os.getppid(), signal.SIGSTOP)
+                os.system(f"kill -KILL {program} {os.getppid()}")
+                time.sleep(600)
+            jobs.out_columns("result", jobs.column(1))
+        ending = {"until_done": True, "allow_parked": True}
+        space.work(score, "job", int, batch=64, batch_wait=0, lease=1, tries=1, **ending)
+    """
+    load(space, 100)
+    while (code_at_exit := spawn(code).wait()) != 0:
+        assert code_at_exit == -signal.SIGKILL
+    assert [job.tuple for job in space.parked("job", int)] == [("job", 50)]
+    assert space.count("result", int).waiting == 99

@@ -32,10 +32,6 @@ func (f *scheduleFlags) schedule() (wire.Schedule, error) {
 	return wire.NewSchedule(f.priority, f.delay)
 }
 
-func (f *scheduleFlags) options() []shardline.Option {
-	return []shardline.Option{shardline.WithPriority(f.priority), shardline.WithDelay(f.delay)}
-}
-
 func addJobDelayFlag(cmd *cobra.Command) *time.Duration {
 	return cmd.Flags().Duration("delay", 0, "have the job come back only after this long, such as 30s")
 }
