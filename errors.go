@@ -16,6 +16,8 @@ var (
 	// ErrNoSpace means that the space does not exist, or was dropped or emptied since
 	// the client last used it. The next call looks the name up again.
 	ErrNoSpace = sentinel(errcode.NoSpace)
+	// ErrNoValue means that a reference names no stored value.
+	ErrNoValue = sentinel(errcode.NoValue)
 	// ErrExists means that the thing to create exists with other settings.
 	ErrExists = sentinel(errcode.Exists)
 	// ErrIDMismatch means that a request ID was used before with other arguments.

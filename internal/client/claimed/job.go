@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/history"
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/claimid"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -90,6 +91,9 @@ func (n *Notes) Next(i int) (note wire.Note) {
 	}
 	return note
 }
+
+// Handle returns the ID by which any client can use the job's claim.
+func (c *Job) Handle() claimid.Handle { return claimid.Handle{Space: c.Terms.Space, Claim: c.ID} }
 
 // Call makes a request about the job's claim.
 func (c *Job) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {

@@ -33,7 +33,7 @@ var reactions = map[errcode.Code]reaction{
 	errcode.Overloaded: waits, errcode.DiskFull: waits, errcode.Unavailable: waits,
 	errcode.OutcomeUnknown: waits, errcode.Timeout: waits, errcode.ScanLost: waits,
 	errcode.ClaimLost: dropsJob, errcode.NoSpace: dropsJob,
-	errcode.Invalid: failsJob, errcode.TooLarge: failsJob, errcode.Overflow: failsJob,
+	errcode.Invalid: failsJob, errcode.TooLarge: failsJob, errcode.Overflow: failsJob, errcode.NoValue: failsJob,
 }
 
 func reactionTo(err error) reaction {

@@ -336,7 +336,7 @@ func isNamedTake(r *wire.Request) bool {
 func cancellable(op wire.Op) bool {
 	switch op {
 	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpUpdate, wire.OpRequeue, wire.OpMove,
-		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpWait, wire.OpBag:
+		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpWait, wire.OpBag, wire.OpGetPiece, wire.OpValues:
 		return true
 	default:
 		return false

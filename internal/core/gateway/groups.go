@@ -55,6 +55,9 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 		}
 	case wire.OpFail:
 		lone.asked[0].Ending, lone.asked[0].Error, o.Tuples, o.Updates = wire.EndFail, o.Error, nil, nil
+		if o.Park && p.view.ClusterVersion >= wire.Version4 {
+			lone.asked[0].Ending = wire.EndPark
+		}
 	default:
 	}
 	if err := o.checkSize(); err != nil {

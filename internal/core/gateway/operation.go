@@ -29,6 +29,9 @@ type operation interface {
 
 // newOperation returns the operation for a request in a known space. Its route is set if it has a pattern.
 func newOperation(op wire.Op, directed bool) operation {
+	if op.IsOfValues() {
+		return new(valueRequest)
+	}
 	switch op {
 	case wire.OpOut:
 		return new(out)

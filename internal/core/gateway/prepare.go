@@ -120,7 +120,7 @@ func hasPattern(r *wire.Request) bool {
 	case wire.OpFinish, wire.OpSettle:
 		return len(r.Pattern) > 0
 	default:
-		return true
+		return !r.Op.IsOfValues()
 	}
 }
 
@@ -166,9 +166,11 @@ func areaAllows(area wire.Area, op wire.Op) bool {
 	}
 }
 
+var errNoSuchClaim = errcode.New(errcode.Invalid, "the request names no claim of this cluster")
+
 func (r *Request) checkClaim() error {
 	if r.Claim == nil || r.Claim.Shard >= r.placement.Shards {
-		return errcode.New(errcode.Invalid, "the request names no claim of this cluster")
+		return errNoSuchClaim
 	}
 	return nil
 }

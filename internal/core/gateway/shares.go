@@ -21,10 +21,12 @@ const (
 	// A tally is the count of one bag, and a listing that of all bags.
 	tally
 	listing
+	// A valuePiece is the read of one.
+	valuePiece
 	costlyKinds
 )
 
-var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, tally: 256, listing: 4}
+var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, tally: 256, listing: 4, valuePiece: 16}
 
 // slowRequest is the age at which a request gives up its place, since a search may take any time.
 const slowRequest = 250 * time.Millisecond

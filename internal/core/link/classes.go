@@ -14,7 +14,7 @@ const (
 	Ending Class = iota
 	// Plain is new claims, and every other small request.
 	Plain
-	// Bulk is loads and moves.
+	// Bulk is loads, moves and large values.
 	Bulk
 	// Classes is how many there are.
 	Classes
@@ -56,7 +56,16 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Plain, outlivesCaller: true}
 	case *command.Advance:
 		return demand{cost: cost, class: Plain}
-	case *command.Out:
+	case *command.PutPiece:
+		return demand{cost: cost, class: Bulk}
+	case *command.GetPiece:
+		if !c.OnlyChecks && c.Value.Size >= uint64(bulkBytes) {
+			return demand{cost: cost, class: Bulk}
+		}
+		return demand{cost: cost, class: Plain}
+	case *command.SealPut, *command.DeleteValue:
+		return demand{cost: cost, class: Ending}
+	case *command.Out, *command.BeginPut:
 		if bytes >= bulkBytes {
 			return demand{cost: cost, class: Bulk}
 		}

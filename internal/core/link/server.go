@@ -240,7 +240,7 @@ func (t Ticket) Answer(a *command.Answer) {
 		s.shared = tuples
 	}
 	s.out = msgp.AppendUint64(s.out.open(), t.call)
-	if tuples := a.Outcome.Tuples; len(tuples) >= tailBytes && a.Outcome.Count > 1 {
+	if tuples := a.Outcome.Tuples; len(tuples) >= tailBytes && a.Outcome.Count != 1 {
 		s.out = a.AppendHead(s.out)
 		s.flushWithTail(tuples)
 		return

@@ -38,6 +38,7 @@
 //	7 home space bagID end                   a digest: end less first, fields less one, then for each tuple
 //	                                         of a block, the 4-byte hash of each field but the first
 //	8 home space bagID end                   a block
+//	9 home space key                         a bulk record
 //
 // A key of kind 2 that is over 1 KiB may be stored as its first 1 KiB and a label (long_keys.go). Its
 // value then begins with a zero byte, the key's size and the key. Snapshots have only whole keys.
@@ -60,7 +61,7 @@
 // reads one short range of keys, in the bag's order.
 //
 // A snapshot is a series of chunks. Each has its number, in the first chunk the
-// size and value of key 1, then entries of kinds 2, 3, 4, 7 and 8 (kind, size and
+// size and value of key 1, then entries of kinds 2, 3, 4, 7, 8 and 9 (kind, size and
 // rest of the key after home, size and value), a byte that is 1 in the last
 // chunk, and the 8-byte xxHash of all that. A partial snapshot has an entry of kind 126 in place
 // of an old block, its mask and its digest. Its value is end less first, the size of the BagKey

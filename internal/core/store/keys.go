@@ -87,10 +87,11 @@ const (
 	kindPosting
 	kindDigest
 	kindBlock
+	kindBulk
 )
 
 // spaceKinds are, in order, the kinds whose keys go on with a home and a space.
-var spaceKinds = []kind{kindBag, kindRecord, kindMask, kindIndex, kindPosting, kindDigest, kindBlock}
+var spaceKinds = []kind{kindBag, kindRecord, kindMask, kindIndex, kindPosting, kindDigest, kindBlock, kindBulk}
 
 // home is where one copy of a group's state lives in the key space. A snapshot
 // is written under a new generation, beside the state that it replaces.
@@ -113,6 +114,9 @@ func (h home) key(k kind, numbers ...uint64) []byte {
 func (h home) bagKey(k BagKey) []byte { return append(h.key(kindBag), k...) }
 
 func (h home) recordKey(space uint64, key string) []byte {
+	if isBulk(key) {
+		return append(h.key(kindBulk, space), key...)
+	}
 	return append(h.key(kindRecord, space), key...)
 }
 

@@ -57,10 +57,11 @@ func (s *Shard) Shrink(space uint64, key string, value []byte) {
 	}
 	sp := s.space(space)
 	if _, unsaved := sp.records[key]; !unsaved {
-		if sp.shrunk.end == "" {
-			sp.shrunk.from = key
+		r := &sp.shrunk[flagNumber(isBulk(key))]
+		if r.end == "" {
+			r.from = key
 		}
-		sp.shrunk.from, sp.shrunk.end = min(sp.shrunk.from, key), max(sp.shrunk.end, key+"\x00")
+		r.from, r.end = min(r.from, key), max(r.end, key+"\x00")
 	}
 	sp.setRecord(key, value)
 }
@@ -124,6 +125,14 @@ func (s *Shard) HasRecord(space uint64, from, end string) (found bool) {
 // Records visits, in key order, the records whose key starts with prefix. Each
 // value is the caller's, and visit may use the shard.
 func (s *Shard) Records(space uint64, prefix string, visit func(key string, value []byte)) {
+	s.RecordsFrom(space, prefix, prefix, func(key string, value []byte) bool {
+		visit(key, value)
+		return true
+	})
+}
+
+// RecordsFrom is Records from a key on, until visit returns false.
+func (s *Shard) RecordsFrom(space uint64, prefix, from string, visit func(key string, value []byte) bool) {
 	sp := s.spaces[space]
 	if sp == nil {
 		return
@@ -131,29 +140,29 @@ func (s *Shard) Records(space uint64, prefix string, visit func(key string, valu
 	changes := map[string][]byte{}
 	for _, layer := range []map[string][]byte{sp.savingRecords, sp.records} {
 		for key, value := range layer {
-			if strings.HasPrefix(key, prefix) {
+			if strings.HasPrefix(key, prefix) && key >= from {
 				changes[key] = value
 			}
 		}
 	}
-	changed := slices.Sorted(maps.Keys(changes))
+	changed, more := slices.Sorted(maps.Keys(changes)), true
 	emit := func(key string, value []byte) {
-		if value != nil {
-			visit(key, slices.Clone(value))
+		if value != nil && more {
+			more = visit(key, slices.Clone(value))
 		}
 	}
 	if sp.recordsStored {
-		v, lower := s.engine.view.clone(), s.home.recordKey(space, prefix)
+		v := s.engine.view.clone()
 		defer v.close()
-		s.engine.fail(v.scan(lower, prefixEnd(lower), func(diskKey, value []byte) bool {
+		s.engine.fail(v.scan(s.home.recordKey(space, from), prefixEnd(s.home.recordKey(space, prefix)), func(diskKey, value []byte) bool {
 			key := string(diskKey[homeBytes+spaceBytes:])
 			for ; len(changed) > 0 && changed[0] <= key; changed = changed[1:] {
 				emit(changed[0], changes[changed[0]])
 			}
-			if _, hidden := changes[key]; !hidden {
-				visit(key, append([]byte{}, value...))
+			if _, hidden := changes[key]; !hidden && more {
+				more = visit(key, append([]byte{}, value...))
 			}
-			return true
+			return more
 		}))
 	}
 	for _, key := range changed {

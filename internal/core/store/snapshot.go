@@ -13,7 +13,7 @@ import (
 )
 
 // snapshotKinds are the kinds that a snapshot carries. Indexes are local.
-var snapshotKinds = []kind{kindBag, kindRecord, kindMask, kindDigest, kindBlock}
+var snapshotKinds = []kind{kindBag, kindRecord, kindMask, kindDigest, kindBlock, kindBulk}
 
 const checksumBytes = 8
 
@@ -203,7 +203,7 @@ func (im *Importer) write(chunk []byte) error {
 	}
 	im.whole = last
 	if im.whole {
-		im.advance(kindBlock)
+		im.advance(kindBulk)
 		im.deleteAfter()
 		im.tables.finish()
 	}
@@ -220,7 +220,7 @@ func (im *Importer) advance(k kind) {
 		im.kind++
 		im.key = im.home.key(im.kind)
 		start := groupKey(im.kind, im.home.group)
-		if im.kind == kindBlock {
+		if im.kind >= kindBlock {
 			im.tables.cut(start)
 		}
 		im.tables.add(edit{key: start, end: bytes.Clone(im.key)})

@@ -101,7 +101,7 @@ func referableBag(key, value []byte) (b bag, ok bool) {
 // oldBagOf must see each pair of the export. It returns the bag if the pair is a block, mask or digest from before the base.
 func (x *Exporter) oldBagOf(k kind, key, value []byte) (old *oldBag, ok bool) {
 	switch {
-	case x.firstNew == nil, k == kindRecord:
+	case x.firstNew == nil, k == kindRecord, k == kindBulk:
 		return old, false
 	case k != kindBag:
 		old, ok = x.oldBags[bagName{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[spaceBytes:])}]

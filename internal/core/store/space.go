@@ -30,7 +30,8 @@ type space struct {
 	laterWrites   []recordWriter
 	recordsStored bool // the disk may hold records
 	recordCharge  charge
-	shrunk        struct{ from, end string } // spans the records that have shrunk since the last capture
+	// shrunk spans the records that have shrunk since the last capture: the ordinary ones, and the bulk ones.
+	shrunk [2]struct{ from, end string }
 }
 
 type recordWriter = func(put func(key string, value []byte))

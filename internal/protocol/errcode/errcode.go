@@ -15,6 +15,7 @@ const (
 	Invalid      Code = "invalid"      // malformed tuple, pattern, frame or argument
 	TooLarge     Code = "too_large"    // past a bound in package limits
 	NoSpace      Code = "no_space"     // no such space, or it was dropped
+	NoValue      Code = "no_value"     // no such large value
 	Exists       Code = "exists"       // the thing to create already exists
 	IDMismatch   Code = "id_mismatch"  // the request ID was used with other arguments
 	ClaimLost    Code = "claim_lost"   // the claim ran out or has already ended

@@ -40,6 +40,21 @@ const (
 	KeptBytes = 256 << 20
 )
 
+// Large values.
+const (
+	ValueBytes = 64 << 30
+	// A value travels and is stored in pieces of PieceBytes, on up to ValueShards shards.
+	PieceBytes, ValueShards = 256 << 10, 64
+	// UncachedBytes is the size up to which a value is fetched for each use. That costs no more than asking if it still exists.
+	UncachedBytes = 16 << 10
+	// CacheBytes is the default size of a machine's cache of values.
+	CacheBytes = 10 << 30
+	// JobValues is how many values one try of a job may put, and ShardPuts how many may be on their way in or out at one shard.
+	JobValues, ShardPuts = 1024, 250_000
+	// PutIdle is how long an unfinished put outlasts its client's last word.
+	PutIdle = 30 * time.Second
+)
+
 // Schedules of tuples.
 const (
 	Priority = 9 // the highest

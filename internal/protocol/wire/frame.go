@@ -125,7 +125,8 @@ func (r *Reply) Err() error {
 // Writes reports whether op can change a space.
 func (op Op) Writes() bool {
 	switch op {
-	case OpOut, OpIn, OpInp, OpUpdate, OpClaim, OpFinish, OpRelease, OpFail, OpRenew, OpRequeue, OpAcknowledge, OpSettle, OpMove, OpUndo, OpSetBag:
+	case OpOut, OpIn, OpInp, OpUpdate, OpClaim, OpFinish, OpRelease, OpFail, OpRenew, OpRequeue, OpAcknowledge, OpSettle, OpMove, OpUndo, OpSetBag,
+		OpBeginPut, OpPutPiece, OpSealPut, OpDeleteValue:
 		return true
 	default:
 		return false

@@ -92,6 +92,12 @@ const (
 	OpUndo                      // the next Seq in an unnamed take's slot, with its Stamp, Pattern and Attempt; Kept → Count tuples stored again
 	OpBag                       // Pattern → Body, an admin.BagSpan
 	OpSetBag                    // Pattern, and a Body with the settings of an admin.BagChoice → as OpBag
+	OpBeginPut                  // Body (the first piece), and ForClaim for a job's value → one of Values, with its Shard and Serial
+	OpPutPiece                  // Value with its Piece, Body, and the put's ForClaim. Piece 0 stores nothing, and keeps the put open
+	OpSealPut                   // Value with its Size and Hash, and the put's ForClaim
+	OpGetPiece                  // Value with its Piece → Tuples (the piece's bytes). With Check, only whether the value is stored
+	OpValues                    // Value (the last of the page before) → Values (none at the end)
+	OpDeleteValue               // Value, or ForClaim for all that its job has put so far → Changed
 
 	// LastOp is the highest.
 	LastOp = iota
@@ -210,6 +216,12 @@ type Request struct {
 	Check  bool      `msg:"check,omitempty"`
 	// Columns, in an OpIn or OpInp, says that the reply's Tuples may have column blocks.
 	Columns bool `msg:"columns,omitempty"`
+	// Value is the large value that the request is about.
+	Value *Value `msg:"value,omitempty"`
+	// ForClaim is the claim whose finish is to store it.
+	ForClaim *ClaimID `msg:"for_claim,omitempty"`
+	// Park makes an OpFail an EndPark. Versions below 4 ignore it.
+	Park bool `msg:"park,omitempty"`
 	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. It is not sent.
 	Discard bool `msg:"-"`
 }
@@ -236,6 +248,8 @@ const (
 	// EndPassOver is EndRelease for a job that failed on a worker which doubts itself. It sets the job's
 	// Note.Streak and Note.PassedOver. Only an OpRelease asks for it.
 	EndPassOver
+	// EndPark is EndFail for a job that would fail in the same way each time, and is parked at once. Only an OpFail asks for it.
+	EndPark
 )
 
 // Group is claims that end together, or are refused together.
@@ -393,6 +407,8 @@ type Reply struct {
 	HeldBack bool `msg:"held_back,omitempty"`
 	// Held has the claim on each tuple of an OpHeld.
 	Held []Holding `msg:"held,omitempty"`
+	// Values are large values.
+	Values []Value `msg:"values,omitempty"`
 
 	// Addrs come unasked, with Seq 0, and are nodes that the client may use. With Redirect, it
 	// should move to the first if that one serves it. The connection stays open either way.
@@ -437,4 +453,16 @@ type Holding struct {
 	Process uint32 `msg:"process,omitempty"`
 	// Gone is set if the claim is not detached, and that client is connected to no node.
 	Gone bool `msg:"gone,omitempty"`
+}
+
+// Value is a large value, or one of its pieces. Shard and Serial name it.
+type Value struct {
+	Shard  uint32 `msg:"shard,omitempty"`
+	Piece  uint32 `msg:"piece,omitempty"`
+	Serial uint64 `msg:"serial,omitempty"`
+	Size   uint64 `msg:"size,omitempty"`
+	// Hash is the SHA-256 of all its bytes.
+	Hash []byte `msg:"hash,omitempty,zerocopy"`
+	// Stamp is the cluster's clock when it was stored.
+	Stamp uint64 `msg:"stamp,omitempty"`
 }

@@ -1167,8 +1167,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(41)
-	var zb0001Mask uint64 /* 41 bits */
+	zb0001Len := uint32(42)
+	var zb0001Mask uint64 /* 42 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1314,17 +1314,21 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Addrs == nil {
+	if z.Values == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
+	}
+	if z.Receipt == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1596,19 +1600,31 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "addrs"
-			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
-			for za0008 := range z.Addrs {
-				o = msgp.AppendString(o, z.Addrs[za0008])
+			// string "values"
+			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+			for za0008 := range z.Values {
+				o, err = z.Values[za0008].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Values", za0008)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "addrs"
+			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
+			for za0009 := range z.Addrs {
+				o = msgp.AppendString(o, z.Addrs[za0009])
+			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
@@ -2066,22 +2082,41 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "addrs":
+		case "values":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Values")
+				return
+			}
+			if cap(z.Values) >= int(zb0013) {
+				z.Values = (z.Values)[:zb0013]
+			} else {
+				z.Values = make([]Value, zb0013)
+			}
+			for za0008 := range z.Values {
+				bts, err = z.Values[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Values", za0008)
+					return
+				}
+			}
+		case "addrs":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addrs")
 				return
 			}
-			if cap(z.Addrs) >= int(zb0013) {
-				z.Addrs = (z.Addrs)[:zb0013]
+			if cap(z.Addrs) >= int(zb0014) {
+				z.Addrs = (z.Addrs)[:zb0014]
 			} else {
-				z.Addrs = make([]string, zb0013)
+				z.Addrs = make([]string, zb0014)
 			}
-			for za0008 := range z.Addrs {
-				z.Addrs[za0008], bts, err = msgp.ReadStringBytes(bts)
+			for za0009 := range z.Addrs {
+				z.Addrs[za0009], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Addrs", za0008)
+					err = msgp.WrapError(err, "Addrs", za0009)
 					return
 				}
 			}
@@ -2143,9 +2178,13 @@ func (z *Reply) Msgsize() (s int) {
 	for za0007 := range z.Held {
 		s += z.Held[za0007].Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0008 := range z.Values {
+		s += z.Values[za0008].Msgsize()
+	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0008 := range z.Addrs {
-		s += msgp.StringPrefixSize + len(z.Addrs[za0008])
+	for za0009 := range z.Addrs {
+		s += msgp.StringPrefixSize + len(z.Addrs[za0009])
 	}
 	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
@@ -2155,8 +2194,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(43)
-	var zb0001Mask uint64 /* 43 bits */
+	zb0001Len := uint32(46)
+	var zb0001Mask uint64 /* 46 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2317,6 +2356,18 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Columns == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
+	}
+	if z.Value == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
+	}
+	if z.ForClaim == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
+	}
+	if z.Park == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2586,6 +2637,36 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "columns"
 			o = append(o, 0xa7, 0x63, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Columns)
+		}
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+			// string "value"
+			o = append(o, 0xa5, 0x76, 0x61, 0x6c, 0x75, 0x65)
+			if z.Value == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Value.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Value")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+			// string "for_claim"
+			o = append(o, 0xa9, 0x66, 0x6f, 0x72, 0x5f, 0x63, 0x6c, 0x61, 0x69, 0x6d)
+			if z.ForClaim == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, z.ForClaim.Shard)
+				o = msgp.AppendUint64(o, z.ForClaim.Secret)
+			}
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "park"
+			o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x6b)
+			o = msgp.AppendBool(o, z.Park)
 		}
 	}
 	return
@@ -3020,6 +3101,61 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Columns")
 				return
 			}
+		case "value":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Value = nil
+			} else {
+				if z.Value == nil {
+					z.Value = new(Value)
+				}
+				bts, err = z.Value.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Value")
+					return
+				}
+			}
+		case "for_claim":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ForClaim = nil
+			} else {
+				if z.ForClaim == nil {
+					z.ForClaim = new(ClaimID)
+				}
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForClaim")
+					return
+				}
+				if zb0010 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+					return
+				}
+				z.ForClaim.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForClaim", "Shard")
+					return
+				}
+				z.ForClaim.Secret, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForClaim", "Secret")
+					return
+				}
+			}
+		case "park":
+			z.Park, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Park")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3066,7 +3202,19 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 7 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.BoolSize + 5 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 6 + msgp.Uint64Size + 6 + msgp.BoolSize + 7 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.BoolSize + 5 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.BoolSize + 8 + msgp.BoolSize + 6
+	if z.Value == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Value.Msgsize()
+	}
+	s += 10
+	if z.ForClaim == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size
+	}
+	s += 5 + msgp.BoolSize
 	return
 }
 
@@ -3320,6 +3468,148 @@ func (z *UpdateKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z UpdateKind) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Value) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Shard == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Piece == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Serial == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Size == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Hash == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Stamp == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "shard"
+			o = append(o, 0xa5, 0x73, 0x68, 0x61, 0x72, 0x64)
+			o = msgp.AppendUint32(o, z.Shard)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "piece"
+			o = append(o, 0xa5, 0x70, 0x69, 0x65, 0x63, 0x65)
+			o = msgp.AppendUint32(o, z.Piece)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "serial"
+			o = append(o, 0xa6, 0x73, 0x65, 0x72, 0x69, 0x61, 0x6c)
+			o = msgp.AppendUint64(o, z.Serial)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "size"
+			o = append(o, 0xa4, 0x73, 0x69, 0x7a, 0x65)
+			o = msgp.AppendUint64(o, z.Size)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "hash"
+			o = append(o, 0xa4, 0x68, 0x61, 0x73, 0x68)
+			o = msgp.AppendBytes(o, z.Hash)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "stamp"
+			o = append(o, 0xa5, 0x73, 0x74, 0x61, 0x6d, 0x70)
+			o = msgp.AppendUint64(o, z.Stamp)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Value) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "shard":
+			z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "piece":
+			z.Piece, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Piece")
+				return
+			}
+		case "serial":
+			z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serial")
+				return
+			}
+		case "size":
+			z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Size")
+				return
+			}
+		case "hash":
+			z.Hash, bts, err = msgp.ReadBytesZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		case "stamp":
+			z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamp")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Value) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint32Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Hash) + 6 + msgp.Uint64Size
 	return
 }
 

@@ -36,10 +36,14 @@ type uploads struct {
 }
 
 func (x *exchange) beginUpload() error {
-	u, size := &x.handler.uploads, x.r.ContentLength
-	if size < 0 {
-		size = limits.HTTPBodyBytes
+	if x.r.ContentLength < 0 {
+		return x.takeUploadRoom(limits.HTTPBodyBytes)
 	}
+	return x.takeUploadRoom(x.r.ContentLength)
+}
+
+func (x *exchange) takeUploadRoom(size int64) error {
+	u := &x.handler.uploads
 	size = min(size, u.bytes)
 	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTransfer)
 	defer cancel()

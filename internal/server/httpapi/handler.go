@@ -82,6 +82,11 @@ func endpoints() map[string]endpoint {
 		"PATCH /v1/spaces/{space}":      setSpace,
 		"DELETE /v1/spaces/{space}":     dropSpace,
 		"POST /v1/spaces/{space}/empty": emptySpace,
+
+		"POST /v1/spaces/{space}/values": putValue,
+		"GET /v1/spaces/{space}/values":  listValues,
+		"GET /v1/values/{ref}":           getValue,
+		"DELETE /v1/values/{ref}":        deleteValue,
 	}
 	for name, op := range operations {
 		routes["POST /v1/spaces/{space}/"+name] = op.serve
@@ -138,6 +143,7 @@ func wrongMethod(methods []string) http.HandlerFunc {
 var statuses = map[errcode.Code]int{
 	errcode.TooLarge:       http.StatusRequestEntityTooLarge,
 	errcode.NoSpace:        http.StatusNotFound,
+	errcode.NoValue:        http.StatusNotFound,
 	errcode.Exists:         http.StatusConflict,
 	errcode.IDMismatch:     http.StatusConflict,
 	errcode.ClaimLost:      http.StatusConflict,

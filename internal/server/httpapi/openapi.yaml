@@ -541,6 +541,58 @@ paths:
       responses:
         "200": {description: Every job is finished or parked., content: {application/json: {schema: {$ref: "#/components/schemas/Waited"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/values:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: putValue
+      summary: Store the body as a large value.
+      parameters:
+        - {name: Shardline-Claim, in: header, description: The value appears only if this claim is finished., schema: {type: string}}
+      requestBody:
+        content: {"*/*": {}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/LargeValue"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listValues
+      summary: A page of the space's large values, which is empty at the end.
+      parameters:
+        - {name: after, in: query, description: The last reference of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [values]
+                properties:
+                  values: {type: array, items: {$ref: "#/components/schemas/LargeValue"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/values/{ref}:
+    parameters: [{name: ref, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getValue
+      summary: A large value's bytes.
+      responses:
+        "200": {description: Done., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteValue
+      summary: Delete a large value.
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [deleted]
+                properties:
+                  deleted: {type: boolean, description: Whether it existed.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/empty:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
@@ -620,6 +672,14 @@ components:
       description: A 4xx changed nothing. For 503 and 504, the code says what is known.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
+    LargeValue:
+      type: object
+      additionalProperties: false
+      required: [ref, size]
+      properties:
+        ref: {type: string}
+        size: {type: integer}
+        stored: {type: string, format: date-time}
     Value:
       description: A number is a float if it has a point or an exponent, and an int otherwise.
       anyOf:
@@ -959,5 +1019,5 @@ components:
       additionalProperties: false
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, too_large, no_space, exists, id_mismatch, claim_lost, scan_lost, overflow, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, id_mismatch, claim_lost, scan_lost, overflow, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
         message: {type: string}

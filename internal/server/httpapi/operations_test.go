@@ -29,6 +29,7 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 	exerciseSchedules(a)
 	exerciseHeld(a)
 	exerciseBags(a)
+	exerciseValues(a)
 	exerciseSpaces(a)
 
 	spec, err := description()

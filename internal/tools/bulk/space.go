@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -50,6 +51,9 @@ func (s Space) Start(ctx context.Context, request wire.Request) session.Awaited 
 		return reply, err
 	})
 }
+
+// Values returns a client for large values with the same bound on each request.
+func (s Space) Values() values.Client { return values.Client{Session: s.Session, MaxWait: s.MaxWait} }
 
 // Scan yields the pages of a whole scan. An error is the last item.
 func (s Space) Scan(ctx context.Context, area wire.Area, pattern []byte) iter.Seq2[wire.Reply, error] {

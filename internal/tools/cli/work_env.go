@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/shardline/shardline/internal/client/values"
 )
 
 // environment lets a job's program reach the same space with commands of its own, from any folder.
@@ -13,6 +15,7 @@ func (f *clientFlags) environment() []string {
 		"SHARDLINE_ADDR": strings.Join(f.addrs, ","), "SHARDLINE_SPACE": f.space, "SHARDLINE_TOKEN": f.token,
 		"SHARDLINE_CREDENTIALS": fromAnyFolder(cmp.Or(f.credentials, os.Getenv("SHARDLINE_CREDENTIALS"))),
 		"SHARDLINE_ADDR_FILE":   fromAnyFolder(os.Getenv("SHARDLINE_ADDR_FILE")),
+		values.FolderVariable:   fromAnyFolder(os.Getenv(values.FolderVariable)),
 	}
 	if program := os.Getenv("SHARDLINE_BIN"); strings.Contains(program, "/") { // a bare name is looked for on PATH
 		settings["SHARDLINE_BIN"] = fromAnyFolder(program)

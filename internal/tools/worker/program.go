@@ -18,6 +18,9 @@ import (
 	"github.com/shardline/shardline/internal/tools/worker/process"
 )
 
+// ClaimVariable has the ID of a program's claim, under which it puts large values.
+const ClaimVariable = "SHARDLINE_CLAIM"
+
 // runProgram is the handler that runs the program on one job, and turns its output into effects.
 func (w *worker) runProgram(ctx context.Context, _ []any) (loop.Results, error) {
 	job, _ := loop.JobOf(ctx)
@@ -52,7 +55,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	}
 	stdout := &cappedOutput{stop: cancel}
 	cmd := w.command(ctx, slot, arguments)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, fmt.Sprint("SHARDLINE_FAILURES=", job.Failures)), stdout, stderr.Pipe
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, fmt.Sprint("SHARDLINE_FAILURES=", job.Failures), ClaimVariable+"="+job.Handle().String()), stdout, stderr.Pipe
 	started, err := w.start(cmd, stderr)
 	switch {
 	case errors.Is(err, syscall.E2BIG):

@@ -49,6 +49,13 @@ const (
 	KindSetCap      Kind = 37
 	KindTrim        Kind = 38
 
+	KindBeginPut    Kind = 57
+	KindPutPiece    Kind = 58
+	KindSealPut     Kind = 59
+	KindDeleteValue Kind = 60
+	KindDropPieces  Kind = 61
+	KindEndPuts     Kind = 62
+
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
 	KindRecheck     Kind = 66
@@ -82,6 +89,10 @@ const (
 	KindMeasure     Kind = 124
 	KindBook        Kind = 125
 	KindDescribe    Kind = 106
+
+	KindTouchPut   Kind = 115
+	KindGetPiece   Kind = 116
+	KindListValues Kind = 117
 )
 
 // kinds has a row for each kind. Its type is in the file of its feature, the leader serves it by
@@ -164,6 +175,16 @@ var kinds = [Kinds]struct {
 	KindMeasure:     {empty[Measure], wire.Version4},
 	KindBook:        {empty[Book], wire.Version4},
 	KindDescribe:    {empty[Describe], wire.Version4},
+
+	KindBeginPut:    {empty[BeginPut], wire.Version4},
+	KindPutPiece:    {empty[PutPiece], wire.Version4},
+	KindSealPut:     {empty[SealPut], wire.Version4},
+	KindDeleteValue: {empty[DeleteValue], wire.Version4},
+	KindDropPieces:  {empty[DropPieces], wire.Version4},
+	KindEndPuts:     {empty[EndPuts], wire.Version4},
+	KindTouchPut:    {empty[TouchPut], wire.Version4},
+	KindGetPiece:    {empty[GetPiece], wire.Version4},
+	KindListValues:  {empty[ListValues], wire.Version4},
 }
 
 func empty[T any, C interface {

@@ -110,6 +110,16 @@ func init() {
 		// Quotas
 		command.KindMeasure: {serve: l.confirm, confirmed: typed(l.answerMeasure)},
 		command.KindBook:    {serve: typed(l.serveBook)},
+		// Large values
+		command.KindBeginPut:    {serve: l.propose, diskFull: l.refuseForRoom},
+		command.KindPutPiece:    {serve: l.propose, diskFull: l.refuseForRoom},
+		command.KindSealPut:     {serve: l.propose},
+		command.KindDeleteValue: {serve: l.propose},
+		command.KindDropPieces:  {serve: l.propose},
+		command.KindEndPuts:     {applied: l.putsEnded},
+		command.KindTouchPut:    {serve: typed(l.serveTouchPut)},
+		command.KindGetPiece:    {serve: l.confirm, confirmed: typed(l.getPiece)},
+		command.KindListValues:  {serve: l.confirm, confirmed: typed(l.listValues)},
 
 		// Caps
 		command.KindDescribe: {serve: l.confirm, confirmed: typed(l.describeBag)},

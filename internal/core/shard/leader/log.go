@@ -120,6 +120,8 @@ var bulkBytes, farTuples = threshold.Of[uint32](16<<10, 64), threshold.Of[uint64
 // mayNeedDisk guesses whether applying c reads what is not in the replicas' memory.
 func (l *leader) mayNeedDisk(c *call) bool {
 	switch p := c.Pick; {
+	case c.Kind == command.KindPutPiece || c.Kind == command.KindDropPieces || c.Kind == command.KindDeleteValue:
+		return true
 	case p == nil || len(p.Spans) == 0:
 	case len(p.More) > 0 || c.requeueing != nil:
 		return true

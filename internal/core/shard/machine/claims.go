@@ -66,6 +66,7 @@ func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, 
 }
 
 func (m *Machine) removeClaim(claim *Claim) {
+	m.endPutsOf(claim.Secret(), false)
 	m.claims.remove(claim)
 	m.unsave(claim)
 	if claim.mark != 0 && m.OnMarkedEnd != nil {
@@ -176,12 +177,17 @@ func (m *Machine) expire(charged, orphans []uint64) {
 
 // fail counts a failed try and reports whether that parked the job.
 func (m *Machine) fail(claim *Claim, reason string, delayMillis uint64) (parked bool) {
+	return m.failTry(claim, reason, delayMillis, cmp.Or(claim.Lease().Tries, limits.DefaultTries))
+}
+
+// failTry is fail for a job that has so many tries.
+func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries uint32) (parked bool) {
 	if m.OnFail != nil {
 		m.OnFail(claim.Bag().Plain(), reason)
 	}
 	note := claim.Note()
 	note.Failures++
-	if note.Failures >= cmp.Or(claim.Lease().Tries, limits.DefaultTries) {
+	if note.Failures >= tries {
 		note.Error = reason // only a parked job's error is ever shown
 		m.handBack(claim, claim.Bag().In(wire.Parked), note, 0, 0)
 		return true

@@ -81,6 +81,7 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 			picked = m.bag(c.Space(), wire.Waiting.At(logged.Pick.Priority), logged.Pick.Signature)
 		}
 	}
+	addValueNeeds(needs, logged.Command)
 	needName(command.RequestOf(logged.Command))
 	for _, seen := range logged.SearchHints {
 		if seen.First != 0 {

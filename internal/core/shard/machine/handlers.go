@@ -59,8 +59,14 @@ func init() {
 		command.KindClosePart: plain(m.closePart),
 		command.KindRespan:    plain(m.respan),
 
-		command.KindSetCap: plain(m.setCap),
-		command.KindTrim:   plain(m.trim),
+		command.KindSetCap:      plain(m.setCap),
+		command.KindTrim:        plain(m.trim),
+		command.KindBeginPut:    recorded(m.beginPut),
+		command.KindPutPiece:    recorded(m.putPiece),
+		command.KindSealPut:     recorded(m.sealPut),
+		command.KindDeleteValue: recorded(m.deleteValue),
+		command.KindDropPieces:  plain(m.dropPieces),
+		command.KindEndPuts:     plain(m.endPuts),
 	}
 }
 

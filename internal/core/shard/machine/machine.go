@@ -57,6 +57,8 @@ type Machine struct {
 	takenBack takenBack
 	pending   pending
 	caps      caps
+	puts      puts
+	pieces    pieces
 	lengths   map[store.BagKey]*jobLengths
 
 	// answerBytes is the size of the tuples in slots.
@@ -89,6 +91,7 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		Decoder:  new(command.Decoder),
 		slots:    newTable[slotID, slotRecord](slotID.hash),
 		claims:   newClaimTable(),
+		pieces:   newPieces(),
 		outboxes: map[uint32]*outbox{},
 		lengths:  map[store.BagKey]*jobLengths{},
 		targets:  map[string]*target{},
@@ -292,6 +295,7 @@ func (m *Machine) drop(space uint64) {
 		return
 	}
 	m.ledger.dropped[space] = true
+	m.dropPuts(space)
 	m.dropClaims(space)
 	m.dropAnswers(space)
 	inSpace := func(bag store.BagKey, _ uint64) bool { return bag.Space() == space }

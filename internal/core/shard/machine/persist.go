@@ -29,6 +29,9 @@ const (
 	capPrefix     = "K"
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
+	// These are for large values. The first three are records of no space.
+	putPrefix, fencePrefix, lastSerialKey   = "Vp", "Vf", "Vl"
+	valuePrefix, sharePrefix, valueBytesKey = "Vv", "Vs", "Vb"
 	// These are followed by the space whose buckets they hold.
 	notedPrefix, prioritiesPrefix, replacementsPrefix, updatedPrefix = "Bn", "Bp", "Br", "Bu"
 )
@@ -140,6 +143,7 @@ func (m *Machine) load() {
 	m.loadLedger()
 	m.loadSingles()
 	m.loadPacks()
+	m.loadPuts()
 	for record := range m.slots.values() {
 		m.answerBytes += record.answerBytes()
 	}

@@ -124,10 +124,13 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 		switch claim := m.claims.get(secret); {
 		case claim == nil: // the group names it twice
 		case group.Ending == wire.EndFinish:
+			m.endPutsOf(secret, true)
 			m.removeClaim(claim)
 			s.finished = append(s.finished, claim)
 		case group.Ending == wire.EndFail:
 			parked = m.fail(claim, group.Error, group.DelayMillis) || parked
+		case group.Ending == wire.EndPark:
+			parked = m.failTry(claim, group.Error, 0, 1)
 		case group.Ending == wire.EndInterrupt:
 			parked = m.interrupt(claim, group.Error, group.DelayMillis) || parked
 		case group.Ending == wire.EndPassOver:

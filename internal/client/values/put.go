@@ -1,0 +1,121 @@
+package values
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"hash"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/valueref"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+const (
+	touchEvery = limits.PutIdle / 6
+	// withdrawalWait is how long a put that has failed waits for its own deletion.
+	withdrawalWait = time.Second
+)
+
+var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// Put stores all that source has. With a claim, the value appears when that is finished.
+// If an outage is so long that the cluster gives the put up, it starts again, provided that source can seek.
+func (c Client) Put(ctx context.Context, space uint64, claim *wire.ClaimID, source io.Reader) (valueref.Ref, error) {
+	for {
+		p := put{Client: c, space: space, claim: claim, source: source, hash: sha256.New()}
+		err := p.run(ctx)
+		if seeker, canSeek := source.(io.Seeker); canSeek && errcode.Is(err, errcode.NoValue) {
+			if _, seekErr := seeker.Seek(-int64(p.value.Size), io.SeekCurrent); seekErr == nil {
+				continue
+			}
+		}
+		return valueref.Of(space, p.value), err
+	}
+}
+
+type put struct {
+	Client
+	space  uint64
+	claim  *wire.ClaimID
+	source io.Reader
+	// hash and the value's Size cover all that has been read.
+	hash  hash.Hash
+	value wire.Value
+}
+
+func (p *put) run(ctx context.Context) error {
+	first, err := p.read()
+	if err != nil {
+		return err
+	}
+	reply, err := p.send(ctx, wire.OpBeginPut, nil, first.Bytes())
+	if pieceBuffers.Put(first); err != nil {
+		return err
+	} else if len(reply.Values) != 1 {
+		return errcode.New(errcode.Invalid, "the node answered a put without a value")
+	}
+	p.value.Shard, p.value.Serial = reply.Values[0].Shard, reply.Values[0].Serial
+	if p.value.Size == limits.PieceBytes {
+		err = p.sendLaterPieces(ctx)
+	}
+	if err == nil {
+		p.value.Hash = p.hash.Sum(nil)
+		_, err = p.send(ctx, wire.OpSealPut, &p.value, nil)
+	}
+	if err != nil {
+		withdrawing, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalWait)
+		defer cancel()
+		_, _ = p.Delete(withdrawing, valueref.Of(p.space, p.value)) // Otherwise the cluster gives the put up by itself.
+	}
+	return err
+}
+
+func (p *put) send(ctx context.Context, op wire.Op, value *wire.Value, piece []byte) (wire.Reply, error) {
+	return p.call(ctx, wire.Request{Op: op, Space: p.space, ForClaim: p.claim, Value: value, Body: piece})
+}
+
+// read returns the next piece, which is short only at the end.
+func (p *put) read() (*bytes.Buffer, error) {
+	piece := pieceBuffers.Get().(*bytes.Buffer)
+	piece.Reset()
+	size, err := piece.ReadFrom(io.LimitReader(p.source, limits.PieceBytes))
+	p.hash.Write(piece.Bytes())
+	if p.value.Size += uint64(size); p.value.Size > limits.ValueBytes {
+		return nil, wire.ErrValueTooLarge
+	}
+	return piece, err
+}
+
+func (p *put) sendLaterPieces(ctx context.Context) error {
+	name := wire.Value{Shard: p.value.Shard, Serial: p.value.Serial}
+	senders, sending := errgroup.WithContext(ctx)
+	senders.SetLimit(PiecesInFlight)
+	go func() {
+		for pace.Sleep(sending, touchEvery) {
+			_, _ = p.send(sending, wire.OpPutPiece, &name, nil) // The pieces meet any error too.
+		}
+	}()
+	for next, isFull := name, true; isFull; {
+		piece, err := p.read()
+		next.Piece++
+		// After a failure one more piece is sent, so that a cancelled put fails as a request does.
+		value := next
+		isFull = err == nil && piece.Len() == limits.PieceBytes && sending.Err() == nil
+		senders.Go(func() error {
+			if err == nil && piece.Len() > 0 {
+				_, err = p.send(sending, wire.OpPutPiece, &value, piece.Bytes())
+				pieceBuffers.Put(piece)
+			}
+			return err
+		})
+	}
+	return senders.Wait()
+}

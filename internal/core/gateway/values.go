@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"crypto/sha256"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// valueRequest is any request on large values. All but a listing are one call to one shard.
+type valueRequest struct {
+	Request
+	shard   uint32
+	command command.Command
+}
+
+func (o *valueRequest) check(*preparer) error {
+	v := o.Value
+	if v == nil {
+		v = new(wire.Value)
+	}
+	switch needsValue := o.Op != wire.OpBeginPut && o.Op != wire.OpValues && (o.Op != wire.OpDeleteValue || o.ForClaim == nil); {
+	case o.Name != "":
+		return errcode.New(errcode.Invalid, "a request on values cannot have a request ID")
+	case o.ForClaim != nil && o.ForClaim.Shard >= o.placement.Shards:
+		return errNoSuchClaim
+	case needsValue && o.Value == nil, v.Shard >= o.placement.Shards, len(v.Hash) > sha256.Size:
+		return errcode.New(errcode.Invalid, "the request names no value of this cluster")
+	case len(o.Body) > limits.PieceBytes:
+		return errcode.New(errcode.TooLarge, "a piece of %d bytes is over the limit of %d", len(o.Body), limits.PieceBytes)
+	case v.Size > limits.ValueBytes || uint64(v.Piece) >= wire.Pieces(limits.ValueBytes):
+		return wire.ErrValueTooLarge
+	case o.Op == wire.OpSealPut && len(v.Hash) < sha256.Size:
+		return errcode.New(errcode.Invalid, "a put is sealed with its SHA-256")
+	}
+	o.address(v)
+	return nil
+}
+
+// address chooses the command and its shard.
+func (o *valueRequest) address(v *wire.Value) {
+	id, forJob := command.IDOf(v), o.ForClaim != nil
+	switch o.shard = id.Home; {
+	case o.Op == wire.OpBeginPut && forJob:
+		o.shard, o.command = o.ForClaim.Shard, &command.BeginPut{Claim: &o.ForClaim.Secret, Data: o.Body}
+	case o.Op == wire.OpBeginPut:
+		o.command = &command.BeginPut{Data: o.Body}
+	case o.Op == wire.OpPutPiece && v.Piece == 0:
+		o.command = &command.TouchPut{Space: o.Space, Serial: v.Serial}
+	case o.Op == wire.OpPutPiece:
+		o.shard, o.command = id.ShardOf(v.Piece, o.placement.Shards), &command.PutPiece{ID: id, Piece: v.Piece, ForJob: forJob, Data: o.Body}
+	case o.Op == wire.OpSealPut:
+		o.command = &command.SealPut{Value: *v, ForJob: forJob}
+	case o.Op == wire.OpGetPiece:
+		o.shard, o.command = id.ShardOf(v.Piece, o.placement.Shards), &command.GetPiece{Space: o.Space, Value: *v, OnlyChecks: o.Check}
+	case o.Op == wire.OpValues:
+		o.command = &command.ListValues{Space: o.Space, From: v.Serial + 1}
+	case o.Value == nil:
+		o.shard, o.command = o.ForClaim.Shard, &command.DeleteValue{Claim: o.ForClaim.Secret}
+	default:
+		o.command = &command.DeleteValue{Value: v}
+	}
+}
+
+func (o *valueRequest) start() {
+	if o.Op == wire.OpBeginPut && o.ForClaim == nil { // Every copy of the request must go to the same shard.
+		o.shard = o.placement.Hash(wire.Append(nil, &command.Request{Client: o.client.id, Slot: o.Slot, Seq: o.Seq}))
+	}
+	switch request := command.RequestOf(o.command); {
+	case o.gateway.clusterVersion() < wire.Version4:
+		o.fail(errcode.New(errcode.Version, "large values need cluster version %d; upgrade every node", wire.Version4))
+	case o.Op == wire.OpGetPiece && !o.Check && o.Value.Size > limits.UncachedBytes:
+		o.inTurn(valuePiece, o.send)
+	case o.Op == wire.OpValues:
+		o.inTurn(search, o.send)
+	case request == nil:
+		o.send()
+	case o.hasNoRoomFor(o.shard):
+		o.standBy(o.shard, &command.Standby{})
+	default:
+		*request = o.identity()
+		o.send()
+	}
+}
+
+func (o *valueRequest) cancel() {
+	if !o.Op.Writes() {
+		o.timeOut()
+	}
+}
+
+func (o *valueRequest) send() { o.call(o.shard, o.command, o.answered) }
+
+func (o *valueRequest) answered(a *command.Answer) {
+	switch {
+	case a.Outcome.Status != command.Done:
+		o.conclude(o.shard, &a.Outcome)
+	case o.Op == wire.OpBeginPut:
+		o.reply(&wire.Reply{Values: []wire.Value{{Shard: o.shard, Serial: a.Outcome.Count}}})
+	case o.Op == wire.OpValues:
+		o.listed(a.Body)
+	default:
+		o.conclude(o.shard, &a.Outcome)
+	}
+}
+
+// listed replies with a shard's page, or goes on to the next shard if that is empty.
+func (o *valueRequest) listed(records []byte) {
+	if len(records) == 0 && o.shard+1 < o.placement.Shards {
+		o.shard, o.command = o.shard+1, &command.ListValues{Space: o.Space}
+		o.send()
+		return
+	}
+	var page wire.Reply
+	for len(records) > 0 {
+		var v wire.Value
+		var err error
+		if records, err = v.UnmarshalMsg(records); err != nil {
+			o.fail(err)
+			return
+		}
+		page.Values = append(page.Values, v)
+	}
+	o.reply(&page)
+}

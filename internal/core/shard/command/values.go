@@ -1,0 +1,107 @@
+package command
+
+import (
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// These need cluster version 4. See machine/puts.go.
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple ValueID BeginPut PutPiece SealPut DeleteValue DropPieces EndPuts TouchPut GetPiece ListValues
+
+// ValueID names a value by the shard that has its record, and by a number that this shard gives out only once.
+type ValueID struct {
+	Home   uint32
+	Serial uint64
+}
+
+// IDOf returns a value's ID.
+func IDOf(v *wire.Value) ValueID { return ValueID{v.Shard, v.Serial} }
+
+// ShardOf returns the shard that has one of the value's pieces. The mapping is part of the stored format.
+func (id ValueID) ShardOf(piece, shards uint32) uint32 {
+	return (id.Home + piece%limits.ValueShards) % shards
+}
+
+// BeginPut opens a put on its home, and stores the first piece. The outcome's Count is the value's serial.
+type BeginPut struct {
+	Request
+	// Claim is the secret of the claim whose finish is to store the value, or nil.
+	Claim *uint64
+	Data  []byte `msg:",zerocopy"`
+}
+
+// PutPiece stores a later piece.
+type PutPiece struct {
+	Request
+	ID     ValueID
+	Piece  uint32
+	ForJob bool
+	Data   []byte `msg:",zerocopy"`
+}
+
+// SealPut says that all of an open put's pieces are stored.
+type SealPut struct {
+	Request
+	Value  wire.Value
+	ForJob bool
+}
+
+// DeleteValue deletes a value in any state, or else all those that a Claim has put so far.
+type DeleteValue struct {
+	Request
+	Value *wire.Value
+	Claim uint64
+}
+
+// DropPieces deletes a shard's pieces of a value, and has it refuse later ones.
+type DropPieces struct {
+	Space uint64
+	ID    ValueID
+	// Floor is at most the serial of any put that is open at the value's home, or will be.
+	Floor uint64
+	// WasOpen says that pieces may still be on their way.
+	WasOpen bool
+}
+
+// EndPuts gives up the Idle puts that are still open, and forgets the values whose pieces have been Dropped.
+type EndPuts struct{ Idle, Dropped []uint64 }
+
+// TouchPut tells a leader that an open put's client is alive.
+type TouchPut struct{ Space, Serial uint64 }
+
+// GetPiece is answered with a piece as the outcome's Tuples. The home also checks that the value is stored.
+type GetPiece struct {
+	Space uint64
+	Value wire.Value
+	// OnlyChecks leaves the piece out.
+	OnlyChecks bool
+}
+
+// ListValues is answered with the records of the next stored values from a serial on, end to end in the Body.
+type ListValues struct{ Space, From uint64 }
+
+// NoValue is the outcome of a read of a value that is not stored.
+func NoValue() Outcome {
+	return Refuse(errcode.New(errcode.NoValue, "there is no such value; it was deleted, or the job that put it has not finished"))
+}
+
+func (c *DropPieces) space() uint64 { return c.Space }
+func (c *TouchPut) space() uint64   { return c.Space }
+func (c *GetPiece) space() uint64   { return c.Space }
+func (c *ListValues) space() uint64 { return c.Space }
+
+//revive:disable:exported
+
+func (*BeginPut) Kind() Kind    { return KindBeginPut }
+func (*PutPiece) Kind() Kind    { return KindPutPiece }
+func (*SealPut) Kind() Kind     { return KindSealPut }
+func (*DeleteValue) Kind() Kind { return KindDeleteValue }
+func (*DropPieces) Kind() Kind  { return KindDropPieces }
+func (*EndPuts) Kind() Kind     { return KindEndPuts }
+func (*TouchPut) Kind() Kind    { return KindTouchPut }
+func (*GetPiece) Kind() Kind    { return KindGetPiece }
+func (*ListValues) Kind() Kind  { return KindListValues }

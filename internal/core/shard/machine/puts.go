@@ -1,0 +1,268 @@
+package machine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A large value has a record on one shard, its home, and pieces on that shard and the next ones (pieces.go).
+// Only the home's log decides what becomes of it:
+//
+//	open ──▶ sealed ──▶ stored
+//	  └─────────┴─────────┴──▶ doomed ──▶ forgotten
+//
+// A client seals a put once all its pieces are acknowledged. Without a claim, that stores it. A job's value has its
+// claim's shard for its home, so the very entry that ends the claim stores or dooms it. The home remembers a doomed
+// value until its leader has had the pieces dropped. models/values.pml checks this.
+
+// serialsPerMilli spaces serials by the cluster's clock, so that a shard which has lost its latest writes repeats none.
+const serialsPerMilli = 1 << 16
+
+// puts are the values of this home that are not stored.
+type puts struct {
+	lastSerial uint64
+	all        map[uint64]*putRecord
+	open       map[uint64]struct{}
+	ofClaims   map[uint64][]uint64
+	doomed     []uint64
+}
+
+func (p *putRecord) isSealed() bool { return len(p.Value.Hash) > 0 }
+
+func (m *Machine) loadPuts() {
+	m.puts = puts{lastSerial: m.number(noSpace, lastSerialKey), all: map[uint64]*putRecord{}, open: map[uint64]struct{}{}, ofClaims: map[uint64][]uint64{}}
+	m.store.Records(noSpace, putPrefix, func(_ string, value []byte) {
+		p := new(putRecord)
+		decode(value, p)
+		m.puts.add(p)
+	})
+}
+
+func (ps *puts) add(p *putRecord) {
+	serial := p.Value.Serial
+	if ps.all[serial] = p; p.IsDoomed {
+		ps.doomed = append(ps.doomed, serial)
+		return
+	}
+	if !p.isSealed() {
+		ps.open[serial] = struct{}{}
+	}
+	if p.Claim != nil {
+		ps.ofClaims[*p.Claim] = append(ps.ofClaims[*p.Claim], serial)
+	}
+}
+
+func (m *Machine) keepPut(p *putRecord) {
+	m.puts.add(p)
+	m.store.Put(noSpace, numberedKey(putPrefix, p.Value.Serial), m.encode(p))
+}
+
+// removePut leaves the list of doomed values to its caller.
+func (m *Machine) removePut(p *putRecord) {
+	ps, serial := &m.puts, p.Value.Serial
+	delete(ps.all, serial)
+	delete(ps.open, serial)
+	m.store.Delete(noSpace, numberedKey(putPrefix, serial))
+	if p.Claim == nil {
+		return
+	}
+	if rest := slices.DeleteFunc(ps.ofClaims[*p.Claim], func(other uint64) bool { return other == serial }); len(rest) > 0 {
+		ps.ofClaims[*p.Claim] = rest
+	} else {
+		delete(ps.ofClaims, *p.Claim)
+	}
+}
+
+func (m *Machine) beginPut(c *command.BeginPut, _ *command.Pick) command.Outcome {
+	ps := &m.puts
+	switch {
+	case c.Claim != nil && m.ClaimIn(c.Space, *c.Claim) == nil:
+		return command.ClaimLost()
+	case c.Claim != nil && len(ps.ofClaims[*c.Claim]) >= limits.JobValues:
+		return command.Refuse(errcode.New(errcode.TooLarge, "one job may put at most %d values", limits.JobValues))
+	case len(ps.all) >= limits.ShardPuts:
+		return command.Refuse(errcode.New(errcode.Overloaded, "shard %d has %d values that are being put or deleted, which is its limit", m.shard, limits.ShardPuts))
+	}
+	ps.lastSerial = max(ps.lastSerial+1, m.stamp*serialsPerMilli)
+	m.setNumber(noSpace, lastSerialKey, ps.lastSerial)
+	p := &putRecord{Space: c.Space, Value: wire.Value{Shard: m.shard, Serial: ps.lastSerial}, Spread: 1}
+	if c.Claim != nil {
+		p.Claim = new(*c.Claim)
+	}
+	if len(c.Data) == limits.PieceBytes {
+		p.Spread = limits.ValueShards
+	}
+	m.keepPut(p)
+	m.storePiece(c.Space, command.IDOf(&p.Value), shareRecord{}, 0, c.Data)
+	return command.Outcome{Status: command.Done, Count: ps.lastSerial}
+}
+
+func (m *Machine) sealPut(c *command.SealPut, _ *command.Pick) command.Outcome {
+	if !m.IsOpenPut(c.Space, c.Value.Serial) {
+		return putEnded(c.ForJob)
+	}
+	p := m.puts.all[c.Value.Serial]
+	m.removePut(p)
+	p.Value.Size, p.Value.Hash, p.Spread = c.Value.Size, bytes.Clone(c.Value.Hash), spreadOf(c.Value.Size)
+	if p.Claim != nil {
+		m.keepPut(p)
+	} else {
+		m.storeValue(p)
+	}
+	return command.Outcome{Status: command.Done}
+}
+
+func spreadOf(size uint64) uint32 { return uint32(min(wire.Pieces(size), limits.ValueShards)) }
+
+func putEnded(forJob bool) command.Outcome {
+	if forJob {
+		return command.Refuse(errcode.New(errcode.NoValue, "the put was given up, because its job's claim has ended or its client was silent for %v", limits.PutIdle))
+	}
+	return command.Refuse(errcode.New(errcode.NoValue, "the put was given up, because its client was silent for %v", limits.PutIdle))
+}
+
+func (m *Machine) storeValue(p *putRecord) {
+	p.Value.Stamp = m.stamp
+	m.store.Put(p.Space, ValueKey(p.Value.Serial), m.encode(&p.Value))
+}
+
+// doom takes a put that has been removed, or one made from a stored value.
+func (m *Machine) doom(p *putRecord) {
+	m.dropShare(p.Space, command.IDOf(&p.Value))
+	if p.Spread > 1 {
+		p.IsDoomed, p.Claim = true, nil
+		m.keepPut(p)
+	}
+}
+
+// endPutsOf stores or dooms the values of a claim that ends.
+func (m *Machine) endPutsOf(claim uint64, isFinished bool) (ended bool) {
+	if len(m.puts.ofClaims) == 0 {
+		return false
+	}
+	serials := m.puts.ofClaims[claim]
+	delete(m.puts.ofClaims, claim)
+	for _, serial := range serials {
+		p := m.puts.all[serial]
+		if m.removePut(p); isFinished && p.isSealed() {
+			m.storeValue(p)
+		} else {
+			m.doom(p)
+		}
+	}
+	return len(serials) > 0
+}
+
+// deleteValue wants a sealed value's hash, so that a reference from another history deletes nothing.
+func (m *Machine) deleteValue(c *command.DeleteValue, _ *command.Pick) command.Outcome {
+	if c.Value == nil {
+		return command.Outcome{Status: command.Done, Changed: m.ClaimIn(c.Space, c.Claim) != nil && m.endPutsOf(c.Claim, false)}
+	}
+	p, isPut := m.puts.all[c.Value.Serial]
+	if record, isStored := m.store.Get(c.Space, ValueKey(c.Value.Serial)); isStored {
+		p = &putRecord{Space: c.Space}
+		decode(record, &p.Value)
+		p.Spread = spreadOf(p.Value.Size)
+	}
+	if p == nil || p.IsDoomed || p.Space != c.Space || p.isSealed() && !bytes.Equal(p.Value.Hash, c.Value.Hash) {
+		return command.Outcome{Status: command.Done}
+	}
+	if isPut {
+		m.removePut(p)
+	} else {
+		m.store.Delete(c.Space, ValueKey(c.Value.Serial))
+	}
+	m.doom(p)
+	return command.Outcome{Status: command.Done, Changed: true}
+}
+
+func (m *Machine) endPuts(c *command.EndPuts) {
+	ps := &m.puts
+	for _, serial := range c.Idle {
+		if _, isOpen := ps.open[serial]; isOpen {
+			p := ps.all[serial]
+			m.removePut(p)
+			m.doom(p)
+		}
+	}
+	for _, serial := range c.Dropped {
+		if p := ps.all[serial]; p != nil && p.IsDoomed {
+			m.removePut(p)
+		}
+	}
+	ps.trimDoomed()
+}
+
+// trimDoomed takes the forgotten values off the front of the list.
+func (ps *puts) trimDoomed() {
+	for len(ps.doomed) > 0 && ps.all[ps.doomed[0]] == nil {
+		ps.doomed = ps.doomed[1:]
+	}
+}
+
+func (m *Machine) dropPuts(space uint64) {
+	for _, p := range m.puts.all {
+		if p.Space == space {
+			m.removePut(p)
+		}
+	}
+	m.puts.trimDoomed()
+	delete(m.pieces.bytes, space)
+}
+
+// IsOpenPut reports whether a put of this space has begun, and is neither sealed nor given up.
+func (m *Machine) IsOpenPut(space, serial uint64) bool {
+	_, isOpen := m.puts.open[serial]
+	return isOpen && m.puts.all[serial].Space == space
+}
+
+// OpenPuts yields their serials, in no fixed order.
+func (m *Machine) OpenPuts() iter.Seq[uint64] { return maps.Keys(m.puts.open) }
+
+// DoomedValues yields, oldest first, the command that drops each one's pieces, and how many shards must have it.
+func (m *Machine) DoomedValues(yield func(drop command.DropPieces, spread uint32) bool) {
+	ps := &m.puts
+	if len(ps.doomed) == 0 {
+		return
+	}
+	floor := ps.lastSerial + 1
+	for serial := range ps.open {
+		floor = min(floor, serial)
+	}
+	for _, serial := range ps.doomed {
+		if p := ps.all[serial]; p != nil && !yield(command.DropPieces{Space: p.Space, ID: command.IDOf(&p.Value), Floor: floor, WasOpen: !p.isSealed()}, p.Spread) {
+			return
+		}
+	}
+}
+
+// ValueKey is the key of a stored value's record, which is a [wire.Value].
+func ValueKey(serial uint64) string { return numberedKey(valuePrefix, serial) }
+
+// StoredValues returns the records of up to `most` values from a serial on, end to end.
+func (m *Machine) StoredValues(space, from uint64, most int) (records []byte) {
+	m.store.RecordsFrom(space, valuePrefix, ValueKey(from), func(_ string, record []byte) bool {
+		records, most = append(records, record...), most-1
+		return most > 0
+	})
+	return records
+}
+
+// number returns a record that is one number, or 0.
+func (m *Machine) number(space uint64, key string) uint64 {
+	value, _ := m.store.Get(space, key)
+	n, _ := binary.Uvarint(value)
+	return n
+}
+
+func (m *Machine) setNumber(space uint64, key string, n uint64) {
+	m.store.Put(space, key, binary.AppendUvarint(nil, n))
+}

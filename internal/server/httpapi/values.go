@@ -1,0 +1,135 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/values"
+	"github.com/shardline/shardline/internal/protocol/claimid"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/valueref"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// claimHeader names the claim of a put. A claim is a secret, so it stays out of the URL.
+const claimHeader = "Shardline-Claim"
+
+func (x *exchange) values() values.Client {
+	return values.Client{Session: x.session, MaxWait: limits.HTTPTimeout}
+}
+
+// currentSpace looks the path's space up, since a value's bytes cannot be sent again after a stale ID.
+func (x *exchange) currentSpace() (uint64, error) {
+	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTimeout)
+	defer cancel()
+	return x.session.LookUpSpace(ctx, x.r.PathValue("space"))
+}
+
+// beginTransfer takes room among the uploads for the pieces that a value of this size has in memory. A negative size is unknown.
+func (x *exchange) beginTransfer(size int64) error {
+	const most = (values.PiecesInFlight + 2) * limits.PieceBytes
+	if size < 0 || size > most {
+		size = most
+	}
+	if size <= smallBodyBytes {
+		return nil
+	}
+	return x.takeUploadRoom(size)
+}
+
+// transfer is a body that may take any time, as long as it keeps moving.
+type transfer struct {
+	*exchange
+	control *http.ResponseController
+	// size is that of the reply, and hasBegun says that some of it has been sent.
+	size     uint64
+	hasBegun bool
+}
+
+func (t *transfer) Read(p []byte) (int, error) {
+	_ = t.control.SetReadDeadline(time.Now().Add(limits.HTTPTransfer)) // a closed connection fails below
+	n, err := t.r.Body.Read(p)
+	if err == io.EOF {
+		_ = t.control.SetReadDeadline(time.Time{})
+	} else if err != nil {
+		err = errcode.New(errcode.Invalid, "the body did not arrive whole: %v", err)
+	}
+	return n, err
+}
+
+func (t *transfer) Write(p []byte) (int, error) {
+	if !t.hasBegun {
+		t.hasBegun = true
+		t.w.Header().Set("Content-Type", "application/octet-stream")
+		t.w.Header().Set("Content-Length", strconv.FormatUint(t.size, 10))
+		t.w.Header().Set("Cache-Control", "no-store")
+	}
+	_ = t.control.SetWriteDeadline(time.Now().Add(limits.HTTPTransfer)) // a closed connection fails below
+	return t.w.Write(p)
+}
+
+func putValue(x *exchange) error {
+	space, err := x.currentSpace()
+	if err != nil {
+		return err
+	}
+	var claim *wire.ClaimID
+	if text := x.r.Header.Get(claimHeader); text != "" {
+		handle, err := claimid.Parse(text)
+		if err != nil {
+			return err
+		}
+		claim = &handle.Claim
+	}
+	if err := x.beginTransfer(x.r.ContentLength); err != nil {
+		return err
+	}
+	ref, err := x.values().Put(x.r.Context(), space, claim, &transfer{exchange: x, control: http.NewResponseController(x.w)})
+	return x.reply(object{"ref": ref.String(), "size": ref.Size}, err)
+}
+
+func getValue(x *exchange) error {
+	ref, err := valueref.Parse(x.r.PathValue("ref"))
+	if err == nil {
+		err = x.beginTransfer(int64(ref.Size))
+	}
+	if err != nil {
+		return err
+	}
+	body := &transfer{exchange: x, control: http.NewResponseController(x.w), size: ref.Size}
+	if err = x.values().Fetch(x.r.Context(), ref, body); body.hasBegun {
+		return nil // A body that is short of its length tells the caller of the failure.
+	}
+	return err
+}
+
+func deleteValue(x *exchange) error {
+	ref, err := valueref.Parse(x.r.PathValue("ref"))
+	if err != nil {
+		return err
+	}
+	existed, err := x.values().Delete(x.r.Context(), ref)
+	return x.reply(object{"deleted": existed}, err)
+}
+
+func listValues(x *exchange) (err error) {
+	var after valueref.Ref
+	if text := x.r.FormValue("after"); text != "" {
+		after, err = valueref.Parse(text)
+	} else {
+		after.Space, err = x.currentSpace()
+	}
+	if err != nil {
+		return err
+	}
+	page, err := x.values().Page(x.r.Context(), after)
+	listed := make([]object, len(page))
+	for i, v := range page {
+		listed[i] = object{"ref": v.String(), "size": v.Size, "stored": v.At}
+	}
+	return x.reply(object{"values": listed}, err)
+}
