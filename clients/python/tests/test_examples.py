@@ -14,7 +14,8 @@ import pytest
 from support import ROOT, eventually
 
 EXAMPLES = ROOT / "examples/python"
-MANUAL = (ROOT / "docs/python.md").read_text() + (ROOT / "README.md").read_text()
+PAGES = "docs/python.md", "README.md", "docs/values.md"
+MANUAL = "".join((ROOT / page).read_text() for page in PAGES)
 SNIPPETS = re.findall(r"^```python\n(.*?)^```", MANUAL, re.MULTILINE | re.DOTALL)
 
 

@@ -159,8 +159,12 @@ func (l *loop) interrupt(claim *claimed.Job, cause error) error {
 
 func (l *loop) fail(claim *claimed.Job, cause error, delay time.Duration) error {
 	var parked bool
+	isTooLarge := errcode.Is(cause, errcode.TooLarge) // Every try would be.
+	if isTooLarge {
+		cause = withAdviceOnSize(cause)
+	}
 	err := l.insist(l.ending, func() error {
-		reply, err := claim.Call(l.ending, &wire.Request{Op: wire.OpFail, Error: claimed.FitError(describeFailure(cause)), DelayMillis: delayMillis(delay)})
+		reply, err := claim.Call(l.ending, &wire.Request{Op: wire.OpFail, Park: isTooLarge, Error: claimed.FitError(describeFailure(cause)), DelayMillis: delayMillis(delay)})
 		parked = reply.Changed
 		return err
 	})

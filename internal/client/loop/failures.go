@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -39,6 +40,15 @@ func describeFailure(cause error) string {
 	}
 	heading := headline + "\non host " + hostName() + "\n"
 	return strings.TrimSpace(heading + rest[max(len(heading)+len(rest)-limits.ErrorBytes, 0):])
+}
+
+// withAdviceOnSize adds errcode.UsePut to an error's first line, unless the error has it.
+func withAdviceOnSize(cause error) error {
+	if strings.Contains(cause.Error(), errcode.UsePut) {
+		return cause
+	}
+	headline, rest, _ := strings.Cut(cause.Error(), "\n")
+	return errcode.New(errcode.TooLarge, "%s", strings.TrimSpace(headline+"; "+errcode.UsePut+"\n"+rest))
 }
 
 // charge ends the claim of a job that failed, at the cost that the worker's record calls for.

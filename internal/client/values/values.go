@@ -16,7 +16,7 @@ import (
 // PiecesInFlight is how many pieces one put or fetch has in memory.
 const PiecesInFlight = 8
 
-const overloadPause = 100 * time.Millisecond
+const retryPause = 500 * time.Millisecond
 
 // Client works on the values of a session's cluster.
 type Client struct {
@@ -25,7 +25,7 @@ type Client struct {
 	MaxWait time.Duration
 }
 
-// call waits out overload, since one refused piece would waste all the others.
+// call waits out overload, since one refused piece would waste all the others. A job also waits for room, as its finish would.
 func (c Client) call(ctx context.Context, request wire.Request) (wire.Reply, error) {
 	if c.MaxWait > 0 {
 		var cancel context.CancelFunc
@@ -37,7 +37,8 @@ func (c Client) call(ctx context.Context, request wire.Request) (wire.Reply, err
 	}
 	for {
 		reply, err := c.Session.Call(ctx, &request)
-		if !errcode.Is(err, errcode.Overloaded) || !pace.Sleep(ctx, overloadPause) {
+		passes := errcode.Is(err, errcode.Overloaded) || request.ForClaim != nil && errcode.Is(err, errcode.DiskFull)
+		if !passes || !pace.Sleep(ctx, retryPause) {
 			return reply, err
 		}
 	}

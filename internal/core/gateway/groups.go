@@ -55,9 +55,6 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 		}
 	case wire.OpFail:
 		lone.asked[0].Ending, lone.asked[0].Error, o.Tuples, o.Updates = wire.EndFail, o.Error, nil, nil
-		if o.Park && p.view.ClusterVersion >= wire.Version4 {
-			lone.asked[0].Ending = wire.EndPark
-		}
 	default:
 	}
 	if err := o.checkSize(); err != nil {
@@ -68,6 +65,9 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 	effects, err := r.checkGroup(&lone.asked[0], o.Tuples, o.Updates)
 	if lone.asked[0].Ending == wire.EndRelease && o.Streak != 0 {
 		lone.asked[0].Ending, lone.asked[0].Error = wire.EndPassOver, command.EncodePassOver(o.Streak, o.Stamp)
+	}
+	if o.Op == wire.OpFail && o.Park && p.view.ClusterVersion >= wire.Version4 {
+		lone.asked[0].Ending = wire.EndPark
 	}
 	o.groups = append(lone.checked[:0], group{Group: &lone.asked[0], effects: effects})
 	return err

@@ -35,6 +35,9 @@ const (
 	OutcomeUnknown Code = "outcome_unknown" // the request may or may not have taken effect
 )
 
+// UsePut is the advice for data that are too large for tuples.
+const UsePut = "store large data with put, and write the reference that it returns"
+
 // Refusal reports whether c is one of the refusals.
 func (c Code) Refusal() bool { return c != Timeout && c != Unavailable && c != OutcomeUnknown }
 

@@ -152,7 +152,7 @@ func checkArity(arity int) error {
 
 func checkSize(size int) error {
 	if size > limits.TupleBytes {
-		return errcode.New(errcode.TooLarge, "a tuple of %d bytes is over the limit of %d", size, limits.TupleBytes)
+		return errcode.New(errcode.TooLarge, "a tuple of %d bytes is over the limit of %d; %s", size, limits.TupleBytes, errcode.UsePut)
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (s *shell) command(program string, args ...string) *process {
 	s.Cleanup(cancel)
 	p := &process{Cmd: exec.CommandContext(ctx, program, args...), shell: s}
 	p.Dir, p.Stdout, p.Stderr, p.WaitDelay = s.dir, &p.stdout, &p.stderr, time.Second
-	p.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(s.cluster.Addrs(), ","), "SHARDLINE_SPACE="+s.space,
+	p.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(s.cluster.Addrs(), ","), "SHARDLINE_SPACE="+s.space, "SHARDLINE_CACHE="+s.dir+"/cache",
 		"PATH="+filepath.Dir(clustertest.Binary(s))+":"+os.Getenv("PATH"))
 	return p
 }

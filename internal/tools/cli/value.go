@@ -56,7 +56,10 @@ func newValuePutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.withSession(cmd, func(ctx context.Context, space bulk.Space) error { return put(ctx, space, handle.Space, &handle.Claim) })
+		return flags.withSession(cmd, func(ctx context.Context, space bulk.Space) error {
+			space.MaxWait = flags.timeout // An outage must not cost a job its try.
+			return put(ctx, space, handle.Space, &handle.Claim)
+		})
 	}
 	return cmd
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
 // jobFailure is why a program failed, with the end of its error output. It does not wrap its cause, whose code would say something false about the loop.
@@ -22,10 +24,10 @@ func (f *jobFailure) Error() string {
 	return strings.TrimSpace(strings.ToValidUTF8(f.cause.Error()+"\n"+string(f.stderr), ""))
 }
 
-// Is tells the loop that the program timed out, which says less about a machine than a crash does.
+// Is tells the loop that the program timed out, which says less about a machine than a crash does, or that its results are too large.
 func (f *jobFailure) Is(target error) bool {
 	_, timedOut := errors.AsType[timeLimit](f.cause)
-	return timedOut && target == context.DeadlineExceeded
+	return timedOut && target == context.DeadlineExceeded || errcode.Is(target, errcode.TooLarge) && errcode.Is(f.cause, errcode.TooLarge)
 }
 
 // timeLimit is the cause of a program that was stopped for taking too long.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/loop"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -113,7 +114,7 @@ type cappedOutput struct {
 func (o *cappedOutput) Write(b []byte) (int, error) {
 	o.overflowed = o.overflowed || len(o.text)+len(b) > limits.OutputBytes
 	if o.overflowed {
-		o.stop(fmt.Errorf("it printed more than the limit of %d bytes", limits.OutputBytes))
+		o.stop(errcode.New(errcode.TooLarge, "it printed more than the limit of %d bytes", limits.OutputBytes))
 	} else {
 		o.text = append(o.text, b...)
 	}

@@ -36,12 +36,18 @@ from ._transport import wire
 from ._transport.call import Call, Steps, ignore, seconds
 from ._transport.dial import Addresses, Path, find_space, find_target
 from ._transport.lifecycle import Client
+from ._values import new_transfer
+from ._values.refs import ValueInfo
 from .updates import Update
 
 if TYPE_CHECKING:
+    import pathlib
+
     import pyarrow
 
     from ._files.tables import Command, Source
+    from ._values.transfer import Source as ValueSource
+    from ._values.transfer import Transfer
     from ._work.job import Finish
     from ._work.launcher import Event
     from ._work.task import Function, Setup
@@ -433,6 +439,28 @@ class Space:
     ) -> None:
         await self._drive(campaign.wait(self.name, pattern, after, allow_parked, timeout))
 
+    async def put(self, source: ValueSource, *, timeout: float | None = None) -> str:
+        transfer = new_transfer(self._client, timeout)
+        return await _in_thread(transfer, partial(transfer.put, self.name, source))
+
+    async def get(self, ref: str | ValueInfo, *, timeout: float | None = None) -> bytes:
+        transfer = new_transfer(self._client, timeout)
+        return await _in_thread(transfer, partial(transfer.get, ref))
+
+    async def path(self, ref: str | ValueInfo, *, timeout: float | None = None) -> pathlib.Path:
+        transfer = new_transfer(self._client, timeout)
+        return await _in_thread(transfer, partial(transfer.path, ref))
+
+    async def values(self, *, timeout: float | None = None) -> AsyncIterator[ValueInfo]:
+        transfer, last = new_transfer(self._client, timeout), None
+        while page := await _in_thread(transfer, partial(transfer.page, self.name, last)):
+            for last in page:
+                yield last
+
+    async def delete_value(self, ref: str | ValueInfo, *, timeout: float | None = None) -> bool:
+        transfer = new_transfer(self._client, timeout)
+        return await _in_thread(transfer, partial(transfer.delete, ref))
+
     def space(self, name: str) -> Space:
         return Space(self._client, name)
 
@@ -518,6 +546,9 @@ class Job(BaseJob):
         super().__init__(claimed, loop, id(asyncio.current_task()) if loop else 0, space._client)
         self._run, self._drive = space._run, space._drive
 
+    async def put(self, source: ValueSource, *, timeout: float | None = None) -> str:
+        return await _in_thread(*self._prepare_put(source, timeout))
+
     async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
         await self._drive(self._finish_patiently(id, timeout))
 
@@ -544,7 +575,7 @@ class Job(BaseJob):
         return await self._drive(self._exit_block(error))
 
 
-async def _in_thread(command: Command, run: Callable[[], T]) -> T:
+async def _in_thread(command: Command | Transfer, run: Callable[[], T]) -> T:
     try:
         return await asyncio.to_thread(run)
     except asyncio.CancelledError:

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+USE_PUT = "store large data with put, and write the reference that it returns"
+
 
 class ShardlineError(Exception):
     """The base of every error here. `code` is the same in every language."""
@@ -33,6 +35,12 @@ class NoSpace(Refused):
     """There is no such space, or it was dropped or emptied meanwhile."""
 
     code = "no_space"
+
+
+class NoValue(Refused, LookupError):
+    """The reference names no stored value."""
+
+    code = "no_value"
 
 
 class Exists(Refused):

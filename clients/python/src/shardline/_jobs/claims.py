@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import base64
+import builtins
 import enum
 import math
 import struct
 import time
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from operator import attrgetter
@@ -22,6 +23,7 @@ from .._transport import lifecycle, wire
 from .._transport.call import Call, Steps, T, ignore, seconds
 from .._transport.lifecycle import Client
 from .._transport.wire import ClaimID, Message
+from .._values import new_transfer
 from ..errors import (
     ClaimLost,
     Closed,
@@ -30,6 +32,7 @@ from ..errors import (
     Refused,
     ShardlineError,
     Timeout,
+    TooLarge,
     Unavailable,
     from_code,
 )
@@ -43,6 +46,7 @@ from .results import Results
 from .retry import DROPS_JOB, LONGEST_PAUSE, WAITS, Doubt, insist, insist_on
 
 if TYPE_CHECKING:
+    from .._values.transfer import Source, Transfer
     from .loop import JobLoop
 
 # A job that has been lost this often beside others may be what killed their workers.
@@ -355,6 +359,13 @@ class BaseJob(Results):
             neighbours.leave(id(self))
         self._inquiry = call
 
+    def _prepare_put(
+        self, source: Source, timeout: float | None
+    ) -> builtins.tuple[Transfer, Callable[[], str]]:
+        assert self._client is not None
+        transfer = new_transfer(self._client, timeout)
+        return transfer, partial(transfer.put, self._claimed.space, source, self._claimed.claim)
+
     def _request(self, op: int) -> Message:
         return {"op": op, "space": self._claimed.space, "claim": self._claimed.claim}
 
@@ -422,9 +433,12 @@ class BaseJob(Results):
         timeout: float | None,
         way: _Way = _Way.TOLD,
         delay: float = 0,
+        is_last_try: bool = False,
     ) -> Steps[bool]:
         """Fail the job, unless its loop doubts this machine. Return whether that parked it."""
         call, loop = self._fail(reason, name, delay), self._loop
+        if is_last_try:
+            call.request["park"] = True
         # A name must be repeated with the same request.
         if loop is not None and name is None and not self._ended:
             verdict = yield from self._releasing_on_error(
@@ -515,7 +529,9 @@ class BaseJob(Results):
                 return
         way = _Way.CAUGHT if goes_on else _Way.RAISED
         with suppress(Refused, OutcomeUnknown, Timeout, Unavailable):
-            yield from self._fail_or_pass_over(blame.describe(error), None, timeout, way)
+            yield from self._fail_or_pass_over(
+                blame.describe(error), None, timeout, way, is_last_try=isinstance(error, TooLarge)
+            )
 
     def _finish_block(self) -> Steps[None]:
         try:

@@ -13,9 +13,10 @@ from .._requests.fields import INT_BITS, Tuple, as_fields, encode_checked, encod
 from .._requests.operations import Batch, Fields
 from .._transport import lifecycle, wire
 from .._transport.wire import MAX_REQUEST_BYTES, MAX_REQUEST_TUPLES, Message
-from ..errors import ClaimLost, Invalid, TooLarge
+from ..errors import USE_PUT, ClaimLost, Invalid, TooLarge
 from ..updates import Update
 
+_TOO_MUCH = f"the results of one finish may have {Batch.LIMITS}; {USE_PUT}"
 _PLAIN_FIELDS, _PLAIN_CHARACTERS = 15, 255
 # The most that a plain tuple takes, with its header and those of its strings.
 _PLAIN_BYTES = 1 + _PLAIN_FIELDS * (2 + _PLAIN_CHARACTERS)
@@ -96,7 +97,7 @@ class Results:
                 raise TooLarge(f"one finish may have {wire.MAX_UPDATES} updates")
             room = self._tuple_room - wire.update_size(message)
             if len(self._tuples) > room:
-                raise TooLarge(f"the results of one finish may have {Batch.LIMITS}")
+                raise TooLarge(_TOO_MUCH)
             self._updates.append(message)
             self._tuple_room = room
             self._limit_plain()
@@ -115,7 +116,7 @@ class Results:
             self._check_open()
             size = len(self._tuples) + len(encoded)
             if size > self._tuple_room or self._encoded_count + count > MAX_REQUEST_TUPLES:
-                raise TooLarge(f"the results of one finish may have {Batch.LIMITS}")
+                raise TooLarge(_TOO_MUCH)
             self._append(encoded, count)
 
     def _append(self, encoded: bytes | bytearray, count: int) -> None:

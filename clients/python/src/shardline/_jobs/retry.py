@@ -17,6 +17,7 @@ from ..errors import (
     DiskFull,
     Invalid,
     NoSpace,
+    NoValue,
     OutcomeUnknown,
     Overflow,
     Overloaded,
@@ -32,7 +33,7 @@ from ..errors import (
 # runs out.
 WAITS = (DiskFull, OutcomeUnknown, Overloaded, ScanLost, Timeout, Unavailable)
 DROPS_JOB = (ClaimLost, NoSpace)
-FAILS_JOB = (Invalid, Overflow, TooLarge)
+FAILS_JOB = (Invalid, NoValue, Overflow, TooLarge)
 
 _FIRST_PAUSE, LONGEST_PAUSE = 0.05, 1.0
 

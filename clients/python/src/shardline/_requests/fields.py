@@ -11,7 +11,7 @@ from typing import Any
 import msgpack
 
 from .._transport import wire
-from ..errors import Invalid, InvalidField, TooLarge
+from ..errors import USE_PUT, Invalid, InvalidField, TooLarge
 from .ranges import Range
 
 Tuple = tuple[Any, ...]
@@ -151,7 +151,8 @@ def _pack(fields: Sequence[object]) -> bytes:
         raise InvalidField(f"field {position}: this str is not valid UTF-8; use bytes") from None
     if len(encoded) > wire.MAX_TUPLE_BYTES:
         raise TooLarge(
-            f"a tuple of {len(encoded)} bytes is over the limit of {wire.MAX_TUPLE_BYTES}"
+            f"a tuple of {len(encoded)} bytes is over the limit of {wire.MAX_TUPLE_BYTES}; "
+            + USE_PUT
         )
     return encoded
 

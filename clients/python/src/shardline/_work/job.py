@@ -2,12 +2,18 @@
 
 from __future__ import annotations
 
-from typing import Any, NamedTuple, NoReturn, TypeVar
+from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple, NoReturn, TypeVar
 
+from .._jobs.claims import parse_claim_id
 from .._jobs.results import Results
 from .._requests.fields import Tuple
+from .._transport.lifecycle import Client
 from .._transport.wire import Message
+from .._values import new_transfer
 from ..errors import Invalid, ShardlineError
+
+if TYPE_CHECKING:
+    from .._values.transfer import Source
 
 _Job = TypeVar("_Job", bound="WorkJob")
 
@@ -30,19 +36,33 @@ class WorkJob(Results, InSlot):
     """The job's own."""
     state: Any
     """What `setup=` returned in this process, or None."""
+    # The worker's cluster. A child connects to it only if a job puts a value.
+    _client: ClassVar[Client]
 
     def __init__(
-        self, fields: Tuple, reads: Tuple, failures: int, priority: int = 0, state: Any = None
+        self,
+        fields: Tuple,
+        reads: Tuple,
+        failures: int,
+        priority: int = 0,
+        state: Any = None,
+        claim: str = "",
     ) -> None:
         super().__init__()
         self.tuple, self.reads, self.failures, self.priority = fields, reads, failures, priority
-        self.state = state
+        self.state, self._claim = state, claim
+
+    def put(self, source: Source, *, timeout: float | None = None) -> str:
+        """Do what `Space.put` does, for a value that appears only if this job is finished."""
+        self._check_open()
+        space, claim = parse_claim_id(self._claim)[:2]
+        return new_transfer(self._client, timeout).put(space, source, claim)
 
     @classmethod
     def _of(cls: type[_Job], message: Message, state: Any) -> _Job:
         get = message.get
         return cls(
-            message["tuple"], get("reads", ()), get("failures", 0), get("priority", 0), state
+            message["tuple"], get("reads", ()), get("failures", 0), get("priority", 0), state, message["claim"]
         )
 
     def _has_written(self) -> bool:

@@ -1,0 +1,155 @@
+"""Puts and gets of large values, a piece at a time. docs/protocol.md has the requests."""
+
+from __future__ import annotations
+
+import hashlib
+import io
+import os
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from .._transport import wire
+from .._transport.call import Call
+from .._transport.wire import ClaimID, Message
+from ..errors import Invalid, NoSpace, NoValue, TooLarge
+from . import cache
+from .calls import Calls
+from .refs import Ref, ValueInfo
+
+Source = bytes | bytearray | memoryview | str | os.PathLike[str]
+_Pieces = Iterator[bytes | memoryview]
+
+_PIECES_IN_FLIGHT = 8
+_TOUCH_SECONDS = 5.0
+
+
+class Transfer(Calls):
+    """One call on large values. It blocks, so asyncio runs it in a thread."""
+
+    def put(self, space: str | int, source: Source, claim: ClaimID | None = None) -> str:
+        """Store source in the space with that name or ID. It starts again after a long outage."""
+        while True:
+            with _open(source) as (pieces, can_repeat):
+                try:
+                    return str(self._put_once(space, pieces, claim))
+                except NoValue:
+                    if not can_repeat:
+                        raise
+                finally:
+                    self.abandon()
+
+    def _put_once(self, space: str | int, pieces: _Pieces, claim: ClaimID | None) -> Ref:
+        owner: Message = {} if claim is None else {"for_claim": claim}
+        first = next(pieces, b"")
+        begin = {"op": wire.BEGIN_PUT, "body": first, **owner}
+        if isinstance(space, str):
+            begun = self.call(begin, space)
+        else:
+            begun = self.call(begin | {"space": space})
+        ref = Ref.of(begun["space"], begun["values"][0])
+        digest, size, touched_at = hashlib.sha256(first), len(first), time.monotonic()
+
+        def keep_open() -> None:
+            nonlocal touched_at
+            if time.monotonic() - touched_at > _TOUCH_SECONDS:
+                touched_at = time.monotonic()
+                self.send(ref.request(wire.PUT_PIECE))
+
+        try:
+            sent: deque[Call[Message]] = deque()
+            for number, piece in enumerate(pieces, 1):
+                request = ref.request(wire.PUT_PIECE, number) | owner | {"body": piece}
+                sent.append(self.start(request))
+                digest.update(piece)
+                size += len(piece)
+                if len(sent) == _PIECES_IN_FLIGHT:
+                    self.result(sent.popleft(), keep_open)
+            for call in sent:
+                self.result(call, keep_open)
+            ref = ref._replace(size=size, hash=digest.digest())
+            self.call(ref.request(wire.SEAL_PUT) | owner)
+        except BaseException:
+            self.send(ref.request(wire.DELETE_VALUE))  # Otherwise the cluster gives the put up.
+            raise
+        return ref
+
+    def get(self, given: str | ValueInfo) -> bytes:
+        ref, fetched = Ref.parse(given), io.BytesIO()
+        if ref.size <= wire.UNCACHED_BYTES or ref.size > cache.room():
+            self._fetch(ref, fetched.write)
+            return fetched.getvalue()
+        with self._open_cached(ref) as file:
+            return file.read()
+
+    def path(self, given: str | ValueInfo) -> Path:
+        with self._open_cached(Ref.parse(given)) as file:
+            return Path(file.name)
+
+    def _open_cached(self, ref: Ref) -> io.BufferedReader:
+        with self._reading():
+            self.call(ref.request(wire.GET_PIECE) | {"check": True})
+        return cache.open_value(ref, self._fetch, self.pause)
+
+    def _fetch(self, ref: Ref, write: Callable[[bytes], object]) -> None:
+        count, digest = max(-(-ref.size // wire.PIECE_BYTES), 1), hashlib.sha256()
+        asked: deque[Call[Message]] = deque()
+        with self._reading():
+            for number in range(count):
+                for ahead in range(number + len(asked), min(number + _PIECES_IN_FLIGHT, count)):
+                    asked.append(self.start(ref.request(wire.GET_PIECE, ahead)))
+                piece = self.result(asked.popleft()).get("tuples", b"")
+                digest.update(piece)
+                write(piece)
+        if digest.digest() != ref.hash:
+            raise NoValue("the value is damaged: its bytes do not have its reference's hash")
+
+    @contextmanager
+    def _reading(self) -> Iterator[None]:
+        try:
+            yield
+        except NoSpace:
+            raise NoValue("there is no such value; its space was dropped or emptied") from None
+        finally:
+            self.abandon()
+
+    def page(self, space: str, after: ValueInfo | None) -> list[ValueInfo]:
+        """Return some of the values that follow one, or the first ones. The last page is empty."""
+        if after is None:
+            reply = self.call({"op": wire.VALUES}, space)
+        else:
+            reply = self.call(Ref.parse(after).request(wire.VALUES))
+        return [
+            ValueInfo(str(Ref.of(reply["space"], each)), each.get("size", 0), each["stamp"] / 1000)
+            for each in reply.get("values", ())
+        ]
+
+    def delete(self, given: str | ValueInfo) -> bool:
+        try:
+            return bool(self.call(Ref.parse(given).request(wire.DELETE_VALUE)).get("changed"))
+        except NoSpace:
+            return False
+
+
+@contextmanager
+def _open(source: Source) -> Iterator[tuple[_Pieces, bool]]:
+    """Give the pieces, and whether they can be read again."""
+    size = wire.PIECE_BYTES
+    if isinstance(source, (str, os.PathLike)):
+        with open(source, "rb") as file:
+            _check_size(os.fstat(file.fileno()).st_size)
+            yield iter(lambda: file.read(size), b""), file.seekable()
+        return
+    try:
+        view = memoryview(source).cast("B")
+    except TypeError:
+        raise Invalid(f"put takes bytes or a file's path, not {source!r:.80}") from None
+    _check_size(len(view))
+    yield (view[start : start + size] for start in range(0, len(view), size)), True
+
+
+def _check_size(size: int) -> None:
+    if size > wire.MAX_VALUE_BYTES:
+        raise TooLarge(f"a value has at most {wire.MAX_VALUE_BYTES >> 30} GiB")

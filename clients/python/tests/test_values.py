@@ -1,0 +1,186 @@
+"""Large values."""
+
+import asyncio
+import os
+import subprocess
+import threading
+import tracemalloc
+
+import pytest
+
+import shardline
+from shardline._transport.wire import PIECE_BYTES
+from shardline._values import cache
+from shardline._values.transfer import Transfer
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.setenv("SHARDLINE_CACHE", str(tmp_path / "cache"))
+    return tmp_path / "cache"
+
+
+def refs(space):
+    return sorted(value.ref for value in space.values())
+
+
+@pytest.mark.parametrize("size", [0, 5, PIECE_BYTES, 11 * PIECE_BYTES + 1])
+def test_a_value_is_stored_read_listed_and_deleted(either_api, size, tmp_path):
+    space, data = either_api, os.urandom(size)
+    (tmp_path / "model").write_bytes(data)
+    first, second = space.put(data), space.put(tmp_path / "model")
+    assert space.get(first) == space.path(first).read_bytes() == data
+    assert sorted(v[:2] for v in space.values()) == sorted([(first, size), (second, size)])
+    assert space.delete_value(first)
+    assert not space.delete_value(first)
+    for read in space.get, space.path:
+        with pytest.raises(shardline.NoValue):
+            read(first)
+    assert space.get(second) == data
+    space.empty_space(space.name)
+    with pytest.raises(shardline.NoValue):
+        space.get(second)
+
+
+def test_bad_arguments_are_refused(space, tmp_path):
+    with open(tmp_path / "sparse", "wb") as file:
+        file.truncate(65 << 30)
+    for source, error in [
+        (17, shardline.Invalid),
+        ("no such file", FileNotFoundError),
+        (tmp_path / "sparse", shardline.TooLarge),
+    ]:
+        with pytest.raises(error):
+            space.put(source)
+    with pytest.raises(shardline.Invalid, match="not a reference"):
+        space.get("pose.sdf")
+    assert refs(space) == []
+
+
+def test_python_and_the_program_share_references_and_the_cache(space, program, shardline_cluster):
+    def value(*args):
+        command = [program, "value", *args, "--addr", shardline_cluster.addresses]
+        return subprocess.check_output(command, input=data).decode().strip()
+
+    data = os.urandom(3 * PIECE_BYTES)
+    path = space.path(value("put", "-", "--space", space.name))
+    before = path.stat().st_ino
+    assert value("path", space.put(data)) == str(path)
+    assert (path.stat().st_ino, path.read_bytes()) == (before, data)
+
+
+def test_files_stream_with_little_memory(space, tmp_path):
+    with open(tmp_path / "model", "wb") as file:
+        file.truncate(64 << 20)
+    tracemalloc.start()
+    try:
+        assert space.path(space.put(tmp_path / "model")).stat().st_size == 64 << 20
+        assert tracemalloc.get_traced_memory()[1] < 16 << 20
+    finally:
+        tracemalloc.stop()
+
+
+def test_threads_fetch_once_and_a_damaged_file_is_fetched_again(space, monkeypatch):
+    data, fetches, fetch = os.urandom(20 * PIECE_BYTES), [], Transfer._fetch
+    ref = space.put(data)
+    monkeypatch.setattr(Transfer, "_fetch", lambda *args: fetches.append(fetch(*args)))
+    readers = [threading.Thread(target=space.get, args=[ref]) for _ in range(8)]
+    for reader in readers:
+        reader.start()
+    for reader in readers:
+        reader.join()
+    assert len(fetches) == 1
+    space.path(ref).write_bytes(data[::-1])
+    assert space.get(ref) == data
+    assert len(fetches) == 2
+
+
+def test_a_reader_takes_over_from_a_stalled_one(space, monkeypatch, folder):
+    data = os.urandom(2 * PIECE_BYTES)
+    ref, fetch = space.put(data), Transfer._fetch
+    monkeypatch.setattr(cache, "_STALLED_SECONDS", 0.1)
+
+    def stall(*args):
+        monkeypatch.setattr(Transfer, "_fetch", fetch)
+        assert space.get(ref) == data
+        fetch(*args)
+
+    monkeypatch.setattr(Transfer, "_fetch", stall)
+    assert space.get(ref) == data
+    assert list(folder.iterdir()) == [space.path(ref)]
+
+
+def test_a_cancelled_put_leaves_no_value(space, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+
+    async def cancel_put():
+        twin = shardline.aio.Space(space._client, space.name)
+        put = asyncio.ensure_future(twin.put(tmp_path / "pipe"))
+        with await asyncio.to_thread(open, tmp_path / "pipe", "wb", 0) as pipe:
+            await asyncio.to_thread(pipe.write, bytes(3 * PIECE_BYTES + 1))
+            put.cancel()
+            await asyncio.wait([put])
+
+    asyncio.run(cancel_put())  # It waits for the put's thread, which now finds the pipe's end.
+    assert refs(space) == []
+
+
+def test_only_a_finish_stores_a_jobs_values(either_api):
+    space, pose = either_api, os.urandom(2 * PIECE_BYTES + 1)
+    space.out("job", 1)
+    for end in "release", "fail", "finish":
+        job = space.claim("job", int)
+        ref = job.put(pose)
+        assert refs(space) == []
+        getattr(job, end)(*["no"] * (end == "fail"))
+    assert refs(space) == [ref]
+    assert space.get(ref) == pose
+    with pytest.raises(shardline.ClaimLost):
+        job.put(pose)
+
+
+def test_a_killed_workers_values_are_discarded(space, spawn):
+    space.out("job", 1)
+    worker = spawn("""
+        job = space.claim("job", int, lease=1)
+        print(job.put(bytes(1 << 20)))
+        input()
+    """)
+    worker.stdout.readline()
+    worker.kill()
+    for job in space.jobs("job", int, until_done=True):
+        with job:
+            job.out("pose", job.put(b"second"))
+    assert refs(space) == [space.read("pose", str)[1]]
+
+
+def test_work_keeps_the_values_of_the_try_that_counts(space):
+    def dock(job):
+        ref = job.put(bytes([job.failures]) * (1 << 20))
+        if job.tuple[1] == 3 and job.failures == 0:
+            os._exit(1)
+        if job.tuple[1] == 3 and job.failures == 1:
+            raise ValueError
+        job.out("pose", job.tuple[1], ref)
+
+    space.out_many(("job", n) for n in range(6))
+    space.work(dock, "job", int, processes=2, until_done=True)
+    assert refs(space) == sorted(ref for _, _, ref in space.scan("pose", int, str))
+    assert space.get(space.read("pose", 3, str)[2]) == b"\2" * (1 << 20)
+
+
+@pytest.mark.parametrize("loop", ["work", "jobs"])
+@pytest.mark.parametrize(("tuples", "size"), [(1, 20 << 20), (5, 900 << 10)])
+def test_a_result_that_is_too_large_fails_once(space, loop, tuples, size):
+    def dock(job):
+        job.out_many([("pose", bytes(size))] * tuples)
+
+    space.out("job", 1)
+    if loop == "work":
+        space.work(dock, "job", int, until_done=True, allow_parked=True)
+    for job in space.jobs("job", int, until_done=True, allow_parked=True, keep_going=True):
+        with job:
+            dock(job)
+    (parked,) = space.parked("job", int)
+    assert parked.failures == 1
+    assert "with put" in parked.error.splitlines()[0]

@@ -1,0 +1,50 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var pose = strings.Repeat("ATOM 1.5 2.5\n", 100_000)
+
+// refs returns the references that `value list` prints.
+func (s *shell) refs() (refs []string) {
+	for line := range strings.Lines(s.ok("value", "list")) {
+		refs = append(refs, strings.Fields(line)[0])
+	}
+	return refs
+}
+
+func TestValues(t *testing.T) {
+	runAll(t, map[string]func(*shell){
+		"a file is stored, fetched, listed and deleted": func(s *shell) {
+			ref, piped := s.ok("value", "put", s.write("pose", pose)), s.start("value", "put", "-").feed(pose).exits(0)
+			s.ok("value", "get", ref, "-o", "copy")
+			require.True(s, pose == s.read("copy") && pose == s.ok("value", "get", piped)+"\n")
+			require.ElementsMatch(s, []string{ref, piped}, s.refs())
+			s.prints("deleted 1 value", "value", "delete", ref, ref)
+			s.fails(2, "no such value", "value", "get", ref, "-o", "copy")
+			require.True(s, pose == s.read("copy"))
+			s.fails(2, "not a reference", "value", "delete", piped, "pose")
+			s.fails(2, "no such file", "value", "put", "missing")
+			require.Equal(s, []string{piped}, s.refs())
+		},
+		"a program's values appear only with its results": func(s *shell) {
+			s.write("pose", pose)
+			s.ok("out", `("job", 1)`)
+			s.ok("work", `("job", ?int)`, "--until-done", "--", "sh", "-c",
+				`echo "(\"pose\", \"$(shardline value put pose)\")"; [ "$SHARDLINE_FAILURES" = 1 ]`)
+			require.Len(s, s.refs(), 1)
+			s.prints(`("pose", "`+s.refs()[0]+`")`, "rd", `("pose", ?string)`)
+		},
+		"a result that is too large fails once": func(s *shell) {
+			s.start("out", "-").feed("(\"job\", 2000000)\n(\"job\", 20000000)\n").exits(0)
+			s.ok("work", `("job", ?int)`, "--until-done", "--allow-parked", "--", "sh", "-c",
+				`echo >>runs; printf '("pose", "'; head -c "$1" /dev/zero | tr '\0' A; echo '")'`)
+			require.Equal(s, "\n\n", s.read("runs"))
+			require.Equal(s, 2, strings.Count(s.ok("parked", "list", `("job", ?int)`, "--json"), "with put"))
+		},
+	})
+}
