@@ -169,6 +169,27 @@ def test_work_keeps_the_values_of_the_try_that_counts(space):
     assert space.get(space.read("pose", 3, str)[2]) == b"\2" * (1 << 20)
 
 
+def test_a_batch_that_is_split_keeps_only_the_values_of_its_last_runs(space):
+    def dock(batch):
+        for job in batch:
+            job.out("pose", job.put(b"pose"))
+        if 5 in batch.column(1):
+            raise ValueError
+
+    space.out_many(("job", n) for n in range(16))
+    space.work(dock, "job", int, batch=16, tries=1, until_done=True, allow_parked=True)
+    assert refs(space) == sorted(ref for _, ref in space.scan("pose", str))
+    assert len(refs(space)) == 15
+
+
+def test_a_drain_takes_values_along(either_api, tmp_path):
+    space = either_api
+    space.out("pose", ref := space.put(b"pose"))
+    assert space.drain("pose", str, to=tmp_path / "rows", values=tmp_path / "poses") == 1
+    assert (tmp_path / "poses" / ref).read_bytes() == b"pose"
+    assert refs(space) == []
+
+
 @pytest.mark.parametrize("loop", ["work", "jobs"])
 @pytest.mark.parametrize(("tuples", "size"), [(1, 20 << 20), (5, 900 << 10)])
 def test_a_result_that_is_too_large_fails_once(space, loop, tuples, size):

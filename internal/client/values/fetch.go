@@ -58,11 +58,11 @@ func (c Client) fetchPieces(ctx context.Context, ref valueref.Ref, hashed chan<-
 		if inFlight = inFlight[1:]; err != nil {
 			return err
 		}
-		if hash.Write(reply.Tuples); next+1 == count && [sha256.Size]byte(hash.Sum(nil)) != ref.Hash {
+		if hash.Write(reply.Piece()); next+1 == count && [sha256.Size]byte(hash.Sum(nil)) != ref.Hash {
 			return errcode.New(errcode.NoValue, "the value is damaged: its bytes do not have the hash that its reference names")
 		}
 		select {
-		case hashed <- reply.Tuples:
+		case hashed <- reply.Piece():
 		case <-ctx.Done():
 			return session.TimedOut(ctx.Err())
 		}

@@ -126,7 +126,7 @@ func hasPattern(r *wire.Request) bool {
 
 func (r *Request) checkOptions() error {
 	batch := uint32(limits.BatchTuples)
-	if r.Op == wire.OpClaim || r.Op == wire.OpSettle {
+	if r.Op == wire.OpClaim || r.Op == wire.OpSettle || r.Op == wire.OpDeleteValue {
 		batch = limits.BatchClaims
 	}
 	switch {

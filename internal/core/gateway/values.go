@@ -58,7 +58,7 @@ func (o *valueRequest) address(v *wire.Value) {
 	case o.Op == wire.OpValues:
 		o.command = &command.ListValues{Space: o.Space, From: v.Serial + 1}
 	case o.Value == nil:
-		o.shard, o.command = o.ForClaim.Shard, &command.DeleteValue{Claim: o.ForClaim.Secret}
+		o.shard, o.command = o.ForClaim.Shard, &command.DeleteValue{FirstClaim: o.ForClaim.Secret, Claims: max(o.Max, 1)}
 	default:
 		o.command = &command.DeleteValue{Value: v}
 	}

@@ -95,9 +95,9 @@ const (
 	OpBeginPut                  // Body (the first piece), and ForClaim for a job's value → one of Values, with its Shard and Serial
 	OpPutPiece                  // Value with its Piece, Body, and the put's ForClaim. Piece 0 stores nothing, and keeps the put open
 	OpSealPut                   // Value with its Size and Hash, and the put's ForClaim
-	OpGetPiece                  // Value with its Piece → Tuples (the piece's bytes). With Check, only whether the value is stored
+	OpGetPiece                  // Value with its Piece → Tuples, a PieceTuple. With Check, only whether the value is stored
 	OpValues                    // Value (the last of the page before) → Values (none at the end)
-	OpDeleteValue               // Value, or ForClaim for all that its job has put so far → Changed
+	OpDeleteValue               // Value, or ForClaim and Max for all that so many consecutive claims have put so far → Changed
 
 	// LastOp is the highest.
 	LastOp = iota

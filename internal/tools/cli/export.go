@@ -35,6 +35,7 @@ type exportFlags struct {
 	forgetPriorities bool
 	// folder has a path if the output is one.
 	folder exporter.Folder
+	values exporter.ValueFolder
 }
 
 func newExportCommand() *cobra.Command {
@@ -67,6 +68,8 @@ files, and with --follow it goes on doing so as results arrive.`,
 	set.BoolVar(&f.drain, "drain", false, "remove the tuples that are written; needs --output")
 	set.BoolVar(&f.folder.Follow, "follow", false, "go on draining to a folder until stopped")
 	set.DurationVar(&f.folder.Every, "every", 10*time.Second, "with --follow, how long a match may wait for its file")
+	set.StringVar(&f.values.Path, "values", "", "with --drain, move the large values that the rows refer to into this `folder`")
+	set.IntSliceVar(&f.values.Fields, "value-fields", nil, "the `fields` whose values --values moves, counted from 0 (default: all)")
 	// This lets a drain empty a bag that has priorities; there is no figure to measure. It is off because the rows
 	// would load back without them. Turn it on if the order no longer matters. See
 	// journal/bugs/50-export-loads-back.md.
@@ -196,7 +199,7 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	if slices.Contains([]tabular.Format{"json", "ndjson"}, f.Format) {
 		f.Format = tabular.JSONLines
 	}
-	e = exporter.Export{Pattern: pattern, Layout: f.Layout, ForgetPriorities: f.forgetPriorities, KeepsInts: f.folder.Path != ""}
+	e = exporter.Export{Pattern: pattern, Layout: f.Layout, ForgetPriorities: f.forgetPriorities, KeepsInts: f.folder.Path != "", Values: f.values}
 	e.Note = func(message string) { cmd.PrintErrln("shardline:", message) }
 	if isStandardOutput(cmd, f.output) {
 		f.output = ""
@@ -213,6 +216,10 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 		return e, errors.New("export compresses only with gzip; end the name in .gz")
 	case (f.salvage || f.forgetPriorities) && !f.drain:
 		return e, errors.New("--salvage and --forget-priorities need --drain")
+	case f.values.Path != "" && !f.drain, f.values.Fields != nil && f.values.Path == "":
+		return e, errors.New("--values needs --drain, and --value-fields needs --values")
+	case slices.ContainsFunc(f.values.Fields, func(field int) bool { return field < 0 || field >= len(pattern.Fields) }):
+		return e, fmt.Errorf("--value-fields are from 0 to %d", len(pattern.Fields)-1)
 	case f.drain && f.output == "":
 		return e, errors.New("--drain needs --output FILE, because tuples in a pipe are lost if its reader dies")
 	case f.Format == tabular.Parquet && f.output == "" && isTerminal(cmd.OutOrStdout()):
@@ -282,6 +289,9 @@ func (f *exportFlags) run(ctx context.Context, cmd *cobra.Command, export export
 		return export.Write(ctx, cmd.OutOrStdout())
 	case !f.drain:
 		return export.WriteFile(ctx, f.output)
+	}
+	if err := f.values.Prepare(); err != nil {
+		return 0, err
 	}
 	var status admin.Status
 	if err := callAdmin(ctx, export.Space, admin.GetStatus, &status); err != nil {

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -38,6 +39,21 @@ func TestValues(t *testing.T) {
 				`echo "(\"pose\", \"$(shardline value put pose)\")"; [ "$SHARDLINE_FAILURES" = 1 ]`)
 			require.Len(s, s.refs(), 1)
 			s.prints(`("pose", "`+s.refs()[0]+`")`, "rd", `("pose", ?string)`)
+		},
+		"a drain takes values along, also after it was stopped": func(s *shell) {
+			s.write("pose", pose)
+			model, poses := s.ok("value", "put", "pose"), []string{s.ok("value", "put", "pose"), s.ok("value", "put", "pose")}
+			for _, ref := range []string{poses[0], poses[1], poses[1]} {
+				s.ok("out", `("pose", "`+model+`", "`+ref+`")`)
+			}
+			drain := []string{"export", `("pose", ?string, ?string)`, "--drain", "-o", "poses.csv", "--values", "poses", "--value-fields", "2"}
+			require.NoError(s, os.MkdirAll(s.dir+"/poses/"+poses[1], 0o700), "this is in one file's way")
+			s.fails(4, "run it again", drain...)
+			require.Contains(s, s.refs(), poses[1])
+			require.NoError(s, os.Remove(s.dir+"/poses/"+poses[1]))
+			s.prints("wrote 3 tuples to poses.csv", drain...)
+			require.True(s, pose == s.read("poses/"+poses[0]) && pose == s.read("poses/"+poses[1]))
+			require.Equal(s, []string{model}, s.refs())
 		},
 		"a result that is too large fails once": func(s *shell) {
 			s.start("out", "-").feed("(\"job\", 2000000)\n(\"job\", 20000000)\n").exits(0)

@@ -58,7 +58,7 @@ chatter) echo docking;;
 flood) yes;;
 retry) [ "$SHARDLINE_FAILURES" = 1 ];;
 esac`)
-	s.prints(`{"finished":1,"failed":9,"parked":4,"released":0,"lost":0}`, "work", jobs, "--until-done", "--allow-parked", "--tries", "2", "--json", "--", program)
+	s.prints(`{"finished":1,"failed":8,"parked":4,"released":0,"lost":0}`, "work", jobs, "--until-done", "--allow-parked", "--tries", "2", "--json", "--", program)
 	waiter := s.start("wait", jobs, "--json")
 	require.JSONEq(s, `{"parked":4}`, waiter.exits(5))
 	require.Contains(s, waiter.stderr.String(), "parked jobs: 4 of")

@@ -298,6 +298,9 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 			}
 			reply = wire.Reply{}
 		}
+		if err := d.takeValues(ctx, reply.Tuples); err != nil {
+			return err
+		}
 		takes = takes[1:]
 		if reply.Count == 0 {
 			nones++

@@ -39,6 +39,8 @@ type Export struct {
 	Priority *uint8
 	// ForgetPriorities lets a drain take tuples that have a priority.
 	ForgetPriorities bool
+	// Values are those that a drain takes along.
+	Values ValueFolder
 	// Note is told what the user of a drain should know.
 	Note func(message string)
 	// Progress is told of each number of tuples received, and of their priority.

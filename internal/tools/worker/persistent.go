@@ -135,6 +135,9 @@ func (s *slot) errorOf(m *workmsg.Message) error {
 }
 
 func failureOf(m *workmsg.Message) error {
+	if errcode.Code(m.Code) == errcode.TooLarge {
+		return errcode.New(errcode.TooLarge, "%s", m.Error)
+	}
 	return errors.New(cmp.Or(m.Error, "its child gave no reason"))
 }
 

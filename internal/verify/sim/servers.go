@@ -128,7 +128,7 @@ func (v *server) open(e env.Env) (world.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.isWide() {
+	if s.isWide() || s.values.held != nil {
 		n.WatchEntries(v.checkSpans)
 	}
 	v.countStats()

@@ -78,6 +78,7 @@ type simulation struct {
 	widths    widths
 	spans     spans
 	wideWork  wideWork
+	values    values
 }
 
 // Run plays one seed, and tells its story to log unless that is nil.

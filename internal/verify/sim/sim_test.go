@@ -46,6 +46,8 @@ func TestWideBags(t *testing.T) {
 
 func TestQuotas(t *testing.T) {
 	playSeeds(t, sim.RunQuotas, "refused by a quota: an out", "refused by a quota: a move")
+func TestLargeValues(t *testing.T) {
+	playSeeds(t, sim.RunValues, "snapshots", "values of a finish", "values of a fail", "puts left open", "late pieces refused", "values deleted")
 }
 
 func TestCappedBags(t *testing.T) {
@@ -100,7 +102,7 @@ func TestReplayIsExact(t *testing.T) {
 	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			for _, run := range []func(uint64, io.Writer) (sim.Report, error){sim.Run, sim.RunLoops, sim.RunWide} {
+			for _, run := range []func(uint64, io.Writer) (sim.Report, error){sim.Run, sim.RunLoops, sim.RunWide, sim.RunValues} {
 				once, err := run(seed, nil)
 				again, errAgain := run(seed, io.Discard)
 				require.Equal(t, fmt.Sprint(err), fmt.Sprint(errAgain))

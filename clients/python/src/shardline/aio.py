@@ -361,11 +361,14 @@ class Space:
         follow: bool = False,
         every: float | None = None,
         forget_priorities: bool = False,
+        values: str | os.PathLike[str] | None = None,
+        value_fields: Sequence[int] | None = None,
         timeout: float | None = None,
     ) -> int:
         from ._files import tables
 
         arguments = tables.drain_arguments(pattern, to, names, follow, every, forget_priorities)
+        arguments += tables.value_arguments(values, value_fields)
         command = tables.Command(self._client, self.name, timeout)
         return await _in_thread(command, partial(tables.drain, command, arguments))
 

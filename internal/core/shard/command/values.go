@@ -50,11 +50,12 @@ type SealPut struct {
 	ForJob bool
 }
 
-// DeleteValue deletes a value in any state, or else all those that a Claim has put so far.
+// DeleteValue deletes a value in any state, or else all that some consecutive claims have put so far.
 type DeleteValue struct {
 	Request
-	Value *wire.Value
-	Claim uint64
+	Value      *wire.Value
+	FirstClaim uint64
+	Claims     uint32
 }
 
 // DropPieces deletes a shard's pieces of a value, and has it refuse later ones.

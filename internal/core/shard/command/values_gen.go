@@ -83,8 +83,8 @@ func (z *BeginPut) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeleteValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -99,7 +99,8 @@ func (z *DeleteValue) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Claim)
+	o = msgp.AppendUint64(o, z.FirstClaim)
+	o = msgp.AppendUint32(o, z.Claims)
 	return
 }
 
@@ -111,8 +112,8 @@ func (z *DeleteValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Request.UnmarshalMsg(bts)
@@ -136,9 +137,14 @@ func (z *DeleteValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Claim, bts, err = msgp.ReadUint64Bytes(bts)
+	z.FirstClaim, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Claim")
+		err = msgp.WrapError(err, "FirstClaim")
+		return
+	}
+	z.Claims, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
 		return
 	}
 	o = bts
@@ -153,7 +159,7 @@ func (z *DeleteValue) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

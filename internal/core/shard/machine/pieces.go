@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A shard takes a value's pieces without asking its home. A piece may arrive at any time after its put
@@ -27,7 +28,7 @@ func idKey(prefix string, id command.ValueID) []byte {
 
 func shareKey(id command.ValueID) string { return string(idKey(sharePrefix, id)) }
 
-// PieceKey is the key of a piece's record, which is its bytes.
+// PieceKey is the key of a piece's record, which is a [wire.PieceTuple].
 func PieceKey(id command.ValueID, piece uint32) string {
 	return string(binary.BigEndian.AppendUint32(idKey(store.BulkPrefix, id), piece))
 }
@@ -67,7 +68,7 @@ func (m *Machine) storePiece(space uint64, id command.ValueID, share shareRecord
 	size := uint64(len(data))
 	share = shareRecord{share.Places | 1<<(piece%limits.ValueShards), max(share.Last, piece), share.Bytes + size}
 	m.store.Put(space, shareKey(id), m.encode(&share))
-	m.store.Put(space, PieceKey(id, piece), slices.Clone(data))
+	m.store.Put(space, PieceKey(id, piece), wire.PieceTuple(data))
 	m.setValueBytes(space, m.ValueBytes(space)+size)
 }
 

@@ -164,7 +164,13 @@ func (m *Machine) endPutsOf(claim uint64, isFinished bool) (ended bool) {
 // deleteValue wants a sealed value's hash, so that a reference from another history deletes nothing.
 func (m *Machine) deleteValue(c *command.DeleteValue, _ *command.Pick) command.Outcome {
 	if c.Value == nil {
-		return command.Outcome{Status: command.Done, Changed: m.ClaimIn(c.Space, c.Claim) != nil && m.endPutsOf(c.Claim, false)}
+		outcome := command.Outcome{Status: command.Done}
+		for claim := range m.ClaimsFrom(c.FirstClaim, uint64(c.Claims)) {
+			if claim.Bag().Space() == c.Space && m.endPutsOf(claim.Secret(), false) {
+				outcome.Changed = true
+			}
+		}
+		return outcome
 	}
 	p, isPut := m.puts.all[c.Value.Serial]
 	if record, isStored := m.store.Get(c.Space, ValueKey(c.Value.Serial)); isStored {

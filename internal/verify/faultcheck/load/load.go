@@ -79,6 +79,7 @@ var workloads = map[string]workload{
 	"steady":     startSteady,
 	"abandons":   startAbandons,
 	"quotas":     startQuotas,
+	"values":     startValues,
 }
 
 // Workloads lists the names that Config.Workloads may hold.

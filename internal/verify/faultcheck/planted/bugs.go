@@ -47,6 +47,7 @@ var Bugs = slices.Concat(
 	siteBugs,
 	storeBugs,
 	undoBugs,
+	valueBugs,
 	versionBugs,
 	viewBugs,
 	waitBugs,

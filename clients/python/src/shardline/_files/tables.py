@@ -176,6 +176,13 @@ def drain_arguments(
     return ["export", "--drain", "--json", *_as_flags(flags), pattern_to_json(pattern)]
 
 
+def value_arguments(
+    folder: str | os.PathLike[str] | None, fields: Sequence[int] | None
+) -> list[str]:
+    path = None if folder is None else os.path.expanduser(folder)
+    return _as_flags({"values": path, "value-fields": _listed("value_fields", fields)})
+
+
 def drain(command: Command, arguments: list[str]) -> int:
     try:
         with command.run(arguments) as (output, notes):

@@ -20,7 +20,7 @@ from random import SystemRandom
 from ..errors import Forbidden, Invalid
 from .refs import Ref
 
-Fetch = Callable[[Ref, Callable[[bytes], object]], None]
+Fetch = Callable[[Ref, Callable[[memoryview], object]], None]
 Pause = Callable[[float], object]
 
 _DEFAULT_GIB = 10

@@ -23,6 +23,8 @@ Source = bytes | bytearray | memoryview | str | os.PathLike[str]
 _Pieces = Iterator[bytes | memoryview]
 
 _PIECES_IN_FLIGHT = 8
+# A piece comes as a tuple of one field.
+_PIECE_HEAD_BYTES = 6
 _TOUCH_SECONDS = 5.0
 
 
@@ -93,14 +95,14 @@ class Transfer(Calls):
             self.call(ref.request(wire.GET_PIECE) | {"check": True})
         return cache.open_value(ref, self._fetch, self.pause)
 
-    def _fetch(self, ref: Ref, write: Callable[[bytes], object]) -> None:
+    def _fetch(self, ref: Ref, write: Callable[[memoryview], object]) -> None:
         count, digest = max(-(-ref.size // wire.PIECE_BYTES), 1), hashlib.sha256()
         asked: deque[Call[Message]] = deque()
         with self._reading():
             for number in range(count):
                 for ahead in range(number + len(asked), min(number + _PIECES_IN_FLIGHT, count)):
                     asked.append(self.start(ref.request(wire.GET_PIECE, ahead)))
-                piece = self.result(asked.popleft()).get("tuples", b"")
+                piece = memoryview(self.result(asked.popleft())["tuples"])[_PIECE_HEAD_BYTES:]
                 digest.update(piece)
                 write(piece)
         if digest.digest() != ref.hash:

@@ -62,7 +62,12 @@ class WorkJob(Results, InSlot):
     def _of(cls: type[_Job], message: Message, state: Any) -> _Job:
         get = message.get
         return cls(
-            message["tuple"], get("reads", ()), get("failures", 0), get("priority", 0), state, message["claim"]
+            message["tuple"],
+            get("reads", ()),
+            get("failures", 0),
+            get("priority", 0),
+            state,
+            message["claim"],
         )
 
     def _has_written(self) -> bool:
