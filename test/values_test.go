@@ -231,3 +231,22 @@ func TestAFullCacheDropsItsOldestValuesAndNoOtherFiles(t *testing.T) {
 	files, _ := filepath.Glob(cache + "/*")
 	require.ElementsMatch(t, []string{paths[0], paths[2], path}, files)
 }
+
+func TestAQuotaCountsValuesAndNeverRefusesAJobs(t *testing.T) {
+	s, _ := valueSpace(t, sharedAddrs(t))
+	s.out("job", 1)
+	claim, data := s.claim(sl.Pattern{"job", sl.Int}), randomBytes(40*piece)
+	requireSize := func(want int) {
+		t.Helper()
+		require.Eventually(t, func() bool { return s.setQuota(4*piece)/100 == int64(want/100) }, maxWait, 10*time.Millisecond)
+	}
+	requireSize(0)
+	_, err := s.Put(s.ctx, bytes.NewReader(data))
+	s.requireOverQuota(err)
+	requireSize(0)
+	_, err = claim.Put(s.ctx, bytes.NewReader(data))
+	require.NoError(t, err)
+	requireSize(len(data))
+	require.NoError(t, claim.Release(s.ctx))
+	requireSize(0)
+}

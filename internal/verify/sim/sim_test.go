@@ -46,6 +46,8 @@ func TestWideBags(t *testing.T) {
 
 func TestQuotas(t *testing.T) {
 	playSeeds(t, sim.RunQuotas, "refused by a quota: an out", "refused by a quota: a move")
+}
+
 func TestLargeValues(t *testing.T) {
 	playSeeds(t, sim.RunValues, "snapshots", "values of a finish", "values of a fail", "puts left open", "late pieces refused", "values deleted")
 }

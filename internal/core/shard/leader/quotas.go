@@ -79,6 +79,14 @@ func (c *call) growth() (space uint64, bytes int64) {
 		if !isExemptFromQuota(asked) {
 			return asked.Space, int64(asked.Parcel.RowBytes())
 		}
+	case *command.BeginPut:
+		if asked.Claim == nil {
+			return asked.Space, int64(len(asked.Data))
+		}
+	case *command.PutPiece:
+		if !asked.ForJob {
+			return asked.Space, int64(len(asked.Data))
+		}
 	case *command.Ship:
 		return asked.Move.Space, 0
 	}

@@ -91,7 +91,6 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		Decoder:  new(command.Decoder),
 		slots:    newTable[slotID, slotRecord](slotID.hash),
 		claims:   newClaimTable(),
-		pieces:   newPieces(),
 		outboxes: map[uint32]*outbox{},
 		lengths:  map[store.BagKey]*jobLengths{},
 		targets:  map[string]*target{},

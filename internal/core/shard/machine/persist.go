@@ -29,9 +29,9 @@ const (
 	capPrefix     = "K"
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
-	// These are for large values. The first three are records of no space.
-	putPrefix, fencePrefix, lastSerialKey   = "Vp", "Vf", "Vl"
-	valuePrefix, sharePrefix, valueBytesKey = "Vv", "Vs", "Vb"
+	// These are for large values. Only the first two belong to a space.
+	valuePrefix, sharePrefix                                = "Vv", "Vs"
+	putPrefix, fencePrefix, valueBytesPrefix, lastSerialKey = "Vp", "Vf", "Vb", "Vl"
 	// These are followed by the space whose buckets they hold.
 	notedPrefix, prioritiesPrefix, replacementsPrefix, updatedPrefix = "Bn", "Bp", "Br", "Bu"
 )
@@ -144,6 +144,7 @@ func (m *Machine) load() {
 	m.loadSingles()
 	m.loadPacks()
 	m.loadPuts()
+	m.loadPieces()
 	for record := range m.slots.values() {
 		m.answerBytes += record.answerBytes()
 	}

@@ -13,13 +13,19 @@ import (
 // A shard takes a value's pieces without asking its home. A piece may arrive at any time after its put
 // has been given up, so a drop also puts up a fence. A fence stays small, since each drop raises its floor.
 
-// pieces holds copies of records that are used with every piece. Each is read from the store when it is first needed.
+// pieces holds copies of the records that are used with every piece. A fence is read when it is first needed.
 type pieces struct {
 	fences map[uint32]*fenceRecord
-	bytes  map[uint64]uint64
+	// bytes is the size of each space's pieces, unless that is 0.
+	bytes map[uint64]uint64
 }
 
-func newPieces() pieces { return pieces{map[uint32]*fenceRecord{}, map[uint64]uint64{}} }
+func (m *Machine) loadPieces() {
+	m.pieces = pieces{map[uint32]*fenceRecord{}, map[uint64]uint64{}}
+	m.store.Records(noSpace, valueBytesPrefix, func(key string, size []byte) {
+		m.pieces.bytes[binary.BigEndian.Uint64([]byte(key[len(valueBytesPrefix):]))], _ = binary.Uvarint(size)
+	})
+}
 
 // idKey begins with the serial, so that new values lie behind old ones on the disk.
 func idKey(prefix string, id command.ValueID) []byte {
@@ -99,18 +105,17 @@ func (m *Machine) dropShare(space uint64, id command.ValueID) {
 }
 
 // ValueBytes is the size of the pieces that a space has on this shard.
-func (m *Machine) ValueBytes(space uint64) uint64 {
-	size, isKnown := m.pieces.bytes[space]
-	if !isKnown {
-		size = m.number(space, valueBytesKey)
-		m.pieces.bytes[space] = size
-	}
-	return size
-}
+func (m *Machine) ValueBytes(space uint64) uint64 { return m.pieces.bytes[space] }
 
 func (m *Machine) setValueBytes(space, size uint64) {
-	m.pieces.bytes[space] = size
-	m.setNumber(space, valueBytesKey, size)
+	switch key := numberedKey(valueBytesPrefix, space); {
+	case size > 0:
+		m.pieces.bytes[space] = size
+		m.store.Put(noSpace, key, binary.AppendUvarint(nil, size))
+	case m.ValueBytes(space) > 0:
+		delete(m.pieces.bytes, space)
+		m.store.Delete(noSpace, key)
+	}
 }
 
 // addValueNeeds adds the records that a command on values reads.

@@ -38,7 +38,9 @@ type puts struct {
 func (p *putRecord) isSealed() bool { return len(p.Value.Hash) > 0 }
 
 func (m *Machine) loadPuts() {
-	m.puts = puts{lastSerial: m.number(noSpace, lastSerialKey), all: map[uint64]*putRecord{}, open: map[uint64]struct{}{}, ofClaims: map[uint64][]uint64{}}
+	last, _ := m.store.Get(noSpace, lastSerialKey)
+	m.puts = puts{all: map[uint64]*putRecord{}, open: map[uint64]struct{}{}, ofClaims: map[uint64][]uint64{}}
+	m.puts.lastSerial, _ = binary.Uvarint(last)
 	m.store.Records(noSpace, putPrefix, func(_ string, value []byte) {
 		p := new(putRecord)
 		decode(value, p)
@@ -92,7 +94,7 @@ func (m *Machine) beginPut(c *command.BeginPut, _ *command.Pick) command.Outcome
 		return command.Refuse(errcode.New(errcode.Overloaded, "shard %d has %d values that are being put or deleted, which is its limit", m.shard, limits.ShardPuts))
 	}
 	ps.lastSerial = max(ps.lastSerial+1, m.stamp*serialsPerMilli)
-	m.setNumber(noSpace, lastSerialKey, ps.lastSerial)
+	m.store.Put(noSpace, lastSerialKey, binary.AppendUvarint(nil, ps.lastSerial))
 	p := &putRecord{Space: c.Space, Value: wire.Value{Shard: m.shard, Serial: ps.lastSerial}, Spread: 1}
 	if c.Claim != nil {
 		p.Claim = new(*c.Claim)
@@ -260,15 +262,4 @@ func (m *Machine) StoredValues(space, from uint64, most int) (records []byte) {
 		return most > 0
 	})
 	return records
-}
-
-// number returns a record that is one number, or 0.
-func (m *Machine) number(space uint64, key string) uint64 {
-	value, _ := m.store.Get(space, key)
-	n, _ := binary.Uvarint(value)
-	return n
-}
-
-func (m *Machine) setNumber(space uint64, key string, n uint64) {
-	m.store.Put(space, key, binary.AppendUvarint(nil, n))
 }

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -8,15 +9,15 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// SizeOf measures a space's tuples on this shard, be they waiting, delayed, claimed or parked.
+// SizeOf measures a space's tuples on this shard, be they waiting, delayed, claimed or parked, and its pieces of values.
 func (m *Machine) SizeOf(space uint64) command.Size {
 	stored := m.store.Usage(space)
-	return command.Size{Space: space, Bytes: stored.Bytes + int64(m.claims.totalIn(space).tupleBytes), IsPartial: stored.IsPartial}
+	return command.Size{Space: space, Bytes: stored.Bytes + int64(m.claims.totalIn(space).tupleBytes) + int64(m.ValueBytes(space)), IsPartial: stored.IsPartial}
 }
 
-// Spaces returns, in order, those that have tuples or claims here.
+// Spaces returns, in order, those that have tuples, claims or pieces here.
 func (m *Machine) Spaces() []uint64 {
-	spaces := m.store.Spaces()
+	spaces := slices.AppendSeq(m.store.Spaces(), maps.Keys(m.pieces.bytes))
 	for space, claims := range m.claims.spaces {
 		if claims.count > 0 {
 			spaces = append(spaces, space)
