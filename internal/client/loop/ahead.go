@@ -105,7 +105,7 @@ func (p *pipeline) advance(now time.Duration) {
 		p.takeRoom() // without it the crew is closed, and the stock goes back
 	} else if p.hasRoom {
 		p.hasRoom = false
-		p.loop.crew.room.Release(1)
+		p.loop.room.leave()
 	}
 }
 
@@ -117,7 +117,7 @@ func (p *pipeline) wakeAt(due, now time.Duration) {
 }
 
 func (p *pipeline) takeRoom() bool {
-	p.hasRoom = p.hasRoom || p.loop.crew.room.TryAcquire(1)
+	p.hasRoom = p.hasRoom || p.loop.room.tryEnter()
 	return p.hasRoom
 }
 

@@ -148,8 +148,8 @@ func (l *loop) obey(verdict health.Verdict) error {
 		return nil
 	}
 	// A job that is still running may yet show that the worker is healthy.
-	seat := seat{crew: l.crew}
-	if !seat.take(l.working, wholeCrew) {
+	seat := seat{room: &l.room}
+	if !seat.take(l.working, true) {
 		return nil
 	}
 	defer seat.leave()

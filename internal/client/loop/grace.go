@@ -98,7 +98,7 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 	if !l.defersInBackground() || l.deferredRoom.Acquire(l.working, size) != nil {
 		return false
 	}
-	if !l.crew.room.TryAcquire(1) {
+	if !l.room.tryEnter() {
 		l.deferredRoom.Release(size)
 		return false
 	}
@@ -112,7 +112,7 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 		}
 		slot.deferrals.Delete(d)
 		close(d.stored)
-		l.crew.room.Release(1)
+		l.room.leave()
 		l.deferredRoom.Release(size)
 	})
 	return true

@@ -50,6 +50,7 @@ type loop struct {
 	// slotHealth judges a failure before health does.
 	slotHealth *health.Slots
 	crew       *crew
+	room       sharedRoom
 	spread     losses.Spread
 	// startLimit is how long after its arrival a job may start unchecked. Within a lease, it cannot have run out.
 	startLimit time.Duration
@@ -152,6 +153,7 @@ func (l *loop) run(ctx context.Context) error {
 		atOnce++
 	}
 	l.crew = joinCrew(l.space.Name, l.jobs.Encoded, atOnce)
+	l.room.crew = l.crew
 	defer l.crew.leave(atOnce)
 	if l.ahead != nil {
 		defer l.ahead.timer.Stop()
@@ -329,7 +331,7 @@ func (l *loop) runChain(claim *claimed.Job, slot *Slot) error {
 }
 
 func (l *loop) runAdmitted(claim *claimed.Job, slot *Slot) (verdict health.Verdict, err error) {
-	seat := seat{crew: l.crew}
+	seat := seat{room: &l.room}
 	defer seat.leave()
 	defer slot.Unqueue() // after an error
 	for claim != nil {

@@ -24,7 +24,7 @@ const (
 	spreadDelay = time.Second
 	// turnWait is how long a claimed job waits for its turn before it is left to other workers.
 	turnWait = time.Minute
-	// wholeCrew is the room that a job takes to run alone. Any other job takes 1.
+	// wholeCrew is the room that a job takes to run alone. A loop's other jobs take 1 together.
 	wholeCrew = math.MaxInt32
 )
 
@@ -81,6 +81,9 @@ func processIsShared() bool { return crews.slots.Load() > 1 }
 
 // awaitOpen waits until no job runs alone or waits to. It reports false if ctx has ended.
 func (c *crew) awaitOpen(ctx context.Context) bool {
+	if !c.closed() {
+		return ctx.Err() == nil
+	}
 	if c.room.Acquire(ctx, 1) != nil {
 		return false
 	}
@@ -91,63 +94,101 @@ func (c *crew) awaitOpen(ctx context.Context) bool {
 // closed reports whether a job runs alone or waits to.
 func (c *crew) closed() bool { return c.loners.Load() > 0 }
 
-// seat is the room that one slot has taken. A slot keeps it from job to job, because all the
-// loops of a process would otherwise meet at the crew's lock.
+// sharedRoom is the one unit of a crew's room that a loop takes for all its ordinary jobs.
+// The slots of all a process's loops would otherwise meet at the crew's lock.
+type sharedRoom struct {
+	crew  *crew
+	mu    sync.Mutex
+	users int
+}
+
+// tryEnter fails if a job runs alone or waits to.
+func (r *sharedRoom) tryEnter() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.crew.closed() || r.users == 0 && !r.crew.room.TryAcquire(1) {
+		return false
+	}
+	r.users++
+	return true
+}
+
+// enter waits in the order of arrival, or until ctx ends.
+func (r *sharedRoom) enter(ctx context.Context) bool {
+	if r.crew.room.Acquire(ctx, 1) != nil {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.users++; r.users > 1 {
+		r.crew.room.Release(1)
+	}
+	return true
+}
+
+func (r *sharedRoom) leave() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.users--; r.users == 0 {
+		r.crew.room.Release(1)
+	}
+}
+
+// seat is the room that one slot has taken, which it keeps from job to job.
 type seat struct {
-	crew *crew
-	room int64
+	room              *sharedRoom
+	isShared, isAlone bool
 }
 
 // take takes room in the order of arrival. It gives up after turnWait, or when ctx ends.
-func (s *seat) take(ctx context.Context, room int64) (ok bool) {
-	if s.room == 1 && room == 1 && !s.crew.closed() && ctx.Err() == nil {
+func (s *seat) take(ctx context.Context, alone bool) bool {
+	crew := s.room.crew
+	if s.isShared && !alone && !crew.closed() && ctx.Err() == nil {
 		return true
 	}
 	s.leave()
-	if room == wholeCrew {
-		s.crew.loners.Add(1)
-	}
-	if ctx.Err() == nil && s.crew.room.TryAcquire(room) {
-		s.room = room
+	if s.isShared = !alone && ctx.Err() == nil && s.room.tryEnter(); s.isShared {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, turnWait)
 	defer cancel()
-	if s.crew.room.Acquire(ctx, room) == nil {
-		s.room = room
-	} else if room == wholeCrew {
-		s.crew.loners.Add(-1)
+	if !alone {
+		s.isShared = s.room.enter(ctx)
+		return s.isShared
 	}
-	return s.room > 0
+	crew.loners.Add(1)
+	if s.isAlone = crew.room.Acquire(ctx, wholeCrew) == nil; !s.isAlone {
+		crew.loners.Add(-1)
+	}
+	return s.isAlone
 }
 
 func (s *seat) leave() {
-	if s.room == wholeCrew {
-		s.crew.loners.Add(-1)
+	if s.isAlone {
+		s.room.crew.loners.Add(-1)
+		s.room.crew.room.Release(wholeCrew)
+	} else if s.isShared {
+		s.room.leave()
 	}
-	if s.room > 0 {
-		s.crew.room.Release(s.room)
-	}
-	s.room = 0
+	s.isShared, s.isAlone = false, false
 }
 
 // admit waits until a job may start.
 func (l *loop) admit(ctx context.Context, claim *claimed.Job, seat *seat) error {
-	room := int64(1)
-	if claim.Losses >= losses.Suspect {
-		room = wholeCrew
+	alone := claim.Losses >= losses.Suspect
+	if alone {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, turnWait) // a finish may wait for a shard that is down
 		defer cancel()
 		l.drain(ctx)
 	}
-	if !seat.take(ctx, room) {
+	if !seat.take(ctx, alone) {
 		return errNoTurn
 	}
 	// A job that waited long for its turn or its reply may have been lost meanwhile.
-	if room == wholeCrew || clock()-claim.Arrived > l.startLimit {
+	if alone || clock()-claim.Arrived > l.startLimit {
 		return l.insist(ctx, func() error {
-			_, err := claim.Call(ctx, &wire.Request{Op: wire.OpRenew, Alone: room == wholeCrew})
+			_, err := claim.Call(ctx, &wire.Request{Op: wire.OpRenew, Alone: alone})
 			return err
 		})
 	}
