@@ -50,8 +50,9 @@ type pipeline struct {
 	// queued counts the unstarted jobs that have left the stock for a slot's queue.
 	queued atomic.Int64
 
-	// unsettled is the settlements whose effects may not be stored yet. It includes open, which are not sent yet.
-	unsettled, open []*settlement
+	// unsettled is the settlements whose effects may not be stored yet. It includes open, which are not due yet,
+	// and outgoing, which are on their way to the connection.
+	unsettled, open, outgoing []*settlement
 	// Of those, returning hand jobs back, and refused are being repeated.
 	returning, refused int
 	backlog            int

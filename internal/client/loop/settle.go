@@ -187,11 +187,30 @@ func (p *pipeline) Ask(ask supply.Ask) {
 	p.send(s)
 }
 
+// send leaves the request to another goroutine if there are several slots. Encoding it would double the stack of each in turn.
 func (p *pipeline) send(s *settlement) {
 	if s.ask.Jobs > 0 {
 		s.terms, p.asking = p.terms, s
 	}
-	s.sentAt, p.unflushed = clock(), true
+	if s.sentAt = clock(); p.loop.Slots == 1 {
+		p.queue(s)
+	} else if p.outgoing = append(p.outgoing, s); len(p.outgoing) == 1 {
+		go p.sendOutgoing()
+	}
+}
+
+func (p *pipeline) sendOutgoing() {
+	p.mu.Lock()
+	defer p.unlockAndFlush()
+	for _, s := range p.outgoing {
+		p.queue(s)
+	}
+	p.outgoing = p.outgoing[:0]
+}
+
+// queue gives a settlement's request to the connection.
+func (p *pipeline) queue(s *settlement) {
+	p.unflushed = true
 	request := s.request(p.loop.Slots)
 	s.isJoined = !s.isApart && p.loop.space.Session.ClusterVersion() >= wire.Version4 && s.join(&request)
 	p.loop.space.Session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
