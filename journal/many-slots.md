@@ -119,11 +119,17 @@ The overload's rate passes its "peak" because the peak is measured with a tenth 
 Python's `test_a_paused_worker_s_child_starts_no_stale_job` failed once, and then in 1 of 200 runs beside busy processes. One whole queue of 229 jobs had started with old reads, just after the worker was resumed.
 The worker checked those jobs' ages, and only then read the clock for their `start_by_ms`. A stop in between, which I infer from that pattern, gave them a new deadline. It now reads the clock first. No test forces a stop at that instant.
 
+## A test that was wrong
+
+Python's `test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs` failed in two ways when 14 copies ran at once. Neither was a wrong answer.
+
+- In 7 of 441 runs, a claim stayed after the cut. A node tells its clients of its address in its first second, and the proxy passed that on, so the client went round it. With a wait of 3 s before the cut,
+  the claim stayed in 3 of 4 runs. With that advice dropped, it stayed in none of 604.
+- In 1 run, job 1621 started too. A job can pass others whose queue has expired, and so start before job 1000. That was seen once more in 608 runs, and in none did a job start after the cut.
+  The test now compares with the jobs that had started by the cut.
+
 ## Left
 
 - A loop with detached claims, or a limit of 0 jobs ahead, still makes requests from each slot. So does each failed job, and each job that meets the loop's deadline.
 - In a campaign's last round the cluster grants nothing ahead, so each job needs a request until replies slow down. That was not measured at a million slots, and nor were jobs of an hour.
 - A claim that is stuck on a dead shard holds up the slots that it was made for.
-- Python's `test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs` fails now and then when 14 copies run at once. **Neither form was traced,** nor tried on an earlier build.
-  - In 7 of 441 runs, a claim stayed after the cut. `held` showed the running job with its worker not gone, while the proxy had no socket. The client may have followed a node's advice round the proxy, which hides only the welcome's addresses. If it had not, a node kept a dead connection's claim.
-  - In 1 run, job 1621 started too. It may have run before job 1000, after a queue had expired. If it ran after, a lost job was started. Compare the times of the two `.started` files.

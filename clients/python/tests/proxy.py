@@ -25,7 +25,8 @@ class Proxy:
         # Called with each request. It returns None to pass that on, or else the keys of a reply
         # to give in the node's place, which are none if the request is to be lost.
         self.answer = lambda request: None
-        # Keys to leave out of a welcome. With "addrs", the client would go round the proxy.
+        # Keys to leave out of a welcome. With "addrs", advice is dropped too.
+        # The client would use either to go round the proxy.
         self.hidden = {"addrs"}
         self.may_connect = lambda: True
         threading.Thread(target=self._accept, daemon=True).start()
@@ -86,6 +87,8 @@ class Proxy:
             for key in self.hidden:
                 reply.pop(key, None)
             return True
+        if "addrs" in reply and "addrs" in self.hidden:
+            return False
         return self.on_reply(reply)
 
     @staticmethod

@@ -57,7 +57,6 @@ def table(space):
 @pytest.mark.parametrize("call", [in_a_fork, in_a_pool, load, table])
 def test_another_cluster_at_the_same_address_is_refused(shardline_cluster, call):
     with shardline.testing.cluster() as first, Proxy(first.nodes[0]) as proxy:
-        proxy.on_reply = lambda reply: "addrs" not in reply  # advice would lead round the proxy
         with shardline.connect(proxy.address) as space:
             call(space)
             proxy._upstream = dial._split(shardline_cluster.nodes[0])

@@ -56,7 +56,9 @@ class Gate:
         note(job)
 
     def await_job(self):
+        """Return the jobs that have started by then. Some may have passed an expired queue."""
         eventually((self._folder / f"{self.number}.started").exists)
+        return self.started()
 
     def open(self):
         (self._folder / "open").touch()
@@ -125,13 +127,13 @@ def test_a_job_that_was_cancelled_or_taken_back_does_not_start(space, tmp_path):
     load(space, 3000)
     gate = Gate(1000, tmp_path)
     with working(space, gate, until_done=True) as loop:
-        gate.await_job()
+        started = gate.await_job()
         taken = []
-        while len(taken) < 1999:
+        while len(taken) < 3000 - len(started):
             taken += space.take_many(*JOB, limit=5000, timeout=30)
         gate.open()
         loop.result()
-    assert gate.started() == list(range(1001))
+    assert gate.started() == started
 
 
 def test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs(
@@ -140,7 +142,7 @@ def test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs(
     load(space, 3000)
     gate, is_reachable = Gate(1000, tmp_path), threading.Event()
     with working(behind_proxy, gate, until_done=True, lease=1) as loop:
-        gate.await_job()
+        started = gate.await_job()
         proxy.may_connect = is_reachable.is_set
         proxy.cut()
         eventually(lambda: space.count(*JOB).claimed == 0)
@@ -148,7 +150,7 @@ def test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs(
         gate.open()
         is_reachable.set()
         loop.result()
-    assert gate.started() == list(range(1001))
+    assert gate.started() == started
     assert 1000 not in results(space)
 
 
