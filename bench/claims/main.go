@@ -33,13 +33,14 @@ const founders = 3
 
 var (
 	binary  = flag.String("bin", "bin/shardline", "the nodes' program")
-	cores   = flag.Int("cores", 2, "cores for each node")
+	cores   = flag.Int("cores", 2, "cores for each node, or 0 to leave them unpinned")
 	first   = flag.Int("first-core", 0, "the first node's first core")
 	workers = flag.Int("workers", 1000, "connections")
 	slots   = flag.Int("slots", 1000, "claims of each worker, or with join its slots")
 	joiners = flag.Int("joiners", 6, "with join, how many nodes come")
 	length  = flag.Duration("job-length", time.Second, "with join, the mean length of a job")
 	singly  = flag.Bool("singly", false, "with join, make one request for each job. The library's loop costs the servers too little to saturate them from one machine")
+	verbose = flag.Bool("v", false, "print the nodes' addresses, and with join their state after each period")
 	stock   = flag.Int("jobs", 12_000_000, "with join, how many jobs are loaded")
 
 	ctx  = context.Background()
@@ -74,6 +75,9 @@ func main() {
 				panic("a node has not become ready")
 			}
 		}
+	}
+	if *verbose {
+		fmt.Println(strings.Join(c.addrs, " "))
 	}
 	measure(c)
 }
@@ -124,9 +128,13 @@ func join(c *cluster) {
 	rates := func(periods int) (perSecond []int64) {
 		for range periods {
 			done.Store(0)
-			began := time.Now()
+			began, used := time.Now(), c.processorSeconds()
 			time.Sleep(period)
 			perSecond = append(perSecond, int64(float64(done.Load())/time.Since(began).Seconds()))
+			if *verbose {
+				fmt.Printf("%d jobs/s, cores %.2f, leaders %v, clients %v\n",
+					perSecond[len(perSecond)-1], c.coresSince(began, used), c.metric("leaders"), c.metric("clients"))
+			}
 		}
 		return perSecond
 	}
@@ -135,12 +143,9 @@ func join(c *cluster) {
 		c.addNode()
 	}
 	after := rates(int(30 * time.Second / period))
-	used := c.processorSeconds()
+	began, used := time.Now(), c.processorSeconds()
 	grown := rates(5)
-	var busy []float64
-	for i, seconds := range c.processorSeconds() {
-		busy = append(busy, (seconds-used[i])/(5*period.Seconds()))
-	}
+	busy := c.coresSince(began, used)
 	median := func(rates []int64) float64 { return float64(max(slices.Sorted(slices.Values(rates))[len(rates)/2], 1)) }
 	fmt.Printf("jobs/s before: %v\njobs/s after: %v\njobs/s from 30 s on: %v\ncores of each node: %.2f\n", before, after, grown, busy)
 	fmt.Printf("worst_percent=%.0f gain=%.2f busiest_to_mean=%.2f\n",
@@ -157,8 +162,11 @@ func (c *cluster) addNode() {
 	i := len(c.nodes)
 	core, dir := *first+i**cores, filepath.Join(c.dir, strconv.Itoa(i))
 	others := slices.DeleteFunc(slices.Clone(c.addrs[:founders]), func(addr string) bool { return addr == c.addrs[i] })
-	node := exec.Command("taskset", "-c", fmt.Sprintf("%d-%d", core, core+*cores-1), *binary, "serve",
-		"--data", dir, "--memory-dir", dir+"-memory", "--memory", "8GiB", "--listen", c.addrs[i], "--join", strings.Join(others, ","))
+	args := []string{*binary, "serve", "--data", dir, "--memory-dir", dir + "-memory", "--memory", "8GiB", "--listen", c.addrs[i], "--join", strings.Join(others, ",")}
+	if *cores > 0 {
+		args = append([]string{"taskset", "-c", fmt.Sprintf("%d-%d", core, core+*cores-1)}, args...)
+	}
+	node := exec.Command(args[0], args[1:]...)
 	if i == 0 {
 		node.Args = append(node.Args, "--found")
 	}
@@ -210,12 +218,26 @@ func (c *cluster) processorSeconds() []float64 {
 	return seconds
 }
 
-func (c *cluster) logBytes() (total float64) {
-	line := regexp.MustCompile(`(?m)^shardline_log_bytes_total (\S+)`)
-	for _, addr := range c.addrs[:founders] {
-		total += must(strconv.ParseFloat(string(line.FindSubmatch(get(addr, "/metrics"))[1]), 64))
+// coresSince returns how busy each node has been since it had used so many seconds.
+func (c *cluster) coresSince(began time.Time, used []float64) []float64 {
+	busy := c.processorSeconds()
+	for i := range busy {
+		busy[i] = (busy[i] - used[i]) / time.Since(began).Seconds()
 	}
-	return total
+	return busy
+}
+
+func (c *cluster) logBytes() float64 { return sum(c.metric("log_bytes_total")) }
+
+// metric returns each node's value, or 0 for a node that does not serve yet.
+func (c *cluster) metric(name string) []float64 {
+	line, values := regexp.MustCompile(`(?m)^shardline_`+name+` (\S+)`), make([]float64, len(c.nodes))
+	for i := range values {
+		if match := line.FindSubmatch(get(c.addrs[i], "/metrics")); match != nil {
+			values[i] = must(strconv.ParseFloat(string(match[1]), 64))
+		}
+	}
+	return values
 }
 
 // get returns nil unless the node answers with success.
