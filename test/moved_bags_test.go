@@ -7,11 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sl "github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 // The workers of 0.2 tell from Removed that a bag has had jobs.
 func TestMovedJobsCountAmongTheRemovedOfTheirBag(t *testing.T) {
-	s := newSpace(t, nil)
+	t.Parallel()
+	// A shard lists only its largest bags, so those of other tests would push this one out.
+	s := newSpaceAt(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 8}).Addrs(), nil)
 	other := newSpaceAt(t, s.addrs, nil)
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(3)))
 	_, err := s.Cancel(s.ctx, sl.Pattern(job(0)))
