@@ -133,7 +133,7 @@ func (p *pipeline) Conditions() supply.Conditions {
 
 // gather takes a copy of a finish, to store it in the background. It reports false, and leaves the finish to its slot, if a
 // suspect is to run alone or the cluster is refusing results. The slot then meets that refusal itself, and slows down.
-func (p *pipeline) gather(e ending, now time.Duration) bool {
+func (p *pipeline) gather(e *ending, now time.Duration) bool {
 	if p.refused > 0 || p.loop.resultsRefused.Load() || !p.takeRoom() {
 		return false
 	}
@@ -149,7 +149,7 @@ func (p *pipeline) gather(e ending, now time.Duration) bool {
 }
 
 // finish is gather for a job that has just ended. It also returns the slot's next job, if it wants one and one is in stock.
-func (p *pipeline) finish(e ending, wantsNext bool) (next *claimed.Job, taken bool) {
+func (p *pipeline) finish(e *ending, wantsNext bool) (next *claimed.Job, taken bool) {
 	p.mu.Lock()
 	defer p.unlockAndFlush()
 	now := clock()
@@ -227,7 +227,7 @@ func (p *pipeline) Probe(job *claimed.Job) {
 // release hands back a job that the loop's stop has cut short, together with the others.
 func (p *pipeline) release(claim *claimed.Job) {
 	p.update(func(now time.Duration) {
-		p.add(ending{claim: claim, kind: wire.EndRelease})
+		p.add(&ending{claim: claim, kind: wire.EndRelease})
 		p.planner.Gather(now)
 	})
 }

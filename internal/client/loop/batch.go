@@ -62,7 +62,7 @@ func (b *Batches) maxAge(run time.Duration) time.Duration {
 func (l *loop) serveBatches(slot *Slot) {
 	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) && l.ahead.awaitBacklog() {
 		if jobs := l.gatherBatch(); len(jobs) > 0 {
-			b := batch{loop: l, slot: slot, seat: seat{crew: l.crew}}
+			b := batch{loop: l, slot: slot, seat: seat{room: &l.room}}
 			verdict, err := b.run(jobs)
 			if err == nil {
 				err = l.obey(verdict)

@@ -39,8 +39,8 @@ func (l *loop) outlastsGrace(run jobRun) bool {
 }
 
 // finishAfterGrace is finishInSlot for a job whose ending is deferred.
-func (l *loop) finishAfterGrace(claim *claimed.Job, effects claimed.Effects, run jobRun) (*claimed.Job, health.Verdict, error) {
-	slot := run.deferring
+func (l *loop) finishAfterGrace(own *ending) (*claimed.Job, health.Verdict, error) {
+	claim, effects, run, slot := own.claim, own.effects, own.run, own.run.deferring
 	run.deferring = nil // a refusal of its results need not wait again
 	// The order of successes and failures tells bad jobs from a broken worker, so a success counts at once, as a failure does.
 	if !l.resultsRefused.Load() {
@@ -67,7 +67,7 @@ func (l *loop) finishAfterGrace(claim *claimed.Job, effects claimed.Effects, run
 	if !l.outlastsGrace(run) {
 		return nil, health.Verdict{}, l.releaseOnStop(claim)
 	}
-	return l.finishInSlot(claim, effects, run)
+	return l.finishInSlot(&ending{claim, wire.EndFinish, effects, run})
 }
 
 // feedsReads reports whether a later job's reads could find these effects. Its slot then waits for them.
@@ -123,7 +123,7 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 func (p *pipeline) storeDeferred(e ending) bool {
 	var stored chan struct{}
 	p.update(func(now time.Duration) {
-		if p.gather(e, now) {
+		if p.gather(&e, now) {
 			stored = p.openOn(e.claim.Terms.Space, e.claim.ID.Shard).whenStored()
 		}
 	})

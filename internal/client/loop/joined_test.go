@@ -22,9 +22,9 @@ func TestOnlyFinishesWhoseOrderIsKeptAreJoined(t *testing.T) {
 	}
 	join := func(second ending) (request wire.Request, joined bool) {
 		var s settlement
-		s.add(ending{claim: &claimed.Job{}, kind: wire.EndFinish, effects: claimed.Effects{Tuples: row("result", 1), Updates: best(wire.KeepMax, 1)}})
+		s.add(&ending{claim: &claimed.Job{}, kind: wire.EndFinish, effects: claimed.Effects{Tuples: row("result", 1), Updates: best(wire.KeepMax, 1)}})
 		second.claim = &claimed.Job{ID: wire.ClaimID{Secret: 1}}
-		s.add(second)
+		s.add(&second)
 		joined = s.join(&request)
 		return request, joined
 	}

@@ -3,7 +3,6 @@ package loop
 import (
 	"errors"
 
-	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
@@ -41,25 +40,18 @@ func (l *loop) isAtLimit() bool {
 	return l.begun == l.Limit
 }
 
-// callWithinLimit calls the handler, unless that would pass the loop's limit.
-func (l *loop) callWithinLimit(claim *claimed.Job, slot *Slot) (Results, error) {
+// beginWithinLimit counts a job as begun, unless that would pass the loop's limit.
+func (l *loop) beginWithinLimit() bool {
 	if l.Limit == 0 {
-		return l.callHandler(claim, slot, l.Handle)
+		return true
 	}
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.begun == l.Limit {
-		l.mu.Unlock()
-		return nil, ErrNotStarted
+		return false
 	}
 	l.begun++
-	l.mu.Unlock()
-	results, err := l.callHandler(claim, slot, l.Handle)
-	if errors.Is(err, ErrNotStarted) {
-		l.countTowardsLimit(0, 1)
-	} else {
-		l.countTowardsLimit(1, 0)
-	}
-	return results, err
+	return true
 }
 
 // countTowardsLimit notes how many of the jobs that had begun have run, and how many have not.

@@ -1,7 +1,7 @@
 // Package loop is the worker loop behind the Go library's Work and `shardline work`. It knows jobs and
 // their effects only as the protocol does, so it needs a session and a handler, and nothing of the library.
 //
-// This file has the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
+// This file and chain.go have the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
 // settle.go, queue.go and visibility.go, batches in batch.go, and the wait for a late signal in grace.go.
 // The policy is in failures.go, suspects.go and done.go. Decisions that need
 // neither a clock nor a connection are in packages supply, depth, losses and health, where the simulation can drive them.
@@ -218,22 +218,6 @@ func (l *loop) drain(ctx context.Context) {
 	}
 }
 
-// serve runs one job after another in a slot.
-func (l *loop) serve(index int) {
-	slot := &Slot{Index: index, loop: l, given: make(chan *claimed.Job, 1)}
-	if l.Batches.Size > 0 {
-		l.serveBatches(slot)
-		return
-	}
-	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) {
-		if l.ahead != nil {
-			l.stopOn(l.runChain(l.ahead.next(slot), slot))
-		} else if claims := l.claimUpTo(l.claiming, 1); len(claims) > 0 {
-			l.stopOn(l.runChain(&claims[0], slot))
-		}
-	}
-}
-
 // prepare reports whether a slot should wait for another job.
 func (l *loop) prepare(slot *Slot) bool {
 	if l.claiming.Err() != nil || l.isAtLimit() {
@@ -321,39 +305,6 @@ func (l *loop) receive(claims []claimed.Job, sentAt time.Duration) {
 	l.hold(int64(len(claims)))
 }
 
-// runChain runs a job, and each job that its slot has at hand afterwards.
-func (l *loop) runChain(claim *claimed.Job, slot *Slot) error {
-	verdict, err := l.runAdmitted(claim, slot)
-	if err != nil {
-		return err
-	}
-	return l.obey(verdict)
-}
-
-func (l *loop) runAdmitted(claim *claimed.Job, slot *Slot) (verdict health.Verdict, err error) {
-	seat := seat{room: &l.room}
-	defer seat.leave()
-	defer slot.Unqueue() // after an error
-	for claim != nil {
-		if l.starting.Err() != nil && l.working.Err() == nil {
-			return verdict, l.returnUnstarted(claim)
-		}
-		if err := l.beforeAged(func(ctx context.Context) error { return l.admit(ctx, claim, &seat) }); err != nil {
-			return verdict, l.giveUp(claim, err)
-		}
-		lost := claim.Losses
-		if !l.spread.Enter(lost) {
-			return verdict, l.postpone(claim)
-		}
-		claim, verdict, err = l.runWithReads(claim, slot)
-		l.spread.Leave(lost)
-		for err == nil && len(slot.queue) > 0 {
-			claim, verdict, err = l.runJob(slot.nextQueued(), slot, clock())
-		}
-	}
-	return verdict, err
-}
-
 // beforeAged runs a wait that comes before a job's start. It returns errNoTurn if that would use up the job's
 // maximum age, or if the job may no longer start.
 func (l *loop) beforeAged(wait func(context.Context) error) error {
@@ -394,30 +345,8 @@ type jobRun struct {
 	isNoted bool
 }
 
-// runWithReads is runJob for a job whose reads may be missing or old.
-func (l *loop) runWithReads(claim *claimed.Job, slot *Slot) (*claimed.Job, health.Verdict, error) {
-	started := clock()
-	awaitReads := func(ctx context.Context) error {
-		return l.insist(ctx, func() error { return slot.awaitReads(ctx, claim, started) })
-	}
-	if err := l.beforeAged(awaitReads); err != nil {
-		verdict, err := l.blame(claim, jobRun{started: started}, err, "its reads were refused")
-		return nil, verdict, err
-	}
-	return l.runJob(claim, slot, started)
-}
-
-// runJob runs a job and sees to the end of its claim. It returns the next job if it has one at hand
+// endRun sees to the end of a claim whose handler has returned. It returns the next job if it has one at hand
 // and none is queued, and a verdict if the job failed. An error is the loop's, not the job's.
-func (l *loop) runJob(claim *claimed.Job, slot *Slot, started time.Duration) (next *claimed.Job, verdict health.Verdict, err error) {
-	slot.defers = false
-	results, err := l.callWithinLimit(claim, slot)
-	run := jobRun{started: started, took: slot.lengthOf(clock() - started)}
-	slot.noteTry(run, claim)
-	return l.endRun(claim, slot, run, results, err)
-}
-
-// endRun sees to the end of a claim whose handler has returned. It returns what runJob does.
 func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Results, failure error) (next *claimed.Job, verdict health.Verdict, err error) {
 	if slot.defers {
 		run.deferring = slot
@@ -428,33 +357,34 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 	}
 	l.slotHealth.Succeeded(slot.Index, run.took, func() uint64 { return hashJob(claim.Tuple) })
 	defer results.Release()
-	encoded, err := results.Encoded()
-	switch encoded = withRecord(claim, encoded); {
+	e := &ending{claim: claim, kind: wire.EndFinish, run: run}
+	e.effects, err = results.Encoded()
+	switch e.effects = withRecord(claim, e.effects); {
 	case err != nil:
 		verdict, err = l.conclude(claim, run, err)
 		return nil, verdict, err
-	case slot.defers && (l.SignalGrace > 0 || l.feedsReads(encoded)):
-		return l.finishAfterGrace(claim, encoded, run)
+	case slot.defers && (l.SignalGrace > 0 || l.feedsReads(e.effects)):
+		return l.finishAfterGrace(e)
 	default:
-		return l.store(slot, ending{claim, wire.EndFinish, encoded, run})
+		return l.store(slot, e)
 	}
 }
 
-// store sees to the finish of a job that has just ended. It returns what runJob does.
-func (l *loop) store(slot *Slot, e ending) (*claimed.Job, health.Verdict, error) {
+// store sees to the finish of a job that has just ended. It returns what endRun does.
+func (l *loop) store(slot *Slot, e *ending) (*claimed.Job, health.Verdict, error) {
 	if l.ahead != nil {
 		if next, taken := l.ahead.finish(e, len(slot.queue) == 0); taken {
 			slot.awaitRoom()
 			return next, health.Verdict{}, nil
 		}
 	}
-	return l.finishInSlot(e.claim, e.effects, e.run)
+	return l.finishInSlot(e)
 }
 
 // finishInSlot stores a job's effects before its slot goes on. Without a pipeline, the same request claims the slot's next job.
-func (l *loop) finishInSlot(claim *claimed.Job, effects claimed.Effects, run jobRun) (*claimed.Job, health.Verdict, error) {
-	next, err := l.finish(claim, effects, l.ahead == nil && !l.isAtLimit())
-	verdict, err := l.conclude(claim, run, err)
+func (l *loop) finishInSlot(e *ending) (*claimed.Job, health.Verdict, error) {
+	next, err := l.finish(e.claim, e.effects, l.ahead == nil && !l.isAtLimit())
+	verdict, err := l.conclude(e.claim, e.run, err)
 	return next, verdict, err
 }
 

@@ -72,22 +72,22 @@ func (s *settlement) fits(e *ending) bool {
 }
 
 // add copies an ending, since its handler may reuse the effects' memory.
-func (s *settlement) add(e ending) {
+func (s *settlement) add(e *ending) {
 	firstUpdate := len(s.updates)
-	for _, u := range e.effects.Updates {
-		s.updates = append(s.updates, keepUpdate(&s.operands, u))
+	s.endings, s.updates = append(s.endings, *e), append(s.updates, e.effects.Updates...)
+	e = &s.endings[len(s.endings)-1]
+	e.effects.Tuples, e.effects.Updates = keep(&s.tuples, e.effects.Tuples), s.updates[firstUpdate:]
+	for i := range e.effects.Updates {
+		keepUpdate(&s.operands, &e.effects.Updates[i])
 	}
-	e.effects = claimed.Effects{Tuples: keep(&s.tuples, e.effects.Tuples), Updates: s.updates[firstUpdate:]}
 	s.secrets = append(s.secrets, e.claim.ID.Secret)
 	s.groups = append(s.groups, e.effects.Group(e.kind, s.secrets[len(s.secrets)-1:]))
-	s.endings = append(s.endings, e)
 }
 
 // keepUpdate is keep for each part of an update.
-func keepUpdate(memory *[]byte, u wire.Update) wire.Update {
+func keepUpdate(memory *[]byte, u *wire.Update) {
 	u.Pattern, u.Operand = keep(memory, u.Pattern), keep(memory, u.Operand)
 	u.Expected, u.Initial = keep(memory, u.Expected), keep(memory, u.Initial)
-	return u
 }
 
 // keep appends part to memory, and returns the copy.
@@ -142,9 +142,9 @@ func (p *pipeline) openOn(space uint64, shard uint32) *settlement {
 }
 
 // add puts an ending in an unsent settlement, and returns that. The caller tells the planner.
-func (p *pipeline) add(e ending) *settlement {
+func (p *pipeline) add(e *ending) *settlement {
 	s := p.openOn(e.claim.Terms.Space, e.claim.ID.Shard)
-	if s == nil || !s.fits(&e) {
+	if s == nil || !s.fits(e) {
 		if s != nil {
 			p.planner.Hurry()
 		}
@@ -161,7 +161,7 @@ func (p *pipeline) add(e ending) *settlement {
 }
 
 func (p *pipeline) Return(job *claimed.Job) {
-	if s := p.add(ending{claim: job, kind: wire.EndReturn}); !s.returns {
+	if s := p.add(&ending{claim: job, kind: wire.EndReturn}); !s.returns {
 		s.returns = true
 		p.returning++
 	}

@@ -1,0 +1,130 @@
+package loop
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/health"
+)
+
+// A process may have a million slots, and the runtime makes their stacks under one lock and scans each frame in every collection.
+// So serve calls the handler itself, and all other steps return first. See journal/many-slots-in-one-process.md.
+
+// chain is the jobs that a slot runs one after another, from one wait for a job to the next.
+type chain struct {
+	*loop
+	slot *Slot
+	seat seat
+	// job is running or at hand, or is nil.
+	job     *claimed.Job
+	started time.Duration
+	// lost is what the running job has entered in the loop's spread.
+	lost int
+	// verdict is on the last job, and fault is the loop's error.
+	verdict health.Verdict
+	fault   error
+}
+
+// serve runs one job after another in a slot.
+func (l *loop) serve(index int) {
+	slot := &Slot{Index: index, loop: l, given: make(chan *claimed.Job, 1)}
+	if l.Batches.Size > 0 {
+		l.serveBatches(slot)
+		return
+	}
+	c := &chain{loop: l, slot: slot, seat: seat{room: &l.room}}
+	defer c.leave() // after a panic
+	for c.awaitJob() {
+		results, err := l.callHandler(c.job, slot, l.Handle)
+		switch {
+		case l.Limit == 0:
+		case errors.Is(err, ErrNotStarted):
+			l.countTowardsLimit(0, 1)
+		default:
+			l.countTowardsLimit(1, 0)
+		}
+		c.endJob(results, err)
+	}
+}
+
+// awaitJob returns once c.job may start. It reports false if the slot is to run no more.
+func (c *chain) awaitJob() bool {
+	for {
+		switch {
+		case c.fault == nil && len(c.slot.queue) > 0:
+			c.job, c.started = c.slot.nextQueued(), clock()
+		case c.job == nil:
+			if !c.restart() {
+				return false
+			}
+			continue
+		case !c.makeReady():
+			c.job = nil
+			continue
+		}
+		if c.slot.defers = false; c.beginWithinLimit() {
+			return true
+		}
+		c.endJob(nil, ErrNotStarted)
+	}
+}
+
+// restart ends the chain and waits for the first job of the next, which may not come. It reports false if the slot should not wait.
+func (c *chain) restart() bool {
+	if c.leave(); c.fault == nil {
+		c.fault = c.obey(c.verdict)
+	}
+	c.stopOn(c.fault)
+	c.verdict, c.fault = health.Verdict{}, nil
+	if !c.prepare(c.slot) || !c.crew.awaitOpen(c.claiming) {
+		return false
+	}
+	if c.ahead != nil {
+		c.job = c.ahead.next(c.slot)
+	} else if claims := c.claimUpTo(c.claiming, 1); len(claims) > 0 {
+		c.job = &claims[0]
+	}
+	return true
+}
+
+func (c *chain) leave() {
+	c.slot.Unqueue() // after an error
+	c.seat.leave()
+}
+
+// makeReady waits for the job's turn and its reads. If it reports false, it has ended the job's claim.
+func (c *chain) makeReady() bool {
+	if c.starting.Err() != nil && c.working.Err() == nil {
+		c.fault = c.returnUnstarted(c.job)
+		return false
+	}
+	if err := c.beforeAged(func(ctx context.Context) error { return c.admit(ctx, c.job, &c.seat) }); err != nil {
+		c.fault = c.giveUp(c.job, err)
+		return false
+	}
+	if !c.spread.Enter(c.job.Losses) {
+		c.fault = c.postpone(c.job)
+		return false
+	}
+	c.started = clock()
+	err := c.beforeAged(func(ctx context.Context) error {
+		return c.insist(ctx, func() error { return c.slot.awaitReads(ctx, c.job, c.started) })
+	})
+	if err != nil {
+		c.verdict, c.fault = c.blame(c.job, jobRun{started: c.started}, err, "its reads were refused")
+		c.spread.Leave(c.job.Losses)
+		return false
+	}
+	c.lost = c.job.Losses
+	return true
+}
+
+func (c *chain) endJob(results Results, err error) {
+	run := jobRun{started: c.started, took: c.slot.lengthOf(clock() - c.started)}
+	c.slot.noteTry(run, c.job)
+	c.job, c.verdict, c.fault = c.endRun(c.job, c.slot, run, results, err)
+	c.spread.Leave(c.lost)
+	c.lost = 0
+}
