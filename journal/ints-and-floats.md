@@ -34,6 +34,7 @@ There is no new message or state, so there is no model. The precheck needs no ch
 | Keys | The gateway clears the key's bit, since converting a key would misplace its tuple. | `keysKeepTheirTypes` |
 | Priorities | Converted and replaced tuples keep theirs, but for a sum that was left over by a first float. | `firstFloatConvertsOtherSums` |
 | A repeated `finish --id` | The request no longer depends on what is stored, so it has one digest. | `repeatedFinishGetsItsAnswer` |
+| The largest tuples | A float takes up to 8 bytes more than an int. Such a result is refused, and such a stored tuple stays as it is. The first version missed this. | `noTupleIsWidenedPastTheLimit` |
 | Old spaces | Refused without types. | `upgrade.checkRulesInAnOldSpace` |
 | Moves, `cancel`, an emptied space, a full disk, a backup, a token | As for any finish's update, since nothing is stored but tuples. | |
 

@@ -42,6 +42,7 @@ func FuzzRequest(f *testing.F) {
 		{Op: wire.OpMove, Pattern: anyJob, ToSpace: 2, ToPriority: new(uint8(1))},
 		{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{{Kind: wire.KeepMin, Pattern: anyJob, Field: 2, Operand: slices.Concat(job, job), Initial: job}}},
 		{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{{Kind: wire.Add, Pattern: anyJob, Field: 2, Operand: []byte("\x91\x01\x91\x01\x91\x02"), Initial: job}}},
+		{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{{Kind: wire.KeepMin, Pattern: anyJob, Field: 2, Operand: job, Initial: job, Numbers: 6}}},
 		{Op: wire.OpUndo, Pattern: anyJob, Kept: 1},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Add, Pattern: anyJob, Field: 2, Operand: fuzzSeed(f, 1)}}},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Swap, Pattern: anyJob, Operand: job, Expected: job}}},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/rule"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -16,6 +17,9 @@ func (r *router) checkNumbers(u wire.Update, to *route) ([]wire.Update, error) {
 	}
 	if !isRule(&u) {
 		return nil, errcode.New(errcode.Invalid, "an update with numbers must be the add or keep-best of one whole result, and name all its ints and floats")
+	}
+	if !rule.HasRoom(rule.Result(&u)) {
+		return nil, errcode.New(errcode.TooLarge, "with floats for its ints, the result would be over the limit of %d bytes", limits.TupleBytes)
 	}
 	u.Numbers &^= 1 << to.keyField // 7 and 7.0 are different keys, on different shards
 	for _, wide := range r.preparer.view.Listings(r.placement.Space) {

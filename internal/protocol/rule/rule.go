@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -81,9 +82,22 @@ func Footprint(u *wire.Update) []tuple.Field {
 	return fields
 }
 
+// HasRoom reports whether a tuple stays within the limit of size, however many of its ints become floats.
+func HasRoom(t []tuple.Field) bool {
+	const headerBytes, floatBytes = 3, 9
+	size := headerBytes
+	for i := range t {
+		size += floatBytes + len(t[i].Data)
+	}
+	return size <= limits.TupleBytes
+}
+
 // Widen makes floats of the ints in these fields of one of u's tuples, and reports whether it changed any. An int that a
 // float could round stays as it is, unless it is the sum, to which a float may be added.
 func Widen(u *wire.Update, t []tuple.Field, floats uint64) (changed bool) {
+	if !HasRoom(t) {
+		return false
+	}
 	for i := range t {
 		n := int64(t[i].Bits)
 		isSum := u.Kind == wire.Add && i == int(u.Field)

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 func TestRulesKeepOneExactTuple(t *testing.T) {
 	runAll(t, map[string]func(*shell){"large IDs": largeIDs, "many fields": manyFields, "the claim's space": finishInTheClaimsSpace,
-		"other sums": firstFloatConvertsOtherSums, "exact order": largeIntsCompareExactly, "wide bags": rulesInWideBags, "keys": keysKeepTheirTypes})
+		"other sums": firstFloatConvertsOtherSums, "exact order": largeIntsCompareExactly, "wide bags": rulesInWideBags, "keys": keysKeepTheirTypes,
+		"largest tuples": noTupleIsWidenedPastTheLimit})
 }
 
 // finishWith finishes a new job with these results and flags.
@@ -53,6 +56,14 @@ func rulesInWideBags(s *shell) {
 	s.finishWith(`("total", true, 2)`).exits(0)
 	s.finishWith(`("total", true, 0.5)`).exits(2)
 	s.prints(`("total", true, 2)`, "scan", `("total", ?bool, ?)`)
+}
+
+func noTupleIsWidenedPastTheLimit(s *shell) {
+	largest := `("total", "` + strings.Repeat("x", limits.TupleBytes-14) + `", 1)`
+	s.start("out", "-").feed(largest).exits(0)
+	s.finishWith(`("total", "a", 0.5)`).exits(0)
+	s.finishWith("-").feed(largest).exits(2)
+	s.counts(`("total", ?string, 1)`, 1, 0, 0)
 }
 
 func keysKeepTheirTypes(s *shell) {

@@ -17,8 +17,8 @@ import (
 // float, which all have their home here. A field is stored as a float once any of them has a float there.
 // See journal/ints-and-floats.md.
 
-// widenedAtOnce bounds the stored tuples that a field's first float converts. The others follow when they are next updated.
-var widenedAtOnce = threshold.Of(1<<15, 2)
+// These bound the stored tuples that a field's first float converts. The others follow when they are next updated.
+var widenedAtOnce, widenedBytes = threshold.Of(1<<15, 2), 16 << 20
 
 // family is the bags in which an update may have a match.
 type family struct {
@@ -82,31 +82,33 @@ type storedTuple struct {
 	tuple []byte
 }
 
-// findStored returns up to `most` matches, oldest first. A nil pattern has none.
-func (m *Machine) findStored(bag store.BagKey, pattern []byte, most int) (found []storedTuple) {
-	if pattern == nil || most == 0 {
+// findStored returns matches, oldest first, for as long as goesOn wants another. A nil pattern has none.
+func (m *Machine) findStored(bag store.BagKey, pattern []byte, goesOn func(match []byte) bool) (found []storedTuple) {
+	if pattern == nil {
 		return nil
 	}
 	budget, from := math.MaxInt, uint64(0)
-	if bag.Area() == wire.Waiting && most == 1 {
+	if bag.Area() == wire.Waiting {
 		from = m.hinted(bag, pattern)
 	}
 	m.store.Find(bag, m.target(bag.Space(), pattern).pattern, from, &budget, func(seq uint64, match []byte) bool {
 		found = append(found, storedTuple{bag, seq, bytes.Clone(match)})
-		return len(found) < most
+		return goesOn(match)
 	})
 	return found
 }
 
 func (m *Machine) widenStored(u *wire.Update, bags []store.BagKey, floats uint64) {
-	room := widenedAtOnce
+	tuples, size := widenedAtOnce, widenedBytes
 	for _, bag := range bags {
-		if bag.Area() != wire.Waiting {
+		if bag.Area() != wire.Waiting || min(tuples, size) <= 0 {
 			continue
 		}
 		all := bag.Signature().Pattern()
-		found := m.findStored(bag, all, room)
-		room -= len(found)
+		found := m.findStored(bag, all, func(match []byte) bool {
+			tuples, size = tuples-1, size-len(match)
+			return min(tuples, size) > 0
+		})
 		for _, old := range found {
 			if fields := tuple.Fields(old.tuple, nil); rule.Widen(u, fields, floats) {
 				m.removeReplaced(bag, old.seq, all, nil)
@@ -129,13 +131,11 @@ func (m *Machine) addInFamily(space uint64, u *wire.Update, bags []store.BagKey,
 	}
 	own := widened(rule.Result(u))
 	for _, bag := range bags {
-		pattern, isParked, most := rule.PatternIn(u, bag.Signature()), bag.Area() == wire.Parked, 1
+		pattern, isParked := rule.PatternIn(u, bag.Signature()), bag.Area() == wire.Parked
 		if bytes.Equal(bag.Signature(), m.target(space, own.Pattern).bag.Signature()) {
 			continue
-		} else if isParked {
-			most = math.MaxInt
 		}
-		for _, part := range m.findStored(bag, pattern, most) {
+		for _, part := range m.findStored(bag, pattern, func([]byte) bool { return isParked }) {
 			switch {
 			case !isParked:
 				m.removeReplaced(bag, part.seq, pattern, nil)
@@ -154,7 +154,7 @@ func (m *Machine) addInFamily(space uint64, u *wire.Update, bags []store.BagKey,
 func (m *Machine) keepInFamily(space uint64, u *wire.Update, bags []store.BagKey, floats uint64) {
 	var holders []storedTuple
 	for _, bag := range bags {
-		holders = append(holders, m.findStored(bag, bag.Signature().Pattern(), 1)...)
+		holders = append(holders, m.findStored(bag, bag.Signature().Pattern(), func([]byte) bool { return false })...)
 	}
 	best, priority := *u, uint8(0)
 	for _, holder := range slices.Backward(holders) {
