@@ -120,5 +120,9 @@ func forgetOptions(command Command) {
 		c.Trials = nil
 	case *Tried:
 		c.Outcomes = nil
+	case *SealPut:
+		c.Value = wire.Value{}
+	case *DeleteValue:
+		c.Value = nil
 	}
 }

@@ -3,10 +3,12 @@ package command
 import (
 	"encoding/hex"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -82,5 +84,43 @@ func TestADecoderKeepsNothingOfTheCommandBefore(t *testing.T) {
 		_, err := decoder.Next(&decoded, entry)
 		require.NoError(t, err)
 		require.Equal(t, entry, AppendLogged(nil, &decoded, nil))
+	}
+}
+
+// fill gives a value one of each pointer and item. Its numbers, texts and flags are n, or else empty.
+func fill(v reflect.Value, n int) {
+	switch {
+	case !v.CanSet():
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), n)
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			fill(v.Field(i), n)
+		}
+	case v.Kind() == reflect.Slice && (n > 0 || v.Type().Elem().Kind() != reflect.Uint8):
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		fill(v.Index(0), n)
+	case v.Kind() == reflect.String:
+		v.SetString("x"[:n])
+	case v.Kind() == reflect.Bool:
+		v.SetBool(n > 0)
+	case v.CanInt() || v.CanUint() || v.CanFloat():
+		v.Set(reflect.ValueOf(n).Convert(v.Type()))
+	}
+}
+
+func TestNoKindOfCommandKeepsAFieldOfTheOneBefore(t *testing.T) {
+	var decoder Decoder
+	for _, kind := range kinds[:KindRead] {
+		for n := 1; n >= 0 && kind.empty != nil; n-- {
+			c := kind.empty()
+			fill(reflect.ValueOf(c).Elem(), n)
+			entry := AppendLogged(nil, &Logged{Command: c}, nil)
+			var decoded Logged
+			_, err := decoder.Next(&decoded, entry)
+			require.NoError(t, err, "%T", c)
+			assert.Equal(t, entry, AppendLogged(nil, &decoded, nil), "%T needs a case in forgetOptions", c)
+		}
 	}
 }
