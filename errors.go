@@ -24,7 +24,7 @@ var (
 	ErrIDMismatch = sentinel(errcode.IDMismatch)
 	// ErrClaimLost means that a claim ran out or has already ended.
 	ErrClaimLost = sentinel(errcode.ClaimLost)
-	// ErrScanLost means that a scan cannot go on without missing or repeating tuples. Start it again.
+	// ErrScanLost means that a scan or a watch cannot go on without missing or repeating tuples. Start it again.
 	ErrScanLost = sentinel(errcode.ScanLost)
 	// ErrOverflow means that an add would leave the 64-bit range.
 	ErrOverflow = sentinel(errcode.Overflow)

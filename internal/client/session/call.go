@@ -208,7 +208,7 @@ func (s *Session) admit(request *wire.Request) error {
 // mayBlock reports whether a request can wait for what other requests do.
 func mayBlock(r *wire.Request) bool {
 	switch r.Op {
-	case wire.OpIn, wire.OpRd, wire.OpClaim, wire.OpWait:
+	case wire.OpIn, wire.OpRd, wire.OpClaim, wire.OpWait, wire.OpWatch:
 		return !r.Cancel
 	case wire.OpUpdate:
 		return !r.Cancel && len(r.Updates) > 0 && len(r.Updates[0].Initial) == 0
@@ -336,7 +336,7 @@ func isNamedTake(r *wire.Request) bool {
 func cancellable(op wire.Op) bool {
 	switch op {
 	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpUpdate, wire.OpRequeue, wire.OpMove,
-		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpWait, wire.OpBag, wire.OpGetPiece, wire.OpValues:
+		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpWait, wire.OpWatch, wire.OpBag, wire.OpGetPiece, wire.OpValues:
 		return true
 	default:
 		return false

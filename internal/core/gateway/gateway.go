@@ -32,6 +32,7 @@ type Conn interface {
 // Cluster is what a gateway needs of the cluster. *cluster.Cluster is one.
 type Cluster interface {
 	Self() topology.NodeID
+	Branch() uint64
 	View() *topology.View
 	Unheard() map[topology.NodeID]string
 	Sync(done func(error))
@@ -68,6 +69,7 @@ type Gateway struct {
 	// watchingTables counts the stock tables that watch for urgent jobs.
 	watchingTables int
 	reads          reads
+	pulls          pulls
 	merger         merger
 	lingering      lingering
 	prechecks      precheckRate
@@ -154,6 +156,7 @@ func (g *Gateway) Flush() {
 	g.reads.flush()
 	g.flushSettles()
 	g.flushShares()
+	g.flushWatches()
 	g.places.flush(g.env.Now())
 }
 

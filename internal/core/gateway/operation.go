@@ -49,6 +49,8 @@ func newOperation(op wire.Op, directed bool) operation {
 		return new(count)
 	case wire.OpScan:
 		return new(scan)
+	case wire.OpWatch:
+		return new(watch)
 	case wire.OpTop:
 		return new(top)
 	case wire.OpHeld:

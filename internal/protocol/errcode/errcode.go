@@ -19,7 +19,7 @@ const (
 	Exists       Code = "exists"       // the thing to create already exists
 	IDMismatch   Code = "id_mismatch"  // the request ID was used with other arguments
 	ClaimLost    Code = "claim_lost"   // the claim ran out or has already ended
-	ScanLost     Code = "scan_lost"    // the scan cannot go on without missing or repeating tuples
+	ScanLost     Code = "scan_lost"    // a scan or watch cannot go on without missing or repeating tuples
 	Overflow     Code = "overflow"     // an add would leave the 64-bit range
 	DiskFull     Code = "disk_full"    // a disk is full, or the space has reached its quota
 	Overloaded   Code = "overloaded"   // a queue is full; try again later

@@ -154,6 +154,14 @@ const (
 	FileColumns = 16384   // columns or JSON keys, with those that are not kept
 )
 
+// Watches.
+const (
+	WatchedBags      = 256     // bags with tuples that the pattern admits on one shard
+	WatchCursorBytes = 1 << 20 // a cursor at the end of a page
+	// WatchedMoves is how many of a space's batches with a new priority a shard remembers.
+	WatchedMoves = 16384
+)
+
 // KeptTuples is the highest N for a bag that keeps only its best N.
 const KeptTuples = 100_000
 

@@ -98,6 +98,7 @@ const (
 	OpGetPiece                  // Value with its Piece → Tuples, a PieceTuple. With Check, only whether the value is stored
 	OpValues                    // Value (the last of the page before) → Values (none at the end)
 	OpDeleteValue               // Value, or ForClaim and Max for all that so many consecutive claims have put so far → Changed
+	OpWatch                     // Pattern, Max, Cursor → Tuples, Count, Cursor, Body. See watch.go.
 
 	// LastOp is the highest.
 	LastOp = iota
@@ -149,7 +150,7 @@ type Request struct {
 	// Pattern, in an OpFinish, also claims the next match if the claim's shard has a
 	// free one. The reply is then OpClaim's, with Count 0 if it had none.
 	Pattern []byte `msg:"pattern,omitempty,zerocopy"`
-	// Max is how many tuples the reply may hold. 0 is 1, or a full batch for OpScan.
+	// Max is how many tuples the reply may hold. 0 is 1, or a full batch for OpScan and OpWatch.
 	Max     uint32   `msg:"max,omitempty"`
 	Updates []Update `msg:"updates,omitempty,limit=1024"`
 	Lease   *Lease   `msg:"lease,omitempty"`

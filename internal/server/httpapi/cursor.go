@@ -18,6 +18,16 @@ func readCursor(m *members, r *wire.Request) {
 	}
 }
 
+// pinsCursor is false for a watch, whose cursor has its space already, and is the same as a library's.
+func pinsCursor(op wire.Op) bool { return op != wire.OpWatch }
+
+func readWatchCursor(m *members, r *wire.Request) {
+	var err error
+	if r.Cursor, err = wire.ParseWatchCursor(m.text("cursor")); err != nil {
+		m.fail("cursor", err)
+	}
+}
+
 // readWalk lets a requeue that has a cursor walk the parked jobs. The first is the empty string.
 func readWalk(m *members, r *wire.Request) {
 	r.Walk = m.raw("cursor") != nil

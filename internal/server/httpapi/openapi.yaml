@@ -356,6 +356,29 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/watch:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: watch
+      summary: Wait for a page of the matches that a cursor has not seen. A page may be empty, and always has the next cursor.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                cursor: {type: string, nullable: true, description: From an earlier page of any watch of this pattern.}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/top:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:

@@ -45,6 +45,7 @@ var operations = map[string]operation{
 	"renew":     {wire.OpRenew, readers{readClaim, ignoreID}, printer.replyEmpty},
 	"count":     {wire.OpCount, readers{readPattern, ignoreID}, printer.replyCounts},
 	"scan":      {wire.OpScan, readers{readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyPage},
+	"watch":     {wire.OpWatch, readers{readPattern, readMax, defaultMax(defaultPage), readWatchCursor, ignoreID}, printer.replyPage},
 	"top":       {wire.OpTop, readers{readPattern, readRanking, readMax, defaultMax(defaultTop), ignoreID}, printer.replyTuples},
 	"held":      {wire.OpHeld, readers{readPattern, readMax, defaultMax(defaultPage), readCursor, ignoreID}, printer.replyHeld},
 	"take_back": {wire.OpSettle, readers{readTakenBack, readID}, printer.replyEmpty},
@@ -61,7 +62,7 @@ func operationNames() string { return strings.Join(slices.Sorted(maps.Keys(opera
 
 // waitsForMatch reports whether op may rightly take any length of time.
 func waitsForMatch(op wire.Op) bool {
-	return slices.Contains([]wire.Op{wire.OpIn, wire.OpRd, wire.OpUpdate, wire.OpClaim, wire.OpWait}, op)
+	return slices.Contains([]wire.Op{wire.OpIn, wire.OpRd, wire.OpUpdate, wire.OpClaim, wire.OpWait, wire.OpWatch}, op)
 }
 
 // firstLookWait is how long a take's shard has to say whether there is a match, however short the take's time-out is.
@@ -125,7 +126,9 @@ func (o operation) serve(x *exchange) error {
 	if len(d.Refusals) > 0 {
 		return &errcode.Error{Code: errcode.Code(d.Refusals[0].Code), Message: d.Refusals[0].Message}
 	}
-	d.Cursor = wire.PinCursor(request.Space, d.Cursor)
+	if pinsCursor(o.op) {
+		d.Cursor = wire.PinCursor(request.Space, d.Cursor)
+	}
 	if len(request.Reads) > 0 {
 		x.completeReads(ctx, request, &d.Reply)
 	}
@@ -152,7 +155,8 @@ func (o operation) serveCancel(ctx context.Context, x *exchange, request *wire.R
 // remember the ID from before that space was emptied, or dropped and made again.
 func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*session.Delivery, error) {
 	name, namedSpace := x.r.PathValue("space"), request.Space // that of a claim or cursor
-	if len(request.Cursor) > 0 && namedSpace == 0 {
+	isLaterPage := len(request.Cursor) > 0 && pinsCursor(request.Op)
+	if isLaterPage && namedSpace == 0 {
 		x.session.ForgetSpace(name)
 	}
 	for retried := false; ; retried = true {
@@ -173,14 +177,14 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*ses
 		case (request.Claim != nil || len(request.Groups) > 0) && request.Space != namedSpace:
 			x.session.ForgetSpace(name)
 			err = errcode.New(errcode.ClaimLost, "the claim is from another space than %.64q, or from before it was emptied", name)
-		case len(request.Cursor) > 0 && namedSpace != 0 && request.Space != namedSpace:
+		case isLaterPage && namedSpace != 0 && request.Space != namedSpace:
 			x.session.ForgetSpace(name)
 			err = errcode.New(errcode.NoSpace, "the cursor is from another space than %.64q, or from before it was emptied", name)
 		case request.Op == wire.OpOut && len(request.Tuples) == 0:
 			return &session.Delivery{}, nil
 		default:
 			reply, err = x.session.TakeOrMove(ctx, request)
-			if !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || len(request.Cursor) > 0 {
+			if !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || isLaterPage {
 				return reply, err
 			}
 		}

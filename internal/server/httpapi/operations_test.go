@@ -30,6 +30,7 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 	exerciseHeld(a)
 	exerciseBags(a)
 	exerciseValues(a)
+	exerciseWatch(a)
 	exerciseSpaces(a)
 
 	spec, err := description()
@@ -60,6 +61,20 @@ func exerciseBags(a *api) {
 	require.Equal(a.t, admin.Cap{Keep: 1, Field: 1, Lowest: true}, capped.Cap)
 	require.Zero(a.t, decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"keep":"all"}`)).Cap)
 	a.refused("POST", inDefault+"bag", `{"pattern":["spread",1]}`, 400, "invalid", "a type in each other")
+}
+
+func exerciseWatch(a *api) {
+	const hits = `"pattern":["hit",{"any":"int"}]`
+	type page struct {
+		Tuples [][]any
+		Cursor string
+	}
+	a.ok("out", `{"tuples":[["hit",1],["hit",2]]}`)
+	first := decode[page](a.t, a.ok("watch", `{`+hits+`,"max":1,"cursor":null}`))
+	second := decode[page](a.t, a.ok("watch", `{`+hits+`,"cursor":"`+first.Cursor+`"}`))
+	require.Equal(a.t, [][]any{{"hit", 1.0}, {"hit", 2.0}}, append(first.Tuples, second.Tuples...))
+	a.refused("POST", inDefault+"watch", `{`+hits+`,"cursor":"`+second.Cursor+`","timeout_ms":50}`, 504, "timeout", "")
+	a.refused("POST", inDefault+"watch", `{`+hits+`,"cursor":"AAAA"}`, 400, "invalid", "does not come from a watch")
 }
 
 func exerciseHeld(a *api) {

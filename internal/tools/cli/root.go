@@ -102,7 +102,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newGuardCommand(), newWaitCommand(), newExportCommand(),
 		newStatusCommand(), newHeldCommand(), newHistoryCommand(), newParkedCommand(), newCancelCommand(), newMoveCommand(), newBagCommand(), newSpaceCommand())
 	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
-		newUpdateCommand(), newCountCommand(), newScanCommand(), newTopCommand(), newValueCommand())
+		newUpdateCommand(), newCountCommand(), newScanCommand(), newWatchCommand(), newTopCommand(), newValueCommand())
 	addGroup(root, "Hold jobs by hand:", newClaimCommand(), newFinishCommand(), newReleaseCommand(), newFailCommand(), newRenewCommand())
 	return root
 }

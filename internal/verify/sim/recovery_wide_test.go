@@ -51,6 +51,26 @@ func TestAHomeFindsARecoveredPartThatHadClosed(t *testing.T) {
 	})
 }
 
+func TestARecoveryEndsTheWatchesFromBeforeIt(t *testing.T) {
+	recoverWideBag(t, func(s *simulation, task *world.Task, c *client, home uint32) {
+		out := wire.Request{Op: wire.OpOut, Tuples: encode("spread", true, 1)}
+		watch := wire.Request{Op: wire.OpWatch, Space: s.space, Pattern: encode(widePattern...)}
+		absent := s.takeBack(task, home, func() {
+			c.must(task, out)
+			watch.Cursor = c.do(task, watch).Cursor
+		})
+		waiting := c.start(watch, 5*time.Minute)
+		s.recoverWithout(task, absent)
+		s.mend(task)
+		c.must(task, out)
+		for _, reply := range []*wire.Reply{waiting.wait(task), c.start(watch, time.Minute).wait(task)} {
+			if reply.Code != "scan_lost" {
+				s.unexpected("a watch from before a recovery", reply)
+			}
+		}
+	})
+}
+
 // recoverWideBag requires that afterwards the bag's own pattern finds all that a search of every shard does.
 func recoverWideBag(t *testing.T, story func(s *simulation, task *world.Task, c *client, home uint32)) {
 	for seed := range *recoveries {

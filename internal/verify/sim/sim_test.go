@@ -56,6 +56,10 @@ func TestCappedBags(t *testing.T) {
 	playSeeds(t, sim.RunCaps, "tops of capped bags", "caps lifted", "parts closed")
 }
 
+func TestWatches(t *testing.T) {
+	playSeeds(t, sim.RunWatches, "watched tuples moved", "watched tuples taken", "cursors into pages", "watches begun", "parts closed")
+}
+
 // playSeeds plays the seeds that the flags name. Together, enough of them must reach each rare event.
 func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), rareEvents ...string) {
 	if *seed != 0 {

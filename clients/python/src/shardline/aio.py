@@ -31,6 +31,7 @@ from ._requests.operations import (
 )
 from ._requests.progress import Progress
 from ._requests.scan import Scan
+from ._requests.watch import AsyncWatch
 from ._requests.spaces import SpaceInfo
 from ._transport import wire
 from ._transport.call import Call, Steps, ignore, seconds
@@ -344,6 +345,11 @@ class Space:
                 await scan.next_signal()
                 for found in operations.many(scan.pop()):
                     yield found
+
+    def watch(
+        self, *pattern: object, since: str | None = None, timeout: float | None = None
+    ) -> AsyncWatch:
+        return AsyncWatch(self._drive, self.name, pattern, since, timeout)
 
     async def table(
         self, *pattern: object, names: Sequence[str] | None = None, timeout: float | None = None

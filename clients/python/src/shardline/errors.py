@@ -64,7 +64,7 @@ class ClaimLost(Refused):
 
 
 class ScanLost(Refused):
-    """The scan cannot go on without missing or repeating tuples. Start it again."""
+    """A scan or watch cannot go on without missing or repeating tuples. Start it again."""
 
     code = "scan_lost"
 

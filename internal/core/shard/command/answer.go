@@ -125,7 +125,7 @@ type Answer struct {
 	Epoch uint64 `msg:"epoch,omitempty"`
 	// Wide answers a Spans.
 	Wide *WideAnswer `msg:"wide,omitempty"`
-	// Shown answers a Held or a Describe, and comes with the answer to an Inspect. It is one pointer, since every job pays for an Answer's size.
+	// Shown answers a Held or a Describe, and comes with the answer to an Inspect or a Follow. It is one pointer, since every job pays for an Answer's size.
 	Shown *Shown `msg:"shown,omitempty"`
 }
 

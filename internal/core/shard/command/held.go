@@ -33,8 +33,10 @@ type Inspect struct{}
 type Shown struct {
 	// Description answers a Describe.
 	Description *Description `msg:"bag,omitempty"`
-	Held        []HeldJob
-	Activity    []Activity
+	// Followed comes with the answer to a Follow.
+	Followed *Followed `msg:"followed,omitempty"`
+	Held     []HeldJob
+	Activity []Activity
 }
 
 // HeldJob is a claim, and the ID of the client that made it. That ID never reaches another client.

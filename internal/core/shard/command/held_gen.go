@@ -414,14 +414,23 @@ func (z Inspect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shown) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Description == nil {
 		o = msgp.AppendNil(o)
 	} else {
 		o, err = z.Description.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Description")
+			return
+		}
+	}
+	if z.Followed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Followed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Followed")
 			return
 		}
 	}
@@ -456,8 +465,8 @@ func (z *Shown) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -473,6 +482,22 @@ func (z *Shown) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Description.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Description")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Followed = nil
+	} else {
+		if z.Followed == nil {
+			z.Followed = new(Followed)
+		}
+		bts, err = z.Followed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Followed")
 			return
 		}
 	}
@@ -543,6 +568,11 @@ func (z *Shown) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Description.Msgsize()
+	}
+	if z.Followed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Followed.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Held {

@@ -89,6 +89,7 @@ const (
 	KindMeasure     Kind = 124
 	KindBook        Kind = 125
 	KindDescribe    Kind = 106
+	KindFollow      Kind = 107
 
 	KindTouchPut   Kind = 115
 	KindGetPiece   Kind = 116
@@ -175,6 +176,7 @@ var kinds = [Kinds]struct {
 	KindMeasure:     {empty[Measure], wire.Version4},
 	KindBook:        {empty[Book], wire.Version4},
 	KindDescribe:    {empty[Describe], wire.Version4},
+	KindFollow:      {empty[Follow], wire.Version4},
 
 	KindBeginPut:    {empty[BeginPut], wire.Version4},
 	KindPutPiece:    {empty[PutPiece], wire.Version4},

@@ -59,6 +59,7 @@ func init() {
 		// Reads of many tuples
 		command.KindCount:    {serve: l.confirm, confirmed: typed(l.count)},
 		command.KindScan:     {serve: l.confirm, confirmed: typed(l.scan)},
+		command.KindFollow:   {serve: l.confirm, confirmed: typed(l.follow)},
 		command.KindReaders:  {serve: typed(l.serveReaders)},
 		command.KindOpenView: {applied: l.viewOpened},
 		command.KindDropView: {applied: l.viewDropped},

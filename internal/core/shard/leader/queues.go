@@ -77,6 +77,7 @@ func (l *leader) refuseWaiters(space uint64) {
 
 func (l *leader) dropApplied(c *call, r result) {
 	l.refuseWaiters(c.Space)
+	l.followings.each((*following).wake)
 	l.forgetSpans(c.Space)
 	l.followPending()
 	l.leases.wakeAll() // See dropTimer.

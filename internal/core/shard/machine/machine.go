@@ -74,6 +74,7 @@ type Machine struct {
 	searchHints searchHints
 	// replacedBy is a pattern while its matches that are removed are to be replaced. See replacements.go.
 	replacedBy []byte
+	relocating relocating
 	// comebacks are those of the latest haul.
 	comebacks []comeback
 	settling  settling
@@ -309,6 +310,7 @@ func (m *Machine) drop(space uint64) {
 	m.dropWideBags(space)
 	m.dropPending(space)
 	m.dropCaps(space)
+	delete(m.ledger.moves, space)
 	m.returned.dropSpace(space)
 	m.store.DropSpace(space)
 }

@@ -21,7 +21,7 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 		priority = *to.Priority
 	}
 	if to.Space == from.Space() {
-		m.insertHaul(from.At(priority), haul)
+		m.noteRelocated(from, priority, m.insertHaul(from.At(priority), haul))
 		return outcome
 	}
 	m.tallyMove(from, haul.Count)

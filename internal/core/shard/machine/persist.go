@@ -16,17 +16,18 @@ import (
 
 // Record keys. Names, homes and notes belong to their space and go when it is dropped.
 const (
-	noSpace       = 0
-	ledgerKey     = "L"
-	slotPrefix    = "s"
-	claimPrefix   = "c"
-	messagePrefix = "p"
-	packPrefix    = "w"
-	namePrefix    = "n"
-	homePrefix    = "h"
-	notePrefix    = "f"
-	tryPrefix     = "T"
-	capPrefix     = "K"
+	noSpace          = 0
+	ledgerKey        = "L"
+	slotPrefix       = "s"
+	claimPrefix      = "c"
+	messagePrefix    = "p"
+	packPrefix       = "w"
+	namePrefix       = "n"
+	homePrefix       = "h"
+	notePrefix       = "f"
+	tryPrefix        = "T"
+	capPrefix        = "K"
+	relocationPrefix = "P"
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
 	// These are for large values. Only the first two belong to a space.
@@ -74,6 +75,8 @@ type ledger struct {
 	respanned uint64
 	// updated has the bits of WasUpdated.
 	updated buckets
+	// moves counts each space's batches that have got another priority.
+	moves map[uint64]uint64
 }
 
 // Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
@@ -100,6 +103,7 @@ func (m *Machine) Save() {
 	record.Untallied = m.untalliedSpaces()
 	record.Usage = m.usageRecords()
 	record.Capped = m.saveCaps()
+	record.Moves = m.moveCounters()
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
@@ -202,6 +206,7 @@ func (m *Machine) loadLedger() {
 	m.loadParts(record.Parts)
 	m.loadUsage(record.Usage)
 	m.loadCaps(record.Capped)
+	m.loadMoves(record.Moves)
 	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced

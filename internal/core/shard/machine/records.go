@@ -11,6 +11,7 @@ import (
 // The records that a machine keeps in its store. They are part of the stored format.
 
 //msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
+//msgp:tuple relocationRecord Relocation spaceCounter
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -132,6 +133,8 @@ type ledgerRecord struct {
 	LastPending uint64          `msg:"lp,omitempty"`
 	// Capped has the key of each bag that has a capRecord.
 	Capped []string `msg:"cb,omitempty"`
+	// Moves is empty before version 4.
+	Moves []spaceCounter `msg:"rk,omitempty"`
 	// Usage is empty before version 4.
 	Usage []usageRecord `msg:"us,omitempty"`
 }
@@ -159,6 +162,20 @@ type partRecord struct {
 	Epoch    uint64
 	IsClosed bool
 }
+
+// relocationRecord is one batch that has got another priority.
+type relocationRecord struct{ Bags []Relocation }
+
+// Relocation says that tuples have gone from one priority to another, where they are numbered from First.
+type Relocation struct {
+	Signature []byte
+	From, To  uint8
+	First     uint64
+	// Steps has two numbers for each run of them: how far after the last one it began, and its length.
+	Steps []int64
+}
+
+type spaceCounter struct{ Space, Value uint64 }
 
 // capRecord is a cappedBag. Ranked has a rank and a place for each tuple, the worst first.
 type capRecord struct {

@@ -121,6 +121,82 @@ func (z *Pending) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Relocation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBytes(o, z.Signature)
+	o = msgp.AppendUint8(o, z.From)
+	o = msgp.AppendUint8(o, z.To)
+	o = msgp.AppendUint64(o, z.First)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Steps)))
+	for za0001 := range z.Steps {
+		o = msgp.AppendInt64(o, z.Steps[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Relocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Signature, bts, err = msgp.ReadBytesBytes(bts, z.Signature)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	z.From, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.To, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	z.First, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Steps")
+		return
+	}
+	if cap(z.Steps) >= int(zb0002) {
+		z.Steps = (z.Steps)[:zb0002]
+	} else {
+		z.Steps = make([]int64, zb0002)
+	}
+	for za0001 := range z.Steps {
+		z.Steps[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Steps", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Relocation) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Steps) * (msgp.Int64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *announcedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1015,8 +1091,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1110,9 +1186,13 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Usage == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1421,13 +1501,24 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0028 := range z.Moves {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Moves[za0028].Space)
+				o = msgp.AppendUint64(o, z.Moves[za0028].Value)
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0028 := range z.Usage {
-				o, err = z.Usage[za0028].MarshalMsg(o)
+			for za0029 := range z.Usage {
+				o, err = z.Usage[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0028)
+					err = msgp.WrapError(err, "Usage", za0029)
 					return
 				}
 			}
@@ -2245,22 +2336,56 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "us":
+		case "rk":
 			var zb0044 uint32
 			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
+			if cap(z.Moves) >= int(zb0044) {
+				z.Moves = (z.Moves)[:zb0044]
+			} else {
+				z.Moves = make([]spaceCounter, zb0044)
+			}
+			for za0028 := range z.Moves {
+				var zb0045 uint32
+				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0028)
+					return
+				}
+				if zb0045 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0045}
+					return
+				}
+				z.Moves[za0028].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0028, "Space")
+					return
+				}
+				z.Moves[za0028].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0028, "Value")
+					return
+				}
+			}
+		case "us":
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0044) {
-				z.Usage = (z.Usage)[:zb0044]
+			if cap(z.Usage) >= int(zb0046) {
+				z.Usage = (z.Usage)[:zb0046]
 			} else {
-				z.Usage = make([]usageRecord, zb0044)
+				z.Usage = make([]usageRecord, zb0046)
 			}
-			for za0028 := range z.Usage {
-				bts, err = z.Usage[za0028].UnmarshalMsg(bts)
+			for za0029 := range z.Usage {
+				bts, err = z.Usage[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0028)
+					err = msgp.WrapError(err, "Usage", za0029)
 					return
 				}
 			}
@@ -2346,9 +2471,9 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0027 := range z.Capped {
 		s += msgp.StringPrefixSize + len(z.Capped[za0027])
 	}
-	s += 3 + msgp.ArrayHeaderSize
-	for za0028 := range z.Usage {
-		s += z.Usage[za0028].Msgsize()
+	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
+	for za0029 := range z.Usage {
+		s += z.Usage[za0029].Msgsize()
 	}
 	return
 }
@@ -2900,6 +3025,65 @@ func (z *postedMessage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *relocationRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
+	for za0001 := range z.Bags {
+		o, err = z.Bags[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bags", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *relocationRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bags")
+		return
+	}
+	if cap(z.Bags) >= int(zb0002) {
+		z.Bags = (z.Bags)[:zb0002]
+	} else {
+		z.Bags = make([]Relocation, zb0002)
+	}
+	for za0001 := range z.Bags {
+		bts, err = z.Bags[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bags", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *relocationRecord) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Bags {
+		s += z.Bags[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z replacerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -3235,6 +3419,48 @@ func (z *slotRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *slotRecord) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Outcome.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z spaceCounter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendUint64(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *spaceCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z spaceCounter) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

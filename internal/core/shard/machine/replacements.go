@@ -50,6 +50,7 @@ func (m *Machine) removing(bag store.BagKey, span command.Span) {
 		m.Views.Replacing(bag, span)
 	}
 	m.unrank(bag, span)
+	m.noteRelocating(bag, span)
 	if m.OnRemove != nil {
 		m.OnRemove(bag, span, m.replacedBy != nil || m.caps.isDropping)
 	}

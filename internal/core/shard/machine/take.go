@@ -38,6 +38,7 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		})
 		join(&haul, &part)
 	}
+	m.recordRelocations(c.Space)
 	if haul.Count > 0 {
 		return haul
 	}
@@ -68,9 +69,10 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
 	if c.Move != nil && c.Move.Space == c.Space {
 		m.replacedBy = c.Pattern
+		m.beginRelocating()
 	}
 	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
-	m.replacedBy = nil
+	m.replacedBy, m.relocating.isRemoving = nil, false
 	switch {
 	case haul.Count == 0:
 	case c.Move != nil:

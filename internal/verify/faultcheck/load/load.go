@@ -77,6 +77,7 @@ var workloads = map[string]workload{
 	"moves":      startMoves,
 	"stages":     startStages,
 	"steady":     startSteady,
+	"watches":    startWatches,
 	"abandons":   startAbandons,
 	"quotas":     startQuotas,
 	"values":     startValues,

@@ -51,5 +51,6 @@ var Bugs = slices.Concat(
 	versionBugs,
 	viewBugs,
 	waitBugs,
+	watchBugs,
 	walBugs,
 )

@@ -49,7 +49,8 @@ HEADER_BYTES = 4
     GET_PIECE,
     VALUES,
     DELETE_VALUE,
-) = range(1, 33)
+    WATCH,
+) = range(1, 34)
 ADD, KEEP_MAX, KEEP_MIN, SWAP, SET = range(1, 6)
 WAITING, PARKED, LOADING, DELAYED = range(4)
 END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
@@ -57,7 +58,7 @@ END_TAKE_BACK = 6
 
 TAKES = frozenset({IN, INP, CLAIM})
 CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL, SETTLE})
-READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, TOP, WAIT, HELD, BAG, GET_PIECE, VALUES})
+READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, TOP, WAIT, HELD, BAG, GET_PIECE, VALUES, WATCH})
 
 MAX_FIELDS = 64
 MAX_TUPLE_BYTES = 1 << 20
@@ -117,7 +118,7 @@ def may_block(request: Message) -> bool:
         return False
     if request["op"] == UPDATE:
         return "initial" not in request["updates"][0]
-    return request["op"] in (IN, RD, CLAIM, WAIT)
+    return request["op"] in (IN, RD, CLAIM, WAIT, WATCH)
 
 
 def update_size(update: Message) -> int:

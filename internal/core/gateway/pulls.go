@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// A pull is one Follow call and then its answer. It outlasts the request that made it, so a watch costs a shard
+// nothing while other shards have the matches. All readers with the same position share it.
+
+// pullLinger is how long a pull stays without a reader.
+const pullLinger = 2 * time.Second
+
+// Pulls may fill 1/pullShare of the core's memory. Those without a reader go when half of that is full.
+const pullShare = 16
+
+type pulls struct {
+	byKey map[pullKey]*pull
+	// idle has those without a reader, the oldest first.
+	idle  list.List
+	bytes int
+	// due are the watches that have news.
+	due []*watch
+}
+
+type pullKey struct {
+	space             uint64
+	shard, max, bytes uint32
+	pattern, position string
+}
+
+type pull struct {
+	pullKey
+	call *link.Call
+	// outcome is Undecided until the answer comes. followed is set if it is Done.
+	outcome  command.Outcome
+	followed *command.Followed
+	readers  list.List
+	// idlePlace is nil while it has readers.
+	idlePlace *list.Element
+	idleSince time.Duration
+	weight    int
+}
+
+// joinPull adds a reader to the pull with this key, and reports whether that is new. It returns nil if there is no room for it.
+func (g *Gateway) joinPull(key pullKey, reader *watch) (p *pull, place *list.Element, isNew bool) {
+	if p = g.pulls.byKey[key]; p == nil {
+		if g.trimPulls(); g.pulls.bytes > g.memory/pullShare {
+			return nil, nil, false
+		}
+		p, isNew = g.startPull(key, reader.Pattern), true
+	}
+	if p.idlePlace != nil {
+		g.pulls.idle.Remove(p.idlePlace)
+		p.idlePlace = nil
+	}
+	return p, p.readers.PushBack(reader), isNew
+}
+
+func (g *Gateway) startPull(key pullKey, pattern []byte) *pull {
+	if g.pulls.byKey == nil {
+		g.pulls.byKey = map[pullKey]*pull{}
+	}
+	p := &pull{pullKey: key}
+	g.pulls.byKey[key] = p
+	g.pulls.weigh(p, fannedBytes(1, len(key.pattern)+len(key.position)))
+	follow := &command.Follow{Query: command.Query{Space: key.space, Pattern: pattern}, Position: []byte(key.position), Max: key.max, Bytes: key.bytes}
+	p.call = g.call(key.shard, follow, func(a *command.Answer) {
+		if p.outcome = a.Outcome; a.Outcome.Status == command.Done {
+			p.followed = a.Shown.Followed
+			g.pulls.weigh(p, p.weight+len(p.outcome.Tuples)+len(p.followed.Runs))
+		} else {
+			g.retirePull(p)
+		}
+		for place := p.readers.Front(); place != nil; place = place.Next() {
+			place.Value.(*watch).markDue()
+		}
+	})
+	return p
+}
+
+func (s *pulls) weigh(p *pull, weight int) { s.bytes, p.weight = s.bytes+weight-p.weight, weight }
+
+func (g *Gateway) leavePull(p *pull, place *list.Element) {
+	switch p.readers.Remove(place); {
+	case p.readers.Len() > 0:
+	case g.pulls.byKey[p.pullKey] == p:
+		p.idlePlace, p.idleSince = g.pulls.idle.PushBack(p), g.env.Now()
+	default:
+		g.retirePull(p)
+	}
+}
+
+// retirePull lets no further reader join a pull, and ends it unless it has some.
+func (g *Gateway) retirePull(p *pull) {
+	if g.pulls.byKey[p.pullKey] == p {
+		delete(g.pulls.byKey, p.pullKey)
+	}
+	if p.readers.Len() > 0 {
+		return
+	}
+	if p.idlePlace != nil {
+		g.pulls.idle.Remove(p.idlePlace)
+	}
+	g.links.Withdraw(p.call, nil)
+	g.pulls.weigh(p, 0)
+}
+
+func (g *Gateway) trimPulls() {
+	for s := &g.pulls; s.idle.Len() > 0; {
+		oldest := s.idle.Front().Value.(*pull)
+		if s.bytes <= g.memory/pullShare/2 && g.env.Now()-oldest.idleSince < pullLinger {
+			return
+		}
+		g.retirePull(oldest)
+	}
+}
+
+// flushWatches lets one reply have all the answers of a turn.
+func (g *Gateway) flushWatches() {
+	for len(g.pulls.due) > 0 {
+		due := g.pulls.due
+		g.pulls.due = nil
+		for _, o := range due {
+			if o.isDue = false; !o.ended {
+				o.advance()
+			}
+		}
+	}
+	g.trimPulls()
+}

@@ -1,0 +1,243 @@
+package gateway
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/core/gateway/span"
+	"github.com/shardline/shardline/internal/core/gateway/watchcursor"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// watch waits for one page of the matches that its cursor has not seen. It has a pull on each shard of the pattern's
+// span, and on each other shard where the cursor has seen something, since the span may be stale. models/watch.pml checks this.
+type watch struct {
+	readOnly
+	// branch is 0 until the watch has a cursor.
+	branch uint64
+	// parts are in rising order of shard.
+	parts    []*watchPart
+	follower *span.Follower
+	isDue    bool
+	// reportAt is when a cursor that has moved on becomes worth a reply without tuples.
+	reportAt time.Duration
+}
+
+// watchPart has no Position until its shard has given the first.
+type watchPart struct {
+	watchcursor.Part
+	pull  *pull
+	place *list.Element
+	// isOwn says that the pull was made for this part.
+	isOwn bool
+}
+
+const (
+	// The pulls of a watch together ask for pulledBytes, unless one would get less than leastPulledBytes.
+	pulledBytes, leastPulledBytes = 2 * limits.BatchBytes, 8 << 10
+	// A reply takes no further answer once it has pageRunsBytes of runs.
+	pageRunsBytes = 16 << 10
+)
+
+var errLongCursor = errcode.New(errcode.TooLarge,
+	"the watch's cursor is over the limit of %d bytes; begin the pattern with a value", limits.WatchCursorBytes)
+
+func (o *watch) check(*preparer) error {
+	if o.Area != wire.Waiting {
+		return errcode.New(errcode.Invalid, "only waiting tuples can be watched")
+	}
+	if len(o.Cursor) == 0 {
+		return nil
+	}
+	if len(o.Cursor) > 2*limits.WatchCursorBytes { // It may have a page.
+		return errLongCursor
+	}
+	cursor, ok := watchcursor.Read(o.Cursor, o.placement.Shards)
+	switch {
+	case !ok || cursor.Branch == 0 || cursor.Pattern != xxhash.Sum64(o.Pattern):
+		return command.ErrWatchCursor
+	case cursor.Space != o.Space:
+		return errcode.New(errcode.NoSpace, "the cursor is from another space, or from before this one was emptied; watch again without it")
+	}
+	o.branch = cursor.Branch
+	for _, part := range cursor.Parts {
+		o.parts = append(o.parts, &watchPart{Part: part})
+	}
+	return nil
+}
+
+func (o *watch) start() {
+	g := o.gateway
+	if g.clusterVersion() < wire.Version4 {
+		o.fail(errcode.New(errcode.Version, "watch needs every node to run release 0.4 or later"))
+		return
+	}
+	o.reportAt = g.env.Now() + longestPage
+	o.follower = g.spans.Follow(o.span, func(span.Span) { o.markDue() })
+	o.markDue()
+}
+
+func (o *watch) markDue() {
+	if !o.isDue {
+		o.isDue, o.gateway.pulls.due = true, append(o.gateway.pulls.due, o)
+	}
+}
+
+func (o *watch) leave() {
+	for _, part := range o.parts {
+		o.release(part)
+	}
+	if o.follower != nil {
+		o.follower.Stop()
+	}
+}
+
+func (o *watch) release(part *watchPart) {
+	if part.pull != nil {
+		o.gateway.leavePull(part.pull, part.place)
+		part.pull = nil
+	}
+}
+
+func (o *watch) needs(shards func(uint32) bool) bool {
+	return slices.ContainsFunc(o.parts, func(part *watchPart) bool { return shards(part.Shard) })
+}
+
+// watchPage is a reply while it is being filled.
+type watchPage struct {
+	batches          [][]byte
+	parts            watchcursor.Page
+	count            uint64
+	bytes, runsBytes int
+	// hasProgressed is set if a position has changed.
+	hasProgressed bool
+}
+
+// advance replies with the answers that have come, and otherwise makes sure that every part has a pull.
+func (o *watch) advance() {
+	if o.branch != 0 && o.branch != o.gateway.cluster.Branch() {
+		o.fail(command.ErrOtherHistory)
+		return
+	}
+	o.followSpan()
+	var page watchPage
+	first := int(o.gateway.env.Random() % uint64(len(o.parts)))
+	for i := 0; i < len(o.parts) && !o.ended; i++ {
+		if part := o.parts[(first+i)%len(o.parts)]; part.Position != nil {
+			o.collect(part, &page)
+		}
+	}
+	if page.count > 0 || page.hasProgressed && o.gateway.env.Now() >= o.reportAt {
+		o.send(&page)
+	}
+}
+
+// followSpan adds a part for each new shard, and removes those that the cursor does not need.
+func (o *watch) followSpan() {
+	o.parts = slices.DeleteFunc(o.parts, func(part *watchPart) bool {
+		if o.follower.Has(part.Shard) {
+			return false
+		}
+		if position, _ := command.ReadPosition(part.Position); len(position.Bags) > 0 {
+			return false
+		}
+		o.release(part)
+		return true
+	})
+	for _, shard := range o.follower.Shards() {
+		if i, found := slices.BinarySearchFunc(o.parts, shard, func(part *watchPart, shard uint32) int { return cmp.Compare(part.Shard, shard) }); !found {
+			o.parts = slices.Insert(o.parts, i, &watchPart{Part: watchcursor.Part{Shard: shard}})
+			o.greet(o.parts[i])
+		}
+	}
+}
+
+// greet learns a shard's present instant, so that the watch shares no answer from before it began.
+func (o *watch) greet(part *watchPart) {
+	o.call(part.Shard, &command.Follow{Query: command.Query{Space: o.Space}}, func(a *command.Answer) {
+		switch a.Outcome.Status {
+		case command.Done:
+			part.At, part.Position = a.Shown.Followed.At, a.Shown.Followed.Position
+			o.branch = cmp.Or(o.branch, o.gateway.cluster.Branch())
+			o.markDue()
+		case command.Refused:
+			o.conclude(part.Shard, &a.Outcome)
+		default:
+			o.after(0, func() { o.greet(part) })
+		}
+	})
+}
+
+func (o *watch) most() uint32 { return cmp.Or(o.Max, limits.BatchTuples) }
+
+// collect adds at most one answer with tuples to the page, and leaves the part with its next pull. It may end the request.
+func (o *watch) collect(part *watchPart, page *watchPage) {
+	for hasAdded := false; part.pull != nil || o.joins(part); o.release(part) {
+		p := part.pull
+		isStale := p.followed != nil && p.followed.At.IsBefore(part.At)
+		switch {
+		case p.outcome.Status == command.Undecided:
+			return
+		case p.outcome.Status == command.Refused:
+			o.conclude(part.Shard, &p.outcome)
+			return
+		case isStale && part.isOwn, p.outcome.Status == command.Missed:
+			o.fail(command.ErrOtherHistory)
+			return
+		case isStale || p.followed == nil:
+			o.gateway.retirePull(p)
+		case hasAdded || !page.hasRoomFor(&p.outcome, o.most()):
+			return
+		default:
+			part.At, part.Position, page.hasProgressed = p.followed.At, p.followed.Position, true
+			if hasAdded = p.outcome.Count > 0; hasAdded {
+				page.add(part.Shard, p)
+			}
+		}
+	}
+}
+
+// joins gives a part its pull, or ends the request.
+func (o *watch) joins(part *watchPart) bool {
+	bytes := uint32(min(max(pulledBytes/len(o.parts), leastPulledBytes), limits.BatchBytes))
+	key := pullKey{space: o.Space, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.text, position: string(part.Position)}
+	if part.pull, part.place, part.isOwn = o.gateway.joinPull(key, o); part.pull == nil {
+		o.fail(errCrowded)
+	}
+	return part.pull != nil
+}
+
+func (p *watchPage) hasRoomFor(answer *command.Outcome, most uint32) bool {
+	return p.count == 0 || p.count+answer.Count <= uint64(most) && p.bytes+len(answer.Tuples) <= limits.BatchBytes && p.runsBytes < pageRunsBytes
+}
+
+func (p *watchPage) add(shard uint32, from *pull) {
+	p.batches, p.parts = append(p.batches, from.outcome.Tuples), append(p.parts, watchcursor.PagePart{Shard: shard, Runs: from.followed.Runs})
+	p.count, p.bytes, p.runsBytes = p.count+from.outcome.Count, p.bytes+len(from.outcome.Tuples), p.runsBytes+len(from.followed.Runs)
+}
+
+func (o *watch) send(page *watchPage) {
+	cursor := watchcursor.Cursor{Branch: o.branch, Space: o.Space, Pattern: xxhash.Sum64(o.Pattern), Parts: make([]watchcursor.Part, 0, len(o.parts))}
+	for _, part := range o.parts {
+		if part.Position != nil {
+			cursor.Parts = append(cursor.Parts, part.Part)
+		}
+	}
+	reply := &wire.Reply{Count: page.count, Cursor: watchcursor.Seal(&cursor), Body: watchcursor.Seal(&page.parts)}
+	switch {
+	case len(reply.Cursor) > limits.WatchCursorBytes:
+		reply = errorReply(errLongCursor)
+	case len(page.batches) == 1: // Its readers share one copy.
+		reply.Tuples = page.batches[0]
+	default:
+		reply.Tuples = slices.Concat(page.batches...)
+	}
+	o.reply(reply)
+}

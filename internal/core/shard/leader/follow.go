@@ -1,0 +1,310 @@
+package leader
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A bag never uses a number twice, and all replicas agree on the numbers. So a client's watch needs only the numbers
+// that it has seen, and any leader can go on from those. A Follow brings them, and sleeps until a bag of its pattern
+// gets a tuple. Each page is of one instant, up to which its position has followed the moves. models/watch.pml checks this.
+
+var (
+	// mostRuns bounds what a cursor needs in order to point into a page.
+	mostRuns = threshold.Of(1024, 3)
+	// progressEvery is how often a position that has only passed other tuples is sent back, so that no later leader searches those again.
+	progressEvery = threshold.Of(5*time.Second, 200*time.Millisecond)
+
+	errMovesForgotten = errcode.New(errcode.ScanLost,
+		"over %d batches of tuples have changed priority since this cursor, so it could repeat some; watch again without it", limits.WatchedMoves)
+	errManyBags = errcode.New(errcode.TooLarge,
+		"a watch can follow %d bags on a shard, and each first field makes a bag; begin the pattern with a value", limits.WatchedBags)
+)
+
+type followings struct {
+	all        list.List
+	progressAt time.Duration
+}
+
+// following is a Follow that has not been answered.
+type following struct {
+	*pager
+	call     *call
+	asked    *command.Follow
+	place    *list.Element
+	position command.Position
+
+	page     command.Outcome
+	runs     command.Runs
+	runCount int
+
+	// isBehind is set if a bag has got tuples since the pager last started, and isOverdue once any progress is worth an answer.
+	isAsleep, isBehind, isOverdue bool
+}
+
+// lastLoss is the term of the last Renumber, which may still be in the log.
+func (l *leader) lastLoss() uint64 {
+	if consensus.LossBetween(l.machine.LastLoss(), l.term) {
+		return l.term
+	}
+	return l.machine.LastLoss()
+}
+
+func (l *leader) follow(c *call, asked *command.Follow) {
+	switch {
+	case l.machine.Version() < wire.Version4: // A move that is in the log may leave no record.
+		c.answer(command.Outcome{Status: command.Missed})
+	case asked.Max == 0:
+		l.answerFollow(c, command.Outcome{}, wire.Append(nil, &command.Position{Loss: l.lastLoss()}), nil)
+	default:
+		f := &following{pager: l.newPager(c, nil), call: c, asked: asked}
+		if err := f.readPosition(); err != nil {
+			c.answer(command.Refuse(err))
+			return
+		}
+		c.ticket.Await(f)
+		f.place = l.followings.all.PushBack(f)
+		l.observers.add(f, f.query)
+		l.countWaiters(f.bytes())
+		l.queueSearch(f.step)
+	}
+}
+
+func (l *leader) answerFollow(c *call, page command.Outcome, position, runs []byte) {
+	page.Status = command.Done
+	followed := &command.Followed{At: command.Instant{Term: l.term, Entries: uint64(l.fences.applied)}, Position: position, Runs: runs}
+	c.reply(&command.Answer{Outcome: page, Shown: &command.Shown{Followed: followed}})
+}
+
+func (f *following) bytes() int { return groupBytes + 2*len(f.call.encoded) }
+
+func (f *following) readPosition() *errcode.Error {
+	var ok bool
+	if f.position, ok = command.ReadPosition(f.asked.Position); !ok || len(f.position.Bags) > limits.WatchedBags {
+		return command.ErrWatchCursor
+	}
+	if f.position.Loss != f.call.leader.lastLoss() || f.position.Moves > f.machine.Moves(f.space) {
+		return command.ErrOtherHistory
+	}
+	for _, seen := range f.position.Bags {
+		if len(seen.Key) == 0 || seen.Key[0] > limits.Priority || f.bag == "" && !tuple.Signature(seen.Key[1:]).IsValid() {
+			return command.ErrWatchCursor
+		}
+		if n := len(seen.Spans); n > 0 && seen.Spans[n-1].End > f.shard.Horizon() {
+			return command.ErrOtherHistory
+		}
+	}
+	return nil
+}
+
+func (f *following) keyOf(priority uint8, signature tuple.Signature) string {
+	if f.bag != "" {
+		signature = nil
+	}
+	return string(append([]byte{priority}, signature...))
+}
+
+func (f *following) bagOf(key string) store.BagKey {
+	if f.bag != "" {
+		return f.bag.At(key[0])
+	}
+	return store.NewBagKey(f.space, wire.Waiting.At(key[0]), tuple.Signature(key[1:]))
+}
+
+// step does a bounded part of the search, and then answers, sleeps or has another step follow.
+func (f *following) step() {
+	l := f.call.leader
+	if len(f.position.Bags) == 0 {
+		f.position.Moves = f.machine.Moves(f.space)
+	}
+	switch {
+	case f.call.withdrawn:
+		f.end().answer(command.Outcome{Status: command.Cancelled})
+		return
+	case f.machine.Dropped(f.space):
+		f.end().answer(command.SpaceDropped())
+		return
+	case f.machine.Moves(f.space)-f.position.Moves > limits.WatchedMoves:
+		f.end().answer(command.Refuse(errMovesForgotten))
+		return
+	}
+	f.budget = pageBudget
+	defer func() { l.spend(pageBudget - f.budget + len(f.page.Tuples)/bytesPerCost) }()
+	if !f.followsMoves() {
+		l.queueSearch(f.step)
+		return
+	}
+	f.fill()
+	f.position.Bags = slices.DeleteFunc(f.position.Bags, func(seen command.Seen) bool {
+		return len(seen.Spans) == 0 || f.shard.Bag(f.bagOf(seen.Key)).Live == 0
+	})
+	switch {
+	case len(f.position.Bags) > limits.WatchedBags:
+		f.end().answer(command.Refuse(errManyBags))
+	case f.page.Count > 0 || f.isOverdue && f.hasProgressed():
+		l.answerFollow(f.end(), f.page, f.encodedPosition(), wire.Append(nil, &f.runs))
+	case f.reader.Waiting():
+		f.reader.Then(func() { l.resume(f.step) })
+	case f.ended && !f.isBehind:
+		f.isAsleep, f.isOverdue = true, false
+	default:
+		l.queueSearch(f.step)
+	}
+}
+
+// encodedPosition gives all readers that have seen nothing the same bytes.
+func (f *following) encodedPosition() []byte {
+	position := f.position
+	if len(position.Bags) == 0 {
+		position.Moves = 0
+	}
+	return wire.Append(nil, &position)
+}
+
+func (f *following) hasProgressed() bool {
+	return string(f.encodedPosition()) != string(f.asked.Position)
+}
+
+func (f *following) end() *call {
+	l := f.call.leader
+	l.followings.all.Remove(f.place)
+	l.observers.remove(f, f.query)
+	l.countWaiters(-f.bytes())
+	return f.call
+}
+
+// followsMoves marks the new numbers of moved tuples that had been seen, and reports whether it has got to the last move.
+func (f *following) followsMoves() bool {
+	for p := &f.position; p.Moves < f.machine.Moves(f.space); p.Moves++ {
+		if f.budget <= 0 {
+			return false
+		}
+		f.budget -= lookUpCost
+		for _, moved := range f.machine.Relocations(f.space, p.Moves) {
+			f.followMove(&moved)
+			f.budget -= len(moved.Steps)
+		}
+	}
+	return true
+}
+
+func (f *following) followMove(moved *machine.Relocation) {
+	from := f.keyOf(moved.From, moved.Signature)
+	if !f.pattern.Admits(moved.Signature) || !f.position.Has(from) {
+		return
+	}
+	before := *f.position.Bag(from)
+	after := f.position.Bag(f.keyOf(moved.To, moved.Signature))
+	for old, first := range moved.Spans {
+		for _, seen := range before.Within(old) {
+			after.Add(command.Span{First: first + seen.First - old.First, End: first + seen.End - old.First})
+		}
+	}
+}
+
+func (f *following) hasRoom() bool {
+	return f.page.Count < uint64(f.asked.Max) && len(f.page.Tuples) < int(f.asked.Bytes) && f.runCount < mostRuns
+}
+
+func (f *following) fill() {
+	if f.ended {
+		f.start(f.query)
+		f.isBehind = false
+	}
+	for f.hasRoom() && f.more() {
+		seen := f.position.Bag(f.keyOf(f.at.bag.Priority(), f.at.bag.Signature()))
+		if unseen := seen.FirstUnseen(); f.pattern.Selective() || !f.copiesRun(seen, unseen) {
+			f.copyMatches(seen, unseen)
+		}
+	}
+}
+
+// copiesRun is copyMatches for tuples that have no gap in their numbers. It reports false if the next ones have.
+func (f *following) copiesRun(seen *command.Seen, unseen command.Span) bool {
+	most := min(uint64(f.asked.Max)-f.page.Count, unseen.End-unseen.First)
+	first, end, count, _ := f.reader.Span(f.shard, f.at.bag, unseen.First, int(most), int(f.asked.Bytes)-len(f.page.Tuples))
+	switch {
+	case count == 0:
+		f.passed = !f.reader.Waiting()
+	case uint64(count) != end-first || end > unseen.End:
+		return f.reader.Waiting()
+	default:
+		f.page.Tuples, _ = f.shard.Read(f.at.bag, first, end, f.page.Tuples)
+		f.noteCopied(seen, command.Span{First: first, End: end})
+		seen.Add(command.Span{First: unseen.First, End: end})
+	}
+	return true
+}
+
+// copyMatches moves past some of the current bag's first unseen numbers, and adds their matches to the page.
+func (f *following) copyMatches(seen *command.Seen, unseen command.Span) {
+	copied := unseen.First
+	next, done := f.reader.Find(f.shard, f.at.bag, f.pattern, unseen.First, &f.budget, func(seq uint64, match []byte) bool {
+		if seq >= unseen.End {
+			return false
+		}
+		f.page.Tuples, copied = append(f.page.Tuples, match...), seq+1
+		f.noteCopied(seen, command.Span{First: seq, End: copied})
+		return f.hasRoom()
+	})
+	seen.Add(command.Span{First: unseen.First, End: min(max(next, copied), unseen.End)})
+	f.passed = done
+}
+
+func (f *following) noteCopied(seen *command.Seen, span command.Span) {
+	if f.page.Count += span.End - span.First; f.runs.Append(seen.Key, span) {
+		f.runCount++
+	}
+}
+
+// wake passes over the moves since f fell asleep. None had a match, since that would have woken it before it was counted.
+func (f *following) wake() {
+	if f.isAsleep {
+		f.isAsleep, f.position.Moves = false, f.machine.Moves(f.space)
+		f.call.leader.queueSearch(f.step)
+	}
+}
+
+func (f *following) inserted(bag store.BagKey, _ uint64, _ int) {
+	if bag.Area() == wire.Waiting {
+		f.isBehind = true
+		f.wake()
+	}
+}
+
+func (f *following) removing(store.BagKey, command.Span, bool) {}
+
+// Withdraw has the next step end the call.
+func (f *following) Withdraw() {
+	f.call.withdrawn = true
+	f.wake()
+}
+
+func (s *followings) each(visit func(*following)) {
+	for place := s.all.Front(); place != nil; place = place.Next() {
+		visit(place.Value.(*following))
+	}
+}
+
+func (l *leader) tickFollowings() {
+	if l.now() < l.followings.progressAt {
+		return
+	}
+	l.followings.progressAt = l.now() + progressEvery
+	l.followings.each(func(f *following) {
+		if f.isOverdue = f.hasProgressed() || f.position.Moves != l.machine.Moves(f.space); f.isOverdue {
+			f.wake()
+		}
+	})
+}
