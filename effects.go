@@ -14,6 +14,8 @@ type Effects struct {
 	Batch *Batch
 	// Scheduled holds more tuples to write, each with its own priority and delay.
 	Scheduled []Scheduled
+	// Groups are written as by [Client.OutGroup].
+	Groups []Group
 	// Updates are a [Set] or have [Update.OrCreate], and cannot be a [Swap].
 	Updates []Update
 }

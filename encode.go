@@ -2,6 +2,7 @@ package shardline
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/shardline/shardline/internal/client/claimed"
@@ -87,6 +88,10 @@ func (e *encoder) encodeEffects(effects *Effects, usual wire.Schedule) (claimed.
 	encoded := claimed.Effects{Tuples: e.encodeAll(effects.Outs, effects.Batch), Updates: e.encodeUpdates(effects.Updates)}
 	if len(effects.Scheduled) > 0 || usual != (wire.Schedule{}) {
 		encoded.Tuples = e.encodeScheduled(encoded.Tuples, usual, effects.Scheduled)
+	}
+	encoded.Tuples = slices.Clip(encoded.Tuples)
+	for i := range effects.Groups {
+		encoded.Tuples = e.appendGroup(encoded.Tuples, &effects.Groups[i], usual)
 	}
 	return encoded, e.err
 }

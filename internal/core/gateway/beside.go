@@ -72,7 +72,7 @@ func (w *wideBags) setApart(effects []command.Parcel, own uint32) []command.Parc
 // bagOf returns the signature of a run that may stay beside its job, or nil.
 func (w *wideBags) bagOf(run command.Run) tuple.Signature {
 	signature := w.listingOf(run.Tuples)
-	if slices.ContainsFunc(w.updated, func(updated tuple.Signature) bool { return bytes.Equal(updated, signature) }) {
+	if run.Schedule.IsLastJob() || slices.ContainsFunc(w.updated, func(updated tuple.Signature) bool { return bytes.Equal(updated, signature) }) {
 		return nil
 	}
 	return signature

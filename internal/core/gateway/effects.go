@@ -29,6 +29,7 @@ type router struct {
 	columnsSaved, room int
 	// transposed is the memory of the runs that have been turned into columns.
 	transposed []byte
+	fanIns     fanIns
 }
 
 func (r *Request) newRouter(p *preparer) router {
@@ -43,8 +44,11 @@ type lastRun struct {
 
 // route returns the parcels of one out's or one group's effects.
 func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
-	r.parcels, r.lastRuns = r.parcels[len(r.parcels):], nil
+	r.parcels, r.lastRuns, r.fanIns = r.parcels[len(r.parcels):], nil, fanIns{}
 	if err := r.routeTuples(tuples, wire.Schedule{}, 0); err != nil {
+		return nil, err
+	}
+	if err := r.fanIns.close(r.parcels, r.preparer.view.ClusterVersion); err != nil {
 		return nil, err
 	}
 	for i := range updates {
@@ -158,6 +162,7 @@ func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run
 		return
 	}
 	r.runs++
+	r.fanIns.tie(&run, shard)
 	r.transpose(&run)
 	if len(r.parcels) == 0 {
 		r.firstRuns = append(r.firstRuns[len(r.firstRuns):], run)
@@ -173,7 +178,7 @@ func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run
 		r.parcels = append(r.parcels, command.Parcel{Shard: shard})
 	}
 	runs := &r.parcels[last.parcel].Runs
-	if last.signature == string(signature) && last.schedule == run.Schedule {
+	if last.signature == string(signature) && last.schedule == run.Schedule && run.FanIn.ID == 0 {
 		joined := &(*runs)[len(*runs)-1]
 		joined.Count, joined.Tuples = joined.Count+run.Count, append(joined.Tuples, run.Tuples...)
 		return

@@ -29,6 +29,9 @@ func (o *out) check(p *preparer) (err error) {
 	if r.scheduled && o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "tuples of area %d cannot have a priority or delay", o.Area)
 	}
+	if err == nil && r.fanIns.open.ID != 0 {
+		return o.gatherGroups(r.fanIns.open.Shard)
+	}
 	if o.Attempt != nil || o.Name != "" || len(p.view.Listings(o.Space)) > 0 {
 		o.lone = o.loneSignature(p)
 	}

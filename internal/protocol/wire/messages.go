@@ -125,8 +125,11 @@ const (
 
 // Schedule says how urgent tuples are, and when they appear. See schedule.go.
 type Schedule struct {
-	Priority    uint8  `msg:"priority,omitempty"`
-	DelayMillis uint64 `msg:"delay_ms,omitempty"`
+	Priority    uint8  `msg:"priority,omitempty" json:"priority"`
+	DelayMillis uint64 `msg:"delay_ms,omitempty" json:"delay_ms"`
+	// Member puts the tuples in the group of the last job before them. With AllowParked they leave it when they are parked.
+	Member      bool `msg:"member,omitempty" json:"member,omitzero"`
+	AllowParked bool `msg:"allow_parked,omitempty" json:"allow_parked,omitzero"`
 }
 
 // Request is a frame from a client.
@@ -426,7 +429,7 @@ const ListedClaims = 4096
 const HintMillis = 100
 
 // Note is the history of the Index'th tuple of a reply. A job that has never
-// failed or been lost has none.
+// failed or been lost has none, unless it is in a group.
 type Note struct {
 	Index    uint32 `msg:"index,omitempty"`
 	Failures uint32 `msg:"failures"`
@@ -438,6 +441,10 @@ type Note struct {
 	// Streak and PassedOver are the Streak and Stamp of the last request that passed the job over.
 	Streak     uint64 `msg:"streak,omitempty"`
 	PassedOver uint64 `msg:"passed_over,omitempty"`
+	// Group is the ID of the group that the job is a member of, whose last job is on GroupShard. Clients ignore these three.
+	Group       uint64 `msg:"g,omitempty"`
+	GroupShard  uint32 `msg:"gs,omitempty"`
+	AllowParked bool   `msg:"gp,omitempty"`
 }
 
 // Holding describes a claim in force.

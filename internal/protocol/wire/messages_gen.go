@@ -897,8 +897,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -923,6 +923,18 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PassedOver == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Group == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.GroupShard == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -961,6 +973,21 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "passed_over"
 			o = append(o, 0xab, 0x70, 0x61, 0x73, 0x73, 0x65, 0x64, 0x5f, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.PassedOver)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "g"
+			o = append(o, 0xa1, 0x67)
+			o = msgp.AppendUint64(o, z.Group)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "gs"
+			o = append(o, 0xa2, 0x67, 0x73)
+			o = msgp.AppendUint32(o, z.GroupShard)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "gp"
+			o = append(o, 0xa2, 0x67, 0x70)
+			o = msgp.AppendBool(o, z.AllowParked)
 		}
 	}
 	return
@@ -1026,6 +1053,24 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PassedOver")
 				return
 			}
+		case "g":
+			z.Group, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "gs":
+			z.GroupShard, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GroupShard")
+				return
+			}
+		case "gp":
+			z.AllowParked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowParked")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1040,7 +1085,7 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size
+	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.BoolSize
 	return
 }
 
@@ -3219,11 +3264,11 @@ func (z *Request) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Schedule) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Schedule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Priority == 0 {
 		zb0001Len--
@@ -3232,6 +3277,14 @@ func (z Schedule) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.Member == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3247,6 +3300,16 @@ func (z Schedule) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "member"
+			o = append(o, 0xa6, 0x6d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.Member)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "allow_parked"
+			o = append(o, 0xac, 0x61, 0x6c, 0x6c, 0x6f, 0x77, 0x5f, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.AllowParked)
 		}
 	}
 	return
@@ -3282,6 +3345,18 @@ func (z *Schedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DelayMillis")
 				return
 			}
+		case "member":
+			z.Member, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member")
+				return
+			}
+		case "allow_parked":
+			z.AllowParked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowParked")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3295,8 +3370,8 @@ func (z *Schedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Schedule) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Uint8Size + 9 + msgp.Uint64Size
+func (z *Schedule) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint8Size + 9 + msgp.Uint64Size + 7 + msgp.BoolSize + 13 + msgp.BoolSize
 	return
 }
 

@@ -30,6 +30,30 @@ func (s Schedule) Before(tuples []byte) []byte {
 	return append(Append(make([]byte, 0, s.Msgsize()+len(tuples)), &s), tuples...)
 }
 
+// UntilGroupEnds is the delay of a group's last job. A node that does not know groups refuses it as too long.
+const UntilGroupEnds = 1<<53 - 1
+
+// IsLastJob reports whether the next tuple starts a group, as its last job.
+func (s Schedule) IsLastJob() bool { return s.DelayMillis == UntilGroupEnds }
+
+// AppendGroup appends a group, whose members get this schedule. Its last job gets only the priority.
+func (s Schedule) AppendGroup(dst, last, members []byte) []byte {
+	s.Member = true
+	dst = append(Append(dst, &Schedule{Priority: s.Priority, DelayMillis: UntilGroupEnds}), last...)
+	return append(Append(dst, &s), members...)
+}
+
+// Membership returns the note without the job's history.
+func (n Note) Membership() Note {
+	return Note{Index: n.Index, Group: n.Group, GroupShard: n.GroupShard, AllowParked: n.AllowParked}
+}
+
+// WithoutGroup returns the note of a job that has left its group.
+func (n Note) WithoutGroup() Note {
+	n.Group, n.GroupShard, n.AllowParked = 0, 0, false
+	return n
+}
+
 // WriteBack returns the batch that stores a take's tuples again, with their priority.
 func (r *Reply) WriteBack() []byte { return Schedule{Priority: r.Priority}.Before(r.Tuples) }
 
@@ -41,7 +65,7 @@ func NewSchedule(priority int, delay time.Duration) (Schedule, error) {
 	case delay < 0 || delay > limits.Delay:
 		return Schedule{}, errDelay
 	}
-	return Schedule{uint8(priority), uint64((delay + time.Millisecond - 1) / time.Millisecond)}, nil
+	return Schedule{Priority: uint8(priority), DelayMillis: uint64((delay + time.Millisecond - 1) / time.Millisecond)}, nil
 }
 
 // Check refuses a schedule that is past the limits.
@@ -49,7 +73,9 @@ func (s Schedule) Check() error {
 	switch {
 	case s.Priority > limits.Priority:
 		return priorityError(int(s.Priority))
-	case s.DelayMillis > uint64(limits.Delay/time.Millisecond):
+	case s.IsLastJob() && s.Member || s.AllowParked && !s.Member:
+		return errcode.New(errcode.Invalid, "only a group's members can allow parking, and its last job is not one of them")
+	case !s.IsLastJob() && s.DelayMillis > uint64(limits.Delay/time.Millisecond):
 		return errDelay
 	}
 	return nil

@@ -2,6 +2,7 @@ package workmsg
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -145,7 +146,8 @@ func (w *Writer) Outs(batch []byte) *Writer {
 	for ; len(batch) > 0; batch, _ = msgp.Skip(batch) {
 		if w.separate(); wire.StartsWithSchedule(batch) {
 			schedule, _, _ := wire.CutSchedule(batch)
-			w.Bytes = fmt.Appendf(w.Bytes, `{"priority":%d,"delay_ms":%d}`, schedule.Priority, schedule.DelayMillis)
+			text, _ := json.Marshal(schedule) // It holds only numbers and booleans.
+			w.Bytes = append(w.Bytes, text...)
 		} else {
 			w.Bytes = notation.AppendExactJSON(w.Bytes, batch)
 		}

@@ -99,11 +99,20 @@ func readDelay(m *members, r *wire.Request) {
 
 func readPriority(m *members) uint8 { return uint8(m.number("priority", 0, limits.Priority)) }
 
-// readSchedule gives the tuples that have been read their priority and delay.
+// readSchedule gives the tuples that have been read their priority and delay, and makes them a group if there is a last job.
 func readSchedule(m *members, r *wire.Request) {
 	var delayed wire.Request
 	readDelay(m, &delayed)
-	r.Tuples = wire.Schedule{Priority: readPriority(m), DelayMillis: delayed.DelayMillis}.Before(r.Tuples)
+	schedule := wire.Schedule{Priority: readPriority(m), DelayMillis: delayed.DelayMillis}
+	m.decode("allow_parked", &schedule.AllowParked, "true or false")
+	switch last := m.tuple("then"); {
+	case last != nil:
+		r.Tuples = schedule.AppendGroup(nil, last, r.Tuples)
+	case schedule.AllowParked:
+		m.fail("allow_parked", errors.New(`this key needs "then"`))
+	default:
+		r.Tuples = schedule.Before(r.Tuples)
+	}
 }
 
 // readTarget leaves the name of a move's space in Body, for callInSpace to look up.

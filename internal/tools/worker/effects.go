@@ -114,11 +114,14 @@ func appendJSONOut(batch, item []byte) ([]byte, error) {
 		return notation.ParseJSONTuple(batch, item)
 	}
 	var schedule struct {
-		Priority    uint8  `json:"priority"`
-		DelayMillis uint64 `json:"delay_ms"`
+		wire.Schedule
+		Then bool `json:"then"`
 	}
 	err := json.Unmarshal(item, &schedule, json.RejectUnknownMembers(true))
-	return wire.Append(batch, new(wire.Schedule(schedule))), err
+	if schedule.Then {
+		schedule.DelayMillis = wire.UntilGroupEnds
+	}
+	return wire.Append(batch, &schedule.Schedule), err
 }
 
 // checkOuts checks each tuple of a batch, and then passes it to also.

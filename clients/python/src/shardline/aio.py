@@ -115,6 +115,20 @@ class Space:
             for call in operations.out_many(self.name, tuples, id, priority, delay):
                 stored.count += await self._run(call, timeout)
 
+    async def group(
+        self,
+        jobs: Iterable[Fields],
+        then: Fields,
+        *,
+        allow_parked: bool = False,
+        priority: int = 0,
+        delay: float = 0,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        batch = operations.encode_group(jobs, then, allow_parked, priority, delay)
+        await self._run(operations.group(self.name, batch, id), timeout)
+
     async def load(
         self,
         source: Source,

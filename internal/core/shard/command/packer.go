@@ -143,7 +143,7 @@ func (p *packing) changes(signature tuple.Signature) bool {
 // addRun leaves only the length of each run's Tuples right, since p.tuples may move.
 func (p *packing) addRun(run Run, signature tuple.Signature) {
 	p.tuples = append(p.tuples, run.Tuples...)
-	if !bytes.Equal(signature, p.last) || run.Schedule != p.Runs[len(p.Runs)-1].Schedule {
+	if !bytes.Equal(signature, p.last) || run.Schedule != p.Runs[len(p.Runs)-1].Schedule || run.FanIn.ID != 0 {
 		p.Runs, p.last = append(p.Runs, run), append(p.last[:0], signature...)
 		return
 	}
@@ -203,5 +203,5 @@ func (r Run) cut(count uint32) (head, tail Run) {
 		return r, Run{}
 	}
 	first, rest := tuple.Split(r.Tuples, int(count))
-	return Run{count, first, r.Schedule}, Run{r.Count - count, rest, r.Schedule}
+	return Run{count, first, r.Schedule, r.FanIn}, Run{r.Count - count, rest, r.Schedule, r.FanIn}
 }

@@ -12,15 +12,20 @@ type Run struct {
 	Count    uint32
 	Tuples   []byte
 	Schedule wire.Schedule
+	// FanIn, from version 4 on, follows those if the run is of a group, and then the schedule's AllowParked.
+	FanIn FanIn
 }
 
-const plainRunFields, scheduledRunFields = 2, 4
+const plainRunFields, scheduledRunFields, groupedRunFields = 2, 4, 6
 
 // Msgsize is an upper bound on the size of the encoding.
 func (r *Run) Msgsize() int {
 	size := 1 + msgp.Uint32Size + msgp.BytesPrefixSize + len(r.Tuples)
 	if r.Schedule != (wire.Schedule{}) {
 		size += msgp.Uint8Size + msgp.Uint64Size
+	}
+	if r.FanIn.ID != 0 {
+		size += r.FanIn.Msgsize() + msgp.BoolSize
 	}
 	return size
 }
@@ -30,8 +35,16 @@ func (r *Run) MarshalMsg(dst []byte) ([]byte, error) {
 	if r.Schedule == (wire.Schedule{}) {
 		return msgp.AppendBytes(msgp.AppendUint32(msgp.AppendArrayHeader(dst, plainRunFields), r.Count), r.Tuples), nil
 	}
-	dst = msgp.AppendBytes(msgp.AppendUint32(msgp.AppendArrayHeader(dst, scheduledRunFields), r.Count), r.Tuples)
-	return msgp.AppendUint64(msgp.AppendUint8(dst, r.Schedule.Priority), r.Schedule.DelayMillis), nil
+	fields := uint32(scheduledRunFields)
+	if r.FanIn.ID != 0 {
+		fields = groupedRunFields
+	}
+	dst = msgp.AppendBytes(msgp.AppendUint32(msgp.AppendArrayHeader(dst, fields), r.Count), r.Tuples)
+	dst = msgp.AppendUint64(msgp.AppendUint8(dst, r.Schedule.Priority), r.Schedule.DelayMillis)
+	if fields == scheduledRunFields {
+		return dst, nil
+	}
+	return msgp.AppendBool(wire.Append(dst, new(r.FanIn)), r.Schedule.AllowParked), nil
 }
 
 // UnmarshalMsg leaves the tuples pointing into encoded.
@@ -40,10 +53,10 @@ func (r *Run) UnmarshalMsg(encoded []byte) (rest []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if fields != plainRunFields && fields != scheduledRunFields {
+	if fields != plainRunFields && fields != scheduledRunFields && fields != groupedRunFields {
 		return nil, msgp.ArrayError{Wanted: plainRunFields, Got: fields}
 	}
-	r.Schedule = wire.Schedule{}
+	r.Schedule, r.FanIn = wire.Schedule{}, FanIn{}
 	if r.Count, rest, err = msgp.ReadUint32Bytes(rest); err != nil {
 		return nil, err
 	}
@@ -53,6 +66,13 @@ func (r *Run) UnmarshalMsg(encoded []byte) (rest []byte, err error) {
 	if r.Schedule.Priority, rest, err = msgp.ReadUint8Bytes(rest); err != nil {
 		return nil, err
 	}
-	r.Schedule.DelayMillis, rest, err = msgp.ReadUint64Bytes(rest)
+	if r.Schedule.DelayMillis, rest, err = msgp.ReadUint64Bytes(rest); err != nil || fields == scheduledRunFields {
+		return rest, err
+	}
+	if rest, err = r.FanIn.UnmarshalMsg(rest); err != nil {
+		return nil, err
+	}
+	r.Schedule.Member = !r.Schedule.IsLastJob()
+	r.Schedule.AllowParked, rest, err = msgp.ReadBoolBytes(rest)
 	return rest, err
 }

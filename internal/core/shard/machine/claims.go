@@ -57,6 +57,7 @@ func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, 
 		claim := m.claims.get(haul.Secret + uint64(note.Index))
 		note.Index = 0
 		m.claims.setNote(claim, note)
+		m.departures.add(bag, &note, -1)
 	}
 	for _, some := range m.comebacks {
 		for i := some.first; i < some.end; i++ {
@@ -67,6 +68,9 @@ func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, 
 
 func (m *Machine) removeClaim(claim *Claim) {
 	m.endPutsOf(claim.Secret(), false)
+	if claim.note != nil {
+		m.departures.add(claim.Bag(), claim.note, 1)
+	}
 	m.claims.remove(claim)
 	m.unsave(claim)
 	if claim.mark != 0 && m.OnMarkedEnd != nil {
@@ -189,6 +193,9 @@ func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries
 	note.Failures++
 	if note.Failures >= tries {
 		note.Error = reason // only a parked job's error is ever shown
+		if note.AllowParked {
+			note = note.WithoutGroup()
+		}
 		m.handBack(claim, claim.Bag().In(wire.Parked), note, 0, 0)
 		return true
 	}

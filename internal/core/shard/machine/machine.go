@@ -33,8 +33,8 @@ type Machine struct {
 	OnFail func(bag store.BagKey, reason string)
 	// OnTime, if set, is called when a Promote is applied.
 	OnTime func()
-	// OnAnnounce, if set, is called when the end of a shipment has been posted to a shard.
-	OnAnnounce func(shard uint32)
+	// OnPost, if set, is called when a report or the end of a shipment has been posted to a shard.
+	OnPost func(shard uint32)
 	// OnMarkedEnd, if set, sees the end of a claim that has a mark.
 	OnMarkedEnd func(*Claim)
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
@@ -76,11 +76,12 @@ type Machine struct {
 	replacedBy []byte
 	relocating relocating
 	// comebacks are those of the latest haul.
-	comebacks []comeback
-	settling  settling
-	encoded   []byte
-	targets   map[string]*target
-	fields    []tuple.Field
+	comebacks  []comeback
+	settling   settling
+	departures departures
+	encoded    []byte
+	targets    map[string]*target
+	fields     []tuple.Field
 }
 
 // Open loads a shard's state from s.
@@ -161,7 +162,6 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 	if command.Needs(logged.Command) > m.ledger.version {
 		panic("machine: the log holds a command ahead of its version")
 	}
-	defer m.dropExcess()
 	m.searchHints = indexHints(logged.SearchHints)
 	if settle, ok := logged.Command.(*command.Settle); ok {
 		if len(settle.Requests) > 1 {
@@ -169,15 +169,25 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 			m.Prefetch()
 		}
 		outcomes := m.settle(settle, &logged.Decision)
+		m.endCommand(m.settling.finished, m.settling.receipts)
 		return outcomes[0], outcomes[1:]
 	}
 	switch h := &handlers[logged.Command.Kind()]; {
 	case h.apply == nil:
 		panic("machine: the log holds a command that is never logged")
 	case h.isRecorded:
-		return m.runOnce(logged), nil
+		outcome = m.runOnce(logged)
 	default:
-		return h.apply(m, logged), nil
+		outcome = h.apply(m, logged)
+	}
+	m.endCommand(nil, nil)
+	return outcome, nil
+}
+
+// endCommand does what any command may have made due. A dropped tuple may end a group, whose last job may overfill a bag.
+func (m *Machine) endCommand(finished []*Claim, messages []command.Receipt) {
+	for m.dropExcess(); len(m.departures.groups) > 0; m.dropExcess() {
+		m.reportEnded(finished, messages)
 	}
 }
 
@@ -192,6 +202,9 @@ func (m *Machine) run(logged *command.Logged) command.Outcome {
 func (m *Machine) out(c *command.Out, _ *command.Pick) command.Outcome {
 	if !m.Accepts(c) {
 		return command.Outcome{Status: command.Missed}
+	}
+	if len(c.Parcel.Runs) > 0 && c.Parcel.Runs[0].FanIn.ID != 0 {
+		return m.outGroups(c)
 	}
 	m.storeParcel(c.Space, c.Area, &c.Parcel)
 	return command.Outcome{Status: command.Done}
@@ -220,7 +233,9 @@ func (m *Machine) diskFull() command.Outcome {
 // storeParcel cannot fail.
 func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parcel) {
 	for _, run := range parcel.Runs {
-		if bag := m.BagOf(space, area.At(run.Schedule.Priority), run.Tuples); run.Schedule.DelayMillis > 0 {
+		if bag := m.BagOf(space, area.At(run.Schedule.Priority), run.Tuples); run.FanIn.ID != 0 {
+			m.storeGrouped(bag, run)
+		} else if run.Schedule.DelayMillis > 0 {
 			m.insertDelayed(bag, int(run.Count), tuple.Rows(run.Tuples), run.Schedule.DelayMillis, 0)
 		} else if ready := m.takePrecut(run.Tuples); ready != nil {
 			m.insertPrecut(bag, ready[0].pieces)

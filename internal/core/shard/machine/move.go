@@ -7,7 +7,6 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A move is a take whose tuples are stored again by the same entry: in another bag of this shard, or
@@ -28,13 +27,7 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 	runs := m.place(to, from.Signature(), haul)
 	for _, shard := range slices.Sorted(maps.Keys(runs)) {
 		runs[shard].Schedule.Priority = priority
-		parcel := command.Parcel{Shard: shard, Runs: []command.Run{*runs[shard]}}
-		if shard == m.shard {
-			m.storeParcel(to.Space, wire.Waiting, &parcel)
-		} else {
-			// It is not compressed, so that its bytes do not depend on a replica's build.
-			outcome.Receipts = append(outcome.Receipts, m.post(command.Message{Shard: shard, Space: to.Space, Parcel: m.encode(&parcel)}))
-		}
+		outcome.Receipts = m.storeOrPost(to.Space, &command.Parcel{Shard: shard, Runs: []command.Run{*runs[shard]}}, outcome.Receipts)
 	}
 	return outcome
 }

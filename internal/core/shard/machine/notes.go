@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A job that has failed or been lost has a note, kept as a record beside its tuple.
+// A job that has failed, been lost or is in a group has a note, kept as a record beside its tuple.
 
 func bucketOf(bag store.BagKey) bagBucket {
 	return bagBucket{bag.Space(), uint16(xxhash.Sum64String(string(bag)) % bagBuckets)}
@@ -89,10 +89,13 @@ func (m *Machine) hasUnindexedNotes(bag store.BagKey) bool {
 	return m.ledger.noted.get(bucket) > m.notes.byBucket[bucket]
 }
 
-// HasRetries reports whether a waiting or delayed job of the bag, at any priority, has a note.
+// HasRetries reports whether a waiting or delayed job of the bag, at any priority, has been tried.
 func (m *Machine) HasRetries(bag store.BagKey) bool {
 	for _, area := range [...]wire.Area{wire.Waiting, wire.Delayed} {
 		for part := range m.EachPriority(bag.In(area)) {
+			if bucket := bucketOf(part); m.ledger.noted.get(bucket) == m.ledger.untried.get(bucket) {
+				continue
+			}
 			if len(m.notes.seqs[part]) > 0 ||
 				m.hasUnindexedNotes(part) && m.store.AnyNumbered(part.Space(), noteStem(part), m.store.Bag(part).Tail) {
 				return true
@@ -127,17 +130,27 @@ func addNote(out *command.Outcome, index uint64, encoded []byte) {
 	out.Notes = append(out.Notes, note)
 }
 
+func isUntried(note wire.Note) bool { return note.Group != 0 && note == note.Membership() }
+
 func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
 	m.store.Put(bag.Space(), numberedKey(noteStem(bag), seq), m.encode(&note))
 	m.ledger.noted.increment(bucketOf(bag))
+	if isUntried(note) {
+		m.ledger.untried.increment(bucketOf(bag))
+	}
+	m.departures.add(bag, &note, -1)
 	m.notes.add(bag, seq)
 	m.notes.window.forgetIfOver(bag, seq)
 }
 
-func (m *Machine) deleteNote(bag store.BagKey, seq uint64) {
+func (m *Machine) deleteNote(bag store.BagKey, seq uint64, note wire.Note) {
 	m.store.Delete(bag.Space(), numberedKey(noteStem(bag), seq))
 	bucket := bucketOf(bag)
 	m.ledger.noted.set(bucket, m.ledger.noted.get(bucket)-1)
+	if isUntried(note) {
+		m.ledger.untried.set(bucket, m.ledger.untried.get(bucket)-1)
+	}
+	m.departures.add(bag, &note, 1)
 	m.notes.remove(bag, seq)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A finish's effects on other shards happen exactly once because they enter an
@@ -34,6 +35,15 @@ func (m *Machine) post(message command.Message) command.Receipt {
 	return command.Receipt{Shard: message.Shard, Position: box.delivered + uint64(len(box.messages))}
 }
 
+// storeOrPost appends the receipt of a parcel that is for another shard. That is not compressed, so that its bytes do not depend on a replica's build.
+func (m *Machine) storeOrPost(space uint64, parcel *command.Parcel, receipts []command.Receipt) []command.Receipt {
+	if parcel.Shard == m.shard {
+		m.storeParcel(space, wire.Waiting, parcel)
+		return receipts
+	}
+	return append(receipts, m.post(command.Message{Shard: parcel.Shard, Space: space, Parcel: m.encode(parcel)}))
+}
+
 func (m *Machine) posted(receipt command.Receipt) *postedMessage {
 	box := m.outboxes[receipt.Shard]
 	return &box.messages[receipt.Position-box.delivered-1]
@@ -55,6 +65,8 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 		received++
 		switch message := &c.Messages[i]; {
 		case m.Dropped(message.Space):
+		case message.IsEnded():
+			m.hearEnded(message)
 		case message.IsAnnouncement():
 			m.hear(c.From, message)
 		default:
@@ -82,6 +94,7 @@ func (m *Machine) trimOutbox(shard uint32, through uint64) {
 		m.noteMessageDropped(numberedMessage{box.messages[position-box.delivered-1], position})
 	}
 	box.messages, box.delivered = slices.Delete(box.messages, 0, int(through-box.delivered)), through
+	m.sendDueReports()
 }
 
 // Destinations returns, in order, the shards that messages were ever posted to.

@@ -21,6 +21,10 @@ const jobBytesPerCost = 32
 // Step goes on until it finds a match, the budget is spent or the search has ended.
 func (s *OutboxSearch) Step(m *Machine, space uint64, pattern *tuple.Pattern, budget *int) (found, ended bool) {
 	if !s.hasBegun {
+		// Reports go on to the outboxes, so they are searched first.
+		if slices.ContainsFunc(m.ledger.reports, func(r reportRecord) bool { return r.Posted.Message.Space == space && r.Posted.hasJob(pattern) }) {
+			return true, true
+		}
 		for shard, box := range m.outboxes {
 			if len(box.messages) > 0 {
 				s.shards = append(s.shards, shard)

@@ -28,13 +28,14 @@ const (
 	tryPrefix        = "T"
 	capPrefix        = "K"
 	relocationPrefix = "P"
+	groupPrefix      = "G"
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
 	// These are for large values. Only the first two belong to a space.
 	valuePrefix, sharePrefix                                = "Vv", "Vs"
 	putPrefix, fencePrefix, valueBytesPrefix, lastSerialKey = "Vp", "Vf", "Vb", "Vl"
 	// These are followed by the space whose buckets they hold.
-	notedPrefix, prioritiesPrefix, replacementsPrefix, updatedPrefix = "Bn", "Bp", "Br", "Bu"
+	notedPrefix, prioritiesPrefix, replacementsPrefix, updatedPrefix, untriedPrefix = "Bn", "Bp", "Br", "Bu", "Bg"
 )
 
 // ledger is the state that is always in memory, other than slots, claims and messages.
@@ -54,6 +55,9 @@ type ledger struct {
 	untallied map[uint64]bool
 	// noted counts the tuples that have a note, so that most removals need not look for one.
 	noted buckets
+	// untried counts those whose note only names a group.
+	untried buckets
+	reports []reportRecord
 	// spilled are the generations of slot records in the store, oldest first.
 	spilled []generation
 	// priorities has a bit for each priority above 0 that a bucket's signatures have had.
@@ -104,7 +108,8 @@ func (m *Machine) Save() {
 	record.Usage = m.usageRecords()
 	record.Capped = m.saveCaps()
 	record.Moves = m.moveCounters()
-	for _, space := range m.TimedSpaces() {
+	record.Reports = slices.Clone(m.ledger.reports)
+	for _, space := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(m.TimedSpaces(), maps.Keys(m.ledger.delayed))))) {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
 	record.SpareClock = m.ledger.spareClock
@@ -140,6 +145,7 @@ func (m *Machine) saveBuckets() (noted, priorities map[uint64]*bucketRow) {
 	m.ledger.priorities.saveApart(m.store, prioritiesPrefix)
 	m.ledger.replacements.saveApart(m.store, replacementsPrefix)
 	m.ledger.updated.saveApart(m.store, updatedPrefix)
+	m.ledger.untried.saveApart(m.store, untriedPrefix)
 	return nil, nil
 }
 
@@ -199,6 +205,8 @@ func (m *Machine) loadLedger() {
 	m.ledger.replacers = loadReplacers(record.Replacers)
 	m.ledger.replacements.load(nil, m.store, replacementsPrefix)
 	m.ledger.updated.load(nil, m.store, updatedPrefix)
+	m.ledger.untried.load(nil, m.store, untriedPrefix)
+	m.ledger.reports = record.Reports
 	m.ledger.past.load(&record)
 	m.loadPending(&record)
 	m.loadUntallied(record.Untallied)
@@ -215,7 +223,9 @@ func (m *Machine) loadLedger() {
 	}
 	m.returned.load(record.Returned)
 	for _, delays := range record.Delays {
-		m.ledger.delayed[delays.Space], m.ledger.timers[delays.Space] = delays.Tuples, delays.Timers
+		if m.ledger.delayed[delays.Space] = delays.Tuples; delays.Timers > 0 {
+			m.ledger.timers[delays.Space] = delays.Timers
+		}
 	}
 	m.ledger.spareClock = record.SpareClock
 	if record.Time != nil {

@@ -141,7 +141,8 @@ func (m *Machine) insertPrecut(bag store.BagKey, pieces []store.Precut) {
 	}
 }
 
-func isDelayed(run command.Run) bool { return run.Schedule.DelayMillis > 0 }
+// needsRecords reports whether a run gets timers or notes.
+func needsRecords(run command.Run) bool { return run.Schedule.DelayMillis > 0 || run.FanIn.ID != 0 }
 
 // unpacker has the memory that unpacking reuses.
 type unpacker struct {
@@ -163,7 +164,7 @@ func unpack(s *store.Shard, entry []byte, reserve func(size int64) bool) *unpack
 		return admitted
 	}
 	add := func(source []byte, runs ...command.Run) {
-		if slices.ContainsFunc(runs, isDelayed) {
+		if slices.ContainsFunc(runs, needsRecords) {
 			return
 		}
 		batch := precutBatch{source: source}

@@ -12,6 +12,7 @@ import (
 
 //msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
 //msgp:tuple relocationRecord Relocation spaceCounter
+//msgp:tuple groupRecord reportRecord
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -128,6 +129,8 @@ type ledgerRecord struct {
 	Parts []partRecord  `msg:"pt,omitempty"`
 	// Respanned is 0 until a recovery at version 4.
 	Respanned uint64 `msg:"rb,omitempty"`
+	// Reports is empty before version 4.
+	Reports []reportRecord `msg:"gr,omitempty"`
 	// Pending and LastPending are empty before version 4.
 	Pending     []pendingRecord `msg:"pu,omitempty"`
 	LastPending uint64          `msg:"lp,omitempty"`
@@ -146,6 +149,19 @@ type usageRecord struct {
 	IsPartial bool
 	Bag       string
 	From, End uint64
+}
+
+// groupRecord is a group of jobs. Bag and Seq are its last job's, once that has arrived.
+type groupRecord struct {
+	Left int64
+	Bag  string
+	Seq  uint64
+}
+
+// reportRecord tells of ended members, once the messages of their finish have arrived.
+type reportRecord struct {
+	Posted postedMessage
+	After  []command.Receipt
 }
 
 // spansRecord is a spaceSpans.

@@ -1088,11 +1088,59 @@ func (z *generation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z groupRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Left)
+	o = msgp.AppendString(o, z.Bag)
+	o = msgp.AppendUint64(o, z.Seq)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *groupRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Left, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Left")
+		return
+	}
+	z.Bag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z groupRecord) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.StringPrefixSize + len(z.Bag) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1174,25 +1222,29 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Pending == nil {
+	if z.Reports == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.LastPending == 0 {
+	if z.Pending == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Capped == nil {
+	if z.LastPending == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Moves == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Usage == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1470,55 +1522,77 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Respanned)
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "pu"
-			o = append(o, 0xa2, 0x70, 0x75)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-			for za0025 := range z.Pending {
+			// string "gr"
+			o = append(o, 0xa2, 0x67, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
+			for za0025 := range z.Reports {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Pending[za0025].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0025].Updates)))
-				for za0026 := range z.Pending[za0025].Updates {
-					o, err = z.Pending[za0025].Updates[za0026].MarshalMsg(o)
+				o, err = z.Reports[za0025].Posted.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Reports", za0025, "Posted")
+					return
+				}
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Reports[za0025].After)))
+				for za0026 := range z.Reports[za0025].After {
+					o, err = z.Reports[za0025].After[za0026].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0025, "Updates", za0026)
+						err = msgp.WrapError(err, "Reports", za0025, "After", za0026)
 						return
 					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "pu"
+			o = append(o, 0xa2, 0x70, 0x75)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+			for za0027 := range z.Pending {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Pending[za0027].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0027].Updates)))
+				for za0028 := range z.Pending[za0027].Updates {
+					o, err = z.Pending[za0027].Updates[za0028].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Pending", za0027, "Updates", za0028)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "lp"
 			o = append(o, 0xa2, 0x6c, 0x70)
 			o = msgp.AppendUint64(o, z.LastPending)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "cb"
 			o = append(o, 0xa2, 0x63, 0x62)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
-			for za0027 := range z.Capped {
-				o = msgp.AppendString(o, z.Capped[za0027])
-			}
-		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "rk"
-			o = append(o, 0xa2, 0x72, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0028 := range z.Moves {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Moves[za0028].Space)
-				o = msgp.AppendUint64(o, z.Moves[za0028].Value)
+			for za0029 := range z.Capped {
+				o = msgp.AppendString(o, z.Capped[za0029])
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0030 := range z.Moves {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Moves[za0030].Space)
+				o = msgp.AppendUint64(o, z.Moves[za0030].Value)
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0029 := range z.Usage {
-				o, err = z.Usage[za0029].MarshalMsg(o)
+			for za0031 := range z.Usage {
+				o, err = z.Usage[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0029)
+					err = msgp.WrapError(err, "Usage", za0031)
 					return
 				}
 			}
@@ -2264,49 +2338,96 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Respanned")
 				return
 			}
-		case "pu":
+		case "gr":
 			var zb0040 uint32
 			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pending")
+				err = msgp.WrapError(err, "Reports")
 				return
 			}
-			if cap(z.Pending) >= int(zb0040) {
-				z.Pending = (z.Pending)[:zb0040]
+			if cap(z.Reports) >= int(zb0040) {
+				z.Reports = (z.Reports)[:zb0040]
 			} else {
-				z.Pending = make([]pendingRecord, zb0040)
+				z.Reports = make([]reportRecord, zb0040)
 			}
-			for za0025 := range z.Pending {
+			for za0025 := range z.Reports {
 				var zb0041 uint32
 				zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0025)
+					err = msgp.WrapError(err, "Reports", za0025)
 					return
 				}
 				if zb0041 != 2 {
 					err = msgp.ArrayError{Wanted: 2, Got: zb0041}
 					return
 				}
-				z.Pending[za0025].Bag, bts, err = msgp.ReadStringBytes(bts)
+				bts, err = z.Reports[za0025].Posted.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0025, "Bag")
+					err = msgp.WrapError(err, "Reports", za0025, "Posted")
 					return
 				}
 				var zb0042 uint32
 				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0025, "Updates")
+					err = msgp.WrapError(err, "Reports", za0025, "After")
 					return
 				}
-				if cap(z.Pending[za0025].Updates) >= int(zb0042) {
-					z.Pending[za0025].Updates = (z.Pending[za0025].Updates)[:zb0042]
+				if cap(z.Reports[za0025].After) >= int(zb0042) {
+					z.Reports[za0025].After = (z.Reports[za0025].After)[:zb0042]
 				} else {
-					z.Pending[za0025].Updates = make([]Pending, zb0042)
+					z.Reports[za0025].After = make([]command.Receipt, zb0042)
 				}
-				for za0026 := range z.Pending[za0025].Updates {
-					bts, err = z.Pending[za0025].Updates[za0026].UnmarshalMsg(bts)
+				for za0026 := range z.Reports[za0025].After {
+					bts, err = z.Reports[za0025].After[za0026].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0025, "Updates", za0026)
+						err = msgp.WrapError(err, "Reports", za0025, "After", za0026)
+						return
+					}
+				}
+			}
+		case "pu":
+			var zb0043 uint32
+			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending")
+				return
+			}
+			if cap(z.Pending) >= int(zb0043) {
+				z.Pending = (z.Pending)[:zb0043]
+			} else {
+				z.Pending = make([]pendingRecord, zb0043)
+			}
+			for za0027 := range z.Pending {
+				var zb0044 uint32
+				zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0027)
+					return
+				}
+				if zb0044 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0044}
+					return
+				}
+				z.Pending[za0027].Bag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0027, "Bag")
+					return
+				}
+				var zb0045 uint32
+				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0027, "Updates")
+					return
+				}
+				if cap(z.Pending[za0027].Updates) >= int(zb0045) {
+					z.Pending[za0027].Updates = (z.Pending[za0027].Updates)[:zb0045]
+				} else {
+					z.Pending[za0027].Updates = make([]Pending, zb0045)
+				}
+				for za0028 := range z.Pending[za0027].Updates {
+					bts, err = z.Pending[za0027].Updates[za0028].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pending", za0027, "Updates", za0028)
 						return
 					}
 				}
@@ -2318,74 +2439,74 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "cb":
-			var zb0043 uint32
-			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Capped")
 				return
 			}
-			if cap(z.Capped) >= int(zb0043) {
-				z.Capped = (z.Capped)[:zb0043]
+			if cap(z.Capped) >= int(zb0046) {
+				z.Capped = (z.Capped)[:zb0046]
 			} else {
-				z.Capped = make([]string, zb0043)
+				z.Capped = make([]string, zb0046)
 			}
-			for za0027 := range z.Capped {
-				z.Capped[za0027], bts, err = msgp.ReadStringBytes(bts)
+			for za0029 := range z.Capped {
+				z.Capped[za0029], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Capped", za0027)
+					err = msgp.WrapError(err, "Capped", za0029)
 					return
 				}
 			}
 		case "rk":
-			var zb0044 uint32
-			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0044) {
-				z.Moves = (z.Moves)[:zb0044]
+			if cap(z.Moves) >= int(zb0047) {
+				z.Moves = (z.Moves)[:zb0047]
 			} else {
-				z.Moves = make([]spaceCounter, zb0044)
+				z.Moves = make([]spaceCounter, zb0047)
 			}
-			for za0028 := range z.Moves {
-				var zb0045 uint32
-				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0030 := range z.Moves {
+				var zb0048 uint32
+				zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0028)
+					err = msgp.WrapError(err, "Moves", za0030)
 					return
 				}
-				if zb0045 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0045}
+				if zb0048 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0048}
 					return
 				}
-				z.Moves[za0028].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0030].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0028, "Space")
+					err = msgp.WrapError(err, "Moves", za0030, "Space")
 					return
 				}
-				z.Moves[za0028].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0030].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0028, "Value")
+					err = msgp.WrapError(err, "Moves", za0030, "Value")
 					return
 				}
 			}
 		case "us":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0046) {
-				z.Usage = (z.Usage)[:zb0046]
+			if cap(z.Usage) >= int(zb0049) {
+				z.Usage = (z.Usage)[:zb0049]
 			} else {
-				z.Usage = make([]usageRecord, zb0046)
+				z.Usage = make([]usageRecord, zb0049)
 			}
-			for za0029 := range z.Usage {
-				bts, err = z.Usage[za0029].UnmarshalMsg(bts)
+			for za0031 := range z.Usage {
+				bts, err = z.Usage[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0029)
+					err = msgp.WrapError(err, "Usage", za0031)
 					return
 				}
 			}
@@ -2461,19 +2582,26 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		s += z.Parts[za0024].Msgsize()
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0025 := range z.Pending {
-		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0025].Bag) + msgp.ArrayHeaderSize
-		for za0026 := range z.Pending[za0025].Updates {
-			s += z.Pending[za0025].Updates[za0026].Msgsize()
+	for za0025 := range z.Reports {
+		s += 1 + z.Reports[za0025].Posted.Msgsize() + msgp.ArrayHeaderSize
+		for za0026 := range z.Reports[za0025].After {
+			s += z.Reports[za0025].After[za0026].Msgsize()
+		}
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0027 := range z.Pending {
+		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0027].Bag) + msgp.ArrayHeaderSize
+		for za0028 := range z.Pending[za0027].Updates {
+			s += z.Pending[za0027].Updates[za0028].Msgsize()
 		}
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0027 := range z.Capped {
-		s += msgp.StringPrefixSize + len(z.Capped[za0027])
+	for za0029 := range z.Capped {
+		s += msgp.StringPrefixSize + len(z.Capped[za0029])
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0029 := range z.Usage {
-		s += z.Usage[za0029].Msgsize()
+	for za0031 := range z.Usage {
+		s += z.Usage[za0031].Msgsize()
 	}
 	return
 }
@@ -3128,6 +3256,75 @@ func (z *replacerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z replacerRecord) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.StringPrefixSize + len(z.Pattern) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *reportRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Posted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Posted")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.After)))
+	for za0001 := range z.After {
+		o, err = z.After[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *reportRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Posted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Posted")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	if cap(z.After) >= int(zb0002) {
+		z.After = (z.After)[:zb0002]
+	} else {
+		z.After = make([]command.Receipt, zb0002)
+	}
+	for za0001 := range z.After {
+		bts, err = z.After[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *reportRecord) Msgsize() (s int) {
+	s = 1 + z.Posted.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.After {
+		s += z.After[za0001].Msgsize()
+	}
 	return
 }
 

@@ -106,8 +106,8 @@ func (m *Machine) endShipment(shipment uint64, sent []command.Receipt) (complete
 }
 
 func (m *Machine) postEnd(stage command.Stage, a announcedRecord) command.Receipt {
-	if m.OnAnnounce != nil {
-		defer m.OnAnnounce(a.To.Shard)
+	if m.OnPost != nil {
+		defer m.OnPost(a.To.Shard)
 	}
 	return m.post((&command.Announcement{Stage: stage, Shipment: a.Shipment}).Message(a.To.Shard, a.Space))
 }

@@ -78,7 +78,8 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	case c.Move != nil:
 		return m.move(bag, c.Move, &haul)
 	case c.Requeue:
-		m.insert(bag.In(wire.Waiting), int(haul.Count), haul.Tuples)
+		haul.Notes = onlyMemberships(haul.Notes)
+		m.insertHaul(bag.In(wire.Waiting), &haul)
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Lease != nil:
 		haul.Secret = pick.Secret
@@ -162,7 +163,7 @@ func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
 	m.removing(bag, span)
 	m.unbeaten.update.Pattern = nil
-	m.visitNotes(bag, span, haul, func(seq uint64) { m.deleteNote(bag, seq) })
+	m.visitNotes(bag, span, haul, func(seq uint64) { m.deleteNote(bag, seq, haul.Notes[len(haul.Notes)-1]) })
 	var count int
 	if large := m.hauls.current; large != nil {
 		count = m.store.RemoveTo(bag, span.First, span.End, large)

@@ -67,7 +67,7 @@ func (s Spec) Effects(results []shardline.Tuple, schedules []wire.Schedule, usua
 		if schedules != nil {
 			schedule = cmp.Or(schedules[i], usual)
 		}
-		if schedule != inForce {
+		if schedule != inForce || schedule.IsLastJob() {
 			effects.Tuples, inForce = wire.Append(effects.Tuples, &schedule), schedule
 		}
 		effects.Tuples = append(effects.Tuples, encode(result)...)

@@ -86,6 +86,19 @@ class Results:
         encoded = _schedule.enclose(schedule, batch._tuples)
         self._add(encoded, batch._encoded_count)
 
+    def group(
+        self,
+        jobs: Iterable[Fields],
+        then: Fields,
+        *,
+        allow_parked: bool = False,
+        priority: int = 0,
+        delay: float = 0,
+    ) -> None:
+        """Add a group to write when the job is finished, as `Space.group` would."""
+        batch = operations.encode_group(jobs, then, allow_parked, priority, delay)
+        self._add(batch.encoded + _schedule.PLAIN, batch.count)
+
     def update(self, change: Update) -> None:
         """Add an `add`, `set`, `keep_max` or `keep_min` to apply when the job is finished."""
         message = operations.update_message(change)

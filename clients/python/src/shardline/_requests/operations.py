@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import operator
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
@@ -116,17 +116,38 @@ def out_many(
     """
     schedule = _schedule.encode(priority, delay)
     batches = [Batch(schedule)]
-    for index, fields in enumerate(tuples):
-        try:
-            encoded = encode_tuple(fields)
-        except (Invalid, TooLarge) as error:
-            raise type(error)(f"tuple {index}: {error}") from None
+    for encoded in _encode_each(tuples):
         if not batches[-1].has_room(len(encoded)):
             batches.append(Batch(schedule))
         batches[-1].add(encoded)
     if name is not None and len(batches) > 1:
         raise TooLarge(f"one request ID may cover {Batch.LIMITS}")
     return [_out_batch(space, batch, name) for batch in batches if batch.count]
+
+
+def _encode_each(tuples: Iterable[Fields]) -> Iterator[bytes]:
+    for index, fields in enumerate(tuples):
+        try:
+            yield encode_tuple(fields)
+        except (Invalid, TooLarge) as error:
+            raise type(error)(f"tuple {index}: {error}") from None
+
+
+def encode_group(
+    jobs: Iterable[Fields], then: Fields, allow_parked: bool, priority: int, delay: float
+) -> Batch:
+    last, members = encode_tuple(then), Batch()
+    for encoded in _encode_each(jobs):
+        if not members.has_room(len(last) + len(encoded), 2):
+            raise TooLarge(f"a group may have {Batch.LIMITS}")
+        members.add(encoded)
+    whole = Batch(_schedule.group(last, bytes(members.encoded), priority, delay, allow_parked))
+    whole.count = members.count + 1
+    return whole
+
+
+def group(space: str, batch: Batch, name: str | None) -> Call[None]:
+    return new_call(space, {"op": wire.OUT, "tuples": batch.encoded}, ignore, name)
 
 
 def _out_batch(space: str, batch: Batch, name: str | None) -> Call[int]:

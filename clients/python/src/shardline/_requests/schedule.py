@@ -11,7 +11,8 @@ from ..errors import Invalid
 from .fields import decode_all
 
 # The schedule of plain tuples, which ends another's effect.
-_PLAIN = b"\x80"
+PLAIN = b"\x80"
+_UNTIL_GROUP_ENDS = 2**53 - 1
 _DAY_SECONDS = 86400
 
 
@@ -31,7 +32,22 @@ def encode(priority: int, delay: float) -> bytes:
     """Return a checked schedule, which is empty for plain tuples."""
     if priority == 0 and delay == 0:
         return b""
-    keys = {"priority": check_priority(priority), "delay_ms": delay_millis(delay)}
+    return _pack(priority=check_priority(priority), delay_ms=delay_millis(delay))
+
+
+def group(last: bytes, members: bytes, priority: int, delay: float, allow_parked: bool) -> bytes:
+    """Return the batch of a group, whose last job comes first."""
+    priority = check_priority(priority)
+    of_members = _pack(
+        priority=priority,
+        delay_ms=delay_millis(delay),
+        member=True,
+        allow_parked=bool(allow_parked),
+    )
+    return _pack(priority=priority, delay_ms=_UNTIL_GROUP_ENDS) + last + of_members + members
+
+
+def _pack(**keys: int) -> bytes:
     # Zeros are left out, because a named request must have the same bytes from every client.
     encoded: bytes = wire.packer.pack({key: value for key, value in keys.items() if value})
     return encoded
@@ -39,7 +55,7 @@ def encode(priority: int, delay: float) -> bytes:
 
 def enclose(schedule: bytes, tuples: bytes | bytearray) -> bytes | bytearray:
     """Return the tuples with a schedule that applies to them alone."""
-    return schedule + tuples + _PLAIN if schedule and tuples else tuples
+    return schedule + tuples + PLAIN if schedule and tuples else tuples
 
 
 def tuples_of(batch: bytes) -> list[tuple[object, ...]]:
