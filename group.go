@@ -33,5 +33,6 @@ func (c *Client) OutGroup(ctx context.Context, group Group, opts ...Option) erro
 
 // appendGroup needs a batch that has no spare room in the encoder.
 func (e *encoder) appendGroup(batch []byte, group *Group, schedule wire.Schedule) []byte {
+	schedule.AllowParked = group.AllowParked
 	return schedule.AppendGroup(batch, e.encode(group.Then), e.encodeAll(group.Members, nil))
 }

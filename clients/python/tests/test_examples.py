@@ -50,6 +50,17 @@ def test_the_manual(run, code, tmp_path):
         assert run(path).splitlines() == promised_output(code)
 
 
+def test_the_conformations_equal_a_plain_loop(run, shardline_cluster):
+    script = EXAMPLES / "conformations.py"
+    example = SimpleNamespace(**runpy.run_path(str(script)))
+    run(script)
+    sound = [smiles for smiles in example.LIGANDS if smiles != "C1CC"]
+    expected = [("lowest", s, min(example.energy(s, seed) for seed in range(20))) for s in sound]
+    with shardline_cluster.connect() as space:
+        assert sorted(space.scan("lowest", str, float)) == sorted(expected)
+        assert space.count("relax", str, int).parked == 20
+
+
 def test_the_screen_equals_a_single_process_run_despite_kills(trio):
     script = EXAMPLES / "screen.py"
     screen = runpy.run_path(str(script))

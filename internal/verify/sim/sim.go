@@ -113,7 +113,7 @@ func (s *simulation) play(t *world.Task) {
 	s.space, s.pace = 1, world.Pick(s.World, 20*time.Millisecond, 60*time.Millisecond, 200*time.Millisecond)
 	operator := s.newClient()
 	if s.shape.keyed {
-		keys := map[string]int{"job": 1, "result": 1, "a": 1, "steady": 1}
+		keys := map[string]int{"job": 1, "result": 1, "a": 1, "steady": 1, "member": 1}
 		s.space = operator.createSpace(t, admin.Space{Name: "keyed", Keys: keys}).ID
 	}
 	s.chooseMixedNumbers(t, operator)
@@ -124,6 +124,7 @@ func (s *simulation) play(t *world.Task) {
 	s.startCampaign()
 	s.startHotTuples(t, operator)
 	s.startAbandoning()
+	s.startFanIn()
 	s.actor(s.newClient(), s.churnSpaces)
 	s.actor(s.newClient(), s.raceSpaces)
 

@@ -33,7 +33,7 @@ func startDelays(r *Run) (audit func()) {
 		names = append(names, name)
 		r.repeat(r.OpsPerSecond/1000, func() {
 			p := &postponed{run: r, clients: withHTTP(r.plain), name: name, left: map[int64]bool{}}
-			p.schedule = schedule{rand.IntN(priorities), time.Duration(1+rand.IntN(pick([]int{50, 1500}))) * time.Millisecond}
+			p.schedule = schedule{priority: rand.IntN(priorities), delay: time.Duration(1+rand.IntN(pick([]int{50, 1500}))) * time.Millisecond}
 			next = p.write(next)
 			p.await()
 			r.Add("rounds of delayed tuples", 1)

@@ -166,6 +166,9 @@ func (u update) forLibrary() (converted shardline.Update) {
 
 func (e effects) forLibrary() shardline.Effects {
 	converted := shardline.Effects{Outs: e.outs, Scheduled: e.scheduled}
+	if e.then != nil {
+		converted.Outs, converted.Groups = nil, []shardline.Group{{Members: e.outs, Then: e.then}}
+	}
 	for _, u := range e.updates {
 		converted.Updates = append(converted.Updates, u.forLibrary())
 	}

@@ -74,6 +74,7 @@ var workloads = map[string]workload{
 	"bounds":     startBounds,
 	"best":       startBest,
 	"delays":     startDelays,
+	"groups":     startGroups,
 	"moves":      startMoves,
 	"stages":     startStages,
 	"steady":     startSteady,

@@ -25,6 +25,8 @@ type steering interface {
 type schedule struct {
 	priority int
 	delay    time.Duration
+	// then makes the tuples a group, with this last job.
+	then shardline.Tuple
 }
 
 func (s schedule) options() (options []shardline.Option) {
@@ -38,6 +40,9 @@ func (s schedule) options() (options []shardline.Option) {
 }
 
 func (s schedule) addTo(body object) object {
+	if s.then != nil {
+		body["then"] = fields(s.then)
+	}
 	if s.priority > 0 {
 		body["priority"] = s.priority
 	}
@@ -102,7 +107,11 @@ func withRanges(p shardline.Pattern) shardline.Pattern {
 }
 
 func (d libraryDoor) outScheduled(ctx context.Context, tuples []shardline.Tuple, s schedule, id string) error {
-	return d.OutMany(ctx, tuples, append(s.options(), shardline.WithID(id))...)
+	options := append(s.options(), shardline.WithID(id))
+	if s.then != nil {
+		return d.OutGroup(ctx, shardline.Group{Members: tuples, Then: s.then}, options...)
+	}
+	return d.OutMany(ctx, tuples, options...)
 }
 
 func (d libraryDoor) top(ctx context.Context, p shardline.Pattern, r shardline.Ranking) ([]shardline.Tuple, error) {

@@ -58,6 +58,16 @@ var scheduleBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "fell due early"},
 	},
 	{
+		Name:  "group-ends-before-its-results",
+		edits: []edit{{machineDir + "reports.go", "if len(after) == 0 {", "if true {"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "came before its results"},
+	},
+	{
+		Name:  "requeued-member-leaves-its-group",
+		edits: []edit{{machineDir + "take.go", "haul.Notes = onlyMemberships(haul.Notes)", "haul.Notes = onlyMemberships(nil)"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
+	},
+	{
 		Name:  "move-loses-priorities",
 		edits: []edit{{"internal/core/shard/machine/move.go", "runs[shard].Schedule.Priority = priority", ""}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "priorities were not kept"},

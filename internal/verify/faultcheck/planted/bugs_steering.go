@@ -42,6 +42,11 @@ var steeringBugs = []Bug{
 		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
 	},
 	{
+		Name:  "group-ends-one-member-early",
+		edits: []edit{{machineDir + "fanin.go", "group.Left > 0", "group.Left > 1"}},
+		flags: []string{"--workloads=groups"}, breaks: early,
+	},
+	{
 		Name: "tuple-escapes-a-cancel-by-falling-due",
 		edits: []edit{{
 			"internal/tools/bulk/space.go", "if removed, err = s.RemoveAll(ctx, wire.Delayed, pattern); err != nil {",
