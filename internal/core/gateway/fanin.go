@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -35,11 +36,11 @@ func (f *fanIns) tie(run *command.Run, shard uint32) {
 }
 
 // close tells each last job how many members it has.
-func (f *fanIns) close(parcels []command.Parcel, clusterVersion uint32) error {
+func (f *fanIns) close(parcels []command.Parcel, view *topology.View) error {
 	if f.open.ID == 0 {
 		return f.err
 	}
-	if clusterVersion < wire.Version4 {
+	if view.ClusterVersion < wire.Version4 {
 		return errcode.New(errcode.Invalid, "groups need cluster version 4, which comes once every node has been upgraded")
 	}
 	for _, parcel := range parcels {

@@ -28,7 +28,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "unpacked-results-skip-their-delay",
-		edits: []edit{{machineDir + "preview.go", "slices.ContainsFunc(runs, isDelayed)", "false"}},
+		edits: []edit{{machineDir + "preview.go", "slices.ContainsFunc(runs, needsRecords)", "false"}},
 		flags: []string{"--workloads=delays"}, breaks: early,
 	},
 	{
