@@ -49,7 +49,8 @@ func (f *fanIn) write(t *world.Task, count int) bool {
 	if f.Chance(0.5) {
 		parent := encode("parent", f.round)
 		f.c.insist(t, wire.Request{Op: wire.OpOut, Space: f.space, Tuples: parent})
-		request.Op, request.Claim = wire.OpFinish, f.claim(t, parent)
+		request.Op = wire.OpFinish
+		request.Claim, _ = f.claim(t, parent)
 	}
 	if f.Chance(0.3) {
 		request.Name = f.newName()
@@ -70,9 +71,10 @@ func (f *fanIn) must(t *world.Task, request wire.Request) *wire.Reply {
 	return reply
 }
 
-func (f *fanIn) claim(t *world.Task, pattern []byte) *wire.ClaimID {
+func (f *fanIn) claim(t *world.Task, pattern []byte) (_ *wire.ClaimID, job []byte) {
 	lease := &wire.Lease{Millis: uint64(time.Hour.Milliseconds()), Tries: 1, Detached: true}
-	return &f.must(t, wire.Request{Op: wire.OpClaim, Pattern: pattern, Lease: lease}).Claims[0]
+	reply := f.must(t, wire.Request{Op: wire.OpClaim, Pattern: pattern, Lease: lease})
+	return &reply.Claims[0], reply.Tuples
 }
 
 func (f *fanIn) expect(t *world.Task, op wire.Op, pattern []byte, want uint64, problem string) {
@@ -100,14 +102,14 @@ func (f *fanIn) run(t *world.Task, members int) {
 
 // beginMember takes one member as far as its last step, and returns that.
 func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
-	claim := f.claim(t, anyMember)
+	claim, member := f.claim(t, anyMember)
 	park := func(t *world.Task) {
 		f.must(t, wire.Request{Op: wire.OpFail, Claim: claim})
 		for f.must(t, wire.Request{Op: wire.OpRequeue, Pattern: anyMember}).Count == 0 {
 			t.Sleep(0, f.pace)
 		}
 	}
-	cancel := func(t *world.Task) { f.must(t, wire.Request{Op: wire.OpIn, Pattern: anyMember}) }
+	cancel := func(t *world.Task) { f.must(t, wire.Request{Op: wire.OpIn, Pattern: member}) }
 	switch f.Rand.IntN(4) {
 	case 0:
 		f.must(t, wire.Request{Op: wire.OpRelease, Claim: claim, DelayMillis: f.someSchedule().DelayMillis})
@@ -117,7 +119,7 @@ func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
 			return func(t *world.Task) { park(t); cancel(t) }
 		}
 		park(t)
-		claim = f.claim(t, anyMember)
+		claim, _ = f.claim(t, member)
 	}
 	f.results++
 	return func(t *world.Task) {
