@@ -44,7 +44,7 @@ type lastRun struct {
 
 // route returns the parcels of one out's or one group's effects.
 func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
-	r.parcels, r.lastRuns, r.fanIns = r.parcels[len(r.parcels):], nil, fanIns{}
+	r.parcels, r.lastRuns = r.parcels[len(r.parcels):], nil
 	if err := r.routeTuples(tuples, wire.Schedule{}, 0); err != nil {
 		return nil, err
 	}

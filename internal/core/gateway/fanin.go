@@ -1,7 +1,9 @@
 package gateway
 
 import (
-	"math/rand/v2"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -9,13 +11,19 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// fanIns ties the runs of one out or finish to their groups of jobs. Each copy of a request gets other
-// IDs, which does no harm, since one shard decides which copy runs.
+// fanIns ties the runs of one out or finish to their groups of jobs.
 type fanIns struct {
+	// seed makes their IDs unique. For a finish it is the secret of a claim that it ends.
+	seed uint64
 	// open is the group that further members join.
 	open    command.FanIn
 	members map[uint64]uint32
 	err     error
+}
+
+// groupID is never zero.
+func groupID(seed, other uint64) uint64 {
+	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, seed), other)) | 1<<63
 }
 
 func (f *fanIns) tie(run *command.Run, shard uint32) {
@@ -23,7 +31,7 @@ func (f *fanIns) tie(run *command.Run, shard uint32) {
 	case !isLast && !run.Schedule.Member:
 		return
 	case isLast && run.Count == 1:
-		f.open = command.FanIn{ID: rand.Uint64() | 1<<63, Shard: shard}
+		f.open = command.FanIn{ID: groupID(f.seed, f.open.ID), Shard: shard}
 	case isLast || f.open.ID == 0:
 		f.err = errcode.New(errcode.Invalid, "a group has one last job, which comes before its members")
 	case f.members == nil:
@@ -64,6 +72,15 @@ func (o *out) gatherGroups(shard uint32) error {
 			whole.Runs = append(whole.Runs, run)
 		}
 	}
-	o.parcels = []command.Parcel{whole}
+	o.parcels, o.lacksGroupSeed = []command.Parcel{whole}, true
 	return nil
+}
+
+// seedGroups runs on the loop, which alone can draw a seed. Each copy of the request gets other IDs, but only one copy runs.
+func (o *out) seedGroups() {
+	seed, runs := o.gateway.env.Random(), o.parcels[0].Runs
+	for i := range runs {
+		runs[i].FanIn.ID = groupID(seed, runs[i].FanIn.ID)
+	}
+	o.lacksGroupSeed = false
 }

@@ -143,5 +143,6 @@ func (r *router) checkGroup(g *wire.Group, tuples []byte, updates []wire.Update)
 			return nil, errcode.New(errcode.Invalid, "a finish's updates must be unable to fail: add, set or keep-best, with an initial tuple")
 		}
 	}
+	r.fanIns = fanIns{seed: g.Claims[0]}
 	return r.route(tuples, updates)
 }

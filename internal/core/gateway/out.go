@@ -14,10 +14,10 @@ type out struct {
 	Request
 	parcels []command.Parcel
 	// lone is the signature of all its tuples, if their bag may be wide. See wideout.go.
-	lone    tuple.Signature
-	pending int
-	stored  bool
-	refusal *command.Outcome
+	lone                   tuple.Signature
+	pending                int
+	stored, lacksGroupSeed bool
+	refusal                *command.Outcome
 }
 
 func (o *out) check(p *preparer) (err error) {
@@ -39,6 +39,9 @@ func (o *out) check(p *preparer) (err error) {
 }
 
 func (o *out) start() {
+	if o.lacksGroupSeed {
+		o.seedGroups()
+	}
 	switch crowded := slices.IndexFunc(o.parcels, func(p command.Parcel) bool { return o.hasNoRoomFor(p.Shard) }); {
 	case len(o.parcels) == 0:
 		o.reply(&wire.Reply{})
