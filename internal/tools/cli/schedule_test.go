@@ -94,3 +94,14 @@ func topPointsOutTheOtherKindOfNumber(s *shell) {
 	s.ok("out", `("pose", -10.5, 2)`, `("pose", -11.5, 2.5)`)
 	s.prints(`("pose", -8.5, 0)`+"\n"+`("pose", -7.5, 0.5)`, "top", `("pose", ?float, ?float<1.5)`, "--by", "1", "--lowest")
 }
+
+func groups(s *shell) {
+	s.fails(2, "needs --then", "out", `("job", 1, "a")`, "--allow-parked")
+	s.fails(2, "--then", "out", `("job", 1, "a")`, "--then", `("reduce", ?int)`)
+	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`, "--then", `("reduce", 7)`)
+	s.ok("finish", s.claim())
+	s.fails(3, "timed out", "wait", `("reduce", ?int)`, "--timeout", "300ms")
+	s.prints("0", "count", `("reduce", ?int)`)
+	s.ok("work", jobs, "--until-done", "--", "true")
+	s.prints(`("reduce", 7)`, "inp", `("reduce", ?int)`)
+}
