@@ -98,3 +98,26 @@ func TestABadGroupStoresNothing(t *testing.T) {
 	require.ErrorIs(t, s.OutGroup(s.ctx, groupOf(1<<18)), sl.ErrTooLarge)
 	require.Empty(t, s.takeAll(anyJob))
 }
+
+func TestAMemberThatMovesToAnotherSpaceHasEnded(t *testing.T) {
+	s := newSpace(t, nil)
+	other := newSpaceAt(t, s.addrs, nil)
+	require.NoError(t, s.OutGroup(s.ctx, groupOf(2)))
+	_, err := s.Move(s.ctx, anyJob, sl.ToSpace(other.name))
+	require.NoError(t, err)
+	other.finishJobs()
+	s.requireLastJobs(sl.Counts{Waiting: 1})
+	other.requireLastJobs(sl.Counts{})
+}
+
+func TestAnEmptiedSpaceForgetsItsGroups(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutGroup(s.ctx, groupOf(1)))
+	_, err := s.Claim(s.ctx, anyJob)
+	require.NoError(t, err)
+	require.NoError(t, s.EmptySpace(s.ctx, s.name))
+	s = s.another()
+	require.NoError(t, s.OutGroup(s.ctx, groupOf(2)))
+	s.finishJobs()
+	require.Equal(t, []int64{2}, s.takeAll(anyReduce))
+}

@@ -91,7 +91,7 @@ func (f *fanIn) end(members, cancelled int) {
 
 func (f *fanIn) awaitLastJob(results int) {
 	c := pick(f.clients)
-	_, err := c.try(0, "rd", f.anyLastJob(), func(ctx context.Context) (any, error) { return c.door.match(ctx, "rd", f.anyLastJob(), 1, "") })
+	_, err := c.try(0, "rd", f.anyLastJob(), func(ctx context.Context) (any, error) { return c.door.match(ctx, "rd", f.anyLastJob(), 0, "") })
 	if counts := c.count(shardline.Pattern(f.result())); err == nil && counts.Waiting != int64(results) {
 		f.run.Violate(verdict.NotEarly, "%s: the last job of round %d came with %d of %d results", f.name, f.round, counts.Waiting, results)
 	}
