@@ -330,7 +330,7 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 }
 
 func (d *drain) request(op wire.Op, take uint64) wire.Request {
-	return wire.Request{Op: op, Pattern: d.state.Bag, Max: limits.BatchTuples, Name: wire.DrainName(d.state.ID, take)}
+	return wire.Request{Op: op, Pattern: d.state.Bag, Max: limits.BatchTuples, Columns: d.isParquet(), Name: wire.DrainName(d.state.ID, take)}
 }
 
 // startAcknowledging acknowledges the takes before the present one, which must all be saved.

@@ -239,3 +239,34 @@ func TestPartsEndAtTheirBoundAndLoseNoTake(t *testing.T) {
 	require.True(t, d.isCut && left > 0)
 	require.EqualValues(t, 7, count+left)
 }
+
+// Release 0.3 spooled rows, and so does a run whose replica has opened its column blocks.
+func TestASpoolOfRowsIsContinuedWithColumns(t *testing.T) {
+	b := newBench(t)
+	for _, cut := range []int64{0, 5} {
+		b.path = filepath.Join(t.TempDir(), "r.parquet")
+		var rows []byte
+		for i := range 100 {
+			rows = append(rows, b.encode("result", i)...)
+		}
+		_, err := b.space.Call(t.Context(), wire.Request{Op: wire.OpOut, Tuples: rows})
+		require.NoError(t, err)
+		e := b.export("result", tuple.Int)
+		e.Layout.Format = tabular.Parquet
+		b.leave(e, func(d *drain) {
+			require.NoError(t, d.spool(rows))
+			require.NoError(t, d.file.file.Truncate(d.file.length-cut))
+		})
+		d, err := e.openDrain(b.path)
+		require.NoError(t, err)
+		blocks, rest := new(tuple.Transposer).Append(nil, rows)
+		require.Empty(t, rest)
+		require.NoError(t, d.spool(blocks))
+		d.close()
+		_, err = e.Drain(t.Context(), b.path, "cluster")
+		require.NoError(t, err)
+		count, err := tabular.CountParquetRows(b.path)
+		require.NoError(t, err)
+		require.EqualValues(t, 100, count)
+	}
+}

@@ -145,6 +145,10 @@ func (f *drainFile) cutRest(expected []byte) error {
 		}
 		f.otherFrom = f.length
 	}
+	return f.dropRest()
+}
+
+func (f *drainFile) dropRest() error {
 	f.unconfirmed = 0
 	return f.file.Truncate(f.length)
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -90,6 +91,7 @@ func (d *drain) putBack(ctx context.Context, take *wire.Reply, save func() error
 	if err := save(); err != nil {
 		return err
 	}
+	take.Tuples = tuple.Rows(take.Tuples) // A repeat must have the same bytes.
 	_, err := d.Space.Call(ctx, wire.Request{Op: wire.OpOut, Tuples: take.WriteBack(), Name: fmt.Sprintf("drain/%s/back/%d", d.state.ID, d.state.Take)})
 	d.state.Returning = err != nil
 	return err

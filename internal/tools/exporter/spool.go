@@ -5,6 +5,8 @@ package exporter
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,7 +22,18 @@ import (
 
 const spoolSuffix, batchLengthBytes = ".drain-tuples", 4
 
+// spool passes over a batch that an earlier run has written. That may have had the same rows in other column blocks.
 func (d *drain) spool(batch []byte) error {
+	if d.file.unconfirmed > 0 {
+		old, err := wire.ReadFrame(bufio.NewReader(d.file.rest()), limits.FrameBytes)
+		if _, _, malformed := tuple.CheckMixed(old); err == nil && malformed == nil && bytes.Equal(tuple.Rows(old), tuple.Rows(batch)) {
+			d.file.confirm(batchLengthBytes + int64(len(old)))
+			return nil
+		}
+		if err := d.file.dropRest(); err != nil { // That run ended here, and the rest of its takes follow.
+			return err
+		}
+	}
 	_, err := d.file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(batch))), batch...))
 	return err
 }
@@ -57,17 +70,16 @@ var errOtherTuples = errors.New("it holds other tuples")
 // surveySpool also returns what ended the survey, unless that was the spool's end.
 func surveySpool(spool io.Reader, pattern *tuple.Pattern) (spoolSurvey, error) {
 	s := spoolSurvey{columns: slices.Clone(pattern.Fields), inexact: make([]bool, len(pattern.Fields))}
-	var fields []tuple.Field
 	err := readSpool(spool, func(batch []byte) (err error) {
 		tuples := s.tuples
-		for rest := batch; len(rest) > 0; tuples++ {
-			first := rest
-			if fields, rest, err = tuple.Read(rest, fields); err != nil {
-				return err
+		malformed := tuple.Each(batch, func(fields []tuple.Field) bool {
+			if tuples++; !s.add(fields) {
+				err = fmt.Errorf("%w, such as %.200s", errOtherTuples, notation.Text(tuple.AppendFields(nil, fields)))
 			}
-			if !s.add(fields) {
-				return fmt.Errorf("%w, such as %.200s", errOtherTuples, notation.Text(first[:len(first)-len(rest)]))
-			}
+			return err == nil
+		})
+		if err := cmp.Or(malformed, err); err != nil {
+			return err
 		}
 		s.bytes, s.tuples = s.bytes+batchLengthBytes+int64(len(batch)), tuples
 		return nil
@@ -95,8 +107,11 @@ func (s *spoolSurvey) add(fields []tuple.Field) bool {
 	return true
 }
 
-// convert writes the spool's tuples as the output.
+// convert writes the spool's tuples as the output. It widens the pattern's columns only if a tuple needs that.
 func (d *drain) convert() error {
+	if err := d.convertTo(d.Pattern); !errors.Is(err, tabular.ErrOtherColumns) {
+		return err
+	}
 	survey, err := surveySpool(d.file.confirmed(), d.Pattern)
 	if err != nil {
 		return fmt.Errorf("%s: %w", d.file.file.Name(), err)
@@ -107,8 +122,12 @@ func (d *drain) convert() error {
 			d.Note(fmt.Sprintf("field %d is written as text, because it has an int that a column of floats would round", i))
 		}
 	}
+	return d.convertTo(tuple.MustParsePattern(tuple.AppendFields(nil, survey.columns)))
+}
+
+func (d *drain) convertTo(columns *tuple.Pattern) error {
 	return replaceFile(d.path, func(w io.Writer) error {
-		writer, err := d.Layout.NewWriter(w, tuple.MustParsePattern(tuple.AppendFields(nil, survey.columns)), false)
+		writer, err := d.Layout.NewWriter(w, columns, false)
 		if err != nil {
 			return err
 		}

@@ -1,10 +1,12 @@
 package tabular
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -14,8 +16,12 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// rowGroupBytes of encoded tuples make one row group, which is held in memory.
-const rowGroupBytes = 32 << 20
+// rowGroupBytes of encoded tuples make one row group, and up to mostRowGroups are encoded at once, in memory.
+// A file holds only 32,767 groups, so they grow by that size after each groupsOfOneSize.
+const rowGroupBytes, mostRowGroups, groupsOfOneSize = 8 << 20, 8, 4096
+
+// valuesAtOnce go from the tuples to each column, and fit the processor's cache.
+const valuesAtOnce = 1024
 
 var columnTypes = map[tuple.Kind]parquet.Node{
 	tuple.Int: parquet.Int(64), tuple.Float: parquet.Leaf(parquet.DoubleType), tuple.Bool: parquet.Leaf(parquet.BooleanType),
@@ -66,11 +72,18 @@ func (l Layout) Columns(p *tuple.Pattern) string {
 }
 
 type parquetWriter struct {
-	*parquet.Writer
+	file    *parquet.Writer
 	pattern *tuple.Pattern
-	fields  []tuple.Field
-	columns [][]parquet.Value
-	unsent  int
+	// filling gets the next batches. The groups before it are being encoded, and are committed in order.
+	filling  *rowGroup
+	encoding []*rowGroup
+	started  int
+}
+
+type rowGroup struct {
+	*parquet.ConcurrentRowGroupWriter
+	tuples  []byte
+	encoded chan error
 }
 
 func (l Layout) newParquetWriter(w io.Writer, p *tuple.Pattern) (Writer, error) {
@@ -78,51 +91,119 @@ func (l Layout) newParquetWriter(w io.Writer, p *tuple.Pattern) (Writer, error) 
 	if err != nil {
 		return nil, err
 	}
-	writer := parquet.NewWriter(w, schema, parquet.Compression(&parquet.Snappy))
-	return &parquetWriter{Writer: writer, pattern: p, columns: make([][]parquet.Value, len(p.Fields))}, nil
+	return &parquetWriter{file: parquet.NewWriter(w, schema, parquet.Compression(&parquet.Snappy)), pattern: p}, nil
 }
 
 func (w *parquetWriter) WriteBatch(batch []byte) (err error) {
-	w.unsent += len(batch)
-	for len(batch) > 0 {
-		if w.fields, batch, err = tuple.Read(batch, w.fields); err != nil {
+	if w.filling == nil && len(w.encoding) < min(runtime.GOMAXPROCS(0)+1, mostRowGroups) {
+		w.filling = &rowGroup{ConcurrentRowGroupWriter: w.file.BeginRowGroup(), encoded: make(chan error, 1)}
+	} else if w.filling == nil {
+		if w.filling, err = w.commitOldest(); err != nil {
 			return err
 		}
-		for i := range w.fields {
-			if kind := w.pattern.Fields[i].Kind; w.fields[i].Kind != kind {
-				if w.fields[i], err = widen(w.fields[i], kind); err != nil {
-					return err
-				}
-			}
-			w.columns[i] = append(w.columns[i], parquetValue(&w.fields[i]).Level(0, 0, i))
-		}
 	}
-	for i, column := range w.ColumnWriters() {
-		if _, err := column.WriteRowValues(w.columns[i]); err != nil {
-			return err
-		}
-		w.columns[i] = w.columns[i][:0]
+	if w.filling.tuples = append(w.filling.tuples, batch...); len(w.filling.tuples) >= rowGroupBytes*(1+w.started/groupsOfOneSize) {
+		w.startEncoding()
 	}
-	if w.unsent < rowGroupBytes {
-		return nil
-	}
-	w.unsent = 0
-	return w.Flush()
+	return nil
 }
 
-// errInexact refuses to round an int that stands in a column of floats.
-var errInexact = errors.New("a Parquet column of floats would round it; export as CSV or JSON Lines")
+func (w *parquetWriter) startEncoding() {
+	group := w.filling
+	w.filling, w.encoding, w.started = nil, append(w.encoding, group), w.started+1
+	go func() { group.encoded <- group.encode(w.pattern) }()
+}
 
-// widen makes an int a float, or any number a string.
-func widen(f tuple.Field, kind tuple.Kind) (tuple.Field, error) {
-	switch n := int64(f.Bits); {
-	case kind == tuple.String:
-		return tuple.Field{Kind: kind, Data: notation.AppendPlain(nil, &f)}, nil
-	case !FitsFloat(n):
-		return f, fmt.Errorf("%d: %w", n, errInexact)
-	default:
-		return tuple.Field{Kind: kind, Bits: math.Float64bits(float64(n))}, nil
+// commitOldest returns the group, to be used again.
+func (w *parquetWriter) commitOldest() (*rowGroup, error) {
+	group := w.encoding[0]
+	err := <-group.encoded
+	if err == nil {
+		_, err = group.Commit()
 	}
+	w.encoding, group.tuples = w.encoding[1:], group.tuples[:0]
+	return group, err
+}
+
+func (w *parquetWriter) Close() error {
+	if w.filling != nil {
+		w.startEncoding()
+	}
+	for len(w.encoding) > 0 {
+		if _, err := w.commitOldest(); err != nil {
+			return err
+		}
+	}
+	return w.file.Close()
+}
+
+func (g *rowGroup) encode(p *tuple.Pattern) error {
+	values, rows := make([][valuesAtOnce]parquet.Value, len(p.Fields)), 0
+	flush := func() error {
+		for i, column := range g.ColumnWriters() {
+			if _, err := column.WriteRowValues(values[i][:rows]); err != nil {
+				return err
+			}
+		}
+		rows = 0
+		return nil
+	}
+	err := eachInColumns(g.tuples, p, func(fields []tuple.Field) error {
+		for i := range fields {
+			values[i][rows] = parquetValue(&fields[i]).Level(0, 0, i)
+		}
+		if rows++; rows < valuesAtOnce {
+			return nil
+		}
+		return flush()
+	})
+	if err == nil {
+		err = flush()
+	}
+	return errors.Join(err, g.Flush())
+}
+
+// ErrOtherColumns says that a tuple does not fit the types of a file's columns.
+var ErrOtherColumns = errors.New("export as CSV or JSON Lines")
+
+// eachInColumns visits the tuples of a mixed batch, with the types of p's fields.
+func eachInColumns(batch []byte, p *tuple.Pattern, visit func([]tuple.Field) error) (err error) {
+	var widened []tuple.Field
+	malformed := tuple.Each(batch, func(fields []tuple.Field) bool {
+		fits := len(fields) == len(p.Fields)
+		for i := 0; fits && i < len(fields); i++ {
+			fits = fields[i].Kind == p.Fields[i].Kind
+		}
+		if fits {
+			err = visit(fields)
+		} else if widened, err = appendWidened(widened[:0], fields, p); err == nil {
+			err = visit(widened)
+		}
+		return err == nil
+	})
+	return cmp.Or(err, malformed)
+}
+
+// appendWidened makes an int a float, or any number a string, where p says so.
+func appendWidened(dst, fields []tuple.Field, p *tuple.Pattern) ([]tuple.Field, error) {
+	if len(fields) != len(p.Fields) {
+		return nil, fmt.Errorf("a tuple has %d fields; %w", len(fields), ErrOtherColumns)
+	}
+	for i, f := range fields {
+		switch n, kind := int64(f.Bits), p.Fields[i].Kind; {
+		case f.Kind == kind:
+		case kind == tuple.String:
+			f = tuple.Field{Kind: kind, Data: notation.AppendPlain(nil, &f)}
+		case f.Kind != tuple.Int || kind != tuple.Float:
+			return nil, fmt.Errorf("field %d is %s in some tuples; %w", i, f.Kind, ErrOtherColumns)
+		case !FitsFloat(n):
+			return nil, fmt.Errorf("%d: a column of floats would round it; %w", n, ErrOtherColumns)
+		default:
+			f = tuple.Field{Kind: kind, Bits: math.Float64bits(float64(n))}
+		}
+		dst = append(dst, f)
+	}
+	return dst, nil
 }
 
 // FitsFloat reports whether a column of floats holds n exactly.

@@ -49,7 +49,7 @@ func (l Layout) Check(p *tuple.Pattern) error {
 	}
 }
 
-// Writer writes checked batches of tuples. Close leaves the underlying writer open.
+// Writer writes checked batches of tuples, which may be mixed for a format with typed columns. Close leaves the underlying writer open.
 type Writer interface {
 	WriteBatch(batch []byte) error
 	Close() error
