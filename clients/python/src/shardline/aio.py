@@ -9,6 +9,7 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
+from . import blocking
 from ._jobs import campaign, claims
 from ._jobs.campaign import Stages, check_options
 from ._jobs.claims import BaseJob, Claimed
@@ -47,6 +48,7 @@ if TYPE_CHECKING:
     import pyarrow
 
     from ._files.tables import Command, Source
+    from ._futures.executor import Executor
     from ._values.transfer import Source as ValueSource
     from ._values.transfer import Transfer
     from ._work.job import Finish
@@ -483,6 +485,14 @@ class Space:
     async def delete_value(self, ref: str | ValueInfo, *, timeout: float | None = None) -> bool:
         transfer = new_transfer(self._client, timeout)
         return await _in_thread(transfer, partial(transfer.delete, ref))
+
+    def executor(self, name: str | None = None, processes: int = 0) -> Executor:
+        """Use it with the event loop's `run_in_executor`."""
+        return blocking.Space(self._client, self.name).executor(name, processes)
+
+    async def eval(self, *fields: object, priority: int = 0, timeout: float | None = None) -> None:
+        twin = blocking.Space(self._client, self.name)
+        await asyncio.to_thread(twin.eval, *fields, priority=priority, timeout=timeout)
 
     def space(self, name: str) -> Space:
         return Space(self._client, name)

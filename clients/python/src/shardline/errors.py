@@ -129,6 +129,12 @@ class OutcomeUnknown(ShardlineError):
     code = "outcome_unknown"
 
 
+class Crashed(ShardlineError):
+    """A future's call has ended its process, or has lost its worker, in each of its tries."""
+
+    code = "crashed"
+
+
 class LoopError(ShardlineError):
     """A loop or a wait ended although not every job is done. No node sends these."""
 

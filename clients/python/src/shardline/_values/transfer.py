@@ -78,9 +78,9 @@ class Transfer(Calls):
             raise
         return ref
 
-    def get(self, given: str | ValueInfo) -> bytes:
+    def get(self, given: str | ValueInfo, *, is_used_once: bool = False) -> bytes:
         ref, fetched = Ref.parse(given), io.BytesIO()
-        if ref.size <= wire.UNCACHED_BYTES or ref.size > cache.room():
+        if is_used_once or ref.size <= wire.UNCACHED_BYTES or ref.size > cache.room():
             self._fetch(ref, fetched.write)
             return fetched.getvalue()
         with self._open_cached(ref) as file:

@@ -88,6 +88,11 @@ class Objects:
         self._uncopyable = *_OF_THREADS, *_loaded("ctypes", "CDLL")
         self._arrays = _loaded("numpy", "ndarray")
 
+    def is_random(self, value: object) -> bool:
+        """Return whether value is a generator or a seed that the program has made."""
+        is_global = id(value) in self._per_process or type(value) is random.SystemRandom
+        return not is_global and issubclass(type(value), (*self._generators, *self._seeds))
+
     def reduce(self, value: Any) -> Reduced | None:
         """Return how to rebuild a value, or None if pickle knows. It may raise `Unsendable`."""
         kind = type(value)

@@ -22,7 +22,7 @@ import sys
 import threading
 import traceback
 import typing
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from importlib import import_module
 from importlib.util import resolve_name
@@ -63,20 +63,20 @@ def survey(function: object) -> Changes:
 def dump(function: object, setup: object, changes: Changes, file: IO[bytes]) -> None:
     """Write what `rebuild.load` reads. Either function may be a name, which a child imports."""
     modules, start = changes.modules, file.tell()
-    pickler = _Pickler(file, modules, {})
+    pickler = Pickler(file, modules, {})
     _dump(pickler, function, setup, changes)
     # Only now is it known which views must bring their whole array along.
     if shared := pickler.objects.separated():
         file.truncate(file.seek(start))
-        _dump(_Pickler(file, modules, shared), function, setup, changes)
+        _dump(Pickler(file, modules, shared), function, setup, changes)
 
 
-def _dump(pickler: _Pickler, function: object, setup: object, changes: Changes) -> None:
+def _dump(pickler: Pickler, function: object, setup: object, changes: Changes) -> None:
     modules = pickler.modules
     with _lock:
         carried = list(settings.of_libraries()) if callable(function) else []
     try:
-        with _lock, whole_molecules():
+        with copying():
             pickler.dump([(_facts(each), _names(each)) for each in modules.own.values()])
             is_named = isinstance(setup, str)
             by_name = pickler.imported(str(setup).partition(":")[0], ()) if is_named else []
@@ -99,6 +99,13 @@ def _dump(pickler: _Pickler, function: object, setup: object, changes: Changes) 
     except Exception as error:
         subject = pickler.describe(None, f"cannot be copied ({type(error).__name__}: {error})")
         raise Invalid(f"{subject}; {unsent.REMEDY}") from error
+
+
+@contextmanager
+def copying() -> Iterator[None]:
+    """Surround every use of a Pickler."""
+    with _lock, whole_molecules():
+        yield
 
 
 def _unwrapped(function: object) -> object:
@@ -142,19 +149,28 @@ class _Recipe(NamedTuple):
     reduced: Reduced
 
 
-class _Variable(NamedTuple):
+class Variable(NamedTuple):
     """Is unpickled by setting this variable in the child's copy of the namespace."""
 
     namespace: Namespace
     name: str
     value: object
 
+    def is_current(self) -> bool:
+        return self.namespace.get(self.name, self) is self.value
 
-class _Enclosed(NamedTuple):
+
+class Enclosed(NamedTuple):
     """Is unpickled by filling the child's copy of a closure's cell."""
 
     cell: CellType
-    variable: _Variable
+    name: str
+    value: object
+
+    def is_current(self) -> bool:
+        with suppress(ValueError):  # The cell is empty.
+            return self.cell.cell_contents is self.value
+        return False
 
 
 class _Native(NamedTuple):
@@ -167,7 +183,7 @@ class _Native(NamedTuple):
     """The error of that code names its type, so a child can wait to see whether one is raised."""
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, file: IO[bytes], modules: Modules, shared: dict[int, object]) -> None:
         super().__init__(file)
         # A NaN equals nothing, so `in` and dicts find it by its identity alone.
@@ -187,10 +203,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # The text of a notebook's cells, for tracebacks.
         self.sources: dict[str, object] = {}
         self.finalized: list[object] = []
+        # Names that the copied code may use, and that its modules lack, such as built-in ones.
+        self.undefined: list[tuple[Namespace, str]] = []
         self.modules, self.objects = modules, Objects(self.describe, shared)
         self._namespaces: dict[int, _Call] = {}
         self._sent: set[tuple[int, str]] = set()
-        self._path: list[_Variable] = []
+        self._path: list[Variable] = []
         self._natives: list[_Native] = []
 
     def describe(self, value: object, trouble: str) -> str:
@@ -200,6 +218,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         namespace, name, held = self._path[-1]
         where = f"{namespace.get('__name__', '__main__')}.{name}".removeprefix("__main__.")
         return f"the variable {where!r} {'' if held is value else 'holds something that '}{trouble}"
+
+    @property
+    def is_in_variable(self) -> bool:
+        """Whether the present object was reached through one."""
+        return bool(self._path)
+
+    def dump_modules(self) -> None:
+        """Write what `rebuild.empty_module` must know of each of the program's modules."""
+        self.dump([_facts(each) for each in self.modules.own.values()])
 
     def dump_settings(self, carried: object) -> None:
         """A library may hold a native object that no job needs, so only its use is refused."""
@@ -230,11 +257,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return tuple(value)
         if kind is _Recipe:
             return value.reduced
-        if kind is _Variable:
+        if kind is Variable:
             return self._reduce_variable(value)
-        if kind is _Enclosed:
-            cell, variable = value
-            return self._within(variable, setattr, cell, "cell_contents", variable.value)
+        if kind is Enclosed:
+            cell, name, held = value
+            return self._within(Variable({}, name, held), setattr, cell, "cell_contents", held)
         if kind is FunctionType:
             return self._reduce_function(value)
         if kind is CodeType:
@@ -246,13 +273,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(kind, ModuleType):
             return self._reduce_module(value)
         try:
-            return self.objects.reduce(value) or self._reduce_object(value)
+            return self.reduce_special(value) or self._reduce_object(value)
         except Unsendable as trouble:
             if trouble.is_native:
                 self._note_native(value, str(trouble))
-            return self._reduce_unsendable(value, str(trouble))
+            return self.reduce_unsendable(value, str(trouble))
 
-    def _reduce_unsendable(self, value: object, trouble: str) -> Reduced:
+    def reduce_special(self, value: object) -> Reduced | None:
+        return self.objects.reduce(value)
+
+    def reduce_unsendable(self, value: object, trouble: str) -> Reduced:
         return unsent.placeholder, (self.describe(value, trouble),)
 
     # Namespaces.
@@ -281,17 +311,18 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _is_librarys(self, namespace: Namespace) -> bool:
         return self.modules.libraries.get(namespace.get("__name__", "")) is namespace
 
-    def _variables(self, namespace: Namespace, names: Iterable[str]) -> list[_Variable]:
-        return [_Variable(namespace, name, namespace[name]) for name in names if name in namespace]
+    def _variables(self, namespace: Namespace, names: Collection[str]) -> list[Variable]:
+        self.undefined += [(namespace, name) for name in names if name not in namespace]
+        return [Variable(namespace, name, namespace[name]) for name in names if name in namespace]
 
-    def _reduce_variable(self, variable: _Variable) -> Reduced:
+    def _reduce_variable(self, variable: Variable) -> Reduced:
         namespace, name, value = variable
         if (id(namespace), name) in self._sent or name in _NOT_VARIABLES:
             return rebuild.nothing, ()
         self._sent.add((id(namespace), name))
         return self._within(variable, operator.setitem, self._namespace(namespace), name, value)
 
-    def _within(self, variable: _Variable, function: object, *arguments: object) -> Reduced:
+    def _within(self, variable: Variable, function: object, *arguments: object) -> Reduced:
         """Pickle asks for an object's items after its arguments, which ends the variable's turn."""
 
         def leave() -> Iterator[object]:
@@ -338,7 +369,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         needed: list[object] = [] if is_librarys else self._needed_by(function)
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             with suppress(ValueError):  # The cell is empty.
-                needed.append(_Enclosed(cell, _Variable({}, name, cell.cell_contents)))
+                needed.append(Enclosed(cell, name, cell.cell_contents))
         attributes = {name: getattr(function, name) for name in _FUNCTION_ATTRIBUTES}
         with suppress(NameError):  # From Python 3.14 on, they are evaluated only now.
             attributes["__annotations__"] = function.__annotations__
@@ -363,7 +394,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         needed += self._variables(vars(builtins), added)
         if "hash" in uses.variables and "hash" not in namespace:
             chosen = _Call(unsent.choose_hash, (__name__, hash(__name__)))
-            needed.append(_Variable(namespace, "hash", chosen))
+            needed.append(Variable(namespace, "hash", chosen))
         for name, attributes in uses.imports:
             with suppress(ImportError):  # The function meets this itself, if it gets that far.
                 needed += self.imported(
@@ -376,7 +407,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind.__module__ not in own:
             return super().reducer_override(kind)
         if _has_hidden_values(kind):
-            return self._reduce_unsendable(kind, f"is an enum with a __new__; {unsent.REMEDY}")
+            return self.reduce_unsendable(kind, f"is an enum with a __new__; {unsent.REMEDY}")
         self._classes.append(kind)
         with _copying(sys.modules[kind.__module__]):
             make, arguments, state, _, _, fill = super().reducer_override(kind)
@@ -426,7 +457,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return reduced
 
     def _note_native(self, value: object, trouble: str) -> None:
-        namespace, _, held = self._path[-1] if self._path else _Variable({}, "", None)
+        namespace, _, held = self._path[-1] if self._path else Variable({}, "", None)
         names = {name for name, each in namespace.copy().items() if each is held}
         is_standard = str(type(value).__module__).partition(".")[0] in sys.stdlib_module_names
         is_named_in_errors = is_standard and not is_buffer(value)
@@ -490,7 +521,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return None
 
 
-class _Trial(_Pickler):
+class _Trial(Pickler):
     """Raises `Unsendable` if any part of a value is, and does not look into code."""
 
     def reducer_override(self, value: Any) -> Any:
@@ -498,7 +529,7 @@ class _Trial(_Pickler):
             return int, ()
         return super().reducer_override(value)
 
-    def _reduce_unsendable(self, value: object, trouble: str) -> Reduced:
+    def reduce_unsendable(self, value: object, trouble: str) -> Reduced:
         raise Unsendable(trouble, value)
 
 

@@ -33,7 +33,7 @@ def load(file: Any) -> tuple[Any, Any]:
     """Read what `pickler.dump` has written, and return the function and its setup."""
     unpickler = _Unpickler(file)
     for facts, names in unpickler.load():
-        sys.modules[facts["__name__"]] = _empty_module(facts, names)
+        sys.modules[facts["__name__"]] = empty_module(facts, names)
     setup, _ = unpickler.load()
     function = unpickler.load()
     settings = unpickler.load()
@@ -41,21 +41,26 @@ def load(file: Any) -> tuple[Any, Any]:
         _kept.append(later)
     imports, sources, finalized = unpickler.load()
     unsent.natives.update(unpickler.load())
+    complete(imports, sources, finalized)
+    for name, restore, value in settings:
+        after_import(name, functools.partial(restore, value=value))
+    return function, setup
+
+
+def complete(imports: list[str], sources: dict[str, Any], finalized: list[object]) -> None:
+    """Provide what the copies rely on."""
     for name in imports:
         with suppress(ImportError):  # The function meets this itself, if it gets that far.
             import_module(name)
-    for name, restore, value in settings:
-        after_import(name, functools.partial(restore, value=value))
     linecache.cache.update(sources)
     if finalized:
         import ctypes
 
         # These copies are never freed, since a finalizer might delete what the program still uses.
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(finalized))
-    return function, setup
 
 
-def _empty_module(facts: dict[str, Any], names: list[str]) -> ModuleType:
+def empty_module(facts: dict[str, Any], names: list[str]) -> ModuleType:
     """Return a module with a placeholder for each variable, so that none is missing in silence."""
     empty = ModuleType(facts["__name__"])
     for name in names:

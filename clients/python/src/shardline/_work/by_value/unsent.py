@@ -29,12 +29,12 @@ _placeholders: weakref.WeakValueDictionary[str, object] = weakref.WeakValueDicti
 natives: dict[str, bool] = {}
 
 
-def _raise(message: str) -> NoReturn:
+def raise_invalid(message: str) -> NoReturn:
     raise Invalid(message)
 
 
 # A child replaces this with its own way to stop the worker.
-refuse: Callable[[str], NoReturn] = _raise
+refuse: Callable[[str], NoReturn] = raise_invalid
 
 
 def _use(self: object, /, *_: object, **__: object) -> NoReturn:

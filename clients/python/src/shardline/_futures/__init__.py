@@ -1,0 +1,13 @@
+"""Futures and `eval`: calls of Python functions that travel as jobs. See journal/futures.md.
+
+| Module | Its job |
+|---|---|
+| `tuples` | The shapes of calls and of their outcomes. |
+| `packing`, `unpacking` | Turn functions, arguments and outcomes into bytes, and back. |
+| `uploads` | Stores the large parts of calls as values, once each. |
+| `executor` | Keeps the futures, sends their calls and collects their outcomes. |
+| `mailbox` | Where an executor's outcomes wait, with a name or without. |
+| `run` | What a worker's child does with a call. |
+| `live_tuples` | Linda's `eval`. |
+| `joblib_backend` | Lets joblib use an executor. |
+"""

@@ -1,0 +1,61 @@
+"""Rebuilds in a worker's child what `packing` has made."""
+
+from __future__ import annotations
+
+import io
+import pickle
+import sys
+from collections.abc import Sequence
+from typing import Any
+
+from .._transport.lifecycle import Client
+from .._work.by_value import rebuild
+from .._work.job import WorkJob
+
+# The modules that have been rebuilt for the present function.
+_rebuilt: set[str] = set()
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, parts: Sequence[bytes]) -> None:
+        super().__init__(io.BytesIO(parts[0]))
+        self._parts = parts
+
+    def persistent_load(self, value: Any) -> object:
+        if type(value) is not tuple:
+            return value
+        index, is_writable = value
+        return bytearray(self._parts[index]) if is_writable else self._parts[index]
+
+
+def workers_client() -> Client:
+    """Return a copy, which a function may close."""
+    client: Client = pickle.loads(pickle.dumps(WorkJob._client))
+    return client
+
+
+def function(parts: Sequence[bytes]) -> Any:
+    """Each function gets new modules, so that it sees no variable of another program."""
+    while _rebuilt:
+        sys.modules.pop(_rebuilt.pop(), None)
+    unpickler = _Unpickler(parts)
+    return _rebuild(unpickler, unpickler.load())
+
+
+def arguments(parts: Sequence[bytes]) -> tuple[tuple[object, ...], dict[str, object]]:
+    unpickler = _Unpickler(parts)
+    first = unpickler.load()
+    args, keys = (first, {}) if type(first) is tuple else _rebuild(unpickler, first)
+    return args, keys
+
+
+def _rebuild(unpickler: _Unpickler, modules: list[dict[str, Any]]) -> Any:
+    for facts in modules:
+        if (name := facts["__name__"]) not in _rebuilt:
+            _rebuilt.add(name)
+            sys.modules[name] = rebuild.empty_module(facts, [])
+    value = unpickler.load()
+    while unpickler.load():
+        pass
+    rebuild.complete(*unpickler.load())
+    return value

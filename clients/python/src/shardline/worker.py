@@ -1,0 +1,43 @@
+"""Runs the functions that executors and `eval` have sent to a space.
+
+It runs any code that a writer to that space gives it. docs/futures.md has the details.
+"""
+
+from __future__ import annotations
+
+import argparse
+import signal
+import sys
+import threading
+from contextlib import suppress
+
+from ._futures import run, tuples
+from .blocking import connect
+from .errors import ShardlineError
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m shardline.worker", description=__doc__)
+    add = parser.add_argument
+    add("--addr", help="nodes, separated by commas (default $SHARDLINE_ADDR)")
+    add("--space", help="the space to serve (default $SHARDLINE_SPACE)")
+    add("--credentials", help="connection file (default $SHARDLINE_CREDENTIALS)")
+    add("--processes", type=int, help="how many calls run at once (default 1)")
+    add("--gpus", type=lambda text: text.split(","), help="a device for each process, such as 0,1")
+    add("--time-limit", type=float, help="seconds after which a call counts as a crash")
+    add("--idle-timeout", type=float, help="exit after so many seconds without a call")
+    add("--stop-after", type=float, help="start no call after so many seconds")
+    add("--grace", type=float, help="seconds that running calls get after that, or after SIGUSR1")
+    options = vars(parser.parse_args())
+    where = {key: options.pop(key) for key in ("space", "credentials")}
+    notice = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: notice.set())
+    try:
+        with suppress(KeyboardInterrupt), connect(options.pop("addr"), **where) as space:
+            space.work(run.NAME, *tuples.CALLS, stop_event=notice, **run.OPTIONS, **options)
+    except ShardlineError as error:
+        sys.exit(f"shardline: {error}")
+
+
+if __name__ == "__main__":
+    main()
