@@ -38,7 +38,7 @@
 //	7 home space bagID end                   a digest: end less first, fields less one, then for each tuple
 //	                                         of a block, the 4-byte hash of each field but the first
 //	8 home space bagID end                   a block
-//	9 home space key                         a bulk record
+//	9 home space 254 number                  a bulk record
 //
 // A key of kind 2 that is over 1 KiB may be stored as its first 1 KiB and a label (long_keys.go). Its
 // value then begins with a zero byte, the key's size and the key. Snapshots have only whole keys.
@@ -67,4 +67,5 @@
 // of an old block, its mask and its digest. Its value is end less first, the size of the BagKey
 // and that key, and a mask with a bit for each live tuple, by its number less first. Without a mask, it stands
 // for any number of blocks, all of whose tuples are live.
+// An entry of kind 125 stands for an old bulk record.
 package store

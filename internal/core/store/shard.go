@@ -16,7 +16,7 @@ type Shard struct {
 	engine   *Engine
 	home     home
 	header   []byte
-	appended uint64 // tuples ever appended
+	appended uint64 // tuples and bulk records ever appended
 	spaces   map[uint64]*space
 	bags     map[BagKey]*bag // those in memory, some of them empty
 	recent   *bag            // the last one looked up in bags

@@ -32,6 +32,8 @@ type Exporter struct {
 	// firstNew is nil unless the snapshot is partial, and oldBags are those sent so far that may have blocks from before its base.
 	firstNew func(BagKey) uint64
 	oldBags  map[bagName]*oldBag
+	// firstNewBulk is the number below which a partial snapshot only refers to bulk records.
+	firstNewBulk uint64
 }
 
 // Export starts a snapshot of the last checkpoint that has ended. The exporter
@@ -95,6 +97,8 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 			case isOld && k == kindBlock:
 				chunk, failure = old.appendReference(chunk, x.view, key, value)
 				leftOut, empty = leftOut+len(value), false
+			case k == kindBulk && lastNumber(key) < x.firstNewBulk:
+				chunk, leftOut, empty = appendPair(chunk, kindBulkReference, key, nil), leftOut+len(value), false
 			case isOld: // The reference lists only live tuples, and a block needs no digest.
 			case size > MostChunkBytes:
 				x.split(k, key, value)
@@ -182,8 +186,8 @@ func (im *Importer) write(chunk []byte) error {
 			im.pieces = append(im.pieces, value...)
 			continue
 		}
-		if k == kindReference && !d.bad && im.own != nil {
-			if err := im.resolve(key, value); err != nil {
+		if (k == kindReference || k == kindBulkReference) && !d.bad && im.own != nil {
+			if err := im.resolve(k, key, value); err != nil {
 				return err
 			}
 			continue

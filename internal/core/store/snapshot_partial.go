@@ -13,8 +13,8 @@ import (
 // reused, so each of them was live in between too, and the receiver finds it in its own checkpoint.
 // A bag that has lost tuples only at its head is dense. One reference then stands for a run of its blocks, which are not read.
 
-// kindReference is in partial snapshots only.
-const kindReference kind = 126
+// These are in partial snapshots only.
+const kindBulkReference, kindReference kind = 125, 126
 
 var errLacksTuples = errors.New("store: a partial snapshot refers to tuples that this replica does not have")
 
@@ -32,7 +32,8 @@ type oldBag struct {
 
 // LeaveOut makes the snapshot partial, given the encoded Base that was saved with its checkpoint. Call it before the first chunk.
 func (x *Exporter) LeaveOut(base []byte) {
-	x.firstNew, x.oldBags = decodeBase(base).firstNew, map[bagName]*oldBag{}
+	since := decodeBase(base)
+	x.firstNew, x.firstNewBulk, x.oldBags = since.firstNew, since.end, map[bagName]*oldBag{}
 }
 
 // Follow is LeaveOut with an earlier snapshot as the base. It calls next for that one's chunks, until it has seen the bags.
@@ -49,7 +50,11 @@ func (x *Exporter) Follow(next func(maxBytes int) (chunk []byte, last bool, err 
 			return err
 		}
 		if last = isLast; number == 0 {
-			d.bytes()
+			earlier, err := decodeShard(nil, x.home.group, d.bytes())
+			if err != nil {
+				return err
+			}
+			x.firstNewBulk = earlier.appended + 1
 		}
 		for len(d.rest) > 0 {
 			k, key, value := kind(d.number()), d.bytes(), d.bytes()
@@ -72,8 +77,13 @@ func (x *Exporter) Measure(base []byte) (blocks, repeated int64) {
 		return int64(size)
 	}
 	for _, k := range snapshotKinds {
-		if k != kindBlock && k != kindMask && k != kindDigest {
+		if k != kindBlock && k != kindMask && k != kindDigest && k != kindBulk {
 			repeated += sizeFrom(x.home.key(k))
+		}
+	}
+	if saved, err := decodeShard(nil, x.home.group, x.record); err == nil {
+		for space := range saved.spaces {
+			blocks += sizeFrom(x.home.recordKey(space, bulkPrefix), since.end)
 		}
 	}
 	bags := x.home.key(kindBag)
@@ -166,7 +176,10 @@ func (im *Importer) closeOwn() {
 }
 
 // resolve adds what a reference stands for, from the replica's own checkpoint. A run has no mask, and is cut as the own blocks are.
-func (im *Importer) resolve(key, reference []byte) error {
+func (im *Importer) resolve(k kind, key, reference []byte) error {
+	if k == kindBulkReference {
+		return im.resolveBulk(key)
+	}
 	d := decoder{rest: reference}
 	width, bagKey, live := d.number(), BagKey(d.bytes()), decodeMask(d.rest)
 	isRun := len(d.rest) == 0

@@ -123,10 +123,12 @@ func (l *leader) getPiece(c *call, asked *command.GetPiece) {
 }
 
 func (l *leader) sendPiece(c *call, of *wire.Value) {
-	l.withRecord(c, machine.PieceKey(command.IDOf(of), of.Piece), func(piece []byte) {
-		l.queueCopy(func() {
-			l.spendOnCopy(1, len(piece))
-			c.answer(command.Outcome{Status: command.Done, Tuples: piece})
+	l.withRecord(c, machine.PieceKey(command.IDOf(of), of.Piece), func(record []byte) {
+		l.withRecord(c, machine.BytesKey(record), func(piece []byte) {
+			l.queueCopy(func() {
+				l.spendOnCopy(1, len(piece))
+				c.answer(command.Outcome{Status: command.Done, Tuples: piece})
+			})
 		})
 	})
 }

@@ -32,7 +32,7 @@ const (
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
 	// These are for large values. Only the first two belong to a space.
-	valuePrefix, sharePrefix                                = "Vv", "Vs"
+	valuePrefix, piecePrefix                                = "Vv", "Vs"
 	putPrefix, fencePrefix, valueBytesPrefix, lastSerialKey = "Vp", "Vf", "Vb", "Vl"
 	// These are followed by the space whose buckets they hold.
 	notedPrefix, prioritiesPrefix, replacementsPrefix, updatedPrefix, untriedPrefix = "Bn", "Bp", "Br", "Bu", "Bg"

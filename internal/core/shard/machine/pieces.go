@@ -6,7 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -27,16 +27,20 @@ func (m *Machine) loadPieces() {
 	})
 }
 
-// idKey begins with the serial, so that new values lie behind old ones on the disk.
-func idKey(prefix string, id command.ValueID) []byte {
-	return binary.BigEndian.AppendUint32([]byte(numberedKey(prefix, id.Serial)), id.Home)
+func piecesOf(id command.ValueID) []byte {
+	return binary.BigEndian.AppendUint32([]byte(numberedKey(piecePrefix, id.Serial)), id.Home)
 }
 
-func shareKey(id command.ValueID) string { return string(idKey(sharePrefix, id)) }
-
-// PieceKey is the key of a piece's record, which is a [wire.PieceTuple].
+// PieceKey is the key of the record that says where a piece is.
 func PieceKey(id command.ValueID, piece uint32) string {
-	return string(binary.BigEndian.AppendUint32(idKey(store.BulkPrefix, id), piece))
+	return string(binary.BigEndian.AppendUint32(piecesOf(id), piece))
+}
+
+// BytesKey returns the key of the piece that such a record names.
+func BytesKey(record []byte) string {
+	var piece pieceRecord
+	decode(record, &piece)
+	return store.BulkKey(piece.Number)
 }
 
 func (m *Machine) fenceOf(home uint32) *fenceRecord {
@@ -55,31 +59,25 @@ func (f *fenceRecord) stops(serial uint64) bool {
 	return serial < f.Floor || slices.Contains(f.Closed, serial)
 }
 
-func (m *Machine) shareOf(space uint64, id command.ValueID) (share shareRecord) {
-	if record, ok := m.store.Get(space, shareKey(id)); ok {
-		decode(record, &share)
-	}
-	return share
-}
-
 func (m *Machine) putPiece(c *command.PutPiece, _ *command.Pick) command.Outcome {
 	if m.fenceOf(c.ID.Home).stops(c.ID.Serial) {
 		return putEnded(c.ForJob)
 	}
-	m.storePiece(c.Space, c.ID, m.shareOf(c.Space, c.ID), c.Piece, c.Data)
+	if _, isRepeated := m.store.Get(c.Space, PieceKey(c.ID, c.Piece)); isRepeated {
+		return command.Refuse(errcode.New(errcode.Exists, "the value has a piece %d already", c.Piece))
+	}
+	m.storePiece(c.Space, c.ID, c.Piece, c.Data)
 	return command.Outcome{Status: command.Done}
 }
 
-func (m *Machine) storePiece(space uint64, id command.ValueID, share shareRecord, piece uint32, data []byte) {
-	size := uint64(len(data))
-	share = shareRecord{share.Places | 1<<(piece%limits.ValueShards), max(share.Last, piece), share.Bytes + size}
-	m.store.Put(space, shareKey(id), m.encode(&share))
-	m.store.Put(space, PieceKey(id, piece), wire.PieceTuple(data))
-	m.setValueBytes(space, m.ValueBytes(space)+size)
+func (m *Machine) storePiece(space uint64, id command.ValueID, piece uint32, data []byte) {
+	record := pieceRecord{m.store.AppendBulk(space, wire.PieceTuple(data)), uint64(len(data))}
+	m.store.Put(space, PieceKey(id, piece), m.encode(&record))
+	m.setValueBytes(space, m.ValueBytes(space)+record.Bytes)
 }
 
 func (m *Machine) dropPieces(c *command.DropPieces) {
-	m.dropShare(c.Space, c.ID)
+	m.deletePieces(c.Space, c.ID)
 	fence := m.fenceOf(c.ID.Home)
 	fence.Floor = max(fence.Floor, c.Floor)
 	fence.Closed = slices.DeleteFunc(fence.Closed, func(serial uint64) bool { return serial < fence.Floor })
@@ -89,19 +87,15 @@ func (m *Machine) dropPieces(c *command.DropPieces) {
 	m.store.Put(noSpace, numberedKey(fencePrefix, uint64(c.ID.Home)), m.encode(fence))
 }
 
-// dropShare deletes this shard's pieces of a value.
-func (m *Machine) dropShare(space uint64, id command.ValueID) {
-	share := m.shareOf(space, id)
-	if share.Places == 0 {
-		return
-	}
-	for place := range uint32(limits.ValueShards) {
-		for piece := place; share.Places>>place&1 == 1 && piece <= share.Last; piece += limits.ValueShards {
-			m.store.Free(space, PieceKey(id, piece))
-		}
-	}
-	m.store.Delete(space, shareKey(id))
-	m.setValueBytes(space, m.ValueBytes(space)-share.Bytes)
+// deletePieces deletes this shard's pieces of a value.
+func (m *Machine) deletePieces(space uint64, id command.ValueID) {
+	m.store.Records(space, string(piecesOf(id)), func(key string, record []byte) {
+		var piece pieceRecord
+		decode(record, &piece)
+		m.store.Delete(space, key)
+		m.store.Free(space, store.BulkKey(piece.Number))
+		m.setValueBytes(space, m.ValueBytes(space)-piece.Bytes)
+	})
 }
 
 // ValueBytes is the size of the pieces that a space has on this shard.
@@ -118,17 +112,17 @@ func (m *Machine) setValueBytes(space, size uint64) {
 	}
 }
 
-// addValueNeeds adds the records that a command on values reads.
+// addValueNeeds adds the records that a command on values reads. A value's records of pieces lie together, so one look warms the others.
 func addValueNeeds(needs *store.Needs, c command.Command) {
 	switch c := c.(type) {
 	case *command.PutPiece:
-		needs.Record(c.Space, shareKey(c.ID))
+		needs.Record(c.Space, PieceKey(c.ID, c.Piece))
 	case *command.DropPieces:
-		needs.Record(c.Space, shareKey(c.ID))
+		needs.Record(c.Space, PieceKey(c.ID, 0))
 	case *command.DeleteValue:
 		if c.Value != nil {
 			needs.Record(c.Space, ValueKey(c.Value.Serial))
-			needs.Record(c.Space, shareKey(command.IDOf(c.Value)))
+			needs.Record(c.Space, PieceKey(command.IDOf(c.Value), 0))
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (m *Machine) beginPut(c *command.BeginPut, _ *command.Pick) command.Outcome
 		p.Spread = limits.ValueShards
 	}
 	m.keepPut(p)
-	m.storePiece(c.Space, command.IDOf(&p.Value), shareRecord{}, 0, c.Data)
+	m.storePiece(c.Space, command.IDOf(&p.Value), 0, c.Data)
 	return command.Outcome{Status: command.Done, Count: ps.lastSerial}
 }
 
@@ -138,7 +138,7 @@ func (m *Machine) storeValue(p *putRecord) {
 
 // doom takes a put that has been removed, or one made from a stored value.
 func (m *Machine) doom(p *putRecord) {
-	m.dropShare(p.Space, command.IDOf(&p.Value))
+	m.deletePieces(p.Space, command.IDOf(&p.Value))
 	if p.Spread > 1 {
 		p.IsDoomed, p.Claim = true, nil
 		m.keepPut(p)

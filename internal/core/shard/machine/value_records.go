@@ -6,7 +6,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 // The records of large values. They are part of the stored format.
 
-//msgp:tuple putRecord shareRecord fenceRecord
+//msgp:tuple putRecord pieceRecord fenceRecord
 
 // putRecord is a value at its home, while it is not stored yet or no longer. It has a Hash once it has been sealed.
 type putRecord struct {
@@ -18,13 +18,8 @@ type putRecord struct {
 	IsDoomed bool
 }
 
-// shareRecord describes the pieces of one value on one shard.
-type shareRecord struct {
-	// Places has a bit for each remainder of their numbers, divided by limits.ValueShards. Last is the highest number.
-	Places uint64
-	Last   uint32
-	Bytes  uint64
-}
+// pieceRecord names the bulk record that is a piece, as a [wire.PieceTuple].
+type pieceRecord struct{ Number, Bytes uint64 }
 
 // fenceRecord says which values of one home take no more pieces: those below Floor, and the Closed ones.
 type fenceRecord struct {
