@@ -13,4 +13,4 @@ set -euo pipefail
 
 usage="usage: sbatch workers.sbatch DIR PATTERN PROGRAM [ARGUMENT...]"
 export SHARDLINE_CREDENTIALS=${1:?$usage}/credentials/worker.json
-exec shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done --allow-parked --grace 90s -- "${3:?$usage}" "${@:4}"
+exec shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done --allow-parked --grace 90s --exit-when-idle "${SHARDLINE_IDLE:-0}" -- "${3:?$usage}" "${@:4}"

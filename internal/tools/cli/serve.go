@@ -54,6 +54,7 @@ saved in the data folder, so --data alone starts a node again.`,
 	set, node := cmd.Flags(), &o.config.Node
 	set.StringVar(&node.Dir, "data", "", "the node's data folder (required)")
 	set.BoolVar(&node.Found, "found", false, "found a new cluster, unless this folder or a node in --join is in one")
+	founder := set.String("founder", "", "act as with --found if this `address` is the node's --advertise or --listen, so that all nodes can have the same flags")
 	set.IntVar(&node.Shards, "shards", limits.DefaultShards, "with --found: the number of shards, which never changes")
 	set.IntVar(&node.Replicas, "replicas", 3, "with --found: the copies of each shard")
 	// Dropping the last write lets a lone node of release 0.2 start after a crash; there is no figure to measure. It is off
@@ -67,11 +68,12 @@ saved in the data folder, so --data alone starts a node again.`,
 		switch {
 		case node.Dir == "":
 			return errors.New("serve needs --data DIR; for a trial cluster, use `shardline dev`")
-		case !node.Found && (set.Changed("shards") || set.Changed("replicas")):
+		case !node.Found && *founder == "" && (set.Changed("shards") || set.Changed("replicas")):
 			return errors.New("--shards and --replicas go with --found")
 		case node.Shards < 1 || node.Replicas < 1:
 			return errors.New("--shards and --replicas must be at least 1")
 		}
+		node.Found = node.Found || *founder == cmp.Or(node.Addr, o.config.Listen)
 		return o.serve(cmd, kept)
 	}
 	return cmd
