@@ -1,3 +1,5 @@
+import threading
+
 import pytest
 
 import shardline
@@ -15,3 +17,25 @@ def test_a_quota_refuses_new_tuples_until_some_are_taken(either_api):
     assert space.set_space(space.name, max_bytes=0) == (5, None, 3, False)
     with pytest.raises(shardline.Invalid, match="whole number"):
         space.set_space(space.name, max_bytes="1GiB")
+
+
+def test_a_paused_bag_has_no_claims(either_api):
+    space = either_api
+    space.out("job", 1)
+    assert space.pause("job", int) == ['("job", ?int)']
+    with pytest.raises(shardline.Timeout, match="paused"):
+        space.claim("job", int, timeout=0.05)
+    assert space.try_read("job", int) == ("job", 1)
+    assert space.unpause("job", int) == []
+    assert space.claim("job", int).tuple == ("job", 1)
+
+
+def test_a_pause_is_no_idle_time(space):
+    space.out("job", 1)
+    space.pause("job", int)
+    later = threading.Timer(0.5, space.unpause, ("job", int))
+    later.start()
+    for job in space.jobs("job", int, idle_timeout=0.1):
+        job.finish()
+    later.join()
+    assert space.try_read("job", int) is None

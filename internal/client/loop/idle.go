@@ -45,11 +45,11 @@ func (l *loop) idleFor(limit time.Duration) {
 	})
 }
 
-// isJobWaiting waits for the cluster's word, since a claim that stays unanswered may only mean an outage.
+// isJobWaiting waits for the cluster's word, since a claim that stays unanswered may only mean an outage or a pause.
 func (l *loop) isJobWaiting() (found bool) {
 	_ = l.insist(l.claiming, func() error { // the loop's claims meet any other error too
 		reply, err := l.space.callAtOnce(l.claiming, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded})
-		found = reply.Count > 0
+		found = reply.Count > 0 || reply.Paused
 		return err
 	})
 	return found

@@ -32,7 +32,7 @@ func (s *Session) hello() wire.Hello {
 		hello.ClusterVersion = s.version
 	}
 	if !s.config.InProcess { // such a session serves other hosts' requests, and keeps them in the node's memory
-		hello.Host, hello.Process, hello.Resends, hello.Receipts = machineName(), uint32(os.Getpid()), true, true
+		hello.Host, hello.Process, hello.Resends, hello.Receipts, hello.Pauses = machineName(), uint32(os.Getpid()), true, true, true
 	}
 	if s.config.TLS != nil || s.config.InProcess {
 		hello.Token = s.config.Token

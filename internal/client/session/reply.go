@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -144,6 +145,8 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	}
 	c.reply = *reply
 	switch {
+	case code == errcode.Timeout && c.cause != nil && reply.Paused:
+		s.end(c, fmt.Errorf("a bag that the pattern matches is paused: %w", TimedOut(c.cause)))
 	case code == errcode.Timeout && c.cause != nil:
 		s.end(c, TimedOut(c.cause))
 	case code == errcode.NoSpace && c.sentOn != s.conn && request.Op.OutlastsItsSpace():

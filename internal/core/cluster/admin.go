@@ -244,8 +244,9 @@ func (c *Cluster) vouch(body []byte) error {
 
 var changeKinds = map[string]catalog.Kind{
 	admin.CreateSpace: catalog.CreateSpace, admin.DropSpace: catalog.DropSpace, admin.EmptySpace: catalog.EmptySpace,
-	admin.SetSpace: catalog.SetSpace, admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove,
 	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting, admin.SetBag: catalog.SetBag,
+	admin.SetSpace: catalog.SetSpace, admin.Pause: catalog.Pause, admin.Unpause: catalog.Unpause,
+	admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove,
 }
 
 func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) {
@@ -267,6 +268,8 @@ func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *er
 	case catalog.CreateSpace:
 		change.Space = &catalog.Space{Name: fields.Name, Keys: fields.Keys}
 		return change, change.Space.Check()
+	case catalog.Pause, catalog.Unpause:
+		return change, c.parsePause(body, change)
 	case catalog.SetSpace:
 		return change, c.parseSpaceChange(body, change)
 	case catalog.SetBag:

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -27,4 +28,18 @@ func (c *Cluster) parseSpaceChange(body []byte, change *catalog.Change) *errcode
 	}
 	change.Space, change.MaxBytes, change.Share = &catalog.Space{Name: asked.Name}, asked.MaxBytes, asked.Share
 	return change.Space.Check()
+}
+
+// parsePause reads the body of admin.Pause or admin.Unpause into change.
+func (c *Cluster) parsePause(body []byte, change *catalog.Change) (refusal *errcode.Error) {
+	var asked admin.PauseChange
+	if err := json.Unmarshal(body, &asked); err != nil {
+		return errcode.New(errcode.Invalid, "the body of a pause or unpause is malformed: %v", err)
+	}
+	if c.version() < wire.Version4 {
+		return errcode.New(errcode.Version, "a bag can be paused once every node runs release 0.4 or later")
+	}
+	change.Space = &catalog.Space{Name: asked.Name}
+	change.Pattern, refusal = catalog.PauseText(asked.Pattern)
+	return cmp.Or(refusal, change.Space.Check())
 }

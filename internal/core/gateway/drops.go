@@ -44,6 +44,8 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 				o.fail(o.inDoubt(err))
 			case emptied && o.Name == admin.DropSpace:
 				o.endSpace(admin.Space{ID: heir, Name: target.Name})
+			case emptied && len(g.cluster.View().Pauses()[heir]) > 0:
+				o.logPauses(heir, func() { o.reply(&wire.Reply{Body: reply}) })
 			default:
 				o.reply(&wire.Reply{Body: reply})
 			}
@@ -73,15 +75,15 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 			o.fail(o.inDoubt(err))
 		default:
 			o.mayHaveRun = true
-			g.dropOnShards(target.ID, o.call, forget)
+			g.callAllShards(&command.Drop{Space: target.ID}, o.call, forget)
 		}
 	})
 }
 
-func (g *Gateway) dropOnShards(space uint64, call func(uint32, command.Command, link.Handler), done func()) {
-	pending, drop := g.cluster.View().Shards, &command.Drop{Space: space}
+func (g *Gateway) callAllShards(c command.Command, call func(uint32, command.Command, link.Handler), done func()) {
+	pending := g.cluster.View().Shards
 	for shard := range pending {
-		call(shard, drop, func(*command.Answer) {
+		call(shard, c, func(*command.Answer) {
 			pending--
 			if pending == 0 {
 				done()
@@ -105,7 +107,7 @@ func (g *Gateway) resumeDrops() {
 		}
 		g.resumingDrop = true
 		call := func(shard uint32, c command.Command, handler link.Handler) { g.links.Call(shard, c, handler) }
-		g.dropOnShards(id, call, func() {
+		g.callAllShards(&command.Drop{Space: id}, call, func() {
 			body, _ := json.Marshal(admin.Space{ID: id}) // plain data
 			g.cluster.Admin(note.Value, body, func([]byte, error) { g.resumingDrop = false })
 		})

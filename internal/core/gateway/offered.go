@@ -30,7 +30,11 @@ func (t *openTake) waitsAlone() bool {
 func (t *openTake) reserveAlone() {
 	shard := t.span.Home()
 	t.isDry = false
-	t.reserving = t.gateway.call(shard, &command.Queue{Query: t.query()}, func(a *command.Answer) {
+	var queue command.Command = &command.Queue{Query: t.query()}
+	if t.passesOverPaused() {
+		queue = &command.ReserveJob{Query: t.query(), IsQueue: true}
+	}
+	t.reserving = t.gateway.call(shard, queue, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Dry:
 			t.isDry = true
@@ -102,7 +106,7 @@ func (o *directedTake) leave() {
 func (t *openTake) timeOutIfOverdue() {
 	switch {
 	case !t.isOverdue || t.state != listening:
-	case t.isDry || !t.span.IsDirected():
+	case t.isDry || !t.span.IsDirected() || t.passesOverPaused():
 		t.giveUp(command.Cancelled)
 	case t.pool != nil: // Its bag is wide, so it takes a probe to say that there is no match.
 		t.pool.addProber(t)

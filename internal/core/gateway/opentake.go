@@ -160,7 +160,7 @@ func (t *openTake) startClaim() {
 
 func (t *openTake) listen() {
 	t.state = listening
-	if t.Cancel || t.isOverdue && !t.span.IsDirected() {
+	if t.Cancel || t.isOverdue && (!t.span.IsDirected() || t.passesOverPaused()) {
 		t.giveUp(command.Cancelled)
 		return
 	}

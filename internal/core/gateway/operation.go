@@ -80,6 +80,8 @@ func newAdminOperation(name string) operation {
 		return new(bagList)
 	case admin.ListSpaces:
 		return new(spaceList)
+	case admin.Pause, admin.Unpause:
+		return new(pauseChange)
 	case admin.SetSpace:
 		return new(spaceSet)
 	case admin.DropSpace, admin.EmptySpace:

@@ -33,10 +33,12 @@ var maxWindow = threshold.Of(256, 2)
 
 // queryKey names what reservation pools, stock tables, lookups and probes are shared by.
 type queryKey struct {
-	space   uint64
-	area    wire.Area
-	mode    probeMode
-	pattern string
+	space uint64
+	area  wire.Area
+	mode  probeMode
+	// isForJobs is set for the pool of claims that pass over paused bags.
+	isForJobs bool
+	pattern   string
 }
 
 func (r *Request) queryKey() queryKey {
@@ -55,7 +57,7 @@ func (k queryKey) query() command.Query {
 type reservationPool struct {
 	gateway *Gateway
 	key     queryKey
-	reserve *command.Reserve
+	reserve command.Command
 	span    *span.Follower
 	// It asks no shard while it waits for a place. hasMatched is set by the first match since it got one.
 	place      place
@@ -101,11 +103,15 @@ type ask struct {
 
 func (g *Gateway) poolFor(t *openTake) *reservationPool {
 	key := t.queryKey()
+	key.isForJobs = t.passesOverPaused()
 	p := g.pools[key]
 	if p != nil {
 		return p
 	}
 	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
+	if key.isForJobs {
+		p.reserve = &command.ReserveJob{Query: key.query()}
+	}
 	g.pools[key] = p
 	p.span = g.spans.Follow(t.knownSpan(), p.spanChanged)
 	p.place = g.places.newPlace(p, fannedBytes(p.span.Len(), len(key.pattern)))
@@ -374,7 +380,11 @@ func (p *reservationPool) tick() {
 
 // awaitsTour reports whether workers are claiming past the pool. It must then remember which shards
 // have matches, since in a new pool the nearest shard would answer first at every tour.
-func (p *reservationPool) awaitsTour() bool { return p.gateway.stockTables[p.key] != nil }
+func (p *reservationPool) awaitsTour() bool {
+	key := p.key
+	key.isForJobs = false
+	return p.gateway.stockTables[key] != nil
+}
 
 func (p *reservationPool) close() {
 	p.closed = true

@@ -142,6 +142,7 @@ func (r *Request) reply(reply *wire.Reply) { r.replyAfter(nil, reply) }
 // replyAfter is reply, for claims that may have been announced by a notice.
 func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 	reply.HeldBack = reply.HeldBack || r.wasMostlyHeld()
+	r.notePause(reply)
 	switch {
 	case r.ended:
 	case len(r.otherDigests) > 0 && reply.Code == string(errcode.IDMismatch):

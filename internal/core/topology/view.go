@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -37,6 +38,7 @@ type View struct {
 	byName     map[string]admin.Space
 	byID       map[uint64]admin.Space
 	bags       map[uint64]spaceBags
+	pauses     map[uint64][]*tuple.Pattern
 	withQuotas []admin.Space
 	// gateways is worked out when the first client comes.
 	gateways func() *gateways
@@ -50,6 +52,7 @@ func NewView(state *catalog.State) *View {
 		byName:         make(map[string]admin.Space, len(state.Spaces)),
 		byID:           make(map[uint64]admin.Space, len(state.Spaces)),
 		bags:           indexBags(state.Bags),
+		pauses:         indexPauses(state.Spaces),
 		gateways:       sync.OnceValue(func() *gateways { return chooseGateways(state.Members) }),
 	}
 	for _, space := range state.Spaces {

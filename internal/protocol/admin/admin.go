@@ -55,6 +55,8 @@ type Space struct {
 	// MaxBytes is its quota, unless it is 0. A Share of 0 stands for 1.
 	MaxBytes int64 `json:"max_bytes,omitempty"`
 	Share    int   `json:"share,omitempty"`
+	// Paused has the text of the patterns whose bags are paused.
+	Paused []string `json:"paused,omitempty"`
 	// Bytes is the size of its tuples, if that was asked for. AtLeast says that some shard's part is missing from it.
 	Bytes   *int64 `json:"bytes,omitempty"`
 	AtLeast bool   `json:"at_least,omitempty"`
@@ -191,6 +193,8 @@ type Work struct {
 	Overdue uint64 `json:"overdue,omitempty"`
 	// YoungestMillis is about the age of the newest claim, or 0 with AtLeast.
 	YoungestMillis uint64 `json:"youngest_ms,omitempty"`
+	// Paused is set while no job can be claimed.
+	Paused bool `json:"paused,omitempty"`
 	// Retries is set if a job waits for another try, after it failed or lost its worker. Unlike Failed, it outlasts a leader.
 	Retries bool `json:"retries,omitempty"`
 	// AtLeast is set if a shard had too many claims to look at, so that Workers and Overdue may be too low.

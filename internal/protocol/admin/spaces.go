@@ -16,3 +16,12 @@ type SpaceQuery struct {
 	// Sizes asks for each space's Bytes, which takes a call to every shard.
 	Sizes bool `json:"sizes,omitempty"`
 }
+
+// Pause and Unpause stop claims and let them go on. Their body is a PauseChange, they answer with the Space, and they need cluster version 4.
+const Pause, Unpause = "bag.pause", "bag.unpause"
+
+// PauseChange names a space, and some of its bags by an encoded pattern that has no value after its first field.
+type PauseChange struct {
+	Name    string `json:"name"`
+	Pattern []byte `json:"pattern"`
+}

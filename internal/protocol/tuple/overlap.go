@@ -25,3 +25,16 @@ func mayOverlap(a, b *Field) bool {
 		return !a.IsRange() || !b.IsRange() || !a.Interval().Intersect(b.Interval()).IsEmpty()
 	}
 }
+
+// CoversBags reports whether p admits every bag that other does. Neither has a range, or a value after its first field.
+func (p *Pattern) CoversBags(other *Pattern) bool {
+	if !p.MayOverlap(other) || p.Bound > other.Bound {
+		return false
+	}
+	for i := range p.Fields {
+		if kind := p.Fields[i].Kind; kind != Any && kind != other.Fields[i].Kind {
+			return false
+		}
+	}
+	return true
+}

@@ -36,6 +36,8 @@ type Hello struct {
 	Resends bool `msg:"resends,omitempty"`
 	// Receipts asks for Reply.Receipt.
 	Receipts bool `msg:"receipts,omitempty"`
+	// Pauses says that the client knows Reply.Paused.
+	Pauses bool `msg:"pauses,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.
@@ -409,6 +411,8 @@ type Reply struct {
 	TakenBack bool `msg:"taken_back,omitempty"`
 	// HeldBack says that an OpIn or OpClaim spent most of its time waiting for room, so more of them at once would only queue.
 	HeldBack bool `msg:"held_back,omitempty"`
+	// Paused says that some bag which the pattern could match is paused. It comes with a claim's time-out and an OpRdp's answer.
+	Paused bool `msg:"paused,omitempty"`
 	// Held has the claim on each tuple of an OpHeld.
 	Held []Holding `msg:"held,omitempty"`
 	// Values are large values.

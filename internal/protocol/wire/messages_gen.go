@@ -310,8 +310,8 @@ func (z *Group) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -352,6 +352,10 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Receipts == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Pauses == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -419,6 +423,11 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "receipts"
 			o = append(o, 0xa8, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73)
 			o = msgp.AppendBool(o, z.Receipts)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "pauses"
+			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.Pauses)
 		}
 	}
 	return
@@ -546,6 +555,12 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Receipts")
 				return
 			}
+		case "pauses":
+			z.Pauses, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pauses")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -560,7 +575,7 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize
+	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -1212,8 +1227,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(42)
-	var zb0001Mask uint64 /* 42 bits */
+	zb0001Len := uint32(43)
+	var zb0001Mask uint64 /* 43 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1355,25 +1370,29 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Held == nil {
+	if z.Paused == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Values == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Addrs == nil {
+	if z.Values == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
+	}
+	if z.Receipt == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1633,6 +1652,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.HeldBack)
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "paused"
+			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Paused)
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -1644,7 +1668,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "values"
 			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
@@ -1656,7 +1680,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1664,12 +1688,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0009])
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
@@ -2108,6 +2132,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HeldBack")
 				return
 			}
+		case "paused":
+			z.Paused, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Paused")
+				return
+			}
 		case "held":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2219,7 +2249,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0006 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0006])
 	}
-	s += 7 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize + 10 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	s += 7 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0007 := range z.Held {
 		s += z.Held[za0007].Msgsize()
 	}

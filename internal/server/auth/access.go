@@ -84,6 +84,8 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 	switch r.Name {
 	case admin.GetStatus, admin.ListBags, admin.ListSpaces:
 		return nil
+	case admin.Pause, admin.Unpause:
+		return g.checkPause(r)
 	case admin.CreateSpace, admin.DropSpace, admin.EmptySpace:
 		if g.Role != Admin {
 			return errcode.New(errcode.Forbidden, "%s needs an admin token, and %q is %s", r.Name, g.Name, g.Role)
@@ -113,6 +115,17 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 	default:
 		return errcode.New(errcode.Forbidden, "%.64s needs an admin token that is not limited to spaces", r.Name)
 	}
+}
+
+func (g *Grant) checkPause(r *wire.Request) error {
+	var change admin.PauseChange
+	if !g.mayWrite() {
+		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
+	} else if err := json.Unmarshal(r.Body, &change); err != nil {
+		return errcode.New(errcode.Invalid, "%s: %v", r.Name, err)
+	}
+	r.Body, _ = json.Marshal(change) // Only what is checked here goes on.
+	return g.checkName(change.Name)
 }
 
 // hasQuota is for the space that a drop would reach.

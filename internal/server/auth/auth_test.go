@@ -66,6 +66,16 @@ func TestALimitedAdminCannotEscapeItsQuota(t *testing.T) {
 	require.NoError(t, check(limited, admin.EmptySpace))
 }
 
+func TestOnlyAWriterOfASpaceMayPauseItsBags(t *testing.T) {
+	check := func(role Role, body string) error {
+		grant := Grant{Role: role, Spaces: []string{"mine"}}
+		return grant.Check(&wire.Request{Op: wire.OpAdmin, Name: admin.Pause, Body: []byte(body)}, settings{})
+	}
+	require.NoError(t, check(ReadWrite, `{"name":"mine"}`))
+	require.ErrorContains(t, check(ReadOnly, `{"name":"mine"}`), "read-only")
+	require.ErrorContains(t, check(Admin, `{"name":"theirs"}`), "may use only")
+}
+
 func (s settings) put(r Record) { s[r.Setting().Key] = r.Setting().Value }
 
 func newFolder(t *testing.T) (Folder, *Node) {

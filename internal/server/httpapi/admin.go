@@ -72,6 +72,19 @@ func setSpace(x *exchange) error {
 	return x.reply(space, err)
 }
 
+func pause(x *exchange) error   { return x.changePause(admin.Pause) }
+func unpause(x *exchange) error { return x.changePause(admin.Unpause) }
+
+func (x *exchange) changePause(command string) error {
+	var space admin.Space
+	change := admin.PauseChange{Name: x.r.PathValue("space")}
+	err := x.readBody(func(m *members) { change.Pattern = m.pattern() })
+	if err == nil {
+		err = x.admin(command, change, &space)
+	}
+	return x.reply(space, err)
+}
+
 func dropSpace(x *exchange) error  { return x.endSpace(admin.DropSpace) }
 func emptySpace(x *exchange) error { return x.endSpace(admin.EmptySpace) }
 

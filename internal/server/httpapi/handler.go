@@ -83,10 +83,12 @@ func endpoints() map[string]endpoint {
 		"DELETE /v1/spaces/{space}":     dropSpace,
 		"POST /v1/spaces/{space}/empty": emptySpace,
 
-		"POST /v1/spaces/{space}/values": putValue,
-		"GET /v1/spaces/{space}/values":  listValues,
-		"GET /v1/values/{ref}":           getValue,
-		"DELETE /v1/values/{ref}":        deleteValue,
+		"POST /v1/spaces/{space}/values":  putValue,
+		"GET /v1/spaces/{space}/values":   listValues,
+		"GET /v1/values/{ref}":            getValue,
+		"DELETE /v1/values/{ref}":         deleteValue,
+		"POST /v1/spaces/{space}/pause":   pause,
+		"POST /v1/spaces/{space}/unpause": unpause,
 	}
 	for name, op := range operations {
 		routes["POST /v1/spaces/{space}/"+name] = op.serve

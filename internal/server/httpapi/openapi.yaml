@@ -616,6 +616,24 @@ paths:
                 properties:
                   deleted: {type: boolean, description: Whether it existed.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/pause:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: pause
+      summary: Stop new claims of the bags that a pattern names.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PausedBags"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Space"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/unpause:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: unpause
+      summary: Let claims of those bags go on.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PausedBags"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Space"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/empty:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
@@ -913,6 +931,8 @@ components:
         share: {type: integer, description: "Absent, it is 1."}
         bytes: {type: integer, description: "The size of the space's tuples."}
         at_least: {type: boolean, description: "True if some shard's part is missing from bytes."}
+        paused: {type: array, items: {type: string}, description: "The paused patterns, as text."}
+    PausedBags: {type: object, additionalProperties: false, required: [pattern], properties: {pattern: {$ref: "#/components/schemas/Pattern"}}}
     Width: {type: string, enum: [auto, ordered, wide]}
     BagSpan:
       type: object
@@ -1007,6 +1027,7 @@ components:
         oldest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}}
         longest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}, description: "The oldest claims, while too few lengths are known to call any overdue."}
         youngest_ms: {type: integer, description: About the age of the newest claim.}
+        paused: {type: boolean, description: "Given while no job can be claimed."}
         retries: {type: boolean, description: "Given if a job waits for another try, after it failed or lost its worker."}
         at_least: {type: boolean, description: "Given if a shard had too many claims to look at, so that workers and overdue may be too low."}
     Load:

@@ -227,6 +227,9 @@ func exerciseSpaces(a *api) {
 	}
 	contains("PUT", "/v1/spaces/screen", `{"keys":{"job":1}}`, `"name":"screen"`)
 	a.refused("PUT", "/v1/spaces/screen", ``, 409, "exists", "")
+	contains("POST", "/v1/spaces/screen/pause", `{"pattern":["job",{"any":"int"}]}`, `"paused":["(\"job\", ?int)"]`)
+	a.refused("POST", "/v1/spaces/screen/claim", `{"pattern":["job",{"any":"int"}],"timeout_ms":10}`, 504, "timeout", "paused")
+	contains("POST", "/v1/spaces/screen/unpause", `{"pattern":["job",{"any":"int"}]}`, `"name":"screen"`)
 	contains("PATCH", "/v1/spaces/screen", `{"max_bytes":1000,"share":2}`, `"max_bytes":1000,"share":2,"bytes":0`)
 	a.refused("PATCH", "/v1/spaces/screen", `{"max_bytes":-1}`, 400, "invalid", "a quota is")
 	contains("GET", "/v1/spaces", ``, `"keys":{"job":1}`)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/mismatch"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/loader"
@@ -33,6 +34,11 @@ func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern, ended 
 		}
 		var bags admin.Bags
 		err := callAdmin(ctx, space, admin.ListBags, &bags)
+		for _, bag := range bags.Bags {
+			if bag.Paused && bag.Space == space.ID && pattern.MayOverlap(tuple.MustParsePattern(bag.Pattern)) {
+				cmd.PrintErrln("shardline:", notation.Text(bag.Pattern), "is paused until: shardline unpause")
+			}
+		}
 		named := admin.Space{ID: space.ID, Name: f.space}
 		advice := mismatch.NewIndex(bags.Bags).Advice(named, pattern)
 		if advice == "" && ended {

@@ -100,7 +100,8 @@ func newRootCommand() *cobra.Command {
 
 	addGroup(root, "Try and measure:", newDemoCommand(), newBenchCommand(), newDemoWorkerCommand())
 	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newGuardCommand(), newWaitCommand(), newExportCommand(),
-		newStatusCommand(), newHeldCommand(), newHistoryCommand(), newParkedCommand(), newCancelCommand(), newMoveCommand(), newBagCommand(), newSpaceCommand())
+		newStatusCommand(), newHeldCommand(), newHistoryCommand(), newParkedCommand(), newCancelCommand(), newMoveCommand(), newPauseCommand(), newUnpauseCommand(),
+		newBagCommand(), newSpaceCommand())
 	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
 		newUpdateCommand(), newCountCommand(), newScanCommand(), newWatchCommand(), newTopCommand(), newValueCommand())
 	addGroup(root, "Hold jobs by hand:", newClaimCommand(), newFinishCommand(), newReleaseCommand(), newFailCommand(), newRenewCommand())

@@ -7,7 +7,7 @@ import (
 )
 
 func TestSharing(t *testing.T) {
-	runAll(t, map[string]func(*shell){"a load meets its quota": loadMeetsQuota})
+	runAll(t, map[string]func(*shell){"a load meets its quota": loadMeetsQuota, "pause": pauseAndGoOn})
 }
 
 func loadMeetsQuota(s *shell) {
@@ -25,4 +25,15 @@ func loadMeetsQuota(s *shell) {
 	require.Contains(s, s.ok("space", "list"), s.space+"\t\t0 B of 800 B")
 	s.ok("load", more, "--as", "job")
 	s.counts(jobs, 15, 0, 0)
+}
+
+func pauseAndGoOn(s *shell) {
+	s.loadJobs(2)
+	s.prints("paused: "+jobs, "pause", jobs)
+	worker := s.start("work", jobs, "--until-done", "--signal-grace", "0", "--", "true")
+	s.fails(3, "paused", "claim", jobs, "--timeout", "1s")
+	require.Regexp(s, `PAUSED\n`+s.space+` +\("job"`, s.ok("status"))
+	s.counts(jobs, 2, 0, 0)
+	s.prints("nothing is paused", "unpause", jobs)
+	require.Contains(s, worker.exits(0), "2 jobs finished")
 }

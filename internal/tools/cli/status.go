@@ -31,7 +31,13 @@ type statusReport struct {
 	Bags    []bagReport      `json:"bags"`
 	Blocked []blockedReport  `json:"blocked"`
 	Loads   []loader.Pending `json:"unfinished_loads,omitempty"`
+	Paused  []pauseReport    `json:"paused,omitempty"`
 	at      time.Time
+}
+
+type pauseReport struct {
+	Space   string `json:"space"`
+	Pattern string `json:"pattern"`
 }
 
 type bagReport struct {
@@ -190,6 +196,9 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 	names := map[uint64]string{}
 	for _, space := range spaces {
 		names[space.ID] = space.Name
+		for _, pattern := range space.Paused {
+			r.Paused = append(r.Paused, pauseReport{space.Name, pattern})
+		}
 	}
 	for _, bag := range bags.Bags {
 		if name, ok := names[bag.Space]; ok {

@@ -23,6 +23,13 @@ func (r *statusReport) text(since *statusReport) string {
 		sections = append(sections, r.bagsText(bags, since))
 		sections = slices.Concat(sections, workText(bags), overdueText(bags))
 	}
+	var paused []string
+	for _, p := range r.Paused {
+		paused = append(paused, fmt.Sprintf("%s\t%.70s", p.Space, p.Pattern))
+	}
+	if paused != nil {
+		sections = append(sections, table("SPACE\tPAUSED", paused))
+	}
 	var blocked []string
 	for _, b := range r.Blocked {
 		row := fmt.Sprintf("%s\t%.70s\t%d", b.Space, notation.Text(b.Pattern), b.Waiters)

@@ -55,6 +55,7 @@ func TestLargeValues(t *testing.T) {
 func TestCappedBags(t *testing.T) {
 	playSeeds(t, sim.RunCaps, "tops of capped bags", "caps lifted", "parts closed")
 }
+func TestPauses(t *testing.T) { playSeeds(t, sim.RunPauses, "claims beside a paused bag") }
 
 func TestWatches(t *testing.T) {
 	playSeeds(t, sim.RunWatches, "watched tuples moved", "watched tuples taken", "cursors into pages", "watches begun", "parts closed")

@@ -504,6 +504,12 @@ class Space:
         await self._run(operations.create_space(name, keys), timeout)
         return created
 
+    async def pause(self, *pattern: object, timeout: float | None = None) -> list[str]:
+        return await self._run(spaces.change_pause("pause", self.name, pattern), timeout)
+
+    async def unpause(self, *pattern: object, timeout: float | None = None) -> list[str]:
+        return await self._run(spaces.change_pause("unpause", self.name, pattern), timeout)
+
     async def set_space(
         self,
         name: str,

@@ -115,6 +115,8 @@ class Timeout(ShardlineError, TimeoutError):
     """The time ran out, and nothing changed."""
 
     code = "timeout"
+    paused = False
+    """Whether a claim timed out while a bag that it could have used was paused."""
 
 
 class Unavailable(ShardlineError, ConnectionError):

@@ -45,6 +45,7 @@ const (
 	KindTry         Kind = 48
 	KindTried       Kind = 49
 	KindRenumber    Kind = 50
+	KindPause       Kind = 56
 	KindCountOn     Kind = 63
 	KindSetCap      Kind = 37
 	KindTrim        Kind = 38
@@ -94,6 +95,7 @@ const (
 	KindTouchPut   Kind = 115
 	KindGetPiece   Kind = 116
 	KindListValues Kind = 117
+	KindReserveJob Kind = 126
 )
 
 // kinds has a row for each kind. Its type is in the file of its feature, the leader serves it by
@@ -139,6 +141,7 @@ var kinds = [Kinds]struct {
 	KindTry:         {empty[Try], wire.Version4},
 	KindTried:       {empty[Tried], wire.Version4},
 	KindRenumber:    {empty[Renumber], wire.Version3},
+	KindPause:       {empty[Pause], wire.Version4},
 	KindCountOn:     {empty[CountOn], wire.Version4},
 	KindSetCap:      {empty[SetCap], wire.Version4},
 	KindTrim:        {empty[Trim], wire.Version4},
@@ -187,6 +190,7 @@ var kinds = [Kinds]struct {
 	KindTouchPut:    {empty[TouchPut], wire.Version4},
 	KindGetPiece:    {empty[GetPiece], wire.Version4},
 	KindListValues:  {empty[ListValues], wire.Version4},
+	KindReserveJob:  {empty[ReserveJob], wire.Version4},
 }
 
 func empty[T any, C interface {

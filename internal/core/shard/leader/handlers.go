@@ -126,6 +126,9 @@ func init() {
 		command.KindDescribe: {serve: l.confirm, confirmed: typed(l.describeBag)},
 		command.KindSetCap:   {serve: typed(l.serveSetCap), applied: l.capSet},
 		command.KindTrim:     {applied: l.trimmed},
+		// Paused bags
+		command.KindPause:      {serve: typed(l.servePause)},
+		command.KindReserveJob: {serve: typed(l.serveReserveJob)},
 
 		// Upkeep
 		command.KindKeep: {serve: l.propose},

@@ -85,7 +85,7 @@ type lastRead struct {
 }
 
 func (l *leader) serveRead(c *call) {
-	g := l.groupOf(c.Space, c.Area, c.Pattern)
+	g := l.groupFor(c)
 	c.group = g
 	if l.lastRead.group == g {
 		c.answerRead(found(l.lastRead.match))

@@ -225,7 +225,7 @@ func (l *leader) collect(c *call) *reservation {
 		return held
 	}
 	delete(r.lapsed, c.Token)
-	g, budget := l.groupOf(c.Space, c.Area, c.Pattern), searchBudget
+	g, budget := l.groupFor(c), searchBudget
 	if free := l.reserve(g, nil, 1, &budget); free != nil {
 		return free
 	}
@@ -245,7 +245,8 @@ func (l *leader) collect(c *call) *reservation {
 
 func (l *leader) holdsMatch(held *reservation, g *group) bool {
 	bag := held.bag
-	if len(held.spans) == 0 || bag.Space() != g.space || bag.Area() != g.area.Whole() || g.area.Excludes(bag.Priority()) || !g.pattern.Admits(bag.Signature()) {
+	if len(held.spans) == 0 || bag.Space() != g.space || bag.Area() != g.area.Whole() || g.area.Excludes(bag.Priority()) || !g.pattern.Admits(bag.Signature()) ||
+		g.paused.hides(bag) {
 		return false
 	}
 	tuples, count := l.store.Read(held.bag, held.spans[0].First, held.spans[0].End, nil)

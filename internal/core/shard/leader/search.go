@@ -25,11 +25,13 @@ type query struct {
 	// bag is the only bag of priority 0 that can match, or empty if there may be several.
 	bag     store.BagKey
 	machine *machine.Machine
+	// paused is nil unless the query passes over those bags.
+	paused *pausedBags
 }
 
 func (l *leader) newQuery(space uint64, area wire.Area, pattern []byte) query {
 	parsed := tuple.MustParsePattern(pattern)
-	return query{space, area, parsed, store.OnlyBag(space, area.Whole(), parsed), l.machine}
+	return query{space, area, parsed, store.OnlyBag(space, area.Whole(), parsed), l.machine, nil}
 }
 
 // priorities are those that a match may have.
@@ -43,7 +45,7 @@ func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (st
 			continue
 		}
 		if q.bag != "" {
-			if bag := q.bag.At(priority); bag.WalksAfter(after) {
+			if bag := q.bag.At(priority); bag.WalksAfter(after) && !q.paused.hides(bag) {
 				return bag, true
 			}
 			continue
@@ -132,10 +134,10 @@ func (s *search) current(q *query, shard *store.Shard, budget *int) *lead {
 	if *budget <= 0 || s.reader.Waiting() {
 		return nil
 	}
-	if len(s.leads) == 0 && s.walking {
+	for len(s.leads) == 0 && s.walking && *budget > 0 && !s.reader.Waiting() {
 		*budget -= bagCost
 		s.walked, s.walking = q.nextBag(&s.reader, shard, s.walked)
-		if s.walking && !s.reader.Waiting() {
+		if s.walking && !s.reader.Waiting() && !q.paused.hides(s.walked) {
 			s.leads = append(s.leads, lead{bag: s.walked})
 		}
 	}

@@ -192,7 +192,9 @@ func (l *leader) wants(g *group) bool {
 }
 
 func (l *leader) serveStarved(c *call) {
-	l.groupOf(c.Space, c.Area, c.Pattern).wantedUntil = l.now() + wantedFor
+	for _, c.isForJobs = range []bool{false, true} { // The call does not say which its takers are.
+		l.groupFor(c).wantedUntil = l.now() + wantedFor
+	}
 	l.leases.sparing.beginSweep()
 	l.queueLeaseWork()
 	c.answer(command.Outcome{Status: command.Done})

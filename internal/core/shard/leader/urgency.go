@@ -20,7 +20,8 @@ type urgencies struct {
 
 func (l *leader) serveUrgency(c *call) {
 	c.ticket.Await(c)
-	c.group = l.groupOf(c.Space, c.Area, c.Pattern)
+	c.isForJobs = true
+	c.group = l.groupFor(c)
 	c.group.users++
 	c.useGroupsPattern()
 	l.urgencies.calls = append(l.urgencies.calls, c)

@@ -67,6 +67,7 @@ type group struct {
 type class struct {
 	family  string
 	area    wire.Area
+	paused  *pausedBags
 	pattern *tuple.Pattern // of any one of them
 	groups  map[string]*group
 	// sets has the groups again, by their values, if the class has ranges.
@@ -113,8 +114,8 @@ func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {
 	return append(binary.BigEndian.AppendUint64(dst, space), byte(area.Whole()), byte(arity))
 }
 
-// groupOf returns the group of a pattern, making it if need be.
-func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
+// groupOf returns the group of a pattern, making it if need be. paused is nil unless the group is to pass over those bags.
+func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte, paused *pausedBags) *group {
 	w := &l.waiters
 	if isLarge(encoded) {
 		defer func() { w.key, w.fields = nil, nil }()
@@ -139,7 +140,7 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 
 	classes := w.families[string(family)]
 	i := slices.IndexFunc(classes, func(c *class) bool {
-		return c.area == area && c.pattern.Bound == bound && c.pattern.Ranged == ranged &&
+		return c.area == area && c.paused == paused && c.pattern.Bound == bound && c.pattern.Ranged == ranged &&
 			slices.EqualFunc(c.pattern.Fields, fields, func(a, b tuple.Field) bool { return a.Kind == b.Kind })
 	})
 	if i >= 0 {
@@ -149,10 +150,10 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 	}
 	text := l.host.holdText(encoded, fields, patternID{family: string(family), key: string(key), bound: bound, ranged: ranged})
 	g := &group{query: l.newQuery(space, area, text.encoded), text: text, key: text.id.key}
-	if i >= 0 {
+	if g.paused = paused; i >= 0 {
 		g.class = classes[i]
 	} else {
-		g.class = &class{family: text.id.family, area: area, pattern: g.pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
+		g.class = &class{family: text.id.family, area: area, paused: paused, pattern: g.pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
 		w.families[g.class.family] = append(classes, g.class)
 	}
 	g.class.groups[g.key] = g
@@ -246,7 +247,7 @@ func (w *waiters) eachClass(bag store.BagKey, visit func(*class)) {
 	anyFirst := appendFamily(scratch[:0], bag.Space(), bag.Area(), int(signature[0]))
 	for _, family := range [...][]byte{anyFirst, append(anyFirst, signature.First()...)} {
 		for _, class := range w.families[string(family)] {
-			if class.pattern.AdmitsShape(signature.Shape()) && !class.area.Excludes(bag.Priority()) {
+			if class.pattern.AdmitsShape(signature.Shape()) && !class.area.Excludes(bag.Priority()) && !class.paused.hides(bag) {
 				visit(class)
 			}
 		}

@@ -45,6 +45,7 @@ func init() {
 		command.KindDrop:      plain(func(m m, c *command.Drop) { m.drop(c.Space) }),
 		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields) }),
 		command.KindVersion:   plain(m.reachVersion),
+		command.KindPause:     plain(m.pause),
 		command.KindCountOn:   plain(func(m m, c *command.CountOn) { m.store.CountOn(c.Space, int(c.Bytes)) }),
 		command.KindRenumber:  plain(m.renumber),
 

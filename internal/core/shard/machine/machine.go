@@ -317,6 +317,7 @@ func (m *Machine) drop(space uint64) {
 	maps.DeleteFunc(m.ledger.finished, inSpace)
 	maps.DeleteFunc(m.ledger.removed, inSpace)
 	m.ledger.past.dropSpace(space)
+	delete(m.ledger.pauses, space)
 	m.dropNotes(space)
 	m.dropPriorities(space)
 	m.dropDelays(space)

@@ -75,6 +75,8 @@ type ledger struct {
 	// spans are those of the wide bags whose home this is, by space, and parts those of the other wide bags.
 	spans map[uint64]spaceSpans
 	parts map[store.BagKey]Part
+	// pauses are by space.
+	pauses map[uint64]command.Pause
 	// respanned is the Base of the last Respan.
 	respanned uint64
 	// updated has the bits of WasUpdated.
@@ -105,11 +107,11 @@ func (m *Machine) Save() {
 	record.Replacers = m.ledger.replacers.records()
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
 	record.Untallied = m.untalliedSpaces()
-	record.Usage = m.usageRecords()
 	record.Capped = m.saveCaps()
 	record.Moves = m.moveCounters()
 	record.Reports = slices.Clone(m.ledger.reports)
 	for _, space := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(m.TimedSpaces(), maps.Keys(m.ledger.delayed))))) {
+	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
 	record.SpareClock = m.ledger.spareClock
@@ -215,6 +217,7 @@ func (m *Machine) loadLedger() {
 	m.loadUsage(record.Usage)
 	m.loadCaps(record.Capped)
 	m.loadMoves(record.Moves)
+	m.loadPauses(record.Pauses)
 	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced

@@ -138,8 +138,9 @@ type ledgerRecord struct {
 	Capped []string `msg:"cb,omitempty"`
 	// Moves is empty before version 4.
 	Moves []spaceCounter `msg:"rk,omitempty"`
-	// Usage is empty before version 4.
-	Usage []usageRecord `msg:"us,omitempty"`
+	// Usage and Pauses are empty before version 4.
+	Pauses []command.Pause `msg:"ps,omitempty"`
+	Usage  []usageRecord   `msg:"us,omitempty"`
 }
 
 // usageRecord is the store.Usage of a space.

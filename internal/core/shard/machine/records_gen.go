@@ -1139,8 +1139,8 @@ func (z groupRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1242,9 +1242,13 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1586,13 +1590,25 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0031 := range z.Pauses {
+				o, err = z.Pauses[za0031].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pauses", za0031)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0031 := range z.Usage {
-				o, err = z.Usage[za0031].MarshalMsg(o)
+			for za0032 := range z.Usage {
+				o, err = z.Usage[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0031)
+					err = msgp.WrapError(err, "Usage", za0032)
 					return
 				}
 			}
@@ -2491,22 +2507,41 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "us":
+		case "ps":
 			var zb0049 uint32
 			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pauses")
+				return
+			}
+			if cap(z.Pauses) >= int(zb0049) {
+				z.Pauses = (z.Pauses)[:zb0049]
+			} else {
+				z.Pauses = make([]command.Pause, zb0049)
+			}
+			for za0031 := range z.Pauses {
+				bts, err = z.Pauses[za0031].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pauses", za0031)
+					return
+				}
+			}
+		case "us":
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0049) {
-				z.Usage = (z.Usage)[:zb0049]
+			if cap(z.Usage) >= int(zb0050) {
+				z.Usage = (z.Usage)[:zb0050]
 			} else {
-				z.Usage = make([]usageRecord, zb0049)
+				z.Usage = make([]usageRecord, zb0050)
 			}
-			for za0031 := range z.Usage {
-				bts, err = z.Usage[za0031].UnmarshalMsg(bts)
+			for za0032 := range z.Usage {
+				bts, err = z.Usage[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0031)
+					err = msgp.WrapError(err, "Usage", za0032)
 					return
 				}
 			}
@@ -2600,8 +2635,12 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Capped[za0029])
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0031 := range z.Usage {
-		s += z.Usage[za0031].Msgsize()
+	for za0031 := range z.Pauses {
+		s += z.Pauses[za0031].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0032 := range z.Usage {
+		s += z.Usage[za0032].Msgsize()
 	}
 	return
 }

@@ -64,7 +64,7 @@ func (s *State) apply(c *Change) (result Result) {
 		result.Space, result.Err = s.createSpace(*c.Space, s.nextSpaceID(c))
 	case DropSpace, EmptySpace:
 		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace, s.nextSpaceID(c))
-	case SetSpace:
+	case SetSpace, Pause, Unpause:
 		result.Space, result.Err = s.setSpace(c)
 	case SetBag:
 		result.Err = s.choose(*c.Bag)

@@ -235,8 +235,8 @@ func (z *Cap) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -290,12 +290,16 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.ClusterVersion == 0 {
+	if z.Pattern == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -435,6 +439,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "pattern"
+			o = append(o, 0xa7, 0x70, 0x61, 0x74, 0x74, 0x65, 0x72, 0x6e)
+			o = msgp.AppendString(o, z.Pattern)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
@@ -753,6 +762,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "pattern":
+			z.Pattern, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pattern")
+				return
+			}
 		case "version":
 			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -773,7 +788,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint8Size + 2
+	s = 3 + 2 + msgp.Uint8Size + 2
 	if z.Member == nil {
 		s += msgp.NilSize
 	} else {
@@ -819,7 +834,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += msgp.IntSize
 	}
-	s += 8 + msgp.Uint32Size
+	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 8 + msgp.Uint32Size
 	return
 }
 
@@ -1434,8 +1449,8 @@ func (z Setting) Msgsize() (s int) {
 func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
@@ -1452,6 +1467,10 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Share == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Paused == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1490,6 +1509,14 @@ func (z *Space) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Share"
 			o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x65)
 			o = msgp.AppendInt(o, z.Share)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Paused"
+			o = append(o, 0xa6, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Paused)))
+			for za0003 := range z.Paused {
+				o = msgp.AppendString(o, z.Paused[za0003])
+			}
 		}
 	}
 	return
@@ -1577,6 +1604,25 @@ func (z *Space) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Share")
 				return
 			}
+		case "Paused":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Paused")
+				return
+			}
+			if cap(z.Paused) >= int(zb0003) {
+				z.Paused = (z.Paused)[:zb0003]
+			} else {
+				z.Paused = make([]string, zb0003)
+			}
+			for za0003 := range z.Paused {
+				z.Paused[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Paused", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1598,7 +1644,10 @@ func (z *Space) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.IntSize
 		}
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Width) + 13 + msgp.BoolSize + 9 + msgp.Int64Size + 6 + msgp.IntSize
+	s += 6 + msgp.StringPrefixSize + len(z.Width) + 13 + msgp.BoolSize + 9 + msgp.Int64Size + 6 + msgp.IntSize + 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Paused {
+		s += msgp.StringPrefixSize + len(z.Paused[za0003])
+	}
 	return
 }
 

@@ -34,6 +34,9 @@ const (
 	ListBag
 	// SetSpace gives the space named Space.Name the MaxBytes and Share that are set. It needs version 4.
 	SetSpace
+	// Pause and Unpause change the Paused of the space named Space.Name by Pattern. They need version 4.
+	Pause
+	Unpause
 )
 
 // Change is one command to the catalog.
@@ -56,6 +59,7 @@ type Change struct {
 
 	MaxBytes *int64 `msg:"max_bytes,omitempty"`
 	Share    *int   `msg:"share,omitempty"`
+	Pattern  string `msg:"pattern,omitempty"`
 
 	ClusterVersion uint32 `msg:"version,omitempty"`
 }

@@ -15,7 +15,8 @@ const refusedBit = 1
 
 // GoesByName reports whether c needs a Request to be safe to repeat.
 func (c *Change) GoesByName() bool {
-	return c.Kind == CreateSpace || c.Kind == SetSpace || c.Kind == PutSetting || c.Kind == DeleteSetting || c.Kind == SetBag
+	return c.Kind == CreateSpace || c.Kind == SetSpace || c.Kind == Pause ||
+		c.Kind == Unpause || c.Kind == PutSetting || c.Kind == DeleteSetting || c.Kind == SetBag
 }
 
 // applyOnce applies c, unless its request has been applied before. It may append to Requests.

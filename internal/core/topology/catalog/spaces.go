@@ -72,14 +72,19 @@ func (s *State) setSpace(c *Change) (Space, *errcode.Error) {
 	if i < 0 {
 		return Space{}, errcode.New(errcode.NoSpace, "there is no space %q; make it with: shardline space create", c.Space.Name)
 	}
-	s.Spaces = slices.Clone(s.Spaces)
+	space := s.Spaces[i]
 	if c.MaxBytes != nil {
-		s.Spaces[i].MaxBytes = *c.MaxBytes
+		space.MaxBytes = *c.MaxBytes
 	}
 	if c.Share != nil {
-		s.Spaces[i].Share = *c.Share
+		space.Share = *c.Share
 	}
-	return s.Spaces[i], nil
+	if err := s.changePauses(&space, c); err != nil {
+		return Space{}, err
+	}
+	s.Spaces = slices.Clone(s.Spaces)
+	s.Spaces[i] = space
+	return space, nil
 }
 
 // nextSpaceID returns the ID that c gives out, if it gives one and is the next change to be applied.

@@ -82,6 +82,7 @@ var workloads = map[string]workload{
 	"abandons":   startAbandons,
 	"quotas":     startQuotas,
 	"values":     startValues,
+	"pauses":     startPauses,
 }
 
 // Workloads lists the names that Config.Workloads may hold.

@@ -4,8 +4,30 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
 func quotaSimulation(says string) goTest { return goTest{"./internal/verify/sim", "TestQuotas", says} }
 
+var pauseSimulation = goTest{"./internal/verify/sim", "TestPauses", "while its bag was paused"}
+
 // sharingBugs are in what lets spaces share a cluster.
 var sharingBugs = []Bug{
+	{
+		Name:   "new-job-wakes-a-paused-claim",
+		edits:  []edit{{leaderDir + "waiters.go", " && !class.paused.hides(bag)", ""}},
+		faults: "", breaks: []verdict.Promise{verdict.StaysPaused},
+	},
+	{
+		Name:  "pause-is-answered-before-the-shards-have-it",
+		edits: []edit{{"internal/core/gateway/pause.go", "o.logPauses(space.ID, func() { o.replyJSON(space) })", "o.replyJSON(space)"}},
+		test:  pauseSimulation,
+	},
+	{
+		Name:  "claim-swaps-for-a-paused-offer",
+		edits: []edit{{leaderDir + "reservations.go", "g.paused.hides(bag)", "false"}},
+		test:  pauseSimulation,
+	},
+	{
+		Name:  "new-leader-forgets-a-pause",
+		edits: []edit{{leaderDir + "paused_bags.go", "l.paused.adopt(pause)", "_ = pause"}},
+		test:  pauseSimulation,
+	},
 	{
 		Name:   "full-space-takes-more",
 		edits:  []edit{{leaderDir + "quotas.go", "size < q.limit && ", ""}},

@@ -29,6 +29,7 @@ const (
 	InOrder      Promise = "in-order"
 	NotEarly     Promise = "never-early"
 	WithinQuota  Promise = "within-quota"
+	StaysPaused  Promise = "stays-paused"
 	Live         Promise = "live"
 	NoLeftovers  Promise = "nothing-stranded"
 	Repairs      Promise = "repairs-itself"

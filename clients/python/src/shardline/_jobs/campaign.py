@@ -156,9 +156,9 @@ class Campaign:
                 granted = yield from self._claim_while_busy(most, terms, idle_at)
                 if not (granted or (yield from self._confirm_end())):
                     continue
-            except Timeout:
-                return []
-            except WAITS:
+            except WAITS as error:
+                if isinstance(error, Timeout) and not error.paused:
+                    return []
                 # Only the cluster can say that there is no job. Each claim that it leaves
                 # unanswered keeps a slot, so they last longer and longer.
                 troubled_at = troubled_at or time.monotonic()

@@ -1,13 +1,15 @@
-"""A space's size, quota and share."""
+"""A space's size, quota, share and paused bags."""
 
 from __future__ import annotations
 
+from binascii import b2a_base64
 from operator import index
 from typing import Any, NamedTuple
 
 from .._transport.call import Call
 from ..errors import Invalid
-from .operations import admin
+from .fields import encode_pattern
+from .operations import Fields, admin
 
 
 class SpaceInfo(NamedTuple):
@@ -34,6 +36,12 @@ def usage() -> Call[dict[str, SpaceInfo]]:
         listing.request,
         lambda reply: {space["name"]: _info(space) for space in listing.parse(reply)},
     )
+
+
+def change_pause(command: str, name: str, pattern: Fields) -> Call[list[str]]:
+    encoded = b2a_base64(encode_pattern(pattern), newline=False).decode()
+    change = admin(f"bag.{command}", {"name": name, "pattern": encoded})
+    return Call(change.request, lambda reply: list(change.parse(reply).get("paused", ())))
 
 
 def _whole(key: str, value: Any) -> int:

@@ -439,7 +439,10 @@ class Engine:
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:
-            self._end(call, errors.from_code(code, reply.get("message", "")))
+            error = errors.from_code(code, reply.get("message", ""))
+            if isinstance(error, errors.Timeout):
+                error.paused = reply.get("paused", False)
+            self._end(call, error)
 
     def _inquire(self, call: Call[Any]) -> None:
         """Asks whether a copy on an earlier connection ran before its space was dropped."""

@@ -1,0 +1,145 @@
+package leader
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// The catalog says which bags are paused, and each shard logs a copy, since a new leader's own view may be old. From the
+// moment that it proposes the copy, a leader picks no job of those bags for a claim. So none follows the copy in the log.
+// models/pause.pml checks this.
+//
+// Claims whose pattern meets a paused bag wait in a group of their own, which does not see that bag. Plain takes stay in
+// the usual group, and so are not held up behind them.
+
+// pausedBags is the latest copy of each space, applied or not.
+type pausedBags struct {
+	copies map[uint64]command.Pause
+	// patterns has only the spaces with paused bags.
+	patterns map[uint64][]*tuple.Pattern
+	view     *topology.View
+}
+
+// hides reports whether a bag is paused. p may be nil.
+func (p *pausedBags) hides(bag store.BagKey) bool {
+	return p != nil && slices.ContainsFunc(p.patterns[bag.Space()], func(paused *tuple.Pattern) bool { return paused.Admits(bag.Signature()) })
+}
+
+func (p *pausedBags) adopt(pause command.Pause) {
+	p.copies[pause.Space] = pause
+	delete(p.patterns, pause.Space)
+	for rest := []byte(pause.Patterns); len(rest) > 0; {
+		after, _ := msgp.Skip(rest) // a catalog has checked it
+		p.patterns[pause.Space], rest = append(p.patterns[pause.Space], tuple.MustParsePattern(rest[:len(rest)-len(after)])), after
+	}
+}
+
+func (l *leader) inheritPauses() {
+	l.paused = pausedBags{copies: map[uint64]command.Pause{}, patterns: map[uint64][]*tuple.Pattern{}}
+	for _, pause := range l.machine.Pauses() {
+		l.paused.adopt(pause)
+	}
+	l.followPauses()
+}
+
+// followPauses completes the commands whose gateways have died, and those that an emptied or restored space has inherited.
+func (l *leader) followPauses() {
+	p, view := &l.paused, l.host.links.View()
+	if view == p.view {
+		return
+	}
+	p.view = view
+	for _, space := range slices.Concat(slices.Sorted(maps.Keys(p.patterns)), slices.Sorted(maps.Keys(view.Pauses()))) {
+		if pause := command.NewPause(space, view.ClusterID, view.Version, view.Pauses()[space]); pause.Patterns != p.copies[space].Patterns && pause.Replaces(p.copies[space]) {
+			l.servePause(l.newCall(pause), pause)
+		}
+	}
+}
+
+func (l *leader) servePause(c *call, asked *command.Pause) {
+	l.propose(c)
+	if before := l.paused.copies[asked.Space]; asked.Replaces(before) {
+		if l.paused.adopt(*asked); asked.Patterns != before.Patterns {
+			l.regroupClaims(asked.Space)
+		}
+	}
+}
+
+func (l *leader) serveReserveJob(c *call, asked *command.ReserveJob) {
+	c.isForJobs, c.isQueued = true, asked.IsQueue
+	c.become(&command.Reserve{Query: c.Query})
+	l.serveReserve(c)
+}
+
+func (c *call) seeksJobs() bool { return c.lease != nil || c.isForJobs }
+
+// groupFor returns the group in which a call looks for free matches.
+func (l *leader) groupFor(c *call) *group {
+	g := l.groupOf(c.Space, c.Area, c.Pattern, nil)
+	if len(l.paused.patterns) > 0 && c.seeksJobs() && slices.ContainsFunc(l.paused.patterns[c.Space], g.pattern.MayOverlap) {
+		return l.groupOf(c.Space, c.Area, c.Pattern, &l.paused)
+	}
+	return g
+}
+
+// regroupClaims follows a change of a space's paused bags.
+func (l *leader) regroupClaims(space uint64) {
+	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
+		g := place.Value.(*group)
+		if g.space != space {
+			continue
+		}
+		if g.paused != nil {
+			g.free.restart()
+			g.present.restart()
+			l.wake(g)
+		}
+		l.moveClaims(g)
+	}
+	for _, c := range l.urgencies.calls {
+		before := c.group
+		c.group = l.groupFor(c)
+		c.group.users++
+		l.leave(before)
+	}
+}
+
+// moveClaims merges a group's claims into the group where they now belong, in order of arrival.
+func (l *leader) moveClaims(from *group) {
+	var claims []*call
+	for at := from.takers.Front(); at != nil; at = at.Next() {
+		if c := at.Value.(*call); c.seeksJobs() {
+			claims = append(claims, c)
+		}
+	}
+	if len(claims) == 0 || l.groupFor(claims[0]) == from {
+		return
+	}
+	to := l.groupFor(claims[0])
+	later := to.takers.Front()
+	for _, c := range claims {
+		for later != nil && later.Value.(*call).arrival < c.arrival {
+			later = later.Next()
+		}
+		from.takers.Remove(c.place)
+		if c.group, c.place = to, to.takers.PushBack(c); later != nil {
+			to.takers.MoveBefore(c.place, later)
+		}
+		to.users++
+		l.leave(from)
+	}
+	from.undecided = slices.DeleteFunc(from.undecided, func(c *call) bool {
+		if c.group == to {
+			to.undecided = append(to.undecided, c)
+		}
+		return c.group == to
+	})
+	l.wake(to)
+}

@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// PauseText checks an encoded pattern of bags to pause, and returns it as it is stored.
+func PauseText(encoded []byte) (string, *errcode.Error) {
+	pattern, err := tuple.ParsePattern(encoded)
+	if err != nil {
+		return "", errcode.From(err)
+	}
+	if pattern.Bound > 1 || pattern.Ranged != 0 {
+		return "", errcode.New(errcode.Invalid, `only whole bags can be paused, so give no range, and no value after the first field, as in ("job", ?int)`)
+	}
+	text := notation.Text(encoded)
+	if len(text) > limits.PauseBytes {
+		return "", errcode.New(errcode.TooLarge, "a paused pattern of %d bytes is over the limit of %d", len(text), limits.PauseBytes)
+	}
+	return text, nil
+}
+
+// PausedPattern undoes PauseText.
+func PausedPattern(text string) *tuple.Pattern {
+	encoded, _ := notation.ParsePattern(nil, []byte(text)) // it was printed from one
+	return tuple.MustParsePattern(encoded)
+}
+
+func (s *State) changePauses(space *Space, c *Change) *errcode.Error {
+	switch {
+	case c.Kind == Unpause:
+		return space.unpause(PausedPattern(c.Pattern))
+	case c.Kind != Pause || slices.Contains(space.Paused, c.Pattern):
+		return nil
+	case len(space.Paused) >= limits.SpacePauses:
+		return errcode.New(errcode.TooLarge, "at most %d patterns of a space can be paused", limits.SpacePauses)
+	}
+	space.Paused = append(slices.Clip(space.Paused), c.Pattern)
+	return s.roomFor(len(c.Pattern))
+}
+
+// unpause ends the pauses that a pattern covers. It refuses a pattern that only meets a part of one.
+func (space *Space) unpause(pattern *tuple.Pattern) *errcode.Error {
+	left := slices.DeleteFunc(slices.Clone(space.Paused), func(text string) bool { return pattern.CoversBags(PausedPattern(text)) })
+	wider := slices.IndexFunc(left, func(text string) bool { return pattern.MayOverlap(PausedPattern(text)) })
+	if wider >= 0 && len(left) == len(space.Paused) {
+		return errcode.New(errcode.Invalid, "a pause ends as a whole; unpause %s", left[wider])
+	}
+	space.Paused = left
+	return nil
+}
