@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/supply"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 // A loop that works ahead has a pipeline: a stock of unstarted jobs on the way in, and
@@ -62,7 +63,7 @@ type pipeline struct {
 	// hasRoom is set while the pipeline takes room in the crew, so that a suspect waits for it to empty.
 	hasRoom bool
 
-	timer *time.Timer
+	timer pace.Alarm
 	due   time.Duration
 }
 
@@ -72,7 +73,7 @@ func newPipeline(l *loop, limit int) *pipeline {
 	if l.Batches.Size > 0 {
 		p.planner.SkipBoot()
 	}
-	p.timer = time.AfterFunc(supply.Never, func() { p.update(func(time.Duration) { p.due = supply.Never }) })
+	p.timer.Ring = func() { p.update(func(time.Duration) { p.due = supply.Never }) }
 	return p
 }
 
@@ -113,8 +114,14 @@ func (p *pipeline) advance(now time.Duration) {
 func (p *pipeline) wakeAt(due, now time.Duration) {
 	if due < p.due {
 		p.due = due
-		p.timer.Reset(due - now)
+		p.timer.Set(due - now)
 	}
+}
+
+func (p *pipeline) stopTimer() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.timer.Stop()
 }
 
 func (p *pipeline) takeRoom() bool {

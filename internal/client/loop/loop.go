@@ -156,7 +156,7 @@ func (l *loop) run(ctx context.Context) error {
 	l.room.crew = l.crew
 	defer l.crew.leave(atOnce)
 	if l.ahead != nil {
-		defer l.ahead.timer.Stop()
+		defer l.ahead.stopTimer()
 		defer l.space.pipelines.add(l.ahead)()
 		context.AfterFunc(l.claiming, func() { l.ahead.update(l.ahead.dismiss) })
 	}

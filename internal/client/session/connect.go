@@ -161,7 +161,8 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	conn.adoptedAt = at
 	s.noteAlive()
 	conn.pingEvery, conn.due = pingAfter, at+blockedPingEvery
-	conn.timer = time.AfterFunc(blockedPingEvery, func() { s.watch(conn) })
+	conn.timer.Ring = func() { s.watch(conn) }
+	conn.timer.Set(blockedPingEvery)
 	if conn.isDistant() {
 		conn.queue(&wire.Request{Op: wire.OpPing, Slot: roundTripSlot, Seq: pingSeq})
 	}

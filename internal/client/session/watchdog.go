@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/sys/tcpio"
 )
 
@@ -58,7 +59,7 @@ var (
 // watchdog notices a node that has gone silent. Its one timer is left running between requests.
 // A busy connection keeps putting it off, which is cheaper than the goroutine that each firing starts.
 type watchdog struct {
-	timer *time.Timer
+	timer pace.Alarm
 	due   time.Duration
 	// askedAt is the first send since the node was last heard, if it is later than that.
 	askedAt         time.Duration
@@ -79,7 +80,7 @@ func (w *watchdog) isDistant() bool { return w.roundTrip > pingAfter }
 
 func (c *connection) wakeAt(due, at time.Duration) {
 	c.due = due
-	c.timer.Reset(due - at)
+	c.timer.Set(due - at)
 }
 
 // expectReply notes that a request has just been queued.
