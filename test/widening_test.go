@@ -84,3 +84,18 @@ func TestOutsSpreadOverAWideBagAndResultsStayBesideTheirJobs(t *testing.T) {
 		})
 	}
 }
+
+// A column block of numbers in order has only a few bytes, however many they are.
+func TestNumberedJobsSpreadOverAllParts(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.setWidth(intJobs, sl.Wide))
+	s.awaitSpan(intJobs, sharedShards)
+	for range 2 * sharedShards {
+		require.NoError(t, s.OutMany(s.ctx, manyJobs(10_000)))
+	}
+	for range sharedShards { // Each take empties one shard.
+		batch, err := s.InpBatch(s.ctx, intJobs, limits.BatchTuples)
+		require.NoError(t, err)
+		require.NotZero(t, batch.Len())
+	}
+}

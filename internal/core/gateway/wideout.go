@@ -25,6 +25,9 @@ var (
 // mostStripes bounds the bags whose turns a gateway remembers.
 const mostStripes = 4096
 
+// leastTupleBytes is what a tuple counts for in a stripe. In a column block, it may take up next to nothing.
+const leastTupleBytes = 8
+
 // stripe is the shard whose turn it is, and how much it has had.
 type stripe struct {
 	shard uint32
@@ -153,6 +156,8 @@ func (o *out) nextShard() (shard uint32, isWide bool) {
 		}
 		at++
 	}
-	s.bytes += len(o.Tuples)
+	for _, run := range o.parcels[0].Runs {
+		s.bytes += max(len(run.Tuples), int(run.Count)*leastTupleBytes)
+	}
 	return s.shard, true
 }
