@@ -165,3 +165,13 @@ func TestEveryNodeOfAGrownClusterLeadsItsShare(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkingShardsMoveToNewNodesAFewAtATime(t *testing.T) {
+	all := members(9, 9)
+	s := catalog.New(1, all, Initial(all[:3], 64, 3))
+	assert.Greater(t, len(MoveReplicas(s, healthy, make([]Shard, 64))), 30)
+	working := slices.Repeat([]Shard{{Load: BusyLoad}}, 64)
+	assert.Len(t, MoveReplicas(s, healthy, working), 3, "one from each founder")
+	withOneLost := func(id uint64) Health { return Health{Up: id != 2, Lost: id == 2} }
+	assert.Greater(t, len(MoveReplicas(s, withOneLost, working)), 30, "repairs do not wait")
+}

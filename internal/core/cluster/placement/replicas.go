@@ -24,6 +24,9 @@ type Health struct {
 const (
 	maxArriving = 16
 	maxLeaving  = 64
+	// Even a small replica's move costs a snapshot and may pause its shard. So in one plan, a node gives
+	// up one in workingShare of its replicas at most, of those whose shards have workingLoad. See journal/joins.md.
+	workingShare, workingLoad = 64, 1
 )
 
 // sameZone outweighs any number of shared hosts within one group.
@@ -37,6 +40,8 @@ type node struct {
 	up, away          bool
 	replicas          int
 	arriving, leaving int
+	// givenUp counts the replicas of working shards that this plan moves away.
+	givenUp int
 }
 
 // layout is the members with their counts of replicas.
@@ -131,7 +136,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 
 	var changes []catalog.Change
 	moved := make([]bool, len(s.Groups))
-	for _, choose := range []func(*catalog.Group, []*node) (int, *node){l.repair, l.relieve, l.improve} {
+	for _, choose := range []func(*catalog.Group, Shard, []*node) (int, *node){l.repair, l.relieve, l.improve} {
 		for _, g := range order {
 			group := &s.Groups[g]
 			// A catalog that was rebuilt from an old copy may not know where a group has gone.
@@ -141,9 +146,12 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 				continue
 			}
 			voters := l.lookUp(group.Voters)
-			place, to := choose(group, voters)
+			place, to := choose(group, shards[g], voters)
 			if to == nil || to.arriving >= maxArriving && !group.Holds(to.id) {
 				continue
+			}
+			if shards[g].Load >= workingLoad {
+				voters[place].givenUp++
 			}
 			voters[place].replicas--
 			voters[place].leaving++
@@ -196,7 +204,7 @@ func (l *layout) lookUp(ids []uint64) []*node {
 
 func without(nodes []*node, place int) []*node { return slices.Concat(nodes[:place], nodes[place+1:]) }
 
-func (l *layout) repair(_ *catalog.Group, voters []*node) (place int, to *node) {
+func (l *layout) repair(_ *catalog.Group, _ Shard, voters []*node) (place int, to *node) {
 	place = slices.IndexFunc(voters, func(n *node) bool { return !n.keeps })
 	if place < 0 {
 		return 0, nil
@@ -207,7 +215,7 @@ func (l *layout) repair(_ *catalog.Group, voters []*node) (place int, to *node) 
 
 // relieve is for a move that waits, because its group would need the successor while another voter is silent. If that
 // voter or the one that is leaving must go, the latter stays for now, so that the successor takes the silent one's place.
-func (l *layout) relieve(group *catalog.Group, voters []*node) (place int, to *node) {
+func (l *layout) relieve(group *catalog.Group, _ Shard, voters []*node) (place int, to *node) {
 	if l.haveMajority(group, func(id uint64) bool { return group.SettledOn(id) && slices.Contains(group.Voters, id) }) {
 		return 0, nil
 	}
@@ -220,13 +228,13 @@ func (l *layout) relieve(group *catalog.Group, voters []*node) (place int, to *n
 	return 0, nil
 }
 
-func (l *layout) improve(group *catalog.Group, voters []*node) (place int, to *node) {
+func (l *layout) improve(group *catalog.Group, shard Shard, voters []*node) (place int, to *node) {
 	if group.Moving() || slices.ContainsFunc(voters, func(n *node) bool { return !n.up }) {
 		return 0, nil
 	}
 	bestRelief, bestGap := 0, 1
 	for i, from := range voters {
-		if from.leaving >= maxLeaving {
+		if from.leaving >= maxLeaving || shard.Load >= workingLoad && from.givenUp*workingShare >= from.replicas {
 			continue
 		}
 		others := without(voters, i)
