@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/sys/tcpio"
 )
 
@@ -22,7 +23,7 @@ func TestANodeIsNotSilentWhileItsRepliesLieUnread(t *testing.T) {
 	require.NoError(t, err)
 	defer far.Close()
 	outlastsAMinute := func() bool {
-		s, conn := &Session{}, &connection{raw: tcpio.Wrap(near), watchdog: watchdog{timer: time.NewTimer(time.Hour)}}
+		s, conn := &Session{}, &connection{raw: tcpio.Wrap(near), watchdog: watchdog{timer: pace.Alarm{Ring: func() {}}}}
 		for conn.due < time.Minute {
 			if !s.checkNode(conn, conn.due) {
 				return false
@@ -38,7 +39,7 @@ func TestANodeIsNotSilentWhileItsRepliesLieUnread(t *testing.T) {
 
 func TestALateTimerAddsLittleToTheWaitForASilentNode(t *testing.T) {
 	const late = 4 * time.Second
-	s, conn := &Session{outstanding: 1}, &connection{watchdog: watchdog{timer: time.NewTimer(time.Hour), askedAt: 1}}
+	s, conn := &Session{outstanding: 1}, &connection{watchdog: watchdog{timer: pace.Alarm{Ring: func() {}}, askedAt: 1}}
 	require.True(t, s.checkNode(conn, time.Second))
 	woke := conn.due + late
 	for at := woke; s.checkNode(conn, at); at = conn.due {
