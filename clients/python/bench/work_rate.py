@@ -11,6 +11,7 @@ import statistics
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
@@ -66,9 +67,16 @@ def scripts(space: shardline.Space, jobs: int) -> str:
     command = [os.environ["SHARDLINE_BIN"], "work", '("job", ?int, ?string)', "-j8", "--until-done"]
     command += [f"--addr={space.status()['nodes'][0]['addr']}", "--", *SCRIPT]
     run = partial(subprocess.run, check=True, stdout=subprocess.DEVNULL)
-    ours, began = rate(space, jobs, 1, partial(run, command)), time.perf_counter()
-    run(["xargs", "-P8", "-n1", *SCRIPT, "job"], input=b"1\n" * jobs)
-    return f"{ours:.2f} jobs/s, and xargs {jobs / (time.perf_counter() - began):.2f}"
+
+    def xargs() -> float:
+        began = time.perf_counter()
+        run(["xargs", "-P8", "-n1", *SCRIPT, "job"], input=b"1\n" * jobs)
+        return jobs / (time.perf_counter() - began)
+
+    with ThreadPoolExecutor() as pool:  # The scripts only sleep, so both can run at once.
+        theirs = pool.submit(xargs)
+        ours = rate(space, jobs, 1, partial(run, command))
+    return f"{ours:.2f} jobs/s, and xargs {theirs.result():.2f}"
 
 
 def main() -> None:

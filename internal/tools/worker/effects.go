@@ -69,15 +69,16 @@ func (w *worker) finishOfAnswer(job *claimed.Job, a answer) *finish {
 	var made []shardline.Tuple
 	var schedules []wire.Schedule
 	isPlain := w.Results.IsEmpty() && w.Schedule == wire.Schedule{}
-	err := cmp.Or(a.err, checkOuts(a.outs, func(encoded []byte, schedule wire.Schedule) error {
-		if isPlain {
-			return nil
+	var fit func([]byte, wire.Schedule) error
+	if !isPlain {
+		fit = func(encoded []byte, schedule wire.Schedule) error {
+			values, _, _ := tuple.Decode(encoded) // it has been checked
+			result, err := w.Results.Fit(values)
+			made, schedules = append(made, result), append(schedules, schedule)
+			return err
 		}
-		values, _, _ := tuple.Decode(encoded) // it has been checked
-		result, err := w.Results.Fit(values)
-		made, schedules = append(made, result), append(schedules, schedule)
-		return err
-	}))
+	}
+	err := cmp.Or(a.err, checkOuts(a.outs, fit))
 	if err == nil && !isPlain {
 		f := w.finishOf(job, made, schedules)
 		f.effects.Updates = append(f.effects.Updates, a.updates...)
@@ -124,7 +125,7 @@ func appendJSONOut(batch, item []byte) ([]byte, error) {
 	return wire.Append(batch, &schedule.Schedule), err
 }
 
-// checkOuts checks each tuple of a batch, and then passes it to also.
+// checkOuts checks each tuple of a batch, and then passes it to also, unless that is nil.
 func checkOuts(batch []byte, also func(encoded []byte, schedule wire.Schedule) error) (err error) {
 	var schedule wire.Schedule
 	var scratch [8]tuple.Field
@@ -134,13 +135,17 @@ func checkOuts(batch []byte, also func(encoded []byte, schedule wire.Schedule) e
 			continue
 		}
 		fields, rest, err := tuple.ReadInput(batch, scratch[:])
-		if err = cmp.Or(err, tuple.CheckValues(fields)); err == nil {
+		if err = cmp.Or(err, tuple.CheckValues(fields)); err == nil && also != nil {
 			err = also(batch, schedule)
 		}
 		if err != nil {
 			return fmt.Errorf("tuple %d: %w", n, err)
 		}
-		batch, n = rest, n+1
+		alike := 0
+		if also == nil {
+			alike, rest = tuple.SkipAlike(batch, 0, rest, len(rest))
+		}
+		batch, n = rest, n+1+alike
 	}
 	return err
 }

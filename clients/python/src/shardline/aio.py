@@ -32,8 +32,8 @@ from ._requests.operations import (
 )
 from ._requests.progress import Progress
 from ._requests.scan import Scan
-from ._requests.watch import AsyncWatch
 from ._requests.spaces import SpaceInfo
+from ._requests.watch import AsyncWatch
 from ._transport import wire
 from ._transport.call import Call, Steps, ignore, seconds
 from ._transport.dial import Addresses, Path, find_space, find_target

@@ -9,7 +9,14 @@ from typing import Any
 
 from .._requests import operations
 from .._requests import schedule as _schedule
-from .._requests.fields import INT_BITS, Tuple, as_fields, encode_checked, encode_tuple
+from .._requests.fields import (
+    INT_BITS,
+    Tuple,
+    as_fields,
+    encode_checked,
+    encode_plain,
+    encode_tuple,
+)
 from .._requests.operations import Batch, Fields
 from .._transport import lifecycle, wire
 from .._transport.wire import MAX_REQUEST_BYTES, MAX_REQUEST_TUPLES, Message
@@ -20,6 +27,8 @@ _TOO_MUCH = f"the results of one finish may have {Batch.LIMITS}; {USE_PUT}"
 _PLAIN_FIELDS, _PLAIN_CHARACTERS = 15, 255
 # The most that a plain tuple takes, with its header and those of its strings.
 _PLAIN_BYTES = 1 + _PLAIN_FIELDS * (2 + _PLAIN_CHARACTERS)
+# This many tuples are encoded before their size is known.
+_FEW = 1024
 
 # A job's threads may all add results. One lock serves every job, so jobs can be pickled and forked.
 _lock = threading.RLock()
@@ -79,12 +88,15 @@ class Results:
 
     def out_many(self, tuples: Iterable[Fields], *, priority: int = 0, delay: float = 0) -> None:
         """Add several tuples to write when the job is finished. A refusal adds none."""
-        schedule, batch = _schedule.encode(priority, delay), Results()
+        schedule = _schedule.encode(priority, delay)
+        if type(tuples) is list and len(tuples) <= _FEW and (encoded := encode_plain(tuples)):
+            self._add(_schedule.enclose(schedule, encoded), len(tuples))
+            return
+        batch = Results()
         add = batch.out
         for fields in tuples:
             add(*(fields if type(fields) is tuple else as_fields(fields)))
-        encoded = _schedule.enclose(schedule, batch._tuples)
-        self._add(encoded, batch._encoded_count)
+        self._add(_schedule.enclose(schedule, batch._tuples), batch._encoded_count)
 
     def group(
         self,

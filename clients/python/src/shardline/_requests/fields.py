@@ -44,7 +44,24 @@ def encode_tuple(fields: Sequence[object]) -> bytes:
     return _pack(fields)
 
 
-def encode_checked(tuples: list[Tuple]) -> bytes:
+def encode_plain(tuples: Sequence[Any]) -> bytes | None:
+    """Lay tuples end to end in one step. Return None if any needs `encode_tuple`'s closer look."""
+    most = wire.MAX_FIELDS
+    for fields in tuples:
+        if type(fields) is not tuple or not 0 < len(fields) <= most:
+            return None
+        for value in fields:
+            kind = type(value)
+            if not (value.bit_length() < INT_BITS if kind is int else kind in _ALWAYS_FITS):
+                return None
+    try:
+        encoded = encode_checked(tuples)
+    except UnicodeEncodeError:
+        return None
+    return encoded if len(encoded) <= wire.MAX_TUPLE_BYTES else None
+
+
+def encode_checked(tuples: Sequence[Tuple]) -> bytes:
     """Lay tuples that are known to be valid end to end."""
     packer = wire.packer
     encoded: bytes = packer.pack(tuples)
