@@ -175,10 +175,11 @@ func readStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spa
 	} else if bagsErr != nil || spacesErr != nil || len(bags.Missing) > 0 {
 		report.Advice = append(report.Advice, "Not every shard answered, so some bags may be missing here.")
 	}
+	shown := spaces
 	if cmd.Flags().Changed("space") {
-		spaces = slices.DeleteFunc(spaces, func(other admin.Space) bool { return other.Name != flags.space })
+		shown = slices.DeleteFunc(slices.Clone(spaces), func(other admin.Space) bool { return other.Name != flags.space })
 	}
-	report.addBags(bags, spaces)
+	report.addBags(bags, shown)
 	for _, load := range report.Loads {
 		report.Advice = append(report.Advice, pendingAdvice(load))
 	}
