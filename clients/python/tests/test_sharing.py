@@ -39,3 +39,20 @@ def test_a_pause_is_no_idle_time(space):
         job.finish()
     later.join()
     assert space.try_read("job", int) is None
+
+
+def test_one_worker_serves_two_spaces(either_api, space):
+    both = space, space.create_space(f"{space.name}-other")
+    for each in both:
+        each.out_many(("job", n) for n in range(300))
+    either_api.work(
+        lambda job: job.out("result", job.space),
+        "job",
+        int,
+        spaces=[each.name for each in both],
+        processes=2,
+        until_done=True,
+    )
+    assert [each.count("result", each.name).waiting for each in both] == [300, 300]
+    with pytest.raises(shardline.Invalid, match="must list names"):
+        either_api.work(print, "job", int, spaces="a")

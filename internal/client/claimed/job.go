@@ -53,6 +53,8 @@ type Terms struct {
 	Pattern []byte // nil for a resumed claim
 	Lease   *wire.Lease
 	Reads   *ReadPlan
+	// SpaceName is set only by a loop.
+	SpaceName string
 }
 
 // Request returns a request that claims on these terms.

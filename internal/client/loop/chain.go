@@ -17,6 +17,8 @@ type chain struct {
 	*loop
 	slot *Slot
 	seat seat
+	// turn is nil unless the loop shares its slots.
+	turn *turn
 	// job is running or at hand, or is nil.
 	job     *claimed.Job
 	started time.Duration
@@ -35,9 +37,13 @@ func (l *loop) serve(index int) {
 		return
 	}
 	c := &chain{loop: l, slot: slot, seat: seat{room: &l.room}}
+	if l.portion != nil {
+		c.turn = &turn{l.portion.NewTurn(), slot}
+		defer c.turn.Leave()
+	}
 	defer c.leave() // after a panic
 	for c.awaitJob() {
-		results, err := l.callHandler(c.job, slot, l.Handle)
+		results, err := l.callHandler(c.job, c.slot, l.Handle)
 		switch {
 		case l.Limit == 0:
 		case errors.Is(err, ErrNotStarted):
@@ -78,7 +84,7 @@ func (c *chain) restart() bool {
 	}
 	c.stopOn(c.fault)
 	c.verdict, c.fault = health.Verdict{}, nil
-	if !c.prepare(c.slot) || !c.crew.awaitOpen(c.claiming) {
+	if c.turn == nil && !c.prepare(c.slot) || c.turn != nil && !c.awaitTurn() || !c.crew.awaitOpen(c.claiming) {
 		return false
 	}
 	if c.ahead != nil {
@@ -86,12 +92,21 @@ func (c *chain) restart() bool {
 	} else if claims := c.claimUpTo(c.claiming, 1); len(claims) > 0 {
 		c.job = &claims[0]
 	}
+	if c.turn != nil && c.job != nil {
+		c.takeSlot()
+	}
 	return true
 }
 
 func (c *chain) leave() {
 	c.slot.Unqueue() // after an error
 	c.seat.leave()
+	if c.turn == nil {
+		return
+	}
+	if c.slot = c.turn.own; c.verdict.Pause > 0 || c.verdict.Broken { // Only this space must wait.
+		c.turn.Leave()
+	}
 }
 
 // makeReady waits for the job's turn and its reads. If it reports false, it has ended the job's claim.
@@ -124,6 +139,9 @@ func (c *chain) makeReady() bool {
 func (c *chain) endJob(results Results, err error) {
 	run := jobRun{started: c.started, took: c.slot.lengthOf(clock() - c.started)}
 	c.slot.noteTry(run, c.job)
+	if c.turn != nil {
+		c.slot.isOwed = c.turn.EndJob(run.took) || c.slot.isOwed
+	}
 	c.job, c.verdict, c.fault = c.endRun(c.job, c.slot, run, results, err)
 	c.spread.Leave(c.lost)
 	c.lost = 0

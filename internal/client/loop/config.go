@@ -13,6 +13,8 @@ import (
 // Config says what a loop works on, and how. Its caller has checked it.
 type Config struct {
 	Campaign
+	// Spaces, if there are any, take the place of the one that Run is given. They share the slots.
+	Spaces []string
 	Lease  wire.Lease
 	Reads  *claimed.ReadPlan
 	Handle Handler

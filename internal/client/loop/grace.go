@@ -67,7 +67,7 @@ func (l *loop) finishAfterGrace(own *ending) (*claimed.Job, health.Verdict, erro
 	if !l.outlastsGrace(run) {
 		return nil, health.Verdict{}, l.releaseOnStop(claim)
 	}
-	return l.finishInSlot(&ending{claim, wire.EndFinish, effects, run})
+	return l.finishInSlot(slot, &ending{claim, wire.EndFinish, effects, run})
 }
 
 // feedsReads reports whether a later job's reads could find these effects. Its slot then waits for them.

@@ -27,6 +27,7 @@ type Report struct {
 	Failures int
 	Outcome  Outcome
 	Err      error
+	Space    string
 }
 
 // Outcome is what became of a job.
@@ -72,6 +73,8 @@ type Slot struct {
 	given chan *claimed.Job
 	// queue has the jobs that follow the running one; see queue.go.
 	queue []*claimed.Job
+	// isOwed is set while the slot must start no further job before it has been offered to the worker's other spaces.
+	isOwed bool
 	// meanLength is that of the jobs which have run with others queued behind them.
 	meanLength time.Duration
 	// queuedAt is when the queue last grew.

@@ -35,7 +35,7 @@ func (l *loop) idleFor(limit time.Duration) {
 		defer l.mu.Unlock()
 		switch lost := l.space.Session.TimeInOutages() - outages; {
 		case l.idle.number != number || l.claiming.Err() != nil:
-		case isJobWaiting:
+		case l.hasWork(isJobWaiting):
 			l.idleFor(max(l.IdleLimit, retryPause))
 		case lost > 0:
 			l.idleFor(min(lost, limit))

@@ -59,6 +59,8 @@ type loop struct {
 	// runLimit is the maximum age that the user has asked for, in a loop with batches.
 	runLimit time.Duration
 	pool     batchPool
+	// portion is nil unless the loop shares its slots with those of other spaces.
+	portion *portion
 	// ahead is nil if each slot claims and finishes by itself.
 	ahead *pipeline
 	// background has the goroutines that end claims beside the slots.
@@ -91,6 +93,8 @@ type loop struct {
 	lastFailure atomic.Pointer[error]
 	// resultsRefused is set from a finish that was refused until one that is not.
 	resultsRefused atomic.Bool
+	// claimsRefused is set from a claim that found no room until one succeeds.
+	claimsRefused atomic.Bool
 	// resultsStored is set once a finish has succeeded.
 	resultsStored atomic.Bool
 
@@ -109,6 +113,18 @@ func Run(ctx context.Context, space *Space, config Config) error {
 	if _, err := history.Pattern(config.Pattern); config.Record && err != nil {
 		return err
 	}
+	switch err := config.CheckSpaces(); {
+	case err != nil:
+		return err
+	case len(config.Spaces) > 1:
+		return runShared(ctx, space, config)
+	case len(config.Spaces) == 1:
+		space = space.Other(config.Spaces[0])
+	}
+	return newLoop(space, config).run(ctx)
+}
+
+func newLoop(space *Space, config Config) *loop {
 	l := &loop{
 		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
 		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots), spread: losses.Spread{Slots: config.Slots},
@@ -129,7 +145,7 @@ func Run(ctx context.Context, space *Space, config Config) error {
 	if l.hasPipeline() {
 		l.ahead = newPipeline(l, l.aheadLimit())
 	}
-	return l.run(ctx)
+	return l
 }
 
 func (l *loop) run(ctx context.Context) error {
@@ -179,6 +195,9 @@ func (l *loop) run(ctx context.Context) error {
 		l.stopSoftly(ErrDrained)
 	default:
 		go l.awaitNotice()
+	}
+	if p := l.portion; p != nil {
+		defer context.AfterFunc(p.stopped, func() { l.stopSoftly(context.Cause(p.stopped)) })()
 	}
 	for slot := 1; slot < l.Slots; slot++ {
 		others.Go(func() { l.serve(slot) })
@@ -256,6 +275,9 @@ func (l *loop) claimUpTo(ctx context.Context, jobs int) []claimed.Job {
 	switch {
 	case err == nil || ctx.Err() != nil:
 	case l.passing(err):
+		if errcode.Is(err, errcode.DiskFull) && !l.claimsRefused.Swap(true) {
+			l.space.Session.Log("waiting to claim jobs: %v", err)
+		}
 		pace.Sleep(ctx, retryPause)
 	case !l.spaceWasEmptied(err):
 		l.stopOn(err)
@@ -266,7 +288,7 @@ func (l *loop) claimUpTo(ctx context.Context, jobs int) []claimed.Job {
 func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 	l.blocked.Add(1)
 	defer l.blocked.Add(-1)
-	terms := &claimed.Terms{Session: l.space.Session, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
+	terms := &claimed.Terms{Session: l.space.Session, SpaceName: l.space.Name, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
 	request, sentAt := terms.Request(wire.OpClaim), clock()
 	request.Max = uint32(jobs)
 	reply, err := l.space.callAtOnce(ctx, &request)
@@ -279,6 +301,7 @@ func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 		return nil, err
 	}
 	l.noteClaim()
+	l.claimsRefused.Store(false)
 	l.receive(claims, sentAt)
 	return claims, nil
 }
@@ -332,6 +355,7 @@ func (l *loop) hold(change int64) int64 {
 		l.idleFor(l.IdleLimit + max(l.backOffEnd-clock(), 0))
 	default:
 		l.idle.end()
+		l.hasWork(true)
 	}
 	return l.held
 }
@@ -373,17 +397,17 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 // store sees to the finish of a job that has just ended. It returns what endRun does.
 func (l *loop) store(slot *Slot, e *ending) (*claimed.Job, health.Verdict, error) {
 	if l.ahead != nil {
-		if next, taken := l.ahead.finish(e, len(slot.queue) == 0); taken {
+		if next, taken := l.ahead.finish(e, len(slot.queue) == 0 && !slot.isOwed); taken {
 			slot.awaitRoom()
 			return next, health.Verdict{}, nil
 		}
 	}
-	return l.finishInSlot(e)
+	return l.finishInSlot(slot, e)
 }
 
 // finishInSlot stores a job's effects before its slot goes on. Without a pipeline, the same request claims the slot's next job.
-func (l *loop) finishInSlot(e *ending) (*claimed.Job, health.Verdict, error) {
-	next, err := l.finish(e.claim, e.effects, l.ahead == nil && !l.isAtLimit())
+func (l *loop) finishInSlot(slot *Slot, e *ending) (*claimed.Job, health.Verdict, error) {
+	next, err := l.finish(e.claim, e.effects, l.ahead == nil && !l.isAtLimit() && !slot.isOwed)
 	verdict, err := l.conclude(e.claim, e.run, err)
 	return next, verdict, err
 }

@@ -29,7 +29,7 @@ var ErrNotStarted = errors.New("the job was not started")
 // Queue adds unstarted jobs to those that will follow the running one, and returns them. It may add none.
 func (s *Slot) Queue() []*claimed.Job {
 	p, before := s.loop.ahead, len(s.queue)
-	if p == nil || s.loop.Limit > 0 || s.loop.Record || before > mostQueued/2 {
+	if p == nil || s.loop.Limit > 0 || s.isOwed || s.loop.Record || before > mostQueued/2 {
 		return nil
 	}
 	p.mu.Lock()

@@ -62,6 +62,13 @@ func (s *Session) timeInOutages() time.Duration {
 	return s.outage.earlier
 }
 
+// Log tells the user of something that holds up the work.
+func (s *Session) Log(format string, args ...any) {
+	if s.config.Log != nil {
+		s.config.Log(fmt.Sprintf(format, args...))
+	}
+}
+
 // log never waits for a slow log, since its callers hold the lock.
 func (s *Session) log(format string, args ...any) {
 	if s.config.Log != nil && s.err == nil {

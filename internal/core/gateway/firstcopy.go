@@ -28,5 +28,5 @@ func (r *Request) isUnsent() bool {
 
 // origin is whose turn the request's calls take while calls are held back.
 func (r *Request) origin() link.Origin {
-	return link.Origin{Space: r.Space, Client: r.client.id, Stamp: r.Stamp}
+	return link.Origin{Space: r.Space, Client: r.client.id, Stamp: r.Stamp, Share: r.share}
 }

@@ -97,6 +97,8 @@ type Request struct {
 	*wire.Request
 	operation operation
 	placement tuple.Placement
+	// share is that of its space.
+	share int
 	// route is that of the request's pattern, or nil.
 	*route
 	// move is set for an OpMove.

@@ -51,6 +51,7 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	if err != nil {
 		return bind(&refusal{cause: err}, r)
 	}
+	prepared.share = space.Share
 	return prepared
 }
 

@@ -17,10 +17,14 @@ const quotaTimeout = 3 * time.Second
 type spaceList struct{ catalogCommand }
 
 func (o *spaceList) start() {
+	var query admin.SpaceQuery
+	if json.Unmarshal(o.Body, &query) == nil && query.Cached {
+		o.replyJSON(o.gateway.cluster.View().Spaces())
+		return
+	}
 	o.run(func(body []byte) {
-		var query admin.SpaceQuery
 		var spaces []admin.Space
-		if json.Unmarshal(o.Body, &query) != nil || !query.Sizes || o.gateway.clusterVersion() < wire.Version4 || json.Unmarshal(body, &spaces) != nil {
+		if !query.Sizes || o.gateway.clusterVersion() < wire.Version4 || json.Unmarshal(body, &spaces) != nil {
 			o.reply(&wire.Reply{Body: body})
 			return
 		}

@@ -10,6 +10,8 @@ type Origin struct {
 	Space, Client uint64
 	// Stamp is when the client first sent its request.
 	Stamp uint64
+	// Share is the space's. 0 stands for 1.
+	Share int
 }
 
 // fairQueue is held calls, in deficit round robin between spaces, between a space's clients, and between a client's
@@ -22,6 +24,8 @@ type fairQueue struct {
 	size int
 	// credit is negative while the queue has had more than its turn.
 	credit int
+	// share is set for a space.
+	share int
 
 	// A queue has either children, of which turns[0] goes next, or calls.
 	children map[uint64]*fairQueue
@@ -29,7 +33,7 @@ type fairQueue struct {
 	calls    *heldCalls
 }
 
-// turnCost is the credit that a queue gets in each round.
+// turnCost is the credit that a queue gets in each round, for each of its shares.
 const turnCost = 1
 
 func (q *fairQueue) push(call *Call) {
@@ -42,7 +46,9 @@ func (q *fairQueue) push(call *Call) {
 }
 
 func (q *fairQueue) flowOf(call *Call) *fairQueue {
-	return q.child(call.origin.Space).child(call.origin.Client).child(uint64(call.stream.shard)<<8 | uint64(call.command.Kind()))
+	space := q.child(call.origin.Space)
+	space.share = call.origin.Share
+	return space.child(call.origin.Client).child(uint64(call.stream.shard)<<8 | uint64(call.command.Kind()))
 }
 
 func (q *fairQueue) grow(calls int) {
@@ -83,7 +89,7 @@ func (q *fairQueue) pop() *Call {
 	for q.calls == nil {
 		switch next := q.turns[0]; {
 		case next.credit < 0:
-			next.credit += turnCost
+			next.credit += turnCost * max(next.share, 1)
 			q.turns = append(q.turns[1:], next)
 		case next.size == 0:
 			delete(q.children, next.key)

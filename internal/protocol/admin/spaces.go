@@ -15,6 +15,8 @@ type SpaceChange struct {
 type SpaceQuery struct {
 	// Sizes asks for each space's Bytes, which takes a call to every shard.
 	Sizes bool `json:"sizes,omitempty"`
+	// Cached is content with the node's own copy of the catalog, and gets no sizes.
+	Cached bool `json:"cached,omitempty"`
 }
 
 // Pause and Unpause stop claims and let them go on. Their body is a PauseChange, they answer with the Space, and they need cluster version 4.

@@ -133,6 +133,7 @@ const (
 	QuotaWriteMargin, QuotaClaimMargin = 10, 4
 	QuotaBytes                         = 1_000_000_000 << 30
 	Share                              = 1000
+	WorkerSpaces                       = 64
 	// SpacePauses is how many patterns of a space can be paused, and PauseBytes the longest text of one.
 	SpacePauses, PauseBytes = 64, 1024
 )

@@ -7,7 +7,7 @@ import (
 )
 
 func TestSharing(t *testing.T) {
-	runAll(t, map[string]func(*shell){"a load meets its quota": loadMeetsQuota, "pause": pauseAndGoOn})
+	runAll(t, map[string]func(*shell){"a load meets its quota": loadMeetsQuota, "pause": pauseAndGoOn, "two spaces": twoSpaces})
 }
 
 func loadMeetsQuota(s *shell) {
@@ -36,4 +36,19 @@ func pauseAndGoOn(s *shell) {
 	s.counts(jobs, 2, 0, 0)
 	s.prints("nothing is paused", "unpause", jobs)
 	require.Contains(s, worker.exits(0), "2 jobs finished")
+}
+
+func twoSpaces(s *shell) {
+	other, file := s.space+"-other", s.write("jobs.csv", rows(0, 20))
+	s.ok("space", "create", other)
+	s.ok("load", file, "--as", "job")
+	s.ok("load", file, "--as", "job", "--space", other)
+	s.fails(2, "a name of its own", "work", jobs, "--space", other+","+other, "--", "true")
+	work := []string{"work", jobs, "--space", s.space + "," + other, "-j", "3", "--signal-grace", "0", "--until-done"}
+	program := s.script(`echo "('result', $2, '$SHARDLINE_SPACE')"`)
+	require.Contains(s, s.ok(append(work, "--limit", "7", "--", program)...), "7 jobs finished")
+	require.Contains(s, s.ok(append(work, "--", program)...), "33 jobs finished")
+	for _, space := range []string{s.space, other} {
+		s.prints("20", "count", `("result", ?int, "`+space+`")`, "--space", space)
+	}
 }

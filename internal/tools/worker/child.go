@@ -120,7 +120,7 @@ func (c *child) isWriting() bool { return c.writing != nil && !isClosed(c.writin
 func (c *child) addJob(job *claimed.Job, startBy time.Time) {
 	c.sent++
 	m := c.writer.Begin("job").Int("n", c.sent).Tuple("tuple", job.Tuple).Tuples("reads", job.Reads).
-		Int("failures", int64(job.Failures)).Int("priority", int64(job.Priority)).Text("claim", job.Handle().String())
+		Int("failures", int64(job.Failures)).Int("priority", int64(job.Priority)).Text("claim", job.Handle().String()).Text("space", job.Terms.SpaceName)
 	if startBy.IsZero() {
 		c.lastUnqueued = c.sent
 	} else {

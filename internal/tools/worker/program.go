@@ -57,6 +57,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	stdout := &cappedOutput{stop: cancel}
 	cmd := w.command(ctx, slot, arguments)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, fmt.Sprint("SHARDLINE_FAILURES=", job.Failures), ClaimVariable+"="+job.Handle().String()), stdout, stderr.Pipe
+	cmd.Env = append(cmd.Env, spaceVariable+job.Terms.SpaceName)
 	started, err := w.start(cmd, stderr)
 	switch {
 	case errors.Is(err, syscall.E2BIG):

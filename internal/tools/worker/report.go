@@ -74,6 +74,9 @@ func (w *worker) log(r loop.Report) {
 	}
 	// The log has had a program's error output, which follows the first line of its failure.
 	cause, _, _ := strings.Cut(r.Err.Error(), "\n")
+	if len(w.clients) > 1 {
+		cause += fmt.Sprintf(" (in the space %q)", r.Space)
+	}
 	switch r.Outcome {
 	case loop.JobFailed:
 		w.logf(r.Job, "try %d failed: %s", r.Failures+1, cause)
@@ -93,14 +96,20 @@ func (w *worker) logf(job []any, format string, args ...any) {
 }
 
 // reportProgress counts the campaign for a launcher that has asked for that, and once more when it is stopped.
-func (w *worker) reportProgress(client *shardline.Client) (stop func()) {
+func (w *worker) reportProgress() (stop func()) {
 	running, cancel := context.WithCancel(context.Background())
 	var counting sync.WaitGroup
 	counting.Go(func() {
 		for goesOn := w.Launcher != nil && w.Launcher.wantsProgress; goesOn; {
 			goesOn = pace.Sleep(running, progressEvery)
 			ctx, cancel := context.WithTimeout(context.Background(), progressEvery)
-			counts, err := client.Count(ctx, w.Loop.Pattern)
+			var counts shardline.Counts
+			err := w.inEachSpace(ctx, func(ctx context.Context, client *shardline.Client) error {
+				own, err := client.Count(ctx, w.Loop.Pattern)
+				counts.Waiting, counts.Claimed = counts.Waiting+own.Waiting, counts.Claimed+own.Claimed
+				counts.Parked, counts.Delayed = counts.Parked+own.Parked, counts.Delayed+own.Delayed
+				return err
+			})
 			if cancel(); err == nil {
 				w.mu.Lock()
 				finished := w.totals.Finished

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,13 +29,15 @@ import (
 const (
 	// lastCallWait bounds the checks of its results with which a worker ends.
 	lastCallWait = 10 * time.Second
+	// spaceVariable lists all the spaces for a persistent child, so that its calls fail if they do not name one.
+	spaceVariable = "SHARDLINE_SPACE="
 	// hintWait bounds the requests that only serve a warning.
 	hintWait = 2 * time.Second
 )
 
 // Config says which jobs to claim and what to run.
 type Config struct {
-	// Loop lacks its functions, which Run provides.
+	// Loop lacks its functions, which Run provides. It names at least one space.
 	Loop loop.Config
 	// Command is the program and its arguments. The job's fields follow them, unless it is Persistent.
 	Command    []string
@@ -57,13 +60,14 @@ type Config struct {
 type worker struct {
 	Config
 	// path is where the program was found.
-	path   string
-	space  string
-	guard  *process.Guard
-	gate   *gate.Server
-	slots  []slot
-	sums   results.SumWatch
-	shapes results.ShapeWatch
+	path string
+	// clients has one for each space.
+	clients []*shardline.Client
+	guard   *process.Guard
+	gate    *gate.Server
+	slots   []slot
+	sums    results.SumWatch
+	shapes  results.ShapeWatch
 	// finishes has a *finish for each job whose results a launcher is to be told. Equal jobs differ by their first field's address.
 	finishes sync.Map
 
@@ -85,8 +89,11 @@ type slot struct {
 // until the loop ends by itself.
 func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals, err error) {
 	connection, space := session.Of(client)
-	c.Env = append(slices.Clip(c.Env), client.ClusterEnv())
-	w := &worker{Config: c, space: space, slots: make([]slot, c.Loop.Slots)}
+	c.Env = append(slices.Clip(c.Env), client.ClusterEnv(), spaceVariable+strings.Join(c.Loop.Spaces, ","))
+	w := &worker{Config: c, slots: make([]slot, c.Loop.Slots)}
+	for _, name := range c.Loop.Spaces {
+		w.clients = append(w.clients, client.Space(name))
+	}
 	if w.path, err = exec.LookPath(c.Command[0]); err != nil {
 		return totals, err
 	}
@@ -97,7 +104,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 		return totals, err
 	}
 	defer w.guard.Stop()
-	if err := w.Results.FitSpace(ctx, client); ctx.Err() != nil {
+	if err := w.inEachSpace(ctx, w.Results.FitSpace); ctx.Err() != nil {
 		return totals, c.Loop.Stopped(ctx)
 	} else if err != nil {
 		return totals, err
@@ -111,7 +118,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	if c.Persistent {
 		c.Loop.Handle, c.Loop.Batches.Handle = w.runInChild, w.runBatchInChild
 	}
-	stopProgress := w.reportProgress(client)
+	stopProgress := w.reportProgress()
 	// The loop has a space of its own, so that the worker's other requests do not wait for its finishes.
 	err = loop.Run(ctx, loop.NewSpace(connection, space), c.Loop)
 	w.dismissChildren()
@@ -120,11 +127,21 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	checking, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastCallWait)
 	defer cancel()
 	w.compareShapes(checking, client)
-	sumsErr := w.sums.Check(checking, client)
+	sumsErr := w.inEachSpace(checking, w.sums.Check)
 	if _, isIdle := errors.AsType[loop.IdleError](err); isIdle || errors.Is(err, loop.ErrLimit) || errors.Is(err, loop.ErrDrained) || errors.Is(err, shardline.ErrParked) {
 		return w.totals, cmp.Or(sumsErr, err)
 	}
 	return w.totals, cmp.Or(err, sumsErr)
+}
+
+// inEachSpace stops at the first error.
+func (w *worker) inEachSpace(ctx context.Context, do func(context.Context, *shardline.Client) error) error {
+	for _, client := range w.clients {
+		if err := do(ctx, client); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *worker) prepare(ctx context.Context, inLoop *loop.Slot) error {
@@ -137,7 +154,7 @@ func (w *worker) prepare(ctx context.Context, inLoop *loop.Slot) error {
 
 // awaitVisible answers a program's question at the gate.
 func (w *worker) awaitVisible(ctx context.Context, q gate.Question) error {
-	if q.Slot >= len(w.slots) || cmp.Or(q.Space, w.space) != w.space {
+	if q.Slot >= len(w.slots) || q.Space != "" && !slices.Contains(w.Loop.Spaces, q.Space) {
 		return nil
 	}
 	s := &w.slots[q.Slot]

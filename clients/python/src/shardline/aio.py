@@ -286,6 +286,7 @@ class Space:
         processes: int | None = None,
         gpus: Iterable[int | str] | None = None,
         record: bool = False,
+        spaces: Iterable[str] | None = None,
         time_limit: float | None = None,
         ahead: int | None = None,
         batch: int | None = None,
@@ -323,6 +324,7 @@ class Space:
             batch_wait,
             gpus,
             record,
+            spaces,
         )
         run = Launcher(self._client, options, progress, on_finish, stop_event)
         try:

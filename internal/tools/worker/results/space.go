@@ -24,9 +24,10 @@ func (s *Spec) FitSpace(ctx context.Context, client *shardline.Client) error {
 	}
 	connection, spaceName := session.Of(client)
 	space, err := connection.Call(ctx, &wire.Request{Op: wire.OpSpace, Name: spaceName})
-	if s.isTyped = err == nil && !space.JoinsNumbers; !s.isTyped {
+	if err != nil || space.JoinsNumbers {
 		return err
 	}
+	s.isTyped = true
 	for _, name := range names {
 		shapes := slices.DeleteFunc(slices.Clone(s.Shapes), func(p *tuple.Pattern) bool {
 			return !p.Fields[0].Accepts(&tuple.Field{Kind: tuple.String, Data: []byte(name)})

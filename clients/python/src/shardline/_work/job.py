@@ -34,6 +34,8 @@ class WorkJob(Results, InSlot):
     """How many earlier tries failed."""
     priority: int
     """The job's own."""
+    space: str
+    """The name of the job's space."""
     state: Any
     """What `setup=` returned in this process, or None."""
     # The worker's cluster. A child connects to it only if a job puts a value.
@@ -47,10 +49,11 @@ class WorkJob(Results, InSlot):
         priority: int = 0,
         state: Any = None,
         claim: str = "",
+        space: str = "",
     ) -> None:
         super().__init__()
         self.tuple, self.reads, self.failures, self.priority = fields, reads, failures, priority
-        self.state, self._claim = state, claim
+        self.state, self._claim, self.space = state, claim, space
 
     def put(self, source: Source, *, timeout: float | None = None) -> str:
         """Do what `Space.put` does, for a value that appears only if this job is finished."""
@@ -68,6 +71,7 @@ class WorkJob(Results, InSlot):
             get("priority", 0),
             state,
             message["claim"],
+            message["space"],
         )
 
     def _has_written(self) -> bool:

@@ -31,6 +31,7 @@ def work_arguments(
     batch_wait: float | None,
     gpus: Iterable[int | str] | None,
     record: bool,
+    spaces: Iterable[str] | None,
 ) -> list[str]:
     terms = options.terms
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
@@ -44,6 +45,7 @@ def work_arguments(
     if processes is None:
         processes = len(devices) or 1
     flags = {
+        "space": None if spaces is None else _space_list(spaces),
         "gpus": ",".join(devices) or None,
         "record": bool(record),
         "batch": None if batch is None else positive("batch", batch, _LARGEST_BATCH),
@@ -69,6 +71,13 @@ def work_arguments(
         *(f"--after={pattern_to_json(decode_pattern(stage))}" for stage in options.after),
         *(f"--read={_template_to_json(template)}" for template in options.reads.templates),
     ]
+
+
+def _space_list(spaces: Iterable[str]) -> str:
+    names = list(spaces) if isinstance(spaces, Iterable) and not isinstance(spaces, str) else []
+    if not names or not all(isinstance(name, str) and name for name in names):
+        raise Invalid(f'spaces must list names, such as ["a", "b"], and is {spaces!r}')
+    return ",".join(names)
 
 
 def _devices(gpus: Iterable[int | str] | None) -> list[str]:

@@ -1,0 +1,201 @@
+package loop
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/campaign"
+	"github.com/shardline/shardline/internal/client/shares"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// A worker of several spaces has a loop for each. Every loop has all the slots, and package shares lets only one use each at a time.
+
+// sharesPoll is how often such a worker asks for the spaces' shares.
+const sharesPoll = 5 * time.Second
+
+// sharing is what those loops have in common.
+type sharing struct {
+	loops []*loop
+	// stopped ends when no loop may start further jobs.
+	stopped context.Context
+	stop    context.CancelCauseFunc
+	// limit is the worker's Limit, of which begun jobs are used up.
+	limit int64
+	begun atomic.Int64
+}
+
+// portion is one loop's part in that.
+type portion struct {
+	*sharing
+	*shares.Space
+	slots []*Slot
+	// isIdle is set while the loop would have ended for its idle limit.
+	isIdle atomic.Bool
+}
+
+// CheckSpaces refuses Spaces that a worker could not serve.
+func (c *Config) CheckSpaces() error {
+	switch names := slices.Compact(slices.Sorted(slices.Values(c.Spaces))); {
+	case len(names) < len(c.Spaces) || slices.Contains(names, "") || len(names) > limits.WorkerSpaces:
+		return errcode.New(errcode.Invalid, "a worker serves at most %d spaces, and each needs a name of its own", limits.WorkerSpaces)
+	case len(names) > 1 && c.Batches.Size > 0:
+		return errcode.New(errcode.Invalid, "a worker with batches serves only one space")
+	}
+	return nil
+}
+
+func runShared(ctx context.Context, space *Space, config Config) error {
+	s := &sharing{limit: config.Limit}
+	s.stopped, s.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	defer s.stop(nil)
+	if config.Limit > 0 {
+		config.Limit, config.Handle = 0, s.withinLimit(config.Handle)
+	}
+	for i, own := range shares.NewPool(config.Slots, len(config.Spaces)) {
+		l := newLoop(space.Other(config.Spaces[i]), config)
+		l.portion, s.loops = &portion{sharing: s, Space: own}, append(s.loops, l)
+		for index := range config.Slots {
+			l.portion.slots = append(l.portion.slots, &Slot{Index: index, loop: l})
+		}
+	}
+	if err := s.awaitShares(ctx, config.Notice); err != nil {
+		return err
+	}
+	go func() {
+		for pace.Sleep(s.stopped, sharesPoll) {
+			_ = s.readShares(s.stopped) // The last ones hold, and a loop notices by itself that its space has gone.
+		}
+	}()
+	ends := make(chan error)
+	for _, l := range s.loops {
+		go func() { ends <- s.noteEnd(l, l.run(ctx)) }()
+	}
+	errs := make([]error, len(s.loops))
+	for i := range errs {
+		errs[i] = <-ends
+	}
+	return slices.MaxFunc(errs, func(a, b error) int { return gravity(a) - gravity(b) })
+}
+
+// awaitShares returns nil if the worker is stopped first, which its loops then find too.
+func (s *sharing) awaitShares(ctx context.Context, notice <-chan struct{}) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	read := make(chan error, 1)
+	go func() { read <- s.loops[0].insist(ctx, func() error { return s.readShares(ctx) }) }()
+	select {
+	case err := <-read:
+		if ctx.Err() == nil {
+			return err
+		}
+	case <-notice:
+	}
+	return nil
+}
+
+func (s *sharing) readShares(ctx context.Context) (err error) {
+	var spaces []admin.Space
+	if err := s.loops[0].space.Session.Admin(ctx, admin.ListSpaces, admin.SpaceQuery{Cached: true}, &spaces); err != nil {
+		return err
+	}
+	for _, l := range s.loops {
+		if i := slices.IndexFunc(spaces, func(space admin.Space) bool { return space.Name == l.space.Name }); i >= 0 {
+			l.portion.SetShare(spaces[i].Share)
+		} else if err == nil {
+			_, err = l.space.Session.SpaceID(ctx, l.space.Name) // It may be new, missing or forbidden.
+		}
+	}
+	return err
+}
+
+// noteEnd stops the other loops, unless this one's end concerns only its own space.
+func (s *sharing) noteEnd(l *loop, err error) error {
+	l.portion.Close()
+	l.hasWork(false)
+	isOwn := func(own error) bool { return errors.Is(err, own) }
+	if slices.ContainsFunc([]error{campaign.ErrParked, ErrNoJobs, ErrJobsLeft, ErrWorkerBroken, &errcode.Error{Code: errcode.NoSpace}}, isOwn) {
+		l.space.Session.Log("the space %q is no longer served: %v", l.space.Name, err)
+		return fmt.Errorf("in the space %q: %w", l.space.Name, err)
+	}
+	if err != nil {
+		s.stop(err)
+	}
+	return err
+}
+
+// gravity ranks the ends of the loops. One space that has never had a job is no error.
+func gravity(err error) int {
+	switch _, isIdle := errors.AsType[IdleError](err); {
+	case errors.Is(err, ErrNoJobs):
+		return 0
+	case err == nil:
+		return 1
+	case errors.Is(err, campaign.ErrParked):
+		return 2
+	case isIdle || errors.Is(err, ErrLimit) || errors.Is(err, ErrDrained):
+		return 3
+	default:
+		return 4
+	}
+}
+
+func (s *sharing) withinLimit(handle Handler) Handler {
+	return func(ctx context.Context, job []any) (Results, error) {
+		begun := s.begun.Add(1)
+		if begun >= s.limit {
+			s.stop(ErrLimit)
+		}
+		if begun > s.limit {
+			return nil, ErrNotStarted
+		}
+		return handle(ctx, job)
+	}
+}
+
+// hasWork notes whether a job waits for a loop that has reached its idle limit, and reports whether any of its worker's loops has work.
+func (l *loop) hasWork(isJobWaiting bool) bool {
+	if l.portion == nil {
+		return isJobWaiting
+	}
+	l.portion.isIdle.Store(!isJobWaiting)
+	return slices.ContainsFunc(l.portion.loops, func(other *loop) bool { return !other.portion.isIdle.Load() })
+}
+
+// turn is a chain's part in sharing. The chain waits for jobs as own, and runs them in whichever slot it is given.
+type turn struct {
+	*shares.Turn
+	own *Slot
+}
+
+// awaitTurn is prepare for a chain that shares its slots.
+func (c *chain) awaitTurn() bool {
+	if c.crew.closed() {
+		c.turn.Leave()
+		c.crew.awaitOpen(c.claiming)
+	}
+	index, ok := c.turn.Await(c.claiming)
+	if ok = ok && c.prepare(c.portion.slots[index]); ok {
+		c.turn.Ask()
+	}
+	return ok
+}
+
+// takeSlot finds a slot for the job that has come, or hands the job back.
+func (c *chain) takeSlot() {
+	index, ok := c.turn.Begin(c.starting)
+	if ok {
+		c.slot = c.portion.slots[index]
+		c.slot.isOwed = c.portion.limit > 0
+	}
+	if !ok || !c.prepare(c.slot) {
+		c.fault, c.job = c.returnUnstarted(c.job), nil
+	}
+}
