@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sl "github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
 func (s *space) setQuota(bytes int64) (size int64) {
@@ -24,6 +25,24 @@ func (s *space) requireOverQuota(err error) {
 	require.ErrorIs(s.t, err, sl.ErrDiskFull)
 	require.ErrorContains(s.t, err, "has a quota of")
 	require.ErrorContains(s.t, err, s.name)
+}
+
+// jobWork is what the cluster says of the space's bag of jobs.
+func (s *space) jobWork() admin.Work {
+	bags, err := s.Bags(s.ctx)
+	require.NoError(s.t, err)
+	own, err := s.SetSpace(s.ctx, s.name, sl.SpaceSettings{Share: new(1)})
+	require.NoError(s.t, err)
+	return bags.Bags[slices.IndexFunc(bags.Bags, func(bag admin.Bag) bool { return bag.Space == own.ID })].Work
+}
+
+func TestABagSaysWhyItsJobsCannotStart(t *testing.T) {
+	s := newSpace(t, nil).widen() // A wide bag is always listed.
+	s.out(job(0)...)
+	require.Zero(t, s.jobWork())
+	s.setQuota(1)
+	s.requirePaused(s.Pause, anyJob, `("job", ?int)`)
+	require.Equal(t, admin.Work{Paused: true, OverQuota: true}, s.jobWork())
 }
 
 func TestASpaceThatItsJobsHaveFilledStillRuns(t *testing.T) {

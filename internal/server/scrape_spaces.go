@@ -72,10 +72,14 @@ func (s *server) scrapeSpaces(out *metrics.Scrape, grant *auth.Grant) {
 		for _, bag := range bags[space.ID] {
 			claimed := bag.Claimed - bag.Delayed // a campaign that only awaits delays has not stalled
 			claims += claimed
+			usable := claimed
+			if !bag.Paused && !bag.OverQuota {
+				usable += bag.Waiting
+			}
 			labels := []string{"space", space.Name, "bag", notation.Text(bag.Pattern)}
 			out.Gauge("bag_waiting", "Tuples that wait in shards led here.", float64(bag.Waiting), labels...)
 			out.Gauge("bag_claimed", "Jobs that are claimed in shards led here.", float64(claimed), labels...)
-			out.Gauge("bag_usable_slots", "Slots that the jobs in shards led here could keep busy.", float64(bag.Waiting+claimed), labels...)
+			out.Gauge("bag_usable_slots", "Slots that the jobs in shards led here could keep busy.", float64(usable), labels...)
 			out.Gauge("bag_delayed", "Tuples that are not due yet in shards led here.", float64(bag.Delayed), labels...)
 			out.Gauge("bag_done", "Jobs that were finished in shards led here.", float64(bag.Done), labels...)
 			out.Gauge("bag_parked", "Jobs that are parked in shards led here.", float64(bag.Parked), labels...)

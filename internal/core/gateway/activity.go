@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // A job is overdue once it has been claimed for overdueFactor times as long as 95% of the recent jobs
@@ -80,7 +79,6 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, done func()) 
 	var q question
 	overdue := make([][]command.HeldJob, len(total.Bags))
 	for i := range total.Bags {
-		total.Bags[i].Paused = g.cluster.View().MeetsPause(total.Bags[i].Space, tuple.MustParsePattern(total.Bags[i].Pattern))
 		overdue[i] = append(work.summarize(&total.Bags[i]), work.longest(&total.Bags[i])...)
 		q.Clients = append(q.Clients, clientsOf(overdue[i])...)
 	}

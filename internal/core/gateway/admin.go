@@ -155,6 +155,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped
 			bag.Failed, bag.Error = bag.Failed+sum.Failed, cmp.Or(sum.Error, bag.Error)
 			bag.Urgent, bag.Retries = addCounts(bag.Urgent, sum.Urgent), bag.Retries || sum.Retries
+			bag.Paused, bag.OverQuota = bag.Paused || sum.Paused, bag.OverQuota || sum.OverQuota
 			bags[key] = bag
 		}
 		for _, load := range report.Loads { // one load may have several markers

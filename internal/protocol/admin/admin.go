@@ -193,8 +193,9 @@ type Work struct {
 	Overdue uint64 `json:"overdue,omitempty"`
 	// YoungestMillis is about the age of the newest claim, or 0 with AtLeast.
 	YoungestMillis uint64 `json:"youngest_ms,omitempty"`
-	// Paused is set while no job can be claimed.
-	Paused bool `json:"paused,omitempty"`
+	// Paused and OverQuota say why no job can be claimed.
+	Paused    bool `json:"paused,omitempty"`
+	OverQuota bool `json:"over_quota,omitempty"`
 	// Retries is set if a job waits for another try, after it failed or lost its worker. Unlike Failed, it outlasts a leader.
 	Retries bool `json:"retries,omitempty"`
 	// AtLeast is set if a shard had too many claims to look at, so that Workers and Overdue may be too low.

@@ -1027,7 +1027,8 @@ components:
         oldest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}}
         longest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}, description: "The oldest claims, while too few lengths are known to call any overdue."}
         youngest_ms: {type: integer, description: About the age of the newest claim.}
-        paused: {type: boolean, description: "Given while no job can be claimed."}
+        paused: {type: boolean, description: "Given while the bag is paused."}
+        over_quota: {type: boolean, description: "Given while its space's quota refuses claims."}
         retries: {type: boolean, description: "Given if a job waits for another try, after it failed or lost its worker."}
         at_least: {type: boolean, description: "Given if a shard had too many claims to look at, so that workers and overdue may be too low."}
     Load:

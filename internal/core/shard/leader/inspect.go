@@ -199,6 +199,7 @@ func (l *leader) report(x *inspection) {
 			l.measure(bag, r)
 			r.Pattern = bag.Signature().Pattern()
 			r.Urgent, r.Retries = l.waitingByPriority(bag), l.machine.HasRetries(bag)
+			r.Paused, r.OverQuota = l.paused.hides(bag), l.refusesClaims(l.quotas.bySpace[bag.Space()])
 			l.failures[bag].describe(r, l.now())
 			report.Bags = append(report.Bags, *r)
 		}

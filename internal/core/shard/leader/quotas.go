@@ -153,11 +153,16 @@ func (l *leader) withholdForQuota(c *call) {
 		if grows, _ := l.machine.UpdateGrows(c.Space, &update.Update, &c.Decision); grows {
 			c.refuseForQuota(q)
 		}
-	} else if c.Pick != nil && c.lease != nil && l.size(q) > q.limit+q.limit/limits.QuotaClaimMargin {
+	} else if c.Pick != nil && c.lease != nil && l.refusesClaims(q) {
 		if l.dropPick(c); c.Kind == command.KindTake {
 			c.refuseForQuota(q)
 		}
 	}
+}
+
+// refusesClaims is false for nil.
+func (l *leader) refusesClaims(q *quota) bool {
+	return q != nil && l.size(q) > q.limit+q.limit/limits.QuotaClaimMargin
 }
 
 // noteSizes follows each call that is applied while some space has a quota.

@@ -111,7 +111,7 @@ func (m *Machine) Save() {
 	record.Moves = m.moveCounters()
 	record.Reports = slices.Clone(m.ledger.reports)
 	for _, space := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(m.TimedSpaces(), maps.Keys(m.ledger.delayed))))) {
-	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
+		record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
 	record.SpareClock = m.ledger.spareClock
