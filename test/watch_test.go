@@ -93,7 +93,7 @@ func TestAWatchOfTooManyBagsIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, sl.ErrTooLarge)
 }
 
-func readJobs(ctx context.Context, w *sl.Watch, count int) error {
+func readAtLeast(ctx context.Context, w *sl.Watch, count int) error {
 	for count > 0 {
 		batch, err := w.NextBatch(ctx)
 		if err != nil {
@@ -116,7 +116,7 @@ func BenchmarkWatch(b *testing.B) {
 			for b.Loop() {
 				var readers errgroup.Group
 				for _, w := range watches {
-					readers.Go(func() error { return readJobs(s.ctx, w, len(jobs)) })
+					readers.Go(func() error { return readAtLeast(s.ctx, w, len(jobs)) })
 				}
 				require.NoError(b, s.OutMany(s.ctx, jobs))
 				require.NoError(b, readers.Wait())
