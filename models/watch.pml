@@ -9,7 +9,7 @@
  * Checked: a reader gets no tuple twice, and none that was taken before it began. When a leader has nothing
  * for it, it has got every tuple that is there. A put-back take, a returned job, a due tuple and an update's result are outs.
  *
- *   LOSS          the shard may go back in time once, as after an accepted loss
+ *   LOSS          the shard may go back in time once, and its next leader checks each reader's last instant
  * Broken variants:
  *   NO_MOVES      a leader does not follow the moves
  *   SKIP_MOVED    it takes every moved tuple for seen
@@ -17,7 +17,7 @@
  *   ANY_ANSWER    a reader takes an answer that is older than its own last one
  *   NO_GREETING   a new reader does not first ask for the shard's instant
  *   FORGET_PART   a gateway drops the position on a shard that is not in its span
- *   NO_ERA        with LOSS, a position does not name the shard's last loss
+ *   ANY_PAST      with LOSS, that check always passes
  */
 #define TUPLES 2
 #define MOVES  2
@@ -30,6 +30,8 @@
 
 /* The shard. A place is a bit, and a tuple that is not there has none. */
 byte place[TUPLES], tail[2], appended, written, moves, moved_from[MOVES], moved_to[MOVES], instant = 1;
+/* A disk has kept the state of one instant. The era is the leader's tenure, and changes when the shard goes back to that. */
+byte kept_at, kept[7];
 bit era;
 #define LIVE (place[0] | place[1])
 
@@ -73,7 +75,15 @@ active proctype shard() {
   :: d_step { place[0] -> take(0) }
   :: d_step { place[1] -> take(1) }
 #ifdef LOSS
-  :: d_step { !era -> era = 1; place[0] = 0; place[1] = 0; appended = 0; moves = 0; instant++ }
+  :: d_step { !kept_at ->
+       kept_at = instant; kept[0] = place[0]; kept[1] = place[1]; kept[2] = tail[0]; kept[3] = tail[1];
+       kept[4] = appended; kept[5] = moves; kept[6] = taken
+     }
+  :: d_step { kept_at && !era ->
+       era = 1; place[0] = kept[0]; place[1] = kept[1]; tail[0] = kept[2]; tail[1] = kept[3];
+       appended = kept[4]; moves = kept[5]; taken = kept[6]; instant++;
+       taken_before[0] = taken_before[0] & taken; taken_before[READERS - 1] = taken_before[READERS - 1] & taken
+     }
 #endif
   od
 }
@@ -125,10 +135,10 @@ inline serve() {
 }
 
 #define P position[r]
-#ifdef NO_ERA
+#ifdef ANY_PAST
 #define IS_LOST false
 #else
-#define IS_LOST (P.era != era)
+#define IS_LOST (P.era != era && heard_at[r] > kept_at)
 #endif
 #ifdef ANY_ANSWER
 #define IS_FRESH true
@@ -149,7 +159,8 @@ active [READERS] proctype reader() {
 #endif
   do
   :: IS_LOST -> refused[r] = true; break
-  :: d_step { !IS_LOST ->
+  :: d_step { P.era != era && !IS_LOST -> P.era = era; heard_at[r] = instant }
+  :: d_step { P.era == era ->
        asked.seen = P.seen; asked.moves = P.moves; asked.era = P.era; asker = r;
        serve();
        assert(answer_place || (!place[0] || got[r] & 1) && (!place[1] || got[r] & 2))
@@ -171,7 +182,8 @@ active [READERS] proctype reader() {
 #ifdef FORGET_PART
   :: d_step { true -> P.seen = 0; P.moves = 0; P.era = era; heard_at[r] = instant }
 #else
-  :: d_step { !P.seen -> P.moves = 0; P.era = era; heard_at[r] = instant }
+  /* A taken tuple that a loss has brought back is new to a reader that has let go of the shard. */
+  :: d_step { !P.seen -> got[r] = (IS_LOST -> 0 : got[r]); P.moves = 0; P.era = era; heard_at[r] = instant }
 #endif
   od
 }

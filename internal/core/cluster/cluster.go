@@ -81,9 +81,6 @@ func (c *Cluster) View() *topology.View { return c.view.Load() }
 // Self returns this node's ID.
 func (c *Cluster) Self() NodeID { return c.me.ID }
 
-// Branch names the history that this node belongs to. See identity/branch.go.
-func (c *Cluster) Branch() uint64 { return c.me.BranchID() }
-
 // Packet is a payload for another node's App, with room for its envelope.
 type Packet []byte
 

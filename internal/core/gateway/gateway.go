@@ -32,7 +32,6 @@ type Conn interface {
 // Cluster is what a gateway needs of the cluster. *cluster.Cluster is one.
 type Cluster interface {
 	Self() topology.NodeID
-	Branch() uint64
 	View() *topology.View
 	Unheard() map[topology.NodeID]string
 	Sync(done func(error))

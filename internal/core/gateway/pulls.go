@@ -27,7 +27,7 @@ type pulls struct {
 }
 
 type pullKey struct {
-	space             uint64
+	space, tenure     uint64
 	shard, max, bytes uint32
 	pattern, position string
 }
@@ -67,7 +67,9 @@ func (g *Gateway) startPull(key pullKey, pattern []byte) *pull {
 	p := &pull{pullKey: key}
 	g.pulls.byKey[key] = p
 	g.pulls.weigh(p, fannedBytes(1, len(key.pattern)+len(key.position)))
-	follow := &command.Follow{Query: command.Query{Space: key.space, Pattern: pattern}, Position: []byte(key.position), Max: key.max, Bytes: key.bytes}
+	follow := &command.Follow{
+		Query: command.Query{Space: key.space, Pattern: pattern}, At: command.Instant{Tenure: key.tenure}, Position: []byte(key.position), Max: key.max, Bytes: key.bytes,
+	}
 	p.call = g.call(key.shard, follow, func(a *command.Answer) {
 		if p.outcome = a.Outcome; a.Outcome.Status == command.Done {
 			p.followed = a.Shown.Followed

@@ -72,7 +72,6 @@ func (r *rig) View() *topology.View  { return r.view }
 func (r *rig) Sync(done func(error)) { done(r.syncErr) }
 
 func (r *rig) Unheard() map[topology.NodeID]string { return nil }
-func (r *rig) Branch() uint64                      { return 1 }
 
 func (r *rig) Admin(command string, _ []byte, done func([]byte, error)) {
 	require.NotNil(r.t, r.catalog, "a script asked the catalog")

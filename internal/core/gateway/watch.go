@@ -20,23 +20,22 @@ import (
 // span, and on each other shard where the cursor has seen something, since the span may be stale. models/watch.pml checks this.
 type watch struct {
 	readOnly
-	// branch is 0 until the watch has a cursor.
-	branch uint64
 	// parts are in rising order of shard.
 	parts    []*watchPart
 	follower *span.Follower
 	isDue    bool
-	// reportAt is when a cursor that has moved on becomes worth a reply without tuples.
-	reportAt time.Duration
+	// A cursor that hasProgressed is worth a reply without tuples from reportAt on.
+	hasProgressed bool
+	reportAt      time.Duration
 }
 
-// watchPart has no Position until its shard has given the first.
+// watchPart has no Position until its shard has first been greeted.
 type watchPart struct {
 	watchcursor.Part
 	pull  *pull
 	place *list.Element
 	// isOwn says that the pull was made for this part.
-	isOwn bool
+	isOwn, isGreeting bool
 }
 
 const (
@@ -61,12 +60,11 @@ func (o *watch) check(*preparer) error {
 	}
 	cursor, ok := watchcursor.Read(o.Cursor, o.placement.Shards)
 	switch {
-	case !ok || cursor.Branch == 0 || cursor.Pattern != xxhash.Sum64(o.Pattern):
+	case !ok || cursor.Pattern != xxhash.Sum64(o.Pattern):
 		return command.ErrWatchCursor
 	case cursor.Space != o.Space:
 		return errcode.New(errcode.NoSpace, "the cursor is from another space, or from before this one was emptied; watch again without it")
 	}
-	o.branch = cursor.Branch
 	for _, part := range cursor.Parts {
 		o.parts = append(o.parts, &watchPart{Part: part})
 	}
@@ -116,25 +114,19 @@ type watchPage struct {
 	parts            watchcursor.Page
 	count            uint64
 	bytes, runsBytes int
-	// hasProgressed is set if a position has changed.
-	hasProgressed bool
 }
 
 // advance replies with the answers that have come, and otherwise makes sure that every part has a pull.
 func (o *watch) advance() {
-	if o.branch != 0 && o.branch != o.gateway.cluster.Branch() {
-		o.fail(command.ErrOtherHistory)
-		return
-	}
 	o.followSpan()
 	var page watchPage
 	first := int(o.gateway.env.Random() % uint64(len(o.parts)))
 	for i := 0; i < len(o.parts) && !o.ended; i++ {
-		if part := o.parts[(first+i)%len(o.parts)]; part.Position != nil {
+		if part := o.parts[(first+i)%len(o.parts)]; !part.isGreeting {
 			o.collect(part, &page)
 		}
 	}
-	if page.count > 0 || page.hasProgressed && o.gateway.env.Now() >= o.reportAt {
+	if page.count > 0 || o.hasProgressed && o.gateway.env.Now() >= o.reportAt {
 		o.send(&page)
 	}
 }
@@ -160,18 +152,19 @@ func (o *watch) followSpan() {
 }
 
 // greet learns a shard's present instant, so that the watch shares no answer from before it began.
+// After a change of leader, it also has the shard check that the part's instant is in its past.
 func (o *watch) greet(part *watchPart) {
-	o.call(part.Shard, &command.Follow{Query: command.Query{Space: o.Space}}, func(a *command.Answer) {
-		switch a.Outcome.Status {
-		case command.Done:
-			part.At, part.Position = a.Shown.Followed.At, a.Shown.Followed.Position
-			o.branch = cmp.Or(o.branch, o.gateway.cluster.Branch())
-			o.markDue()
-		case command.Refused:
+	part.isGreeting = true
+	o.call(part.Shard, &command.Follow{Query: command.Query{Space: o.Space}, At: part.At}, func(a *command.Answer) {
+		if a.Outcome.Status != command.Done {
 			o.conclude(part.Shard, &a.Outcome)
-		default:
-			o.after(0, func() { o.greet(part) })
+			return
 		}
+		if part.Position == nil {
+			part.Position = wire.Append(nil, &command.Position{})
+		}
+		part.At, part.isGreeting, o.hasProgressed = a.Shown.Followed.At, false, true
+		o.markDue()
 	})
 }
 
@@ -179,24 +172,26 @@ func (o *watch) most() uint32 { return cmp.Or(o.Max, limits.BatchTuples) }
 
 // collect adds at most one answer with tuples to the page, and leaves the part with its next pull. It may end the request.
 func (o *watch) collect(part *watchPart, page *watchPage) {
-	for hasAdded := false; part.pull != nil || o.joins(part); o.release(part) {
+	for hasAdded := false; !part.isGreeting && (part.pull != nil || o.joins(part)); o.release(part) {
 		p := part.pull
-		isStale := p.followed != nil && p.followed.At.IsBefore(part.At)
+		isStale := p.followed != nil && p.followed.At.Entries < part.At.Entries
 		switch {
 		case p.outcome.Status == command.Undecided:
 			return
 		case p.outcome.Status == command.Refused:
 			o.conclude(part.Shard, &p.outcome)
 			return
-		case isStale && part.isOwn, p.outcome.Status == command.Missed:
+		case p.followed == nil:
+			o.greet(part)
+		case isStale && part.isOwn:
 			o.fail(command.ErrOtherHistory)
 			return
-		case isStale || p.followed == nil:
+		case isStale:
 			o.gateway.retirePull(p)
 		case hasAdded || !page.hasRoomFor(&p.outcome, o.most()):
 			return
 		default:
-			part.At, part.Position, page.hasProgressed = p.followed.At, p.followed.Position, true
+			part.At, part.Position, o.hasProgressed = p.followed.At, p.followed.Position, true
 			if hasAdded = p.outcome.Count > 0; hasAdded {
 				page.add(part.Shard, p)
 			}
@@ -207,7 +202,7 @@ func (o *watch) collect(part *watchPart, page *watchPage) {
 // joins gives a part its pull, or ends the request.
 func (o *watch) joins(part *watchPart) bool {
 	bytes := uint32(min(max(pulledBytes/len(o.parts), leastPulledBytes), limits.BatchBytes))
-	key := pullKey{space: o.Space, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.text, position: string(part.Position)}
+	key := pullKey{space: o.Space, tenure: part.At.Tenure, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.text, position: string(part.Position)}
 	if part.pull, part.place, part.isOwn = o.gateway.joinPull(key, o); part.pull == nil {
 		o.fail(errCrowded)
 	}
@@ -224,7 +219,7 @@ func (p *watchPage) add(shard uint32, from *pull) {
 }
 
 func (o *watch) send(page *watchPage) {
-	cursor := watchcursor.Cursor{Branch: o.branch, Space: o.Space, Pattern: xxhash.Sum64(o.Pattern), Parts: make([]watchcursor.Part, 0, len(o.parts))}
+	cursor := watchcursor.Cursor{Space: o.Space, Pattern: xxhash.Sum64(o.Pattern), Parts: make([]watchcursor.Part, 0, len(o.parts))}
 	for _, part := range o.parts {
 		if part.Position != nil {
 			cursor.Parts = append(cursor.Parts, part.Part)

@@ -28,7 +28,6 @@ func (b *back) flush() (more, mailed bool) {
 	b.open()
 	more = b.work() || b.unopened()
 	b.front.self.Store(uint64(b.Self()))
-	b.front.branch.Store(b.Branch())
 	// After a failure, nothing that was read from the disk can be trusted.
 	return more, b.Err() == nil && b.passTo(&b.front.mailbox)
 }

@@ -22,7 +22,6 @@ type front struct {
 	back    *back
 
 	self    atomic.Uint64
-	branch  atomic.Uint64
 	leaders map[uint32]cluster.NodeID
 	// neighbour is drawn anew whenever a shard is silent, which is when a relay may be needed.
 	neighbour atomic.Uint64
@@ -55,7 +54,6 @@ func (f *front) leaderChanged(shard uint32, leader cluster.NodeID) {
 
 func (f *front) View() *topology.View { return f.cluster.View() }
 func (f *front) Self() cluster.NodeID { return cluster.NodeID(f.self.Load()) }
-func (f *front) Branch() uint64       { return f.branch.Load() }
 
 func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
 	return f.leaders[shard], f.leaders[shard] != 0

@@ -59,7 +59,6 @@ func Open(e env.Env, config Config) (*Node, error) {
 	f.gateway = gateway.New(own, f.links, f, config.MemoryBytes)
 	f.balancer = gateway.NewBalancer(f.gateway)
 	f.self.Store(uint64(b.Self()))
-	f.branch.Store(b.Branch())
 	return n, nil
 }
 

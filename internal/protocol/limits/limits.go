@@ -163,6 +163,8 @@ const (
 	WatchCursorBytes = 1 << 20 // a cursor at the end of a page
 	// WatchedMoves is how many of a space's batches with a new priority a shard remembers.
 	WatchedMoves = 16384
+	// WatchedLeaders is how many of its earlier leaders a shard that has been watched remembers.
+	WatchedLeaders = 1024
 )
 
 // KeptTuples is the highest N for a bag that keeps only its best N.

@@ -39,6 +39,8 @@ func newWatchCommand() *cobra.Command {
 		if request.Cursor, err = wire.ParseWatchCursor(*since); err != nil {
 			return err
 		}
+		stopExplaining := flags.explainLater(cmd, pattern)
+		defer stopExplaining()
 		return flags.withCaller(cmd, flags.waiting, func(ctx context.Context, call caller) error {
 			for printed := uint64(0); *most == 0 || printed < *most; {
 				if *most > 0 {
@@ -50,6 +52,8 @@ func newWatchCommand() *cobra.Command {
 					return nil
 				case err != nil:
 					return err
+				case page.Count > 0:
+					stopExplaining()
 				}
 				if err := flags.printTuples(cmd, page.Tuples); err != nil {
 					return err

@@ -51,7 +51,7 @@ func TestAHomeFindsARecoveredPartThatHadClosed(t *testing.T) {
 	})
 }
 
-func TestARecoveryEndsTheWatchesFromBeforeIt(t *testing.T) {
+func TestARecoveryEndsAWatchThatHasSeenLostWrites(t *testing.T) {
 	recoverWideBag(t, func(s *simulation, task *world.Task, c *client, home uint32) {
 		out := wire.Request{Op: wire.OpOut, Tuples: encode("spread", true, 1)}
 		watch := wire.Request{Op: wire.OpWatch, Space: s.space, Pattern: encode(widePattern...)}

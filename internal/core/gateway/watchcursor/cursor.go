@@ -20,10 +20,10 @@ import (
 
 //msgp:tuple Cursor Part PagePart
 
-// Cursor is a reader's place in one history of one space.
+// Cursor is a reader's place in one space.
 type Cursor struct {
 	// Pattern is a hash.
-	Branch, Space, Pattern uint64
+	Space, Pattern uint64
 	// Parts are in rising order of shard. Nothing that another shard has now has been seen.
 	Parts []Part
 }
@@ -69,7 +69,7 @@ func unseal(sealed []byte, message msgp.Unmarshaler) (rest []byte, ok bool) {
 func Read(sealed []byte, shards uint32) (c Cursor, ok bool) {
 	rest, ok := unseal(sealed, &c)
 	for i, part := range c.Parts {
-		ok = ok && part.Shard < shards && (i == 0 || part.Shard > c.Parts[i-1].Shard) && len(part.Position) > 0
+		ok = ok && part.Shard < shards && (i == 0 || part.Shard > c.Parts[i-1].Shard) && len(part.Position) > 0 && part.At.Tenure != 0
 	}
 	if !ok || len(rest) == 0 {
 		return c, ok

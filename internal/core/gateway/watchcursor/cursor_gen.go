@@ -9,9 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Cursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Branch)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Space)
 	o = msgp.AppendUint64(o, z.Pattern)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -37,13 +36,8 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Branch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Branch")
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
@@ -100,7 +94,7 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Cursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Parts {
 		s += 1 + msgp.Uint32Size + z.Parts[za0001].At.Msgsize() + msgp.BytesPrefixSize + len(z.Parts[za0001].Position)
 	}

@@ -1,21 +1,20 @@
 package command
 
-import (
-	"cmp"
-
-	"github.com/shardline/shardline/internal/protocol/errcode"
-)
+import "github.com/shardline/shardline/internal/protocol/errcode"
 
 // These serve a client's `watch`, and need cluster version 4. See journal/watch.md.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Follow Followed Instant Position Seen
+//msgp:tuple BeginTenure Follow Followed Instant Position Seen
 
 // Follow waits for matches that an encoded Position has not seen, and is answered with up to Max of them and about Bytes.
-// After a while it may be answered with none, if the position has moved on. With a Max of 0, it asks at once for a first position.
+// After a while it may be answered with none, if the position has moved on. It is Missed if At has another leader's tenure.
+//
+// With a Max of 0, it only asks for the present instant. That is refused unless At is zero or in the shard's past.
 type Follow struct {
 	Query
+	At         Instant
 	Position   []byte `msg:",zerocopy"`
 	Max, Bytes uint32
 }
@@ -28,18 +27,16 @@ type Followed struct {
 	Runs     []byte `msg:",zerocopy"`
 }
 
-// Instant names a state of a shard, by its leader's term and the entries that this has applied.
-type Instant struct{ Term, Entries uint64 }
+// BeginTenure has a random ID. A leader logs it before it serves a Follow, and every later leader of the shard logs one first of all.
+type BeginTenure struct{ ID uint64 }
 
-// IsBefore reports whether i is an earlier state than another of the same shard.
-func (i Instant) IsBefore(other Instant) bool {
-	return cmp.Or(cmp.Compare(i.Term, other.Term), cmp.Compare(i.Entries, other.Entries)) < 0
-}
+// Instant names a state of a shard, by the ID of the last BeginTenure and the entries since.
+type Instant struct{ Tenure, Entries uint64 }
 
 // Position is what one reader has seen of one shard.
 type Position struct {
-	// Loss is the shard's last accepted loss, and Moves counts the changes of priority that the position has followed.
-	Loss, Moves uint64
+	// Moves counts the changes of priority that the position has followed.
+	Moves uint64
 	// Bags are in order of their keys. Nothing that another bag has now has been seen.
 	Bags []Seen
 }
@@ -58,8 +55,9 @@ var ErrWatchCursor = errcode.New(errcode.Invalid, "the cursor does not come from
 
 // ErrOtherHistory refuses a cursor whose numbers may stand for other tuples now.
 var ErrOtherHistory = errcode.New(errcode.ScanLost,
-	"the cursor is from another cluster, or from before this one was restored, recovered or moved to other folders; watch again without it")
+	"the cursor is from another cluster, or has seen writes that a restore or recovery has lost, or is too old; watch again without it")
 
 //revive:disable:exported
 
-func (*Follow) Kind() Kind { return KindFollow }
+func (*Follow) Kind() Kind      { return KindFollow }
+func (*BeginTenure) Kind() Kind { return KindBeginTenure }

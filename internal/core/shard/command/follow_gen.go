@@ -7,15 +7,55 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z BeginTenure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.ID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BeginTenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BeginTenure) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Follow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Query.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Query")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.At.Tenure)
+	o = msgp.AppendUint64(o, z.At.Entries)
 	o = msgp.AppendBytes(o, z.Position)
 	o = msgp.AppendUint32(o, z.Max)
 	o = msgp.AppendUint32(o, z.Bytes)
@@ -30,13 +70,33 @@ func (z *Follow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Query.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Query")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.At.Tenure, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At", "Tenure")
+		return
+	}
+	z.At.Entries, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At", "Entries")
 		return
 	}
 	z.Position, bts, err = msgp.ReadBytesZC(bts)
@@ -60,7 +120,7 @@ func (z *Follow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Follow) Msgsize() (s int) {
-	s = 1 + z.Query.Msgsize() + msgp.BytesPrefixSize + len(z.Position) + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + z.Query.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Position) + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -71,7 +131,7 @@ func (z *Followed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.At.Term)
+	o = msgp.AppendUint64(o, z.At.Tenure)
 	o = msgp.AppendUint64(o, z.At.Entries)
 	o = msgp.AppendBytes(o, z.Position)
 	o = msgp.AppendBytes(o, z.Runs)
@@ -100,9 +160,9 @@ func (z *Followed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 		return
 	}
-	z.At.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	z.At.Tenure, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "At", "Term")
+		err = msgp.WrapError(err, "At", "Tenure")
 		return
 	}
 	z.At.Entries, bts, err = msgp.ReadUint64Bytes(bts)
@@ -135,7 +195,7 @@ func (z Instant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Tenure)
 	o = msgp.AppendUint64(o, z.Entries)
 	return
 }
@@ -152,9 +212,9 @@ func (z *Instant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Tenure, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Term")
+		err = msgp.WrapError(err, "Tenure")
 		return
 	}
 	z.Entries, bts, err = msgp.ReadUint64Bytes(bts)
@@ -175,9 +235,8 @@ func (z Instant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Loss)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Moves)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
 	for za0001 := range z.Bags {
@@ -204,13 +263,8 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Loss, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loss")
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Moves, bts, err = msgp.ReadUint64Bytes(bts)
@@ -270,7 +324,7 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Position) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Bags {
 		s += 1 + msgp.StringPrefixSize + len(z.Bags[za0001].Key) + msgp.ArrayHeaderSize
 		for za0002 := range z.Bags[za0001].Spans {

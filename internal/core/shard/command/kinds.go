@@ -49,6 +49,7 @@ const (
 	KindCountOn     Kind = 63
 	KindSetCap      Kind = 37
 	KindTrim        Kind = 38
+	KindBeginTenure Kind = 39
 
 	KindBeginPut    Kind = 57
 	KindPutPiece    Kind = 58
@@ -145,6 +146,7 @@ var kinds = [Kinds]struct {
 	KindCountOn:     {empty[CountOn], wire.Version4},
 	KindSetCap:      {empty[SetCap], wire.Version4},
 	KindTrim:        {empty[Trim], wire.Version4},
+	KindBeginTenure: {empty[BeginTenure], wire.Version4},
 
 	KindRead:        {empty[Read], wire.Version1},
 	KindWatch:       {empty[Watch], wire.Version1},

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
 )
@@ -17,14 +16,12 @@ type caps struct {
 	view *topology.View
 	// setting are the SetCap calls that wait for their bags to be trimmed.
 	setting []*call
-	// isTrimming is set while a Trim is queued or in the log.
-	isTrimming bool
+	// isTrimmed is false while a bag may have tuples that its cap has not ranked.
+	isTrimmed bool
 }
 
-// trimmedAtOnce is how many tuples one Trim ranks, and trimCost the budget that each uses up.
-var trimmedAtOnce = threshold.Of(16384, 3)
-
-const trimCost = 2
+// trimmedAtOnce is how many tuples one Trim ranks, which takes about a millisecond.
+var trimmedAtOnce = threshold.Of[uint32](4096, 3)
 
 func (l *leader) followCaps() {
 	view := l.host.links.View()
@@ -56,25 +53,29 @@ func (l *leader) capSet(c *call, _ result) {
 	l.trimNext()
 }
 
-func (l *leader) trimmed(*call, result) {
-	l.caps.isTrimming = false
+func (l *leader) trimApplied(*call, result) {
+	l.host.trimmer = nil
 	l.trimNext()
 }
 
-// trimNext answers the calls whose bags have been trimmed, and goes on with one that has not.
-func (l *leader) trimNext() {
-	l.caps.setting = slices.DeleteFunc(l.caps.setting, l.answersSetCap)
-	bags := l.machine.CappedBags()
-	if at := slices.IndexFunc(bags, l.machine.IsUntrimmed); at >= 0 && !l.caps.isTrimming {
-		l.caps.isTrimming = true
-		l.queueSearch(func() { l.proposeTrim(bags[at]) })
+func (l *leader) tickCaps() {
+	if l.followCaps(); !l.caps.isTrimmed {
+		l.trimNext()
 	}
 }
 
-func (l *leader) proposeTrim(bag store.BagKey) {
-	l.spend(trimCost * trimmedAtOnce)
-	l.proposeOwn(&command.Trim{Bag: bagOf(bag), Max: uint32(trimmedAtOnce)})
-	l.log.endEntry()
+// trimNext answers the calls whose bags have been trimmed, and goes on with one that has not. A node's
+// leaders have one Trim in their logs at a time, since applying has no budget.
+func (l *leader) trimNext() {
+	l.caps.setting = slices.DeleteFunc(l.caps.setting, l.answersSetCap)
+	bags := l.machine.CappedBags()
+	at := slices.IndexFunc(bags, l.machine.IsUntrimmed)
+	l.caps.isTrimmed = at < 0
+	if trimmer := l.host.trimmer; at >= 0 && (trimmer == nil || trimmer.deposed) {
+		l.host.trimmer = l
+		l.proposeOwn(&command.Trim{Bag: bagOf(bags[at]), Max: trimmedAtOnce})
+		l.log.endEntry()
+	}
 }
 
 // answersSetCap answers a SetCap unless that is to wait, and reports whether it did.

@@ -135,10 +135,12 @@ func TestTopIsExactWhileBetterTuplesPushItsMatchesOut(t *testing.T) {
 	r.do(r.request(out))
 	top := r.send(topOfA(keep))
 	r.turn()
-	r.turn()
-	require.Equal(t, command.Undecided, top.Outcome.Status)
 	_, out = r.newScores(keep, 0)
-	r.do(r.request(out))
+	stored := r.send(r.request(out))
+	r.turn()
+	require.Equal(t, command.Done, stored.Outcome.Status)
+	require.Equal(t, command.Undecided, top.Outcome.Status)
+	r.settle()
 	require.True(t, slices.Equal(lowest(model, keep), itemsOf(top)), "it has %d tuples", top.Outcome.Count)
 }
 

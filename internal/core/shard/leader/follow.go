@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
@@ -35,6 +34,9 @@ var (
 type followings struct {
 	all        list.List
 	progressAt time.Duration
+	// tenure is the ID of this leader's BeginTenure, or 0. The early calls wait until that is applied.
+	tenure uint64
+	early  []*call
 }
 
 // following is a Follow that has not been answered.
@@ -53,24 +55,36 @@ type following struct {
 	isAsleep, isBehind, isOverdue bool
 }
 
-// lastLoss is the term of the last Renumber, which may still be in the log.
-func (l *leader) lastLoss() uint64 {
-	if consensus.LossBetween(l.machine.LastLoss(), l.term) {
-		return l.term
-	}
-	return l.machine.LastLoss()
+func (l *leader) beginTenure() {
+	l.followings.tenure = l.host.env.Random() | 1
+	l.proposeOwn(&command.BeginTenure{ID: l.followings.tenure})
 }
 
-func (l *leader) follow(c *call, asked *command.Follow) {
-	switch {
-	case l.machine.Version() < wire.Version4: // A move that is in the log may leave no record.
-		c.answer(command.Outcome{Status: command.Missed})
+func (l *leader) tenureBegun(*call, result) {
+	for _, c := range l.followings.early {
+		l.serveConfirmed(c)
+	}
+	l.followings.early = nil
+}
+
+func (l *leader) follow(c *call) {
+	if l.followings.tenure == 0 {
+		l.beginTenure()
+	}
+	switch asked := c.Command.(*command.Follow); {
+	case l.machine.Instant().Tenure != l.followings.tenure:
+		c.ticket.Await(c)
+		l.followings.early = append(l.followings.early, c)
+	case asked.Max == 0 && asked.At.Tenure != 0 && !l.machine.HasPassed(asked.At):
+		c.answer(command.Refuse(command.ErrOtherHistory))
 	case asked.Max == 0:
-		l.answerFollow(c, command.Outcome{}, wire.Append(nil, &command.Position{Loss: l.lastLoss()}), nil)
+		l.answerFollow(c, command.Outcome{}, nil, nil)
+	case asked.At.Tenure != l.followings.tenure:
+		c.answer(command.Outcome{Status: command.Missed})
 	default:
 		f := &following{pager: l.newPager(c, nil), call: c, asked: asked}
-		if err := f.readPosition(); err != nil {
-			c.answer(command.Refuse(err))
+		if !f.readsPosition() {
+			c.answer(command.Refuse(command.ErrWatchCursor))
 			return
 		}
 		c.ticket.Await(f)
@@ -83,29 +97,19 @@ func (l *leader) follow(c *call, asked *command.Follow) {
 
 func (l *leader) answerFollow(c *call, page command.Outcome, position, runs []byte) {
 	page.Status = command.Done
-	followed := &command.Followed{At: command.Instant{Term: l.term, Entries: uint64(l.fences.applied)}, Position: position, Runs: runs}
+	followed := &command.Followed{At: l.machine.Instant(), Position: position, Runs: runs}
 	c.reply(&command.Answer{Outcome: page, Shown: &command.Shown{Followed: followed}})
 }
 
 func (f *following) bytes() int { return groupBytes + 2*len(f.call.encoded) }
 
-func (f *following) readPosition() *errcode.Error {
-	var ok bool
-	if f.position, ok = command.ReadPosition(f.asked.Position); !ok || len(f.position.Bags) > limits.WatchedBags {
-		return command.ErrWatchCursor
-	}
-	if f.position.Loss != f.call.leader.lastLoss() || f.position.Moves > f.machine.Moves(f.space) {
-		return command.ErrOtherHistory
-	}
-	for _, seen := range f.position.Bags {
-		if len(seen.Key) == 0 || seen.Key[0] > limits.Priority || f.bag == "" && !tuple.Signature(seen.Key[1:]).IsValid() {
-			return command.ErrWatchCursor
-		}
-		if n := len(seen.Spans); n > 0 && seen.Spans[n-1].End > f.shard.Horizon() {
-			return command.ErrOtherHistory
-		}
-	}
-	return nil
+// readsPosition reports whether the call's position may be one that this shard has given.
+func (f *following) readsPosition() (ok bool) {
+	f.position, ok = command.ReadPosition(f.asked.Position)
+	return ok && len(f.position.Bags) <= limits.WatchedBags && f.position.Moves <= f.machine.Moves(f.space) &&
+		!slices.ContainsFunc(f.position.Bags, func(seen command.Seen) bool {
+			return len(seen.Key) == 0 || seen.Key[0] > limits.Priority || f.bag == "" && !tuple.Signature(seen.Key[1:]).IsValid()
+		})
 }
 
 func (f *following) keyOf(priority uint8, signature tuple.Signature) string {

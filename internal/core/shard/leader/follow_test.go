@@ -21,21 +21,28 @@ type watcher struct {
 }
 
 func (r *rig) watch(pattern []byte) *watcher {
-	r.reach(wire.Version4)
-	w := &watcher{r, command.Follow{Query: queryOf(pattern), Bytes: limits.BatchBytes}}
-	w.Position, w.Max = r.do(&w.Follow).Shown.Followed.Position, limits.BatchTuples
-	return w
+	return &watcher{r, command.Follow{Query: queryOf(pattern), Position: wire.Append(nil, &command.Position{}), Max: limits.BatchTuples, Bytes: limits.BatchBytes}}
+}
+
+// ask first greets the leader, which may be new.
+func (w *watcher) ask() *command.Answer {
+	greeted := w.rig.do(&command.Follow{Query: w.Query, At: w.At})
+	if greeted.Outcome.Status != command.Done {
+		return greeted
+	}
+	w.At = greeted.Shown.Followed.At
+	return w.rig.do(&w.Follow)
 }
 
 // page returns nil if the leader has nothing yet.
-func (w *watcher) page() []item { return w.accept(w.rig.do(&w.Follow)) }
+func (w *watcher) page() []item { return w.accept(w.ask()) }
 
 func (w *watcher) accept(a *command.Answer) []item {
 	if a.Outcome.Status == command.Undecided {
 		return nil
 	}
 	require.Equal(w.rig.t, command.Done, a.Outcome.Status, a.Outcome.Message)
-	w.Position = a.Shown.Followed.Position
+	w.Position, w.At = a.Shown.Followed.Position, a.Shown.Followed.At
 	return itemsOf(a)
 }
 
@@ -46,7 +53,7 @@ func (w *watcher) rest() (items []item) {
 	return items
 }
 
-func (w *watcher) refusal() errcode.Code { return errcode.Code(w.rig.do(&w.Follow).Outcome.Code) }
+func (w *watcher) refusal() errcode.Code { return errcode.Code(w.ask().Outcome.Code) }
 
 func TestAWatchBesideSteeringSeesEachTupleOnce(t *testing.T) {
 	t.Parallel()
@@ -109,7 +116,7 @@ func TestAWatchSleepsUntilThereIsANewTuple(t *testing.T) {
 	r := newRig(t, 1)
 	w := r.watch(anyA)
 	after := func(c command.Command) []item {
-		waiting := r.do(&w.Follow)
+		waiting := w.ask()
 		require.Equal(t, command.Undecided, waiting.Outcome.Status)
 		r.do(c)
 		return w.accept(waiting)
@@ -134,7 +141,7 @@ func TestAWatchSleepsUntilThereIsANewTuple(t *testing.T) {
 func TestAWatchWithoutMatchesHearsOfItsProgress(t *testing.T) {
 	r := newRig(t, 1)
 	w := r.watch(encode("a", 1, tuple.Int))
-	waiting := r.do(&w.Follow)
+	waiting := w.ask()
 	r.pass(time.Minute, time.Second)
 	require.Equal(t, command.Undecided, waiting.Outcome.Status)
 	r.do(r.request(outOf(item{"a", 2, 0})))
@@ -148,7 +155,7 @@ func TestOnlyAnAbsentReaderLosesItsPlaceToManyMoves(t *testing.T) {
 	w := r.watch(anyA)
 	r.do(r.request(outOf(item{"a", 1, 0}, item{"b", 1, 0})))
 	w.page()
-	waiting := r.do(&w.Follow)
+	waiting := w.ask()
 	for i := range limits.WatchedMoves + 1 {
 		r.do(r.request(moveTo(uint8(1-i%2), encode("b", 1, 0), 1)))
 	}
@@ -157,15 +164,20 @@ func TestOnlyAnAbsentReaderLosesItsPlaceToManyMoves(t *testing.T) {
 	require.Equal(t, []item{{"a", 2, 0}}, w.accept(waiting))
 }
 
-func TestAPositionFromBeforeAnAcceptedLossIsRefused(t *testing.T) {
+func TestOnlyAPositionThatHasSeenLostEntriesIsRefused(t *testing.T) {
 	r := newRig(t, 1)
-	w := r.watch(anyA)
-	early := slices.Clone(r.log)
+	late := r.watch(anyA)
+	r.do(r.request(outOf(item{"a", 0, 0})))
+	late.page()
+	r.checkpoint()
+	early, kept := *late, slices.Clone(r.log)
 	r.do(r.request(outOf(item{"a", 1, 0})))
-	w.page()
-	r.acceptLoss(early)
-	r.do(r.request(outOf(item{"a", 2, 0}, item{"a", 3, 0})))
-	require.Equal(t, errcode.ScanLost, w.refusal())
+	late.page()
+	r.acceptLoss(kept)
+	others := []item{{"a", 2, 0}, {"a", 3, 0}}
+	r.do(r.request(outOf(others...)))
+	require.Equal(t, errcode.ScanLost, late.refusal())
+	require.Equal(t, others, early.rest())
 }
 
 func FuzzPosition(f *testing.F) {
@@ -176,6 +188,7 @@ func FuzzPosition(f *testing.F) {
 		r := newRig(t, 1)
 		for _, pattern := range [][]byte{anyA, encode(tuple.Any, tuple.Int, 0)} {
 			w := r.watch(pattern)
+			w.page()
 			r.do(r.request(outOf(item{"a", 1, 0}, item{"a", 2, 0})))
 			r.do(r.request(moveTo(1, anyA, 1)))
 			w.Position = position

@@ -59,7 +59,6 @@ func init() {
 		// Reads of many tuples
 		command.KindCount:    {serve: l.confirm, confirmed: typed(l.count)},
 		command.KindScan:     {serve: l.confirm, confirmed: typed(l.scan)},
-		command.KindFollow:   {serve: l.confirm, confirmed: typed(l.follow)},
 		command.KindReaders:  {serve: typed(l.serveReaders)},
 		command.KindOpenView: {applied: l.viewOpened},
 		command.KindDropView: {applied: l.viewDropped},
@@ -122,10 +121,14 @@ func init() {
 		command.KindGetPiece:    {serve: l.confirm, confirmed: typed(l.getPiece)},
 		command.KindListValues:  {serve: l.confirm, confirmed: typed(l.listValues)},
 
+		// Watches
+		command.KindFollow:      {serve: l.confirm, confirmed: l.follow},
+		command.KindBeginTenure: {applied: l.tenureBegun},
+
 		// Caps
 		command.KindDescribe: {serve: l.confirm, confirmed: typed(l.describeBag)},
 		command.KindSetCap:   {serve: typed(l.serveSetCap), applied: l.capSet},
-		command.KindTrim:     {applied: l.trimmed},
+		command.KindTrim:     {applied: l.trimApplied},
 		// Paused bags
 		command.KindPause:      {serve: typed(l.servePause)},
 		command.KindReserveJob: {serve: typed(l.serveReserveJob)},

@@ -60,8 +60,10 @@ func init() {
 		command.KindClosePart: plain(m.closePart),
 		command.KindRespan:    plain(m.respan),
 
-		command.KindSetCap:      plain(m.setCap),
-		command.KindTrim:        plain(m.trim),
+		command.KindSetCap: plain(m.setCap),
+		command.KindTrim:   plain(m.trim),
+
+		command.KindBeginTenure: plain(m.beginTenure),
 		command.KindBeginPut:    recorded(m.beginPut),
 		command.KindPutPiece:    recorded(m.putPiece),
 		command.KindSealPut:     recorded(m.sealPut),

@@ -135,6 +135,7 @@ func (m *Machine) decodeOver(c *command.Logged, encoded []byte) (rest []byte) {
 func (m *Machine) Enter(entry []byte) (commands []byte) {
 	m.stamp, commands = splitEntry(entry)
 	m.ledger.clock = max(m.ledger.clock, m.stamp)
+	m.countEntry()
 	return commands
 }
 

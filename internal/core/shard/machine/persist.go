@@ -83,6 +83,8 @@ type ledger struct {
 	updated buckets
 	// moves counts each space's batches that have got another priority.
 	moves map[uint64]uint64
+	// tenures has the last instant of each recent leader, oldest first.
+	tenures []command.Instant
 }
 
 // Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
@@ -108,7 +110,7 @@ func (m *Machine) Save() {
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
 	record.Untallied = m.untalliedSpaces()
 	record.Capped = m.saveCaps()
-	record.Moves = m.moveCounters()
+	record.Moves, record.Tenures = m.moveCounters(), slices.Clone(m.ledger.tenures)
 	record.Reports = slices.Clone(m.ledger.reports)
 	for _, space := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(m.TimedSpaces(), maps.Keys(m.ledger.delayed))))) {
 		record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
@@ -217,6 +219,7 @@ func (m *Machine) loadLedger() {
 	m.loadUsage(record.Usage)
 	m.loadCaps(record.Capped)
 	m.loadMoves(record.Moves)
+	m.ledger.tenures = record.Tenures
 	m.loadPauses(record.Pauses)
 	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)

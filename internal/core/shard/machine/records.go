@@ -136,8 +136,9 @@ type ledgerRecord struct {
 	LastPending uint64          `msg:"lp,omitempty"`
 	// Capped has the key of each bag that has a capRecord.
 	Capped []string `msg:"cb,omitempty"`
-	// Moves is empty before version 4.
-	Moves []spaceCounter `msg:"rk,omitempty"`
+	// Moves and Tenures are empty before version 4.
+	Moves   []spaceCounter    `msg:"rk,omitempty"`
+	Tenures []command.Instant `msg:"tn,omitempty"`
 	// Usage and Pauses are empty before version 4.
 	Pauses []command.Pause `msg:"ps,omitempty"`
 	Usage  []usageRecord   `msg:"us,omitempty"`

@@ -1139,8 +1139,8 @@ func (z groupRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(33)
-	var zb0001Mask uint64 /* 33 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1242,13 +1242,17 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Pauses == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1590,25 +1594,37 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0031 := range z.Pauses {
-				o, err = z.Pauses[za0031].MarshalMsg(o)
+			// string "tn"
+			o = append(o, 0xa2, 0x74, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
+			for za0031 := range z.Tenures {
+				o, err = z.Tenures[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0031)
+					err = msgp.WrapError(err, "Tenures", za0031)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0032 := range z.Pauses {
+				o, err = z.Pauses[za0032].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pauses", za0032)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0032 := range z.Usage {
-				o, err = z.Usage[za0032].MarshalMsg(o)
+			for za0033 := range z.Usage {
+				o, err = z.Usage[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0032)
+					err = msgp.WrapError(err, "Usage", za0033)
 					return
 				}
 			}
@@ -2507,41 +2523,60 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "ps":
+		case "tn":
 			var zb0049 uint32
 			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tenures")
+				return
+			}
+			if cap(z.Tenures) >= int(zb0049) {
+				z.Tenures = (z.Tenures)[:zb0049]
+			} else {
+				z.Tenures = make([]command.Instant, zb0049)
+			}
+			for za0031 := range z.Tenures {
+				bts, err = z.Tenures[za0031].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tenures", za0031)
+					return
+				}
+			}
+		case "ps":
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0049) {
-				z.Pauses = (z.Pauses)[:zb0049]
+			if cap(z.Pauses) >= int(zb0050) {
+				z.Pauses = (z.Pauses)[:zb0050]
 			} else {
-				z.Pauses = make([]command.Pause, zb0049)
+				z.Pauses = make([]command.Pause, zb0050)
 			}
-			for za0031 := range z.Pauses {
-				bts, err = z.Pauses[za0031].UnmarshalMsg(bts)
+			for za0032 := range z.Pauses {
+				bts, err = z.Pauses[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0031)
+					err = msgp.WrapError(err, "Pauses", za0032)
 					return
 				}
 			}
 		case "us":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0050) {
-				z.Usage = (z.Usage)[:zb0050]
+			if cap(z.Usage) >= int(zb0051) {
+				z.Usage = (z.Usage)[:zb0051]
 			} else {
-				z.Usage = make([]usageRecord, zb0050)
+				z.Usage = make([]usageRecord, zb0051)
 			}
-			for za0032 := range z.Usage {
-				bts, err = z.Usage[za0032].UnmarshalMsg(bts)
+			for za0033 := range z.Usage {
+				bts, err = z.Usage[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0032)
+					err = msgp.WrapError(err, "Usage", za0033)
 					return
 				}
 			}
@@ -2635,12 +2670,16 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Capped[za0029])
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0031 := range z.Pauses {
-		s += z.Pauses[za0031].Msgsize()
+	for za0031 := range z.Tenures {
+		s += z.Tenures[za0031].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0032 := range z.Usage {
-		s += z.Usage[za0032].Msgsize()
+	for za0032 := range z.Pauses {
+		s += z.Pauses[za0032].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0033 := range z.Usage {
+		s += z.Usage[za0033].Msgsize()
 	}
 	return
 }

@@ -15,7 +15,12 @@ var watchBugs = []Bug{
 	{Name: "watch-forgets-unlisted-parts", edits: []edit{{watchFile, "len(position.Bags) > 0 {", "len(position.Bags) < 0 {"}}, test: watchRepeats},
 	{
 		Name:  "watch-takes-stale-answers",
-		edits: []edit{{watchFile, "p.followed.At.IsBefore(part.At)", "false"}},
-		test:  goTest{"./internal/verify/sim", "TestWatches", "a watch has"},
+		edits: []edit{{watchFile, "p.followed.At.Entries < part.At.Entries", "false"}},
+		test:  goTest{"./internal/core/gateway", "TestANewWatchSharesNoEarlierAnswer", "the reply came too early"},
+	},
+	{
+		Name:  "watch-goes-on-in-another-history",
+		edits: []edit{{"internal/core/shard/machine/tenures.go", "tenures[n-1].Entries--", ""}},
+		test:  goTest{leaderTests, "TestOnlyAPositionThatHasSeenLostEntriesIsRefused", "Not equal"},
 	},
 }
