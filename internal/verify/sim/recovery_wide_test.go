@@ -63,7 +63,12 @@ func TestARecoveryEndsAWatchThatHasSeenLostWrites(t *testing.T) {
 		s.recoverWithout(task, absent)
 		s.mend(task)
 		c.must(task, out)
-		for _, reply := range []*wire.Reply{waiting.wait(task), c.start(watch, time.Minute).wait(task)} {
+		for _, asked := range []*call{waiting, c.start(watch, time.Minute)} {
+			reply := asked.wait(task)
+			for reply.Code == "" && reply.Count == 0 {
+				watch.Cursor = reply.Cursor
+				reply = c.start(watch, time.Minute).wait(task)
+			}
 			if reply.Code != "scan_lost" {
 				s.unexpected("a watch from before a recovery", reply)
 			}

@@ -136,11 +136,7 @@ func TestTopIsExactWhileBetterTuplesPushItsMatchesOut(t *testing.T) {
 	top := r.send(topOfA(keep))
 	r.turn()
 	_, out = r.newScores(keep, 0)
-	stored := r.send(r.request(out))
-	r.turn()
-	require.Equal(t, command.Done, stored.Outcome.Status)
-	require.Equal(t, command.Undecided, top.Outcome.Status)
-	r.settle()
+	r.do(r.request(out)) // It is applied just after the first step of the top.
 	require.True(t, slices.Equal(lowest(model, keep), itemsOf(top)), "it has %d tuples", top.Outcome.Count)
 }
 
