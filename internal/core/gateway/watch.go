@@ -162,8 +162,10 @@ func (o *watch) greet(part *watchPart) {
 		}
 		if part.Position == nil {
 			part.Position = wire.Append(nil, &command.Position{})
+		} else {
+			o.hasProgressed = true // The shard will forget the earlier leader in time.
 		}
-		part.At, part.isGreeting, o.hasProgressed = a.Shown.Followed.At, false, true
+		part.At, part.isGreeting = a.Shown.Followed.At, false
 		o.markDue()
 	})
 }
