@@ -102,6 +102,7 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 	set.DurationVar(&campaign.WarmUp, "warm-up", 0, "time between connecting and starting, in which the cluster spreads the clients over its nodes")
 	set.Int64Var(&campaign.Jobs, "jobs", bench.DefaultJobs, "jobs to load before the start, for each part; more follow as needed")
 	set.IntVar(&campaign.Collectors, "collectors", 8, "clients that take results during the run; with 0 they are checked afterwards")
+	set.BoolVar(&campaign.Wide, "wide", false, "make the bags of jobs and results wide from the start")
 	set.BoolVar(&campaign.Separate, "separate", false, "finish and claim in two requests, as --rate does")
 	set.IntVar(&campaign.Parts, "parts", 1, "load processes that share this campaign; they need the same --space")
 	set.IntVar(&campaign.Part, "part", 0, "this process's number among them, from 0")
