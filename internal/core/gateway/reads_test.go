@@ -260,3 +260,16 @@ func TestANoticeBeforeTheCommitServesNoReadOfItsOwnShard(t *testing.T) {
 	settle.answer(command.Answer{Outcome: granted(70, job), Noticed: true})
 	w.expectNoReply()
 }
+
+func TestAReadDoesNotWaitForTheAnswersToEarlierChecks(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	r.keepCopy(param7, oldParam)
+	for id := range spacedChecks + 1 {
+		r.connect(uint64(id + 1)).send(wire.Request{Op: wire.OpRd, Pattern: param7})
+		if id < spacedChecks {
+			expectCall[*command.BagVersions](r)
+		}
+		r.now += checkGap
+	}
+	r.expectNoCall()
+}
