@@ -208,3 +208,19 @@ func TestAWorkerThatDiesInAMergedCommandLosesItsNextJob(t *testing.T) {
 	call.answer(command.Answer{Outcome: granted(80, encode("job", 8))})
 	require.Len(t, workers[1].expectReply().Claims, 1)
 }
+
+func TestAFinishWhoseResultsStayBesideItsJobHasNoMessageForALoser(t *testing.T) {
+	r := newSpanRig(t).list()
+	request := settleScores(r.rig, keepBest(1))
+	for request.Shard == r.shardOf(anyJob) || request.Shard == r.shardOf(anyBest) {
+		request.Shard = (request.Shard + 1) % r.View().Shards
+	}
+	request.Tuples = encode("job", 1)
+	request.Groups[0].TupleBytes = uint32(len(request.Tuples))
+	r.connect(1).send(request)
+	_, read := expectCall[*command.Read](r.rig)
+	read.answer(found(encode("best", 50), 1))
+	settle, _ := expectCall[*command.Settle](r.rig)
+	require.Len(t, settle.Local, 1)
+	require.Empty(t, settle.Messages)
+}
