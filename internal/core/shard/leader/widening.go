@@ -28,7 +28,7 @@ import (
 type widthRules struct {
 	// A bag is large with this many tuples at its home.
 	tuples uint64
-	// It is busy after busyPeriods periods with this many jobs in each.
+	// It is busy after busyPeriods periods with this many jobs in each. A period with twice as many counts twice.
 	jobs   uint64
 	period time.Duration
 	// idle is how long a part stays empty before it is drained.
@@ -59,7 +59,7 @@ type inflow struct {
 
 // pace is how many periods in a row a bag has been busy, with its own jobs or with the results of others'.
 type pace struct {
-	streak int
+	streak uint64
 	// finished is its tally of jobs when this period began.
 	finished uint64
 }
@@ -172,7 +172,7 @@ func (l *leader) measurePaces() {
 	w.paces = map[store.BagKey]pace{}
 	for bag, finished := range l.machine.Finished() {
 		if last, isKnown := before[bag]; isKnown && finished >= last.finished+least {
-			w.paces[bag] = pace{last.streak + 1, finished}
+			w.paces[bag] = pace{last.streak + (finished-last.finished)/least, finished}
 		} else if finished >= least {
 			w.paces[bag] = pace{0, finished}
 		}
@@ -183,7 +183,7 @@ func (l *leader) measurePaces() {
 			jobs += min(tuples, cmp.Or(w.jobsFrom[shard], w.jobsFromBefore[shard]))
 		}
 		if jobs >= least {
-			w.paces[bag] = pace{before[bag].streak + 1, l.machine.FinishedIn(bag)}
+			w.paces[bag] = pace{before[bag].streak + jobs/least, l.machine.FinishedIn(bag)}
 		}
 	}
 }

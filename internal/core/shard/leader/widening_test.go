@@ -117,3 +117,12 @@ func TestAnOwnersChoiceOverridesThePolicy(t *testing.T) {
 	p.pass(time.Second)
 	require.Len(t, p.parts(command.Open), 3, "the later choice came while the earlier one's order was in the log")
 }
+
+func TestAVeryBusyBagWidensSooner(t *testing.T) {
+	for jobs, parts := range map[int]int{5000: 0, 15_000: 1} {
+		p := newPolicyRig(t)
+		p.finishFor(2, (p.home+1)%4, jobs)
+		p.pass(500 * time.Millisecond)
+		require.Len(t, p.parts(command.Open), parts)
+	}
+}
