@@ -250,3 +250,31 @@ func TestAQuotaCountsValuesAndNeverRefusesAJobs(t *testing.T) {
 	require.NoError(t, claim.Release(s.ctx))
 	requireSize(0)
 }
+
+func TestValuesOfAWideBagsJobsOutliveTheTuplesThatNameThem(t *testing.T) {
+	s, _ := valueSpace(t, sharedAddrs(t))
+	s.widen()
+	const jobs = 20
+	poses, data := sl.Pattern{"pose", sl.String, sl.Int}, randomBytes(piece+1)
+	for n := range jobs {
+		require.NoError(t, s.Out(s.ctx, sl.Tuple{anyJob[0], n}, sl.WithPriority(n%3)))
+	}
+	_, err := s.SetBag(s.ctx, poses, sl.BagSettings{Keep: 5})
+	require.NoError(t, err)
+	require.NoError(t, s.Work(s.ctx, anyJob, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
+		ref, err := sl.ClaimOf(ctx).Put(ctx, bytes.NewReader(data))
+		return sl.Effects{Outs: []sl.Tuple{{"pose", ref, job[1]}}}, err
+	}, sl.UntilDone()))
+	_, err = s.Move(s.ctx, poses, sl.WithPriority(4))
+	require.NoError(t, err)
+	cancelled, err := s.Cancel(s.ctx, poses)
+	require.NoError(t, err)
+	require.Positive(t, cancelled)
+
+	refs := s.refs()
+	require.Len(t, refs, jobs)
+	t.Setenv("SHARDLINE_CACHE_GIB", "0")
+	for _, ref := range refs {
+		s.requireValue(ref, data)
+	}
+}
