@@ -6,7 +6,7 @@ import runpy
 import subprocess
 import sys
 from contextlib import ExitStack
-from itertools import groupby
+from itertools import chain, groupby
 from types import SimpleNamespace
 
 import pytest
@@ -134,3 +134,66 @@ def test_the_funnel_docks_each_candidate_once_and_in_the_steered_order(space, sh
     shown = [line for line in ran.stderr.splitlines() if line.startswith("top ten:")]
     assert "900001" not in shown[0]
     assert "900001" in shown[-1]
+
+
+WITH_KILLS = """
+import os, pathlib, runpy, sys, chemistry
+
+def killed_once(function):
+    mark = pathlib.Path(sys.argv[1], f"killed in {function.__name__}")
+    def run(*args):
+        if not mark.exists():
+            mark.touch()
+            os.kill(os.getpid(), 9)
+        return function(*args)
+    return run
+
+# A job has put its pose by the time that it calls score.
+chemistry.score, chemistry.predict = killed_once(chemistry.score), killed_once(chemistry.predict)
+runpy.run_path("active_learning.py", run_name="__main__")
+"""
+
+
+def test_active_learning_is_exact_despite_kills(trio, monkeypatch, tmp_path):
+    script = EXAMPLES / "active_learning.py"
+    assert len(list(filter(None, script.read_text().split('"""')[2].splitlines()))) <= 16
+    settings = {
+        "MOLECULES": 10_500,
+        "CORES": 2,
+        "SHARDLINE_ADDR": trio.addresses,
+        "SHARDLINE_CACHE": tmp_path,
+    }
+    for name, value in settings.items():
+        monkeypatch.setenv(name, str(value))
+    chemistry = SimpleNamespace(**runpy.run_path(str(EXAMPLES / "chemistry.py")))
+
+    def run_alone():
+        picks, poses = chemistry.SAMPLE, {}
+        for _ in range(3):
+            poses |= {smiles: chemistry.dock(smiles) for smiles in picks}
+            scores = {smiles: chemistry.score(pose) for smiles, pose in poses.items()}
+            model = chemistry.load(chemistry.train(scores))
+            rest = [smiles for smiles in chemistry.LIBRARY if smiles not in poses]
+            parts = (chemistry.predict(model, rest[i : i + 100]) for i in range(0, len(rest), 100))
+            best = sorted(zip(chain(*parts), rest, strict=True), reverse=True)[:10_000]
+            picks = [smiles for _, smiles in best[: len(picks)]]
+        return poses, best
+
+    poses = "pose", str, str, float
+    with trio.connect() as space, ExitStack() as stack:
+        command = [sys.executable, "-c", WITH_KILLS, tmp_path]
+        screen = stack.enter_context(subprocess.Popen(command, cwd=EXAMPLES))
+        stack.callback(screen.kill)
+        space.read(*poses, timeout=60)
+        trio.kill(trio.nodes[0])
+        space.read("best1", str, float, timeout=120)
+        trio.restart(trio.nodes[0])
+        expected_poses, expected_best = run_alone()
+        assert screen.wait() == 0
+        assert len(list(tmp_path.glob("killed in *"))) == 2
+
+        stored = [(smiles, space.get(ref)) for _, smiles, ref, _ in space.scan(*poses)]
+        assert sorted(stored) == sorted(expected_poses.items())
+        assert len(list(space.values())) == len(stored) + 3, "only the models come on top"
+        best = space.top("best3", str, float, limit=10_000)
+        assert sorted((t[:0:-1] for t in best), reverse=True) == expected_best
