@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -53,7 +54,7 @@ type transfer struct {
 func (t *transfer) Read(p []byte) (int, error) {
 	_ = t.control.SetReadDeadline(time.Now().Add(limits.HTTPTransfer)) // a closed connection fails below
 	n, err := t.r.Body.Read(p)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		_ = t.control.SetReadDeadline(time.Time{})
 	} else if err != nil {
 		err = errcode.New(errcode.Invalid, "the body did not arrive whole: %v", err)

@@ -47,7 +47,8 @@ func (v *largeValues) round() {
 	}
 	v.rounds++
 	c, data := pick(v.clients), payload(v.rounds, rand.IntN(pick([]int{100, 3 * limits.PieceBytes})))
-	ref, counts := "", true
+	var ref string
+	counts := true
 	if ending := pick([]string{"", "finish", "finish", "release", "fail"}); ending == "" {
 		ref = v.put(c, c.Put, data)
 	} else {
