@@ -227,6 +227,18 @@ def test_a_refused_call_raises_in_its_future(space):
         assert isinstance(executor.submit(int).exception(), shardline.DiskFull)
 
 
+def test_calls_may_be_spread_and_reordered(space, worker):
+    calls = "shardline.call", str, int, bytes, bytes
+    for bag in calls, ("shardline.outcome/sweep", int, int, bytes):
+        space.set_bag(*bag, width="wide")
+    with space.executor("sweep") as executor:
+        early = executor.map(abs, range(300))
+        assert space.move(*calls, priority=1) == 300
+        late = executor.map(abs, range(300, 600))
+        with worker():
+            assert [*early, *late] == list(range(600))
+
+
 def test_futures_are_exact_while_a_node_and_a_worker_are_killed(trio):
     command = [sys.executable, "-m", "shardline.worker", "--addr", trio.addresses]
     with trio.connect() as space, subprocess.Popen(command) as doomed:
