@@ -25,6 +25,8 @@ Separate queues at all times would have changed their order in every campaign. S
 A Python loop of release 0.3 takes a claim's time-out for idleness, and would have ended with jobs left. It waits on `unavailable`, so old libraries get that code.
 
 The simulation's first run failed within seconds: the gateway's operation had not been entered in its table, so `pause` returned before the shards had it. That is now a planted bug.
+Its 60 seeds miss a new leader that forgets the log's copy, probably because that leader's catalog is nearly always current. A test of the leader catches it.
+That test at once found a real case: a bad merge had left pauses and sizes out of most checkpoints. The catalog and the recount had hidden it from the simulation and the fault check.
 
 ## Where it meets other features
 
@@ -34,7 +36,7 @@ The simulation's first run failed within seconds: the gateway's operation had no
 | `cancel`, moves | They are plain takes. A job that is moved to another space is not paused there. | The same, for takes only |
 | An emptied space | It stays paused, and `space empty` returns once the shards know. | `TestAnOpenClaimPassesOverAPausedBag` |
 | A full disk | It does not stop a pause. | `sim.TestPauses` |
-| A backup | The restored catalog replaces the shards' copies, since its cluster has another ID. | None |
+| A backup | The restored catalog replaces the shards' copies, since its cluster has another ID. | `leader.TestALeaderWithoutTheCatalogKeepsAPause` |
 | A limited token | It may pause only in its spaces, and only if it may write. | `auth.TestOnlyAWriterOfASpaceMayPauseItsBags` |
 
 ## Left

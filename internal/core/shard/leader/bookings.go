@@ -88,7 +88,7 @@ func (l *leader) sizes() (sizes command.Sizes) {
 
 func (l *leader) answerMeasure(c *call, asked *command.Measure) {
 	l.followQuotas()
-	if all := &l.quotas; all.view.Version < asked.Catalog || len(all.bySpace) > 0 && all.bookedFor < asked.Catalog {
+	if all := &l.quotas; asked.Catalog > 0 && (all.view.Version < asked.Catalog || len(all.bySpace) > 0 && all.bookedFor < asked.Catalog) {
 		c.answer(command.Outcome{Status: command.Missed})
 		return
 	}

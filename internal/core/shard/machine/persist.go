@@ -109,11 +109,11 @@ func (m *Machine) Save() {
 	record.Replacers = m.ledger.replacers.records()
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
 	record.Untallied = m.untalliedSpaces()
+	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
 	record.Capped = m.saveCaps()
 	record.Moves, record.Tenures = m.moveCounters(), slices.Clone(m.ledger.tenures)
 	record.Reports = slices.Clone(m.ledger.reports)
 	for _, space := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(m.TimedSpaces(), maps.Keys(m.ledger.delayed))))) {
-		record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
 	record.SpareClock = m.ledger.spareClock

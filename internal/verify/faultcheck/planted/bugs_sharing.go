@@ -26,7 +26,7 @@ var sharingBugs = []Bug{
 	{
 		Name:  "new-leader-forgets-a-pause",
 		edits: []edit{{leaderDir + "paused_bags.go", "l.paused.adopt(pause)", "_ = pause"}},
-		test:  pauseSimulation,
+		test:  leaderTest("TestALeaderWithoutTheCatalogKeepsAPause"),
 	},
 	{
 		Name:   "full-space-takes-more",

@@ -1,0 +1,27 @@
+package leader_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestALeaderWithoutTheCatalogKeepsAPause(t *testing.T) {
+	r, jobs := newRig(t, 1), encode("a", tuple.Int)
+	claim := func() command.Status {
+		return r.do(r.request(&command.Take{Pattern: jobs, IfNone: command.Once, Lease: new(wire.Lease)})).Outcome.Status
+	}
+	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("a", 1)}}}}))
+	r.do(&command.Pause{Space: space, Cluster: 1, Catalog: 5, Patterns: string(jobs)})
+	r.checkpoint()
+	r.restart()
+	require.Equal(t, command.Missed, claim())
+	r.do(&command.Pause{Space: space, Cluster: 1, Catalog: 4})
+	require.Equal(t, command.Missed, claim(), "after a late copy")
+	r.do(&command.Pause{Space: space, Cluster: 2, Catalog: 1})
+	require.Equal(t, command.Done, claim(), "in a restored cluster")
+}
