@@ -149,7 +149,7 @@ func (c Client) fill(ctx context.Context, ref valueref.Ref, path string, room fl
 	if rand.Float64()*room <= trimsPerFill*float64(ref.Size) {
 		trim(filepath.Dir(path), room-float64(ref.Size))
 	}
-	if err := cmp.Or(partial.Truncate(0), c.Fetch(ctx, ref, partial)); err != nil || !isAt(partial, partial.Name()) {
+	if err := cmp.Or(makeEmpty(partial), c.Fetch(ctx, ref, partial)); err != nil || !isAt(partial, partial.Name()) {
 		return nil, err
 	}
 	// Other machines see the bytes of a shared folder's file once any copy of its descriptor has been closed.
@@ -166,6 +166,14 @@ func (c Client) fill(ctx context.Context, ref valueref.Ref, path string, room fl
 		return nil, file.Close()
 	}
 	return file, err
+}
+
+// makeEmpty leaves an empty file alone. Once ext4 has truncated a file, it writes all of it out at its close, which holds up the disk's syncs.
+func makeEmpty(file *os.File) error {
+	if info, err := file.Stat(); err != nil || info.Size() == 0 {
+		return err
+	}
+	return file.Truncate(0)
 }
 
 // awaitLock returns once it has the lock, or the file has lost its name. It removes the file of a fetcher that has stalled.

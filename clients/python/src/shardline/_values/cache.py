@@ -97,7 +97,8 @@ def _fetch_into(
 ) -> io.BufferedReader | None:
     if SystemRandom().random() * room() <= _TRIMS_PER_FILL * ref.size:
         _trim(os.path.dirname(path), room() - ref.size)
-    os.ftruncate(partial, 0)
+    if os.fstat(partial).st_size:  # After a truncation, ext4 writes the file out at its close.
+        os.ftruncate(partial, 0)
     # Other machines see the bytes of a shared folder's file once a descriptor has been closed.
     with open(os.dup(partial), "wb") as sink:
         fetch(ref, sink.write)
