@@ -127,7 +127,8 @@ func (s *siftPiece) read(p *packed, removed mask, left *stretch) {
 	if s.pattern.Bound > 1 && !s.hasValues(p, first, stop) {
 		s.barren += uint64(stop - first)
 	}
-	left.from, s.numbers, s.used = part.end, s.numbers+part.end-part.from, s.used+len(p.data)
+	// Only the part counts. Otherwise a block that is larger than the room would stop every piece, however narrow.
+	left.from, s.numbers, s.used = part.end, s.numbers+part.end-part.from, s.used+len(batch)
 }
 
 func (s *siftPiece) consider(p *packed, slot int) {

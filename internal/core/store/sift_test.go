@@ -92,3 +92,14 @@ func TestCheckpointsDoNotMakeASearchFetchEachMatch(t *testing.T) {
 	}
 	require.LessOrEqual(t, len(r.shard.bags[k].blocks), cached+1)
 }
+
+func TestBlocksThatAreLargerThanAPieceAreSiftedInFewRounds(t *testing.T) {
+	r, k := newSiftRig(t)
+	r.engine.tuning.shortScan, r.engine.tuning.segmentTuples = 4, 16
+	var reader Reader
+	for rounds, from, done := 0, uint64(0), false; !done; r.settle() {
+		rounds++
+		require.Less(t, rounds, 200)
+		from, done = reader.Find(r.shard, k, pattern("r", tuple.Int, tuple.Where(tuple.Float).Gt(1)), from, new(8192), nil)
+	}
+}
