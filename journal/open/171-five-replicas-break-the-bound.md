@@ -28,15 +28,14 @@ The tests are `TestACollectorThatAsksForMuchLeavesTheWindowToOthers` and `TestRe
 
 ## What remains
 
-**A second run of that last row, on a later build, stalled for 11.4 s:** a `top` and an `rdp` by a range. No `wait` was late. It was not traced.
-Such searches of cold blocks [have stalled before](../five-replicas.md#causes-in-the-product), and tops that pass the windows may now crowd a leader's searches more.
+**A second run of that last row, on a later build, stalled for 11.4 s:** a `top` and an `rdp` by a range. No `wait` was late. The short form had the same stall, whose cause is in the last table here.
 
-The older stalls of [saturated loops](../five-replicas.md) came after three minutes and more, when one node led most shards. Windows of 16 calls also allow only 16 calls for each commit there.
+The older stalls of [saturated loops](../five-replicas.md) came after three minutes and more, when one node led most shards.
 
-## The short form fails in the same way
+## The short form failed in the same way
 
 `TestShortForm` failed once with three replicas (seed 2047906214), in its cluster with small thresholds. In `hasty-operators`, syncs take 30 ms. Two nodes were still counted as slow and two were being drained, so few led shards or had clients.
-Plain `out`s then waited up to 8.8 s, while finishes and probes took 0.3 s. Endings fill most of a window of 16, which leaves plain calls their floor of two for each commit. So a slow sync does cost throughput once the largest window binds.
+Plain `out`s then waited up to 8.8 s, while finishes and probes took 0.3 s. Endings fill most of a window of 16, which leaves plain calls their floor of two for each commit. So a slow sync did cost throughput once the largest window bound.
 
 To repeat it, run eight such clusters at once with the faults `kill`, `late-retries`, `delay`, `backups` and `hasty-operators`.
 
@@ -47,5 +46,21 @@ To repeat it, run eight such clusters at once with the faults `kill`, `late-retr
 | The largest window follows the last round's delay (ten at once, with tracing) | 5 of 10 | 8.3 |
 | The same, but a quick round does not cut it back ([patch](171-largest-window-follows-the-delay.patch), with its tracing) | 1 of 8 | 5.9 |
 
-Neither is a fix, and the test is unchanged, so it can fail again. A single turn of 5 ms also counts as a busy node, and kept some windows at 10.
-The next design to try has no largest window while turns are short, and bounds what is sent again after a change of leader in another way.
+Neither was a fix, since both still capped the rate. Traces of the windows and of each round of a search then found four causes.
+
+| Cause | Fix |
+|---|---|
+| The largest window capped the calls for each commit. | There is no largest window. Past the old one, a window grows while the delay stays under twice what it was there. A new leader gets only the window that its own node has earned. |
+| Probes, counts and deliveries made a node seem busy with calls, though no window holds them back. | A leader blames its turns only on calls that had room in a window. |
+| A cancel waited behind new calls for longer than the second that its caller waits, so a claim ended as `outcome_unknown`. | It goes with the endings. |
+| A piece of a search by a range was charged for its whole block. A block larger than the piece's room stopped every piece, so the search narrowed to one tuple for each turn: 7,567 waits for 8,000 tuples. | It is charged for the part that it sifts. |
+
+These runs had the same faults, two clusters at a time on five cores of a busy machine. The first three fixes were not measured apart.
+
+| Build | Runs that failed | Longest stalls, s | What was late |
+|---|--:|--:|---|
+| Before | 1 of 2 | 3.2 and 5.0 | Plain calls, and the cancel |
+| The three fixes of windows | 4 of 6, two of them with heavy tracing | 3.7 to over 9 | Only searches by a range |
+| And the fix of sifting | 0 of 8 | 1.0 to 2.3 | |
+
+The tests are `TestASlowSyncDoesNotCapTheRate`, `TestAWindowStopsGrowingOnceThatOnlyAddsDelay` and `TestACancelGoesBeforeNewCalls` in `link`, and `store.TestBlocksThatAreLargerThanAPieceAreSiftedInFewRounds`.

@@ -55,8 +55,10 @@ func TestOnlyTheLogGivesUpATakeThatAnotherGatewayMayHave(t *testing.T) {
 			w.send(request)
 			w.cancel()
 			w.expectNoReply()
-			makeRoom()
 			_, call := expectCall[*command.Close](r)
+			_, fence := expectCall[*command.Standby](r)
+			fence.answer(status(command.Done))
+			makeRoom()
 			call.answer(command.Answer{Outcome: granted(0, encode("job"))})
 			require.NotEmpty(t, w.expectReply().Tuples, "its other copy had won")
 

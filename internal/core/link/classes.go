@@ -39,6 +39,9 @@ const bytesPerCost, claimsPerCost = 1 << 10, 4
 // bulkBytes is the size from which an out counts as a load.
 var bulkBytes = threshold.Of(64<<10, 2<<10)
 
+// CostOf is the room that a command of this size has taken in its caller's window.
+func CostOf(c command.Command, bytes int) int { return demandOf(c, bytes).cost }
+
 // demandOf gives no cost to the calls that keep leases, reservations, probes and outboxes going. Their senders bound them.
 // Nor does it to counts, tops and pages. Those have had a turn at their gateway, and would otherwise wait for another at each shard.
 func demandOf(c command.Command, bytes int) demand {
@@ -50,10 +53,8 @@ func demandOf(c command.Command, bytes int) demand {
 			claims += int(c.Requests[i].Max)
 		}
 		return demand{cost: cost + len(c.Requests) - 1 + claims/claimsPerCost, class: Ending, outlivesCaller: true}
-	case *command.Undo, *command.Acknowledge:
+	case *command.Undo, *command.Acknowledge, *command.Close:
 		return demand{cost: cost, class: Ending, outlivesCaller: true}
-	case *command.Close:
-		return demand{cost: cost, class: Plain, outlivesCaller: true}
 	case *command.Advance:
 		return demand{cost: cost, class: Plain}
 	case *command.PutPiece:

@@ -14,11 +14,12 @@ import (
 // is free and the leader's turns stay short however many wait. They go by class (classes.go), and within a class
 // spaces and clients take turns (fairqueue.go). flight.go finds out when calls have left the window, and how long they took.
 //
-// A window shrinks only if calls take long and its node says that long turns are the cause. So distance or a slow
-// sync, which a smaller window would not mend, costs no throughput.
+// A window shrinks if calls take long and its node says that long turns are the cause. Otherwise a full window grows, so distance
+// or a slow sync, which a smaller window would not mend, costs no throughput. Beyond ampleWindow it grows only while that
+// leaves the delay as it was. If the delay grows too, the calls are queueing for a disk or a network, and had better wait here.
 
-// The sizes of a window. The largest also bounds what is sent again at once when a leader changes.
-var leastWindow, usualWindow, mostWindow = threshold.Of(128, 2), threshold.Of(1024, 4), threshold.Of(8192, 16)
+// The sizes of a window.
+var leastWindow, usualWindow, ampleWindow = threshold.Of(128, 2), threshold.Of(1024, 4), threshold.Of(8192, 16)
 
 const (
 	// targetDelay is how long a busy node may take over the calls of a window.
@@ -34,9 +35,11 @@ type window struct {
 	size int
 	used costs
 	held [Classes]*fairQueue
-	// wasFull is set if a call has been held back since resizedAt.
-	wasFull   bool
+	// fullAt is the most that was in use while a call was held back, since resizedAt.
+	fullAt    int
 	resizedAt time.Duration
+	// baseDelay is the longest recent delay at a size of up to ampleWindow.
+	baseDelay time.Duration
 	// clearAt is the last tick at which it held no call back.
 	clearAt time.Duration
 	// isNodeBusy says that the node's turns explained the last delay.
@@ -98,8 +101,13 @@ func (w *window) holdsCallsUpTo(class Class) bool {
 	return slices.ContainsFunc(w.held[:class+1], func(q *fairQueue) bool { return q.size > 0 })
 }
 
+// hasRoomFor gives loads no more than ampleWindow, since they fill the memory of every replica.
 func (w *window) hasRoomFor(class Class) bool {
-	return w.used[class]*floorShare < w.size || w.used.total() < w.size && (class != Bulk || !w.bulkYields)
+	size, yields := w.size, false
+	if class == Bulk {
+		size, yields = min(size, ampleWindow), w.bulkYields
+	}
+	return w.used[class]*floorShare < size || w.used.total() < size && !yields
 }
 
 // isInDemand reports whether the window needs to know how its calls fare.
@@ -138,7 +146,10 @@ func (l *Links) openWindows() {
 				l.admit(call)
 			}
 		}
-		w.wasFull, inDemand = w.wasFull || w.holdsCalls(), inDemand || w.isInDemand()
+		if w.holdsCalls() {
+			w.fullAt = max(w.fullAt, w.used.total())
+		}
+		inDemand = inDemand || w.isInDemand()
 	}
 	if inDemand {
 		l.beginRounds()
@@ -153,16 +164,31 @@ func (w *window) resize(began, now time.Duration, load command.NodeLoad) {
 		return
 	}
 	delay, step := now-began, max(leastWindow/4, 1)
-	w.isNodeBusy, w.bulkYields = turnsPerCall*load.LongestTurn >= delay, load.HasSmallCalls
+	inTurns := turnsPerCall * load.LongestTurn
+	w.isNodeBusy, w.bulkYields = inTurns >= delay, load.HasSmallCalls
+	if w.size <= ampleWindow {
+		w.baseDelay = max(delay, w.baseDelay-w.baseDelay/8)
+	}
 	switch {
 	case delay > targetDelay && w.isNodeBusy:
 		w.size = min(w.size, max(int(time.Duration(w.size)*targetDelay/delay), w.size/2)+step)
-	case w.wasFull && delay < targetDelay/2:
-		w.size += w.size / 2
-	case w.wasFull:
-		w.size += w.size/8 + step
+	case delay > max(targetDelay, 2*w.baseDelay):
+		w.size = max(w.size/2, ampleWindow)
+	case min(delay, inTurns) < targetDelay/2:
+		w.grow(w.size / 2)
+	default:
+		w.grow(w.size/8 + step)
 	}
-	w.size, w.resizedAt, w.wasFull = min(max(w.size, leastWindow), mostWindow), now, false
+	w.size, w.resizedAt, w.fullAt = max(w.size, leastWindow), now, 0
+}
+
+// grow leaves a window alone that has held nothing back. Loads that are kept to their floor take it only to ampleWindow.
+func (w *window) grow(by int) {
+	if w.fullAt >= w.size {
+		w.size += by
+	} else if w.fullAt > 0 {
+		w.size = max(w.size, min(w.size+by, ampleWindow))
+	}
 }
 
 // tick lets a size that is not being used lapse, since the next calls may be costlier ones.

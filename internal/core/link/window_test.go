@@ -224,3 +224,35 @@ func TestANewLeaderGetsOneWindowOfTheBacklog(t *testing.T) {
 		require.Zero(t, w.used)
 	}
 }
+
+// flood keeps calls waiting for twenty rounds, and returns how many the leader got in the last. Its turns are short.
+func flood(t *testing.T, delayOf func(calls int) time.Duration) int {
+	n := newNetwork(t)
+	n.connect()
+	for round := 0; ; round++ {
+		n.b.served = nil
+		for n.a.HeldCalls() < 6*ampleWindow {
+			n.a.call("next")
+		}
+		n.run()
+		calls := len(n.b.served)
+		if round == 20 || calls > 4*ampleWindow {
+			return calls
+		}
+		n.pass(delayOf(calls))
+		n.b.answerFences(time.Millisecond)
+	}
+}
+
+func TestASlowSyncDoesNotCapTheRate(t *testing.T) {
+	require.Greater(t, flood(t, func(int) time.Duration { return lateAfter / 2 }), 4*ampleWindow)
+}
+
+func TestAWindowStopsGrowingOnceThatOnlyAddsDelay(t *testing.T) {
+	narrowNetwork := func(calls int) time.Duration { return targetDelay * time.Duration(calls) / time.Duration(ampleWindow) }
+	require.LessOrEqual(t, flood(t, narrowNetwork), 4*ampleWindow)
+}
+
+func TestACancelGoesBeforeNewCalls(t *testing.T) {
+	require.False(t, newFullNetwork(t).a.send(&command.Close{}).HeldBack())
+}

@@ -49,7 +49,7 @@ type budget struct {
 	// These fade within a few ticks. See fences.go.
 	longestTurn    time.Duration
 	smallCallTicks int
-	// load is that of this turn's calls, and mostLoad that of a recent turn's.
+	// load is the room that this turn's calls had in their windows, and mostLoad that of a recent turn's.
 	load, mostLoad uint64
 	// The steps that copy many tuples wait apart from the others. The two queues take turns.
 	searches, copies []step

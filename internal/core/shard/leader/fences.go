@@ -28,8 +28,8 @@ func (h *Host) NoteTurn(took time.Duration) {
 	b.longestTurn, b.mostLoad, b.load = max(b.longestTurn, took), max(b.mostLoad, b.load), 0
 }
 
-// nodeLoad counts only as much of a turn as calls can explain. Smaller windows would not help a node that is
-// busy with copies or starved by other programs, and would leave it a few calls for each slow turn.
+// nodeLoad counts only as much of a turn as the windows' calls can explain. Smaller windows would not help a node that is
+// busy with copies, probes or counts, or starved by other programs, and would leave it a few calls for each slow turn.
 func (b *budget) nodeLoad() command.NodeLoad {
 	const slowestCall = 100 * time.Microsecond
 	return command.NodeLoad{LongestTurn: min(b.longestTurn, time.Duration(b.mostLoad)*slowestCall), HasSmallCalls: b.smallCallTicks > 0}
