@@ -13,8 +13,8 @@ until grep -q '^ready' "$work/log"; do sleep 0.2; done
 
 addrs=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
 workloads=(
-  'campaign --form reads --job-length 40ms' 'campaign --job-length 60ms' 'campaign --form work --workers 64'
-  'campaign --form work --workers 64 --keyed' single 'hot --mode update'
+  'campaign --form reads --job-length 40ms --wide' 'campaign --job-length 60ms' 'campaign --form work --workers 64'
+  'campaign --form work --workers 64 --wide' single 'hot --mode update'
 )
 for workload in "${workloads[@]}"; do
   read -ra arguments <<<"$workload"
