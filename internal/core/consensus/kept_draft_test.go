@@ -62,7 +62,7 @@ func TestKeptSnapshotsUseMostOfTheRoomAndSurviveRestarts(t *testing.T) {
 }
 
 func TestTwoLogsShareTheSnapshotsThatFitInNeither(t *testing.T) {
-	// The seeds have the two lead in either order.
+	// With these seeds, the replica that has the newer ones leads first, and so must lead twice.
 	for seed := range uint64(2) {
 		w := leaveWithRoom(t, seed, 6<<20)
 		w.storeTuples(18)
