@@ -1,7 +1,7 @@
 # A finish in one round
 
 **This is a design, and is not built yet.** `models/waiver.pml` and `models/waiver_commit.pml` check it. A name in brackets is the broken variant that drops that rule and fails.
-A rule without one is only argued. Its gain is counted in hops, and was not measured.
+A rule without one is only argued. [A measured bound on its gain](one-job-at-a-time.md#why-the-waiver-is-still-not-built) says why.
 
 J is the job's shard, B the best tuple's, and P a parameter's.
 
