@@ -33,6 +33,7 @@ func (m *Machine) storeGrouped(bag store.BagKey, run command.Run) {
 	for seq := first; seq < first+uint64(count); seq++ {
 		m.putNote(bag, seq, note)
 	}
+	m.departures.add(bag, &note, count) // New notes must not make up for any that this command takes.
 }
 
 // outGroups stores the runs that belong here and posts the others, so that a group is stored whole or not at all.

@@ -21,9 +21,9 @@ type departures struct {
 }
 
 type departed struct {
-	id    uint64
-	shard uint32
-	count int
+	id, space uint64
+	shard     uint32
+	count     int
 }
 
 func (d *departures) add(bag store.BagKey, note *wire.Note, count int) {
@@ -36,7 +36,7 @@ func (d *departures) add(bag store.BagKey, note *wire.Note, count int) {
 	place, known := d.places[note.Group]
 	if !known {
 		place, d.places[note.Group] = len(d.groups), len(d.groups)
-		d.groups = append(d.groups, departed{id: note.Group, shard: note.GroupShard})
+		d.groups = append(d.groups, departed{id: note.Group, space: bag.Space(), shard: note.GroupShard})
 	}
 	d.groups[place].count += count
 	d.bags[bag] = true
@@ -49,24 +49,47 @@ func (m *Machine) reportEnded(finished []*Claim, after []command.Receipt) {
 		return
 	}
 	m.departures = departures{}
-	byShard := map[uint32][]command.EndedMembers{}
+	bySpace := map[uint64][]string{}
+	for _, bag := range slices.Sorted(maps.Keys(d.bags)) {
+		bySpace[bag.Space()] = append(bySpace[bag.Space()], string(bag))
+	}
+	for _, space := range slices.Sorted(maps.Keys(bySpace)) {
+		byShard, count := d.endedIn(space)
+		if count == 0 || m.Dropped(space) {
+			continue
+		}
+		posted := postedMessage{Bags: bySpace[space]}
+		if count == countMembers(finished) { // Only finished members are known by their fields.
+			posted.Jobs, posted.Bags = listJobs(finished)
+		}
+		m.report(space, byShard, posted, after)
+	}
+}
+
+// endedIn returns a space's ended members, by the shards of their last jobs.
+func (d *departures) endedIn(space uint64) (byShard map[uint32][]command.EndedMembers, count int) {
+	byShard = map[uint32][]command.EndedMembers{}
 	for _, group := range d.groups {
-		if group.count > 0 {
+		if group.space == space && group.count > 0 {
 			byShard[group.shard] = append(byShard[group.shard], command.EndedMembers{ID: group.id, Count: uint32(group.count)})
+			count += group.count
 		}
 	}
-	bags := slices.Sorted(maps.Keys(d.bags))
-	if len(byShard) == 0 || m.Dropped(bags[0].Space()) {
-		return
-	}
-	var posted postedMessage
-	if posted.Jobs, posted.Bags = listJobs(finished); len(finished) == 0 {
-		for _, bag := range bags {
-			posted.Bags = append(posted.Bags, string(bag))
+	return byShard, count
+}
+
+func countMembers(claims []*Claim) (count int) {
+	for _, claim := range claims {
+		if claim.note != nil && claim.note.Group != 0 {
+			count++
 		}
 	}
+	return count
+}
+
+func (m *Machine) report(space uint64, byShard map[uint32][]command.EndedMembers, posted postedMessage, after []command.Receipt) {
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		posted.Message = (&command.Ended{Groups: byShard[shard]}).Message(shard, bags[0].Space())
+		posted.Message = (&command.Ended{Groups: byShard[shard]}).Message(shard, space)
 		if len(after) == 0 {
 			m.sendReport(posted)
 		} else {
