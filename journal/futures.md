@@ -9,9 +9,9 @@ Futures and joblib took 48 lines of glue against Ray's 3, ran 367 calls a second
 The servers know nothing of it. A call is a job in one bag of the space, and its outcome is that job's result, in a bag of its executor. A worker is `space.work` with one fixed function,
 so it has that loop's supervision, batching and tries. A call that is parked becomes an outcome under a request ID, so that happens once.
 
-- **Functions travel with each call.** A table of functions in the space would need its own clean-up. Copying reuses the pickler of `space.work`. A function whose variables are all immutable is pickled once, and a worker keeps the last one that it has rebuilt.
+- **Functions travel with each call.** A table of functions in the space would need its own clean-up. Copying reuses the pickler of `space.work`. A function whose variables are all immutable is pickled once. A worker rebuilds it for each call. I first kept the last one, which gave wrong answers: a bound method saw what its earlier calls had changed.
 - **An unnamed executor takes its outcomes, and a named one watches them,** so they stay for the next process. It records each batch of calls before it sends it under a request ID. A restarted program sends the recorded batches again, and so needs no consistent view of waiting, claimed and finished calls.
-- **`cancel` claims the call** and finishes it with a cancelled outcome, so it cannot race with a worker.
+- **With a name, `cancel` claims the call** and finishes it with a cancelled outcome, so it cannot race with a worker.
 - I turned down plain cloudpickle for functions, which cannot take a space along and would store the token if it did. I also turned down a bag of calls for each executor, since workers would need an open pattern, which asks every shard.
 
 ## Speed
@@ -42,6 +42,8 @@ The last, partial batch of a round also waited its full second, so the example s
 |---|---|---|
 | An emptied space | Unfinished futures raise `BrokenExecutor`. | `test_emptying_the_space_breaks_an_executor` |
 | A quota, a full disk, a restricted token | The refusal is raised in the call's future. | `test_a_refused_call_raises_in_its_future`, for a quota |
+| A crash in a full space | Its future raises. With a name, the call stays parked until its outcome fits. | `test_a_crash_at_the_quota_fails_only_its_future` |
+| A pause | Calls wait. `cancel` works without a name, and otherwise returns false. | `test_a_pause_does_not_hold_up_cancel` |
 | Large values | They carry parts over 32 KiB, and are deleted after use. | `test_large_arguments_and_results_are_values_that_are_stored_once` |
 | A node's or a worker's death | Each call has one outcome. | `test_futures_are_exact_while_a_node_and_a_worker_are_killed` |
 | Wide bags, priorities, a backup | Calls and outcomes are ordinary tuples, matched by their numbers and not by their order. | `test_calls_may_be_spread_and_reordered`, but for the backup |

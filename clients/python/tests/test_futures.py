@@ -104,6 +104,21 @@ def test_each_call_sees_the_variables_as_they_were_when_it_was_submitted(executo
         assert [future.result() for future in futures] == [0, 1, 2, 3]
 
 
+def test_a_call_does_not_see_what_another_has_changed(executor):
+    def grow(items):
+        items.append(0)
+        return len(items)
+
+    def count():
+        nonlocal calls
+        calls += 1
+        return calls
+
+    calls = 0
+    for function in partial(grow, []), count:
+        assert [executor.submit(function).result() for _ in range(6)] == [1] * 6
+
+
 def test_errors_and_crashes_raise_in_their_own_futures(executor):
     def picky():
         raise Picky(code=7)
@@ -227,13 +242,34 @@ def test_a_refused_call_raises_in_its_future(space):
         assert isinstance(executor.submit(int).exception(), shardline.DiskFull)
 
 
+@pytest.mark.parametrize("name", [None, "sweep"])
+def test_a_crash_at_the_quota_fails_only_its_future(space, worker, name):
+    with space.executor(name) as executor:
+        crash, other = executor.submit(os._exit, 1), executor.submit(abs, -1)
+        eventually(lambda: space.count(*tuples.CALLS).waiting == 2)
+        space.out(bytes(100_000))
+        space.set_space(space.name, max_bytes=95_000)  # That still allows claims.
+        with worker():
+            assert isinstance(crash.exception(30), shardline.Crashed)
+            assert other.result(30) == 1
+        executor.clear()
+    assert_empty(space)
+
+
+def test_a_pause_does_not_hold_up_cancel(space):
+    space.pause(*tuples.CALLS)
+    with space.executor() as executor:
+        assert executor.submit(int).cancel()
+    space.out(tuples.CALL, "sweep", 1, b"", b"")
+    assert space.try_claim(*tuples.CALLS, timeout=30) is None, "a named executor cancels with this"
+
+
 def test_calls_may_be_spread_and_reordered(space, worker):
-    calls = "shardline.call", str, int, bytes, bytes
-    for bag in calls, ("shardline.outcome/sweep", int, int, bytes):
+    for bag in tuples.CALLS, ("shardline.outcome/sweep", int, int, bytes):
         space.set_bag(*bag, width="wide")
     with space.executor("sweep") as executor:
         early = executor.map(abs, range(300))
-        assert space.move(*calls, priority=1) == 300
+        assert space.move(*tuples.CALLS, priority=1) == 300
         late = executor.map(abs, range(300, 600))
         with worker():
             assert [*early, *late] == list(range(600))

@@ -92,7 +92,8 @@ class Executor(concurrent.futures.Executor):
 
         lifecycle.before_closing[self._leave] = given
         in_use.append(self)
-        for loop in self._send, self._collect, self._mailbox.report_crashes:
+        report_crashes = partial(self._mailbox.report_crashes, self._deliver)
+        for loop in self._send, self._collect, report_crashes:
             start_thread(partial(self._guard, loop))
         if processes:
             work = partial(self._space.work, run.NAME, *tuples.CALLS, **run.OPTIONS)
@@ -227,12 +228,14 @@ class Executor(concurrent.futures.Executor):
             with self._lock:
                 self._add_future(number, [])
         self._attached.set()
-        for _, number, ending, joined in self._mailbox.outcomes():
-            if number not in self._pending:
-                continue
-            if ending == tuples.CANCELLED:
-                self._note_cancelled(number)
-                continue
+        for outcome in self._mailbox.outcomes():
+            self._deliver(outcome)
+
+    def _deliver(self, outcome: Tuple) -> None:
+        _, number, ending, joined = outcome
+        if ending == tuples.CANCELLED:
+            self._note_cancelled(number)
+        elif number in self._pending:
             is_result, value = self._read(ending, tuples.split(joined)[0])
             if future := self._end(number):
                 (future.set_result if is_result else future.set_exception)(value)

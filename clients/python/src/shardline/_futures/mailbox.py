@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
 import msgpack
@@ -10,11 +11,14 @@ import msgpack
 from .._requests import operations
 from .._requests.fields import Tuple
 from .._transport import wire
-from ..errors import Refused
+from ..errors import DiskFull, Refused
 from . import tuples
 
 if TYPE_CHECKING:
     from ..blocking import Space
+
+# How often a crash is offered to a space that is full.
+_ROOM_SECONDS = 1.0
 
 
 class Mailbox:
@@ -41,23 +45,32 @@ class Mailbox:
             yield from self._space.take_many(*self._outcomes, limit=wire.MAX_BATCH_TUPLES)
 
     def cancel(self, number: object = int) -> int | None:
-        """Turn a call that no worker holds into its outcome, and return its number."""
-        job = self._space.try_claim(*self._calls(number))
-        if job is None:
-            return None
-        with job:
-            job.out(self._outcomes[0], job.tuple[2], tuples.CANCELLED, tuples.join(b""))
-        return int(job.tuple[2])
+        """Remove a call that no worker holds, and return its number."""
+        call = self._space.try_take(*self._calls(number))
+        return None if call is None else int(call[2])
 
-    def report_crashes(self) -> None:
-        """Turn each parked call into an outcome, for ever. Its ID makes that happen once."""
+    def report_crashes(self, deliver: Callable[[Tuple], None]) -> None:
+        """Turn each parked call into an outcome, for ever."""
         while True:
             self._on_parked(wire.RD, int)
+            is_kept = True
             for job in self._space.parked(*self._calls()):
                 first, number = self._outcomes[0], job.tuple[2]
                 outcome = first, number, tuples.CRASHED, tuples.join(job.error.encode())
-                self._space.out(*outcome, id=f"{first}/{number}")
-                self._on_parked(wire.INP, number)
+                if is_kept := is_kept and self._keep(outcome):
+                    self._on_parked(wire.INP, number)
+                deliver(outcome)
+            if not is_kept:
+                time.sleep(_ROOM_SECONDS)
+
+    def _keep(self, outcome: Tuple) -> bool:
+        """Return False if it has yet to be stored. Its ID makes that happen once."""
+        try:
+            if self.keeps_outcomes:
+                self._space.out(*outcome, id=f"{outcome[0]}/{outcome[1]}")
+        except DiskFull:
+            return False
+        return True
 
     def _on_parked(self, op: int, number: object) -> None:
         call = operations.probe(self._space.name, op, self._calls(number))
@@ -116,10 +129,20 @@ class NamedMailbox(Mailbox):
     def outcomes(self) -> Iterator[Tuple]:
         return self._space.watch(*self._outcomes)
 
+    def cancel(self, number: object = int) -> int | None:
+        """Turn a call that no worker holds into its outcome, and return its number."""
+        job = self._space.try_claim(*self._calls(number))
+        if job is None:
+            return None
+        with job:
+            job.out(self._outcomes[0], job.tuple[2], tuples.CANCELLED, tuples.join(b""))
+        return int(job.tuple[2])
+
     def clear(self) -> None:
         """The records go first, so that no future is left without its outcome."""
         self._delete_values(
             *(part for calls in self._recorded() for call in calls for part in call[3:])
         )
         self._space.cancel(*self._records)
+        self._space.drop_parked(*self._calls())
         super().clear()

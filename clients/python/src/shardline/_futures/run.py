@@ -20,8 +20,8 @@ OPTIONS: dict[str, Any] = {"setup": f"{__name__}:prepare", "tries": 3, "progress
 NAME = f"{__name__}:run"
 
 _PLAIN = type(None), bool, int, float, str, bytes
-# The last call's function, as it came and as it was rebuilt.
-_last: tuple[bytes, Any] = b"", None
+# The last call's function, as it came and as it was fetched.
+_last: tuple[bytes, list[bytes]] = b"", []
 
 
 def prepare() -> None:
@@ -54,9 +54,9 @@ def _fetch(joined: bytes) -> list[bytes]:
 def _unpack(function: bytes, arguments: bytes) -> tuple[Any, tuple[object, ...], dict[str, object]]:
     global _last
     if _last[0] != function:
-        _last = b"", None
-        _last = function, unpacking.function(_fetch(function))
-    return _last[1], *unpacking.arguments(_fetch(arguments))
+        _last = b"", []
+        _last = function, _fetch(function)
+    return unpacking.function(_last[1]), *unpacking.arguments(_fetch(arguments))
 
 
 def _call(function: bytes, arguments: bytes) -> tuple[int, bytes]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import io
 import pickle
 import sys
@@ -14,6 +15,8 @@ from .._work.job import WorkJob
 
 # The modules that have been rebuilt for the present function.
 _rebuilt: set[str] = set()
+# A function and its module form a cycle, and the collector counts objects and not their bytes.
+_MOST_UNCOLLECTED_BYTES, _uncollected_bytes = 64 << 20, 0
 
 
 class _Unpickler(pickle.Unpickler):
@@ -35,9 +38,14 @@ def workers_client() -> Client:
 
 
 def function(parts: Sequence[bytes]) -> Any:
-    """Each function gets new modules, so that it sees no variable of another program."""
+    """Each call gets new modules, so that it sees no variable of another."""
+    global _uncollected_bytes
     while _rebuilt:
         sys.modules.pop(_rebuilt.pop(), None)
+    if _uncollected_bytes > _MOST_UNCOLLECTED_BYTES:
+        gc.collect()
+        _uncollected_bytes = 0
+    _uncollected_bytes += sum(map(len, parts))
     unpickler = _Unpickler(parts)
     return _rebuild(unpickler, unpickler.load())
 

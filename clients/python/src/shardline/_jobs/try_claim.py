@@ -37,7 +37,7 @@ class TryClaim:
         )
 
     def steps(self) -> Steps[Claimed | None]:
-        """Only the probe can say None, since another worker may win the job that it saw."""
+        """Only the probe or a pause says None, since another worker may win a job that was seen."""
         patience = _CLAIM_SECONDS
         while True:
             began, request = time.monotonic(), {"op": wire.RDP, "pattern": self._pattern}
@@ -50,7 +50,9 @@ class TryClaim:
             )
             try:
                 return (yield from steps)[0]
-            except Timeout:
+            except Timeout as timeout:
+                if timeout.paused:
+                    return None
                 if not self._left():
                     raise
             patience *= 2
