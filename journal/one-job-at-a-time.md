@@ -4,7 +4,7 @@ Three targets concern workers that wait for each finish. **All three are missed.
 
 | Work | Before | Now | Target | Floor |
 |---|--:|--:|--:|--:|
-| The main number, jobs/s at a p99 of 25 ms | 140,000 | See [below](#the-main-number) | 275,000 | 18 µs a job, or 670,000 |
+| The main number, jobs/s at a p99 of 25 ms | 137,000 | 162,000 | 275,000 | 18 µs a job, or 670,000 |
 | The median take of 3,000 workers at round trips of 2.5 ms, in ms | 17.5 * | 12.6; 12.9; 13.4 | 8, or 12 with the keep-best's read | 5.5, or 8 with it |
 | One worker, jobs/s | 432 * | 602 to 726 in five runs, with a median of 708 | 900 | 1,180 |
 
@@ -24,6 +24,9 @@ A patch stamped each finish in its gateway after the keep-best's read and after 
 A slow leader can now have six times as many checks waiting from each gateway. That was not measured with many gateways.
 
 ## The main number
+
+[The figure](../docs/performance.md#release-04) is of d1f057bb, in turn with release 0.3. Both had a median p99 of 19.5 ms, so neither limit is exact. The runs last 30 s, where the earlier 140,000 had 12,
+and longer runs have less of the narrow start. So not all of the gain is from the changes above.
 
 With jobs of 14 ms, the servers settle at 205,000 to 218,000 jobs/s, and **45 µs a job, which is 2.5 times the floor.** They use 9.8 of their 12 cores, while three more threads wait for one.
 The load generator takes 62 µs a job. So 275,000 needs at most 35 µs, and 17 of the load's 20 cores.
