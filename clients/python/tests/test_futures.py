@@ -114,8 +114,12 @@ def test_a_call_does_not_see_what_another_has_changed(executor):
         calls += 1
         return calls
 
+    def mark():
+        Pose.marks = getattr(Pose, "marks", 0) + 1
+        return Pose.marks
+
     calls = 0
-    for function in partial(grow, []), count:
+    for function in partial(grow, []), count, mark:
         assert [executor.submit(function).result() for _ in range(6)] == [1] * 6
 
 

@@ -9,6 +9,8 @@ import sys
 from collections.abc import Sequence
 from typing import Any
 
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
+
 from .._transport.lifecycle import Client
 from .._work.by_value import rebuild
 from .._work.job import WorkJob
@@ -38,10 +40,11 @@ def workers_client() -> Client:
 
 
 def function(parts: Sequence[bytes]) -> Any:
-    """Each call gets new modules, so that it sees no variable of another."""
+    """Each call gets new modules and classes, so that it sees no variable of another."""
     global _uncollected_bytes
     while _rebuilt:
         sys.modules.pop(_rebuilt.pop(), None)
+    _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
     if _uncollected_bytes > _MOST_UNCOLLECTED_BYTES:
         gc.collect()
         _uncollected_bytes = 0
