@@ -20,8 +20,10 @@ Ray 2.61 and one node took turns on three cores of a busy machine, with three wo
 
 | | Shardline | Ray |
 |---|--:|--:|
-| Futures a second from one client | 24,300 (14,900–27,700 in five runs) | 1,690 (1,682–1,696 in two) |
-| Median round trip, ms | **3.8** (2.9, 3.3, 3.8, 8.3, 17.4) | 2.1 (2.1–2.2) |
+| Futures a second from one client | 20,700 (19,100–22,300 in two runs) | 1,690 (1,682–1,696 in two) |
+| Median round trip, ms | **4.7** (4.6–4.9) | 2.1 (2.1–2.2) |
+
+Before each call got a fresh function, five runs gave 14,900 to 27,700 a second, and round trips of 2.9, 3.3, 3.8, 8.3 and 17.4 ms.
 
 The round trip misses its target of being no longer than Ray's. It has three synced writes in a row (the call, the finish and the outcome's delivery), and one took 0.7 ms. Ray stores nothing.
 I first blamed the loop's 10 ms wait for other finishes, but timing each half showed no such wait. The two slow runs were probably the shared disk, which I did not prove.

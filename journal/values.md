@@ -30,6 +30,7 @@ None of these was built, so they have no figures.
 | All pieces on the home | No fence is needed, but a 64 GiB value makes one shard huge, and a job's pose fills the log of the busiest shard. |
 | Drops by the outbox | An outbox waits for a full disk, and deleting is how a user frees one. |
 | Shards ask the home about their pieces | Every shard would poll for ever, for values that are fine. |
+| One write for a small put | A put whose answer never comes could leave a stored value that nobody knows of. |
 
 ## Where it meets other features
 
@@ -49,11 +50,31 @@ None of these was built, so they have no figures.
 
 The fault check found one bug. Followers decode commands into a reused struct, and an omitted size kept the last command's, so an empty value had the wrong size after a failover. A test now decodes every kind of command over a full one.
 
+## Speed
+
+The target was to store 500 MB at 300 MB/s and read it at 1 GB/s, while small requests keep their p99 within 3 times. **[The figures](../docs/performance.md#large-values) miss it,** but for a cached read, which is close.
+
+A transfer has eight pieces under way. Fewer cost speed, and do not bring the p99 within its target. These are medians of three runs on the same machine:
+
+| Pieces | Put, MB/s | Small p99 meanwhile, ms | Get without the cache, MB/s |
+|--:|--:|--:|--:|
+| 2 | 112 | 13 | 301 |
+| 4 | 107 | 18 | 310 |
+| 8 | 171 | 26 | 614 |
+
+On three cores, 16 pieces made a put 16% faster and raised that p99 from 42 to 57 ms. With 32 it was 150 ms.
+
+The disk seems to be the limit. All three nodes share one, and each wrote 2.3 GB for 500 MB: the log, the zeros that prepare its files, a checkpoint, and compactions.
+A checkpoint has little from each shard, so its tables probably span many shards and overlap, and are compacted while the first read runs. Keeping pieces in files of their own, outside Pebble, is the next thing to try.
+
+The cache truncated each new file, after which ext4 writes it out at its close. Not doing so cut the small p99 during a first read from 176 to 19 ms, on three cores.
+
+With `--memory 256MiB`, 30 processes put 69 values of 20 MB while a node was down, and that node then caught up. No node passed 271 MiB. With default settings, deleting them freed the disk within 50 s.
+
 ## What is left
 
 - A capped bag does not delete the values of the tuples that it drops. Those of a large campaign have to be listed and deleted by hand.
 - A put takes no request ID, so a program that dies just after one and runs again stores a second value.
 - Each process that puts or gets has its own connection. A million slots that all put would need the worker to do it for its children.
-- A small put takes two writes, the beginning and the seal.
 - A recovery that accepts a loss can lose a stored value's pieces, which a read then reports, or leave pieces without a record until the space is emptied. That was not tested.
 - The shared cache was tested with threads and processes of one machine, and not on NFS or Lustre.
