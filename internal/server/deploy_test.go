@@ -22,8 +22,21 @@ import (
 func TestAlertsAndTheManualNameRealMetrics(t *testing.T) {
 	f := startSecure(t, 1)
 	f.mustRun("out", `("job", 1)`)
-	_, served := f.request(f.Addrs()[0], "/metrics", "", "Authorization", "Bearer "+f.newToken("prometheus", "--role", "read-only"))
-	for _, path := range []string{"../../deploy/prometheus/alerts.yml", "../../docs/operating.md"} {
+	f.background(f.command("work", `("job", ?int)`, "--", "/bin/sh", "-c", ":"))
+	var served string
+	token := f.newToken("prometheus", "--role", "read-only")
+	f.eventually(func() bool {
+		_, served = f.request(f.Addrs()[0], "/metrics", "", "Authorization", "Bearer "+token)
+		return strings.Contains(served, "\nshardline_workers{") && strings.Contains(served, "\nshardline_bag_job_median_seconds{")
+	})
+	require.NotContains(t, served, "_total_total")
+	for path, stranger := range map[string]string{"/metrics": "a", "/v1/bags?fleets=true": "b"} {
+		_, seen := f.request(f.Addrs()[0], path, "", "Authorization", "Bearer "+token)
+		require.Contains(t, seen, "busy_slots")
+		_, seen = f.request(f.Addrs()[0], path, "", "Authorization", "Bearer "+f.newToken(stranger, "--space", "other"))
+		require.NotContains(t, seen, "busy_slots")
+	}
+	for _, path := range []string{"../../deploy/prometheus/alerts.yml", "../../deploy/grafana/shardline.json", "../../docs/operating.md"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`\bshardline_\w+`).FindAllString(string(text), -1)

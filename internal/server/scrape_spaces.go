@@ -14,6 +14,7 @@ import (
 // request pays for it. Bags are those of the shards led here, so a sum over nodes counts each tuple once.
 type spaceUse struct {
 	bags                   []admin.Bag
+	fleets                 []admin.Fleet
 	connections, diskBytes map[uint64]uint64
 }
 
@@ -24,6 +25,7 @@ func (s *server) measureSpaces(ctx context.Context) (*spaceUse, error) {
 		for c := range cs.all {
 			use.connections[c.space]++
 		}
+		use.fleets = cs.gateway.Fleets()
 		cs.gateway.ListLedBags(func(found admin.Bags) {
 			use.bags = found.Bags
 			close(inspected)
@@ -83,9 +85,32 @@ func (s *server) scrapeSpaces(out *metrics.Scrape, grant *auth.Grant) {
 			out.Gauge("bag_delayed", "Tuples that are not due yet in shards led here.", float64(bag.Delayed), labels...)
 			out.Gauge("bag_done", "Jobs that were finished in shards led here.", float64(bag.Done), labels...)
 			out.Gauge("bag_parked", "Jobs that are parked in shards led here.", float64(bag.Parked), labels...)
+			scrapeTries(out, &bag, labels)
+		}
+		for _, fleet := range use.fleets {
+			if fleet.Space == space.ID {
+				scrapeFleet(out, fleet.SlotUse, []string{"space", space.Name, "bag", notation.Text(fleet.Pattern)})
+			}
 		}
 		out.Gauge("space_claims", "Claims in shards led here.", float64(claims), "space", space.Name)
 		out.Gauge("space_connections", "Clients here whose latest request was for the space.", float64(use.connections[space.ID]), "space", space.Name)
 		out.Gauge("space_disk_bytes", "About what the space's checkpoints take on this node's disk.", float64(use.diskBytes[space.ID]), "space", space.Name)
 	}
+}
+
+func scrapeTries(out *metrics.Scrape, bag *admin.Bag, labels []string) {
+	out.Counter("bag_failed_tries", "Tries that failed in shards led here, since each was taken over.", bag.Failed, labels...)
+	if bag.MedianMillis > 0 {
+		out.Gauge("bag_job_median_seconds", "The median length of recent jobs in shards led here.", float64(bag.MedianMillis)/1000, labels...)
+		out.Gauge("bag_job_p95_seconds", "The length within which 95% of those jobs ended.", float64(bag.P95Millis)/1000, labels...)
+	}
+}
+
+func scrapeFleet(out *metrics.Scrape, use admin.SlotUse, labels []string) {
+	out.Gauge("workers", "Worker loops that are connected here.", float64(use.Workers), labels...)
+	out.Gauge("worker_slots", "The slots of those loops.", use.Slots, labels...)
+	out.Gauge("worker_busy_slots", "How many of those slots have lately run a job, in the mean.", use.BusySlots, labels...)
+	out.Counter("workers_joined", "Worker loops that have started here.", use.Joined, labels...)
+	out.Counter("workers_left", "Worker loops that have ended or died here.", use.Left, labels...)
+	out.Counter("worker_wasted_seconds", "The time of tries that failed, were stopped or died with their workers.", use.WastedMillis/1000, labels...)
 }

@@ -165,6 +165,7 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 	b.slot.defers = false
 	answers, err := b.call(jobs)
 	if run.took = clock() - run.started; err != nil {
+		b.meter.waste(run.took)
 		if len(jobs) > 1 && b.isChargeable(err) && b.discardValues(jobs) != nil {
 			b.ahead.handBack(jobs...)
 			return verdict, nil

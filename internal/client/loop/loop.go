@@ -89,6 +89,7 @@ type loop struct {
 	blocked     atomic.Int64 // the claims that are unanswered
 	running     atomic.Int64 // the slots that are in the handler
 	heldUp      atomic.Int64 // those of them with a call that waits for the pipeline
+	meter       slotMeter
 	callbacks   callbacks
 	lastFailure atomic.Pointer[error]
 	// resultsRefused is set from a finish that was refused until one that is not.
@@ -130,6 +131,7 @@ func newLoop(space *Space, config Config) *loop {
 		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots), spread: losses.Spread{Slots: config.Slots},
 		deferredRoom: semaphore.NewWeighted(deferredBytes), readPatterns: config.Reads.Patterns(),
 	}
+	l.meter.since = make([]atomic.Int64, l.Slots)
 	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
 	l.startLimit = min(oldestStart, lease)
 	l.patience = min(fromMillis(l.Lease.MaxAgeMillis)/4, lease)
@@ -178,6 +180,7 @@ func (l *loop) run(ctx context.Context) error {
 	}
 	l.hold(0)
 	defer l.hold(1) // which stops the idle timer
+	defer l.startSlotReports()()
 
 	var others sync.WaitGroup
 	windDown := func() {
@@ -376,6 +379,9 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 		run.deferring = slot
 	}
 	if failure != nil {
+		if l.Batches.Size == 0 {
+			l.meter.waste(run.took)
+		}
 		verdict, err = l.handlerFailed(claim, slot.Index, run, failure)
 		return nil, verdict, err
 	}
@@ -414,8 +420,10 @@ func (l *loop) finishInSlot(slot *Slot, e *ending) (*claimed.Job, health.Verdict
 
 func (l *loop) callHandler(claim *claimed.Job, slot *Slot, handle Handler) (Results, error) {
 	l.running.Add(1)
+	l.meter.begin(slot.Index)
 	l.enterCallback()
 	defer func() {
+		l.meter.end(slot.Index)
 		l.running.Add(-1)
 		l.leaveCallback()
 		if panicked := recover(); panicked != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // A job is overdue once it has been claimed for overdueFactor times as long as 95% of the recent jobs
@@ -70,15 +71,31 @@ func (all activities) longest(bag *admin.Bag) []command.HeldJob {
 // oldestFrom returns the few oldest of the jobs whose age has reached a bucket. It overwrites jobs.
 func oldestFrom(jobs []command.HeldJob, bucket int) []command.HeldJob {
 	jobs = slices.DeleteFunc(jobs, func(job command.HeldJob) bool { return job.Holding.AgeMillis < command.BucketStart(bucket) })
-	slices.SortStableFunc(jobs, func(a, b command.HeldJob) int { return cmp.Compare(b.Holding.AgeMillis, a.Holding.AgeMillis) })
-	return jobs[:min(len(jobs), admin.ListedOverdue)]
+	oldestFirst := func(a, b command.HeldJob) int { return cmp.Compare(b.Holding.AgeMillis, a.Holding.AgeMillis) }
+	slices.SortStableFunc(jobs, oldestFirst)
+	var chosen, further []command.HeldJob // One worker's many jobs must not hide another worker.
+	seen := map[uint64]bool{}
+	for _, job := range jobs {
+		if seen[job.Client] {
+			further = append(further, job)
+		} else {
+			chosen, seen[job.Client] = append(chosen, job), true
+		}
+	}
+	chosen = append(chosen, further...)[:min(len(jobs), admin.ListedOverdue)]
+	slices.SortStableFunc(chosen, oldestFirst)
+	return chosen
 }
 
 // completeBags adds to the shards' sums what only gateways know: who holds the overdue jobs, and how many requests wait.
-func (g *Gateway) completeBags(total *admin.Bags, work activities, done func()) {
-	var q question
+func (g *Gateway) completeBags(total *admin.Bags, work activities, asked admin.BagsQuery, done func()) {
+	q := question{Fleets: asked.Fleets}
 	overdue := make([][]command.HeldJob, len(total.Bags))
 	for i := range total.Bags {
+		signature, _ := tuple.MustParsePattern(total.Bags[i].Pattern).Signature()
+		if kept := g.cluster.View().Cap(total.Bags[i].Space, signature); kept.Keep > 0 {
+			total.Bags[i].Cap = &admin.Cap{Keep: kept.Keep, Field: kept.Field, Lowest: kept.Lowest}
+		}
 		overdue[i] = append(work.summarize(&total.Bags[i]), work.longest(&total.Bags[i])...)
 		q.Clients = append(q.Clients, clientsOf(overdue[i])...)
 	}
@@ -91,6 +108,7 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, done func()) 
 		}
 	}
 	g.survey(q, surveyTimeout, func(found *findings) {
+		total.Fleets, total.FleetsAtLeast = sumFleets(found.Fleets), asked.Fleets && found.isLate
 		for i, row := range uncertain {
 			row.Waiters, row.AtLeast = max(row.Waiters, found.Waiters[i]), !found.isWhole
 			if found.isWhole && !row.OnlyReads { // the shards count a wait as a read, and the gateways do not

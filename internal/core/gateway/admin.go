@@ -88,7 +88,9 @@ func (o *bagList) askShards() {
 	answer := sync.OnceFunc(func() {
 		o.withdrawCalls()
 		total := sumBags(reports, shards)
-		o.gateway.completeBags(&total, work, func() { o.replyJSON(total) })
+		var asked admin.BagsQuery
+		_ = json.Unmarshal(o.Body, &asked) // It is optional.
+		o.gateway.completeBags(&total, work, asked, func() { o.replyJSON(total) })
 	})
 	inspect := &command.Inspect{}
 	for shard := range shards {
@@ -109,11 +111,16 @@ func (o *bagList) askShards() {
 func (g *Gateway) ListLedBags(done func(admin.Bags)) {
 	shards, reports := g.cluster.View().Shards, map[uint32]*admin.Bags{}
 	var calls []*link.Call
+	work := activities{}
 	answer := sync.OnceFunc(func() {
 		for _, call := range calls {
 			g.links.Withdraw(call, nil)
 		}
-		done(sumBags(reports, shards))
+		total := sumBags(reports, shards)
+		for i := range total.Bags {
+			work.summarize(&total.Bags[i])
+		}
+		done(total)
 	})
 	for shard := range shards {
 		if !g.links.Leads(shard) {
@@ -122,6 +129,7 @@ func (g *Gateway) ListLedBags(done func(admin.Bags)) {
 		calls = append(calls, g.call(shard, &command.Inspect{}, func(a *command.Answer) {
 			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
 				reports[shard] = report
+				work.add(a.Shown)
 			}
 			if len(reports) == len(calls) {
 				g.after(0, answer)

@@ -80,6 +80,7 @@ type Gateway struct {
 	// topMerges are the answers to large tops that are yet to be merged.
 	topMerges    []topMerge
 	directory    directory
+	fleets       fleets
 	surveys      map[uint64]*survey
 	undos        adoptedUndos
 	resumingDrop bool
@@ -126,7 +127,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		env: e, links: links, cluster: c, spans: span.NewCache(links), memory: memory,
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
-		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
+		fleets: fleets{}, directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 		turns: map[string]*grantedTurn{},
 	}
 	g.NoteFreeMemory(memory)

@@ -255,5 +255,8 @@ func (o *refusal) start() { o.client.send(o.Request.Request, errorReply(o.cause)
 type ping struct{ Request }
 
 func (o *ping) start() {
+	if len(o.Body) > 0 {
+		o.client.hearSlotReport(o.Request.Request)
+	}
 	o.client.send(o.Request.Request, &wire.Reply{Stamp: o.gateway.links.Clock.Now()})
 }

@@ -69,14 +69,16 @@ func (d *directory) leave(id uint64, hasClaimed bool) {
 type question struct {
 	Clients  []uint64        `json:"clients,omitempty"`
 	Patterns []admin.Blocked `json:"patterns,omitempty"`
+	Fleets   bool            `json:"fleets,omitempty"`
 }
 
 // findings answer a question. Waiters has a count for each of its patterns.
 type findings struct {
 	Workers map[uint64]knownClient `json:"workers,omitempty"`
 	Waiters []uint64               `json:"waiters,omitempty"`
-	// isWhole is set if every node has answered.
-	isWhole bool
+	Fleets  []admin.Fleet          `json:"fleets,omitempty"`
+	// isWhole is set if every node has answered, and isLate if one that was asked has not.
+	isWhole, isLate bool
 }
 
 // surveyMemo is a question or its answer, between two gateways.
@@ -121,13 +123,14 @@ func (g *Gateway) survey(q question, maxWait time.Duration, done func(*findings)
 
 // isSettled reports whether the answers that are still to come could add nothing.
 func (s *survey) isSettled() bool {
-	return len(s.Patterns) == 0 && !slices.ContainsFunc(s.Clients, func(id uint64) bool { return s.found.Workers[id].Connections == 0 })
+	return len(s.Patterns) == 0 && !s.Fleets && !slices.ContainsFunc(s.Clients, func(id uint64) bool { return s.found.Workers[id].Connections == 0 })
 }
 
 func (g *Gateway) endSurvey(id uint64) {
 	if s := g.surveys[id]; s != nil {
 		delete(g.surveys, id)
 		s.found.isWhole = s.found.isWhole && len(s.silent) == 0
+		s.found.isLate = len(s.silent) > 0
 		s.done(&s.found)
 	}
 }
@@ -149,6 +152,7 @@ func (g *Gateway) receiveMemo(from topology.NodeID, encoded []byte) {
 	s.silent = slices.DeleteFunc(s.silent, func(node topology.NodeID) bool { return node == from })
 	maps.DeleteFunc(memo.Findings.Workers, func(id uint64, _ knownClient) bool { return s.found.Workers[id].Connections > 0 })
 	maps.Copy(s.found.Workers, memo.Findings.Workers)
+	s.found.Fleets = append(s.found.Fleets, memo.Findings.Fleets...)
 	for i, waiters := range memo.Findings.Waiters {
 		s.found.Waiters[i] += waiters
 	}
@@ -160,6 +164,9 @@ func (g *Gateway) receiveMemo(from topology.NodeID, encoded []byte) {
 // look answers a question for this gateway's own clients.
 func (g *Gateway) look(q *question) findings {
 	found := findings{Workers: map[uint64]knownClient{}}
+	if q.Fleets {
+		found.Fleets = g.Fleets()
+	}
 	for _, id := range q.Clients {
 		if w := g.directory.workers[id]; w != nil {
 			found.Workers[id] = *w

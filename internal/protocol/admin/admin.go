@@ -138,6 +138,9 @@ type Bags struct {
 	Blocked []Blocked `json:"blocked"`
 	// Loads are the loads that are unfinished.
 	Loads []Load `json:"loads,omitempty"`
+	// Fleets are there if they were asked for. FleetsAtLeast is set if a node did not give its share.
+	Fleets        []Fleet `json:"fleets,omitempty"`
+	FleetsAtLeast bool    `json:"fleets_at_least,omitempty"`
 	// Missing are the shards that did not answer.
 	Missing []uint32 `json:"missing,omitempty"`
 	// Cut is set if some shard may have left bags out.
@@ -196,6 +199,8 @@ type Work struct {
 	// Paused and OverQuota say why no job can be claimed.
 	Paused    bool `json:"paused,omitempty"`
 	OverQuota bool `json:"over_quota,omitempty"`
+	// Cap is there if the bag keeps only its best tuples.
+	Cap *Cap `json:"cap,omitempty"`
 	// Retries is set if a job waits for another try, after it failed or lost its worker. Unlike Failed, it outlasts a leader.
 	Retries bool `json:"retries,omitempty"`
 	// AtLeast is set if a shard had too many claims to look at, so that Workers and Overdue may be too low.

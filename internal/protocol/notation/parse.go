@@ -167,6 +167,9 @@ func literal(word []byte, json bool) (tuple.Field, error) {
 			return field, nil
 		}
 	}
+	if kind, isType := map[string]string{"int": "int", "float": "float", "str": "string", "string": "string", "bytes": "bytes", "bool": "bool"}[string(word)]; isType {
+		return tuple.Field{}, fmt.Errorf("%s is not a value; in a pattern, any %s is written ?%s", word, kind, kind)
+	}
 	return tuple.Field{}, fmt.Errorf("%.40s is not a value; a string needs quotes, as in %.40q", word, word)
 }
 

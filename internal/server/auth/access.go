@@ -36,7 +36,7 @@ func (g *Grant) ShowHeld(reply *wire.Reply) *wire.Reply {
 // replace r's body with one that has the same meaning.
 func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 	switch {
-	case r.Op == wire.OpPing:
+	case r.Op == wire.OpPing && len(r.Body) == 0:
 		return nil
 	case r.Op == wire.OpSpace:
 		return g.checkName(r.Name)
@@ -44,7 +44,7 @@ func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 		return g.checkAdmin(r, catalog)
 	case r.Op == wire.OpSetBag && g.Role != Admin:
 		return errcode.New(errcode.Forbidden, "a bag's settings need an admin token, and %q is %s", g.Name, g.Role)
-	case r.Op.Writes() && !g.mayWrite():
+	case (r.Op.Writes() || r.Op == wire.OpPing) && !g.mayWrite():
 		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
 	case r.IsInquiry(): // It concerns only the client's own request.
 		return nil
@@ -151,6 +151,7 @@ func (n *Node) Show(g *Grant, command string, body []byte, catalog Catalog) []by
 	case command == admin.ListBags:
 		return rewrite(body, func(all *admin.Bags) {
 			all.Bags = slices.DeleteFunc(all.Bags, func(b admin.Bag) bool { return hidden(b.Space) })
+			all.Fleets = slices.DeleteFunc(all.Fleets, func(f admin.Fleet) bool { return hidden(f.Space) })
 			all.Loads = slices.DeleteFunc(all.Loads, func(l admin.Load) bool { return hidden(l.Space) })
 			all.Blocked = slices.DeleteFunc(all.Blocked, func(b admin.Blocked) bool { return hidden(b.Space) })
 		})

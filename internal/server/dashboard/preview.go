@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/mismatch"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -54,6 +55,9 @@ func servePreview(w http.ResponseWriter, r *http.Request, api http.Handler) {
 	pattern, err := notation.ParsePattern(nil, []byte(r.FormValue("pattern")))
 	if err == nil {
 		found, err = query{caller{api, r.Header.Get("Authorization")}, r.FormValue("space"), pattern}.preview(ctx)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = errcode.New(errcode.Timeout, "the shards of this pattern did not answer in %v; they may have lost their majority", previewTime)
 	}
 	if err != nil {
 		httpapi.WriteError(w, err)

@@ -128,6 +128,11 @@ type bag struct {
 	Longest []overdueJob `json:"longest,omitempty"`
 }
 
+type fleet struct {
+	located
+	admin.SlotUse
+}
+
 type load struct {
 	admin.Load
 	Space  string `json:"space"`
@@ -144,7 +149,7 @@ type blocked struct {
 
 func serveBags(x *exchange) error {
 	var found admin.Bags
-	if err := x.admin(admin.ListBags, nil, &found); err != nil {
+	if err := x.admin(admin.ListBags, admin.BagsQuery{Fleets: x.r.FormValue("fleets") == "true"}, &found); err != nil {
 		return err
 	}
 	var spaces []admin.Space
@@ -165,7 +170,13 @@ func serveBags(x *exchange) error {
 		Named   []bag     `json:"bags"`
 		Blocked []blocked `json:"blocked"`
 		Loads   []load    `json:"loads"`
-	}{found, []bag{}, []blocked{}, []load{}}
+		Fleets  []fleet   `json:"fleets,omitempty"`
+	}{found, []bag{}, []blocked{}, []load{}, nil}
+	for _, f := range found.Fleets {
+		if at, ok := locate(f.Space, f.Pattern); ok {
+			reply.Fleets = append(reply.Fleets, fleet{at, f.SlotUse})
+		}
+	}
 	for _, l := range found.Loads {
 		if name, ok := names[l.Space]; ok {
 			reply.Loads = append(reply.Loads, load{l, name, l.Advice()})

@@ -34,7 +34,7 @@ func (l *leader) inspectActivity(bags []admin.Bag) (report []command.Activity) {
 
 func (l *leader) inspectClaims(activity *command.Activity, bag store.BagKey, most int) {
 	var previous *machine.Claim
-	var oldest []*machine.Claim
+	var oldest, ofClients []*machine.Claim // The second has one claim for each client.
 	now, seen := l.host.links.Clock.Now(), 0
 	for claim := range l.machine.ClaimsOn(bag) {
 		seen++
@@ -51,13 +51,15 @@ func (l *leader) inspectClaims(activity *command.Activity, bag store.BagKey, mos
 		}
 		previous = claim
 		activity.Ages.Add(command.BucketOf(claim.Age(now)), 1)
-		if len(oldest) < admin.ListedOverdue || claim.Age(now) > oldest[len(oldest)-1].Age(now) {
-			oldest = append(oldest, claim)
-			slices.SortStableFunc(oldest, func(a, b *machine.Claim) int { return cmp.Compare(b.Age(now), a.Age(now)) })
-			oldest = oldest[:min(len(oldest), admin.ListedOverdue)]
+		oldest = keepOldest(oldest, claim, now)
+		if i := slices.IndexFunc(ofClients, func(c *machine.Claim) bool { return c.Client() == claim.Client() }); i < 0 {
+			ofClients = keepOldest(ofClients, claim, now)
+		} else if claim.Age(now) > ofClients[i].Age(now) {
+			ofClients = keepOldest(slices.Delete(ofClients, i, i+1), claim, now)
 		}
 	}
 	l.spend(seen)
+	oldest = append(oldest, slices.DeleteFunc(ofClients, func(c *machine.Claim) bool { return slices.Contains(oldest, c) })...)
 	for _, claim := range oldest {
 		job := l.describeClaim(claim)
 		if len(claim.Tuple) <= reportedBytes {
@@ -65,6 +67,15 @@ func (l *leader) inspectClaims(activity *command.Activity, bag store.BagKey, mos
 		}
 		activity.Oldest = append(activity.Oldest, job)
 	}
+}
+
+// keepOldest adds a claim to the few oldest, if it is one of them.
+func keepOldest(oldest []*machine.Claim, claim *machine.Claim, now uint64) []*machine.Claim {
+	if len(oldest) < admin.ListedOverdue || claim.Age(now) > oldest[len(oldest)-1].Age(now) {
+		oldest = append(oldest, claim)
+		slices.SortStableFunc(oldest, func(a, b *machine.Claim) int { return cmp.Compare(b.Age(now), a.Age(now)) })
+	}
+	return oldest[:min(len(oldest), admin.ListedOverdue)]
 }
 
 // waitingByPriority counts a bag's waiting tuples of each priority above 0.

@@ -8,10 +8,10 @@ export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
 export const forgetToken = () => sessionStorage.removeItem(TOKEN);
 
 // Resolves to {value} or {error, status}. It never rejects.
-export async function get(path, timeoutSeconds) {
+async function send(path, timeoutSeconds, options) {
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
   try {
-    const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutSeconds * 1000) });
+    const response = await fetch(path, { ...options, headers: { ...options.headers, ...headers }, signal: AbortSignal.timeout(timeoutSeconds * 1000) });
     if (response.status === 431) return { error: "the request is too long" };
     const body = await response.json();
     return response.ok ? { value: body } : { error: body.error.message, status: response.status };
@@ -20,3 +20,7 @@ export async function get(path, timeoutSeconds) {
     return { error: error.name === "TimeoutError" ? `no answer came in ${timeoutSeconds} s` : "this node does not answer" };
   }
 }
+
+export const get = (path, timeoutSeconds) => send(path, timeoutSeconds, {});
+export const post = (path, body, timeoutSeconds) =>
+  send(path, timeoutSeconds, { method: "POST", body: JSON.stringify(body), headers: { "Content-Type": "application/json" } });

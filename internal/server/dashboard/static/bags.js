@@ -1,9 +1,9 @@
 // The panels about tuples: campaigns, bags, hot tuples and blocked patterns.
 
 import { progressBar, rateChart, sparkline } from "./charts.js";
-import { badge, byId, errorText, heading, html, patternLink, quiet, show, table } from "./dom.js";
+import { badge, byId, errorText, figure, heading, html, patternLink, quiet, show, table } from "./dom.js";
 import { NONE, count, counted, duration, errorSummary, percent, plainError, rate } from "./format.js";
-import { isAllOverdue, isFailing, isHung, isJobs, pace, recentRate, secondsLeft, series, stalledSeconds, unprovenSeconds } from "./history.js";
+import { isAllOverdue, isDeserted, isFailing, isHung, isJobs, pace, recentRate, secondsLeft, series, shapeOf, stalledSeconds, unprovenSeconds } from "./history.js";
 import { overdueJobs, urgentJobs, workFigures } from "./work.js";
 
 const CAMPAIGNS = 3;
@@ -19,7 +19,6 @@ const ANY_NAME = "";
 const cancelled = (bag) => (isJobs(bag) ? bag.removed : 0);
 const size = (bag) => bag.waiting + bag.claimed + bag.delayed + bag.done + bag.parked + bag.dropped + cancelled(bag);
 const nameOf = (space, first) => JSON.stringify([space, first]);
-const shapeOf = ({ space, pattern }) => JSON.stringify([space, pattern[0], pattern.length]);
 const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed + bag.delayed > 0;
 const limited = (rows, most) => rows.length > most && quiet(`And ${count(rows.length - most)} more.`);
 
@@ -27,7 +26,7 @@ const limited = (rows, most) => rows.length > most && quiet(`And ${count(rows.le
 export const takesWrongTypes = (row) => row.advice && !row.only_reads;
 
 // The counts are not `whole` if they are old, or if a shard did not answer.
-export function showBags({ bags: allBags, blocked, loads, whole }) {
+export function showBags({ bags: allBags, blocked, loads, whole, space }) {
   const loading = new Set(loads.map((load) => nameOf(load.space, load.as)));
   const mistyped = new Set(blocked.filter(takesWrongTypes).map((row) => nameOf(row.space, row.pattern[0])));
   const awaited = new Set(blocked.filter((row) => !row.only_reads).map((row) => nameOf(row.space, row.pattern[0])));
@@ -44,7 +43,7 @@ export function showBags({ bags: allBags, blocked, loads, whole }) {
   const campaigns = bags.filter(isJobs).slice(0, CAMPAIGNS);
   const others = bags.slice(campaigns.length);
   show(byId("campaigns"), campaigns.map(campaign));
-  show(byId("bags"), bagTable(campaigns.length ? "Other bags" : "Bags", others, whole));
+  show(byId("bags"), bagTable(campaigns.length > 0, others, whole, space));
   byId("bags").hidden = campaigns.length > 0 && others.length === 0;
   show(byId("hot"), hotTable(bags));
   show(byId("blocked"), blockedTable(blocked));
@@ -72,7 +71,7 @@ function state(bag) {
   if (unprovenSeconds(bag)) return badge("warn", `every claim is over ${duration(unprovenSeconds(bag))} old`);
   if (bag.retries && bag.claimed === 0 && !(pace(bag) > 0)) return badge("warn", "jobs have failed, and nothing is claimed");
   if (bag.waiting + bag.claimed === 0) return badge("", "the rest is delayed");
-  if (pace(bag) > 0) return badge("good", "running");
+  if (pace(bag) > 0 && !isDeserted(bag)) return badge("good", "running");
   return bag.claimed > 0 ? badge("", "running, with no finish seen yet") : badge("warn", "nothing is claimed");
 }
 
@@ -99,16 +98,15 @@ const failures = (bag) => bag.error && html("div", { class: "failures" },
   html("h3", {}, `Tries have failed ${counted(bag.failed, "time")}. A recent error:`), errorText(plainError(bag.error)));
 
 function campaign(bag) {
-  const figure = (kind, label, value) => html("div", { class: kind }, html("dt", {}, label), html("dd", {}, value));
   return html("section", { class: "card campaign" },
     html("div", {},
       html("h2", {}, patternLink(bag), state(bag)),
       html("dl", { class: "headline" },
-        figure("share", bag.earlier ? "This batch" : "Complete", share(bag)),
-        figure("pace", "Done per second", rate(currentPace(bag))),
-        figure("left", "Time left", timeLeft(bag))),
+        figure(bag.earlier ? "This batch" : "Complete", share(bag), "share"),
+        figure("Done per second", rate(currentPace(bag)), "pace"),
+        figure("Time left", timeLeft(bag), "left")),
       progressBar(states(bag)),
-      html("dl", { class: "counts" }, states(bag).map(([kind, amount]) => figure(kind, kind, kind === "parked" ? parkedLink(bag) : count(amount)))),
+      html("dl", { class: "counts" }, states(bag).map(([kind, amount]) => figure(kind, kind === "parked" ? parkedLink(bag) : count(amount), kind))),
       workFigures(bag), failures(bag)),
     rateChart(series(bag, 150)), overdueJobs(bag) ?? (isHung(bag) && quiet("`shardline held` shows who holds the claimed jobs.")));
 }
@@ -122,10 +120,12 @@ function asides(bag) {
 
 // A campaign that has no card still shows its state and its error.
 const standing = (bag) => isJobs(bag) &&
-  html("small", { class: "aside" }, state(bag), isFailing(bag) && ` ${errorSummary(bag.error)}`);
+  html("small", { class: "aside standing" }, state(bag), isFailing(bag) && ` ${errorSummary(bag.error)}`);
 
-function bagTable(title, bags, whole) {
-  const example = "No tuples yet. Write one with `shardline out '(\"job\", 1)'`, or a file of jobs with `shardline load jobs.csv --as job`.";
+function bagTable(hasCampaigns, bags, whole, space) {
+  const title = hasCampaigns ? "Other bags" : "Bags";
+  const command = (words, end = "") => `\`shardline ${words}${space && space !== "default" ? ` --space ${space}` : ""}${end}\``;
+  const example = `No tuples yet. Write one with ${command(`out '("job", 1)'`)}, or a file of jobs with ${command("load jobs.csv --as job")}.`;
   const none = whole ? example : "Not known, since not every shard answers.";
   if (!bags.length) return [heading(title), quiet(none)];
   const row = (bag) => [
@@ -138,6 +138,7 @@ function bagTable(title, bags, whole) {
     heading(title, "Tuples of one name and the same types"),
     table(["Bag", "Waiting", "Claimed", "Done", "Parked", "Given up", "Rate", "Over time", "Time left"], bags.slice(0, BAG_ROWS).map(row)),
     limited(bags, BAG_ROWS),
+    !hasCampaigns && quiet(`No job has been claimed yet. Start a worker with ${command("work PATTERN", " -- ./dock.sh")}.`),
   ];
 }
 

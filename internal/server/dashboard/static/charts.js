@@ -6,19 +6,33 @@ import { duration, rate } from "./format.js";
 const box = (kind, label, ...shapes) =>
   svg("svg", { class: kind, viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": label }, shapes);
 
-// A round number that is at least the highest rate.
-function ceiling(points) {
-  const peak = Math.max(...points.map(([, value]) => value)) || 1;
+// A round number that is at least this one.
+function roundUp(number) {
+  const peak = number || 1;
   const unit = 10 ** Math.floor(Math.log10(peak));
   return unit * [1, 1.5, 2, 3, 4, 5, 6, 8, 10].find((factor) => factor * unit >= peak);
 }
 
+const ceiling = (points) => roundUp(Math.max(...points.map(([, value]) => value)));
 const secondsOf = (points) => points.at(-1)[0] - points[0][0];
 
+// The points of a line, in a box that spans the points of `times` and these values.
+function trace(points, times, bottom, top) {
+  const place = ([time, value]) => [(100 * (time - times[0][0])) / secondsOf(times), (100 * (top - value)) / (top - bottom)];
+  return points.map((point) => place(point).map((n) => n.toFixed(2))).join(" ");
+}
+
 function curve(points, top) {
-  const place = ([time, value]) => [(100 * (time - points[0][0])) / secondsOf(points), 100 - (100 * value) / top];
-  const line = points.map((point) => place(point).map((n) => n.toFixed(2))).join(" ");
+  const line = trace(points, points, 0, top);
   return [svg("polygon", { points: `0,100 ${line} 100,100` }), svg("polyline", { points: line })];
+}
+
+function frame(label, key, shapes, scale, seconds) {
+  const labels = (kind, texts) => html("div", { class: kind }, texts.map((text) => html("span", {}, text)));
+  return html("div", { class: "chart" },
+    labels("rates", scale),
+    box("plot", label, svg("path", { d: "M0 0H100M0 50H100M0 100H100" }), shapes),
+    labels("times", [`${duration(seconds)} ago`, key, "now"]));
 }
 
 export function sparkline(points) {
@@ -28,11 +42,26 @@ export function sparkline(points) {
 export function rateChart(points) {
   if (points.length < 2) return html("div", { class: "chart empty" }, quiet("Measuring the rate…"));
   const top = ceiling(points);
-  const labels = (kind, ...texts) => html("div", { class: kind }, texts.map((text) => html("span", {}, text)));
-  return html("div", { class: "chart" },
-    labels("rates", rate(top), rate(top / 2), "0"),
-    box("plot", "Jobs done per second", svg("path", { d: "M0 0H100M0 50H100M0 100H100" }), curve(points, top)),
-    labels("times", `${duration(secondsOf(points))} ago`, "done per second", "now"));
+  return frame("Jobs done per second", "done per second", curve(points, top), [top, top / 2, 0].map(rate), secondsOf(points));
+}
+
+// The ends of an axis: round numbers around the values.
+function range(values, fromZero) {
+  const [least, most] = [Math.min(...values), Math.max(...values)];
+  if (fromZero) return [0, roundUp(most)];
+  const step = 10 ** Math.floor(Math.log10(most - least || Math.abs(most) || 1));
+  return [step * (Math.ceil(least / step) - 1), step * (Math.floor(most / step) + 1)];
+}
+
+// Each line is [name, points], with the same times. A point whose value is undefined is left out.
+export function lineChart(title, lines, { format = rate, fromZero = true } = {}) {
+  const known = (points) => points.filter(([, value]) => value !== undefined);
+  const [times, values] = [lines[0][1], lines.flatMap(([, points]) => known(points).map(([, value]) => value))];
+  if (times.length < 2 || !values.length) return html("div", { class: "chart empty" }, quiet(`${title}: not known yet`));
+  const [bottom, top] = range(values, fromZero);
+  const shapes = lines.map(([, points], i) => svg("polyline", { class: `line${i}`, points: trace(known(points), times, bottom, top) }));
+  const key = [title, lines.map(([name], i) => name && html("i", { class: `line${i}` }, name))];
+  return frame(title, key, shapes, [top, (top + bottom) / 2, bottom].map((value) => format(value)), secondsOf(times));
 }
 
 // parts are [class, amount].

@@ -1,5 +1,7 @@
 // Builds and updates the page. A string only ever becomes a text node or an attribute.
 
+import { startsWithCause } from "./format.js";
+
 export const byId = (id) => document.getElementById(id);
 
 const present = (children) => children.flat(Infinity).filter((child) => child || child === 0);
@@ -42,6 +44,8 @@ export const quiet = (text) => html("p", { class: "quiet" }, withCommands(text))
 export const notice = (level, text, ...more) => html("p", { class: `notice ${level}` }, withCommands(text), more);
 export const badge = (level, text) => html("span", { class: `badge ${level}` }, text);
 
+export const figure = (label, value, kind = "") => html("div", { class: kind }, html("dt", {}, label), html("dd", {}, value));
+
 // The first column is text, and the rest are aligned as numbers.
 export function table(titles, rows) {
   const line = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
@@ -55,8 +59,8 @@ export const patternLink = ({ space, text }) =>
     html("button", { class: "pattern", "data-space": space, "data-pattern": text, title: `Try ${text}` }, text),
     badge("", space));
 
-// The style sheet starts it scrolled to its last lines, where a traceback names its cause.
-export const errorText = (text) => html("div", { class: "error" }, html("pre", {}, text));
+// The style sheet starts it scrolled to its last lines, where a traceback names its cause, unless that comes first.
+export const errorText = (text) => html("div", { class: startsWithCause(text) ? "error from-start" : "error" }, html("pre", {}, text));
 
 export function showOptions(select, options, chosen = select.value) {
   show(select, options.map(([value, label]) => html("option", { value }, label)));

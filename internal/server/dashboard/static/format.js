@@ -22,6 +22,8 @@ export function duration(seconds) {
   return `${count(Math.floor(seconds / size))} ${name}${rest ? ` ${rest} ${next[0]}` : ""}`;
 }
 
+export const jobLength = (millis) => (millis < 1000 ? `${millis} ms` : millis < 10000 ? `${(millis / 1000).toFixed(1)} s` : duration(millis / 1000));
+
 // Rounds down, so that 100% means all.
 export const percent = (part, total) => `${Math.floor((1000 * part) / total) / 10}%`;
 
@@ -31,7 +33,13 @@ export const plainError = (error = "") => error.replace(COLOUR_CODES, "").trim()
 // A library's error starts with its kind and its host, and ends with the end of its traceback or output.
 export const errorCause = (error) => plainError(error).split("\n").filter((line) => !line.startsWith("on host ")).join("\n");
 
+// Python's library puts the exception first, and the indented frames of its traceback last.
+export const startsWithCause = (error) => /\nTraceback \(most recent call last\):(\n .*)+$/.test(plainError(error));
+
+// Errors of one cause often differ by the job's number. An exit code is part of the cause.
+export const withoutNumbers = (error) => error.replace(/(?<!\d|(status|code|signal|Errno) )\d+/g, "#");
+
 export function errorSummary(error) {
   const lines = errorCause(error).split("\n").filter((line) => line.trim());
-  return [...new Set([lines[0], lines.at(-1)])].join(" … ");
+  return startsWithCause(error) ? lines[0] : [...new Set([lines[0], lines.at(-1)])].join(" … ");
 }

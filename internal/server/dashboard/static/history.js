@@ -5,6 +5,8 @@ const KEPT_SECONDS = 30 * 60;
 // so that jobs that take minutes still give a steady time left.
 const RATE_SECONDS = 20;
 const RATE_EVENTS = 20;
+// Jobs that began together end together, so a rate also covers this many of their lengths.
+const RATE_LENGTHS = 8;
 // Claimed jobs have stalled once none has finished for this long, and for this many of the usual gaps.
 const STALL_SECONDS = 30;
 const STALL_GAPS = 5;
@@ -12,7 +14,8 @@ const STALL_GAPS = 5;
 const LEAST_OVERDUE_SECONDS = 3;
 
 export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0 || bag.failed > 0 || bag.retries === true;
-const keyOf = (bag) => `${bag.space} ${bag.text}`;
+export const keyOf = (bag) => `${bag.space} ${bag.text}`;
+export const shapeOf = ({ space, pattern }) => JSON.stringify([space, pattern[0], pattern.length]);
 const unfinished = (bag) => bag.waiting + bag.claimed + bag.delayed;
 
 export class History {
@@ -38,6 +41,12 @@ export class History {
   }
 }
 
+// Gives each row its samples: those of the same row among the earlier ones, and itself with `now`, which has the time.
+export function withSamples(rows, earlier, now) {
+  const known = new Map(earlier.map((row) => [keyOf(row), row.samples.filter(({ time }) => time >= now.time - KEPT_SECONDS)]));
+  return rows.map((row) => ({ ...row, samples: [...(known.get(keyOf(row)) ?? []), { ...row, ...now }] }));
+}
+
 function earlierBatches(before, now, whole) {
   if (!before || (whole && now.done < before.done)) return undefined;
   const ended = whole && isJobs(before) && unfinished(before) === 0;
@@ -54,14 +63,14 @@ function addStep(steps, before, now, start, end) {
   const growth = (counter) => (now[counter] < before[counter] ? null : now[counter] - before[counter]);
   const done = now.done - before.done;
   const idle = done + before.claimed + now.claimed === 0;
-  steps.push({ start, end, done, idle, written: growth("written"), failed: growth("failed"), drained: unfinished(before) - unfinished(now) });
+  steps.push({ start, end, done, idle, parked: growth("parked"), written: growth("written"), failed: growth("failed"), drained: unfinished(before) - unfinished(now) });
 }
 
-// The recent rate of "done", "written", "failed" or "drained", or null if it is not known yet.
-export function recentRate({ steps }, counter, leastEvents = 0) {
+// The recent rate of "done", "written", "failed", "parked" or "drained", or null if it is not known yet.
+export function recentRate({ steps }, counter, leastEvents = 0, leastSeconds = RATE_SECONDS) {
   let [events, seconds] = [0, 0];
   for (const step of steps.toReversed()) {
-    if (seconds >= RATE_SECONDS && events >= leastEvents) break;
+    if (seconds >= leastSeconds && events >= leastEvents) break;
     if (step[counter] === null) continue;
     events += step[counter];
     seconds += step.end - step.start;
@@ -75,9 +84,15 @@ export const mainCounter = (bag) => (isJobs(bag) ? "done" : "written");
 // The steps since workers last started on the bag. The time before says nothing about their speed.
 const workingSteps = ({ steps }) => steps.slice(steps.findLastIndex((step) => step.idle) + 1);
 
-export function pace(bag) {
-  return bag.claimed > 0 ? recentRate({ steps: workingSteps(bag) }, "done", RATE_EVENTS) : recentRate(bag, mainCounter(bag));
+const medianSeconds = (bag) => (bag.median_ms ?? 0) / 1000;
+
+export function pace(bag, counter = mainCounter(bag)) {
+  if (!bag.claimed) return recentRate(bag, counter);
+  return recentRate({ steps: workingSteps(bag) }, counter, RATE_EVENTS, Math.max(RATE_SECONDS, RATE_LENGTHS * medianSeconds(bag)));
 }
+
+// Whether no job was claimed or finished between the last two refreshes.
+export const isDeserted = (bag) => isJobs(bag) && Boolean(bag.steps.at(-1)?.idle);
 
 // How long jobs have been claimed without one finishing, or 0 if that is not unusually long.
 export function stalledSeconds(bag) {
@@ -127,9 +142,14 @@ export const isHung = (bag) => isStill(bag) && !(recentRate(bag, "failed") > 0);
 
 // Null if the bag is not on its way to being empty. Delayed jobs are left out, since nothing says when they fall due.
 export function secondsLeft(bag) {
-  const [perSecond, due] = [isJobs(bag) ? pace(bag) : recentRate(bag, "drained"), bag.waiting + bag.claimed];
-  const isStuck = isStill(bag) || isFailing(bag);
-  return perSecond > 0 && due > 0 && !isStuck ? due / perSecond : null;
+  const due = bag.waiting + bag.claimed;
+  if (!due || isStill(bag) || isDeserted(bag) || (isFailing(bag) && !(recentRate(bag, "done") > 0))) return null;
+  // Until it has seen enough long jobs end, the page goes by their length. The claimed ones are half done.
+  const steps = workingSteps(bag);
+  const seen = steps.length ? steps.at(-1).end - steps[0].start : 0;
+  if (bag.claimed > 0 && RATE_LENGTHS * medianSeconds(bag) > Math.max(seen, RATE_SECONDS)) return (bag.waiting / bag.claimed + 0.5) * medianSeconds(bag);
+  const perSecond = isJobs(bag) ? pace(bag) + pace(bag, "parked") : recentRate(bag, "drained");
+  return perSecond > 0 ? due / perSecond : null;
 }
 
 // The main counter's rate over time, as at most `most` points of [time, rate].

@@ -4,15 +4,18 @@ import { forgetToken, get, hasToken, setToken } from "./api.js";
 import { showBags, takesWrongTypes } from "./bags.js";
 import { lostMajority, showCluster } from "./cluster.js";
 import { byId, html, notice, show, showOptions } from "./dom.js";
+import { showFleets, withLengths } from "./fleets.js";
 import { counted } from "./format.js";
-import { History } from "./history.js";
+import { History, withSamples } from "./history.js";
 import { clearPreview, previewSpace } from "./preview.js";
+import { readScores, showScores } from "./scores.js";
 
 const REFRESH_SECONDS = 2;
 const HIDDEN_REFRESH_SECONDS = 30;
 const TIMEOUT_SECONDS = 5;
+const LATE_SECONDS = 1.5;
 const NOTICES_OF_A_KIND = 3;
-const NO_TUPLES = { bags: [], blocked: [], loads: [], whole: false };
+const NO_TUPLES = { bags: [], blocked: [], loads: [], fleets: [], scores: [], whole: false };
 
 const main = document.querySelector("main");
 let history = new History();
@@ -25,7 +28,9 @@ let timer; // set only between refreshes
 async function refresh() {
   clearTimeout(timer);
   timer = undefined;
+  const late = setTimeout(showLate, 1000 * LATE_SECONDS);
   const [status, bags, spaces] = await Promise.all([get("v1/status", TIMEOUT_SECONDS), getBags(), get("v1/spaces", TIMEOUT_SECONDS)]);
+  clearTimeout(late);
   const refused = [status, bags, spaces].find((reply) => reply.status === 401);
   if (refused) return askForToken(hasToken() && refused.error);
   timer = setTimeout(refresh, 1000 * (document.hidden ? HIDDEN_REFRESH_SECONDS : REFRESH_SECONDS));
@@ -45,12 +50,27 @@ async function refresh() {
     showOptions(byId("try-space"), options, byId("try-space").value || byId("space").value);
     previewSpace(byId("try-space").value); // the tried space may have been dropped
   }
-  if (bags.value) tuples = { ...bags.value, bags: history.record(bags.value.bags.map(withDelayedApart), bags.value.missing, bags.time) };
+  if (bags.value) tuples = withHistory(bags);
   tuples = { ...tuples, whole: Boolean(bags.value) && !bags.value.missing };
   byId("sign-out").hidden = !hasToken();
   main.classList.toggle("stale", !status.value);
+  byId("health").classList.remove("stale");
   problems = listProblems(status, bags);
   showTuples();
+}
+
+// A node that has lost its peers waits for them, and until then the page would look healthy.
+function showLate() {
+  main.classList.add("stale");
+  byId("health").classList.add("stale");
+  if (!problems.length) problems = [["warn", "The cluster is slow to answer, so this page may be out of date."]];
+  showTuples();
+}
+
+function withHistory({ value, scores, time }) {
+  const bags = history.record(value.bags.map(withDelayedApart), value.missing, time);
+  const fleets = withSamples(withLengths(value.fleets ?? [], bags), tuples.fleets, { time, whole: !value.fleets_at_least });
+  return { ...value, bags, fleets, scores: scores ? withSamples(scores, tuples.scores, { time }) : tuples.scores };
 }
 
 // A node counts delayed tuples as claimed, but no worker has them.
@@ -58,7 +78,9 @@ const withDelayedApart = ({ delayed = 0, ...bag }) => ({ ...bag, delayed, claime
 
 // The time is when the request left, as shards that do not answer delay the reply.
 async function getBags() {
-  return { time: performance.now() / 1000, ...(await get("v1/bags?exact=true", TIMEOUT_SECONDS)) };
+  const reply = { time: performance.now() / 1000, ...(await get("v1/bags?exact=true&fleets=true", TIMEOUT_SECONDS)) };
+  if (reply.value && !reply.value.missing) reply.scores = await readScores(reply.value.bags, tuples.scores);
+  return reply;
 }
 
 function otherNodes() {
@@ -94,7 +116,9 @@ function showTuples() {
   const blocked = tuples.blocked.filter(chosen);
   const mismatches = blocked.filter(takesWrongTypes).slice(0, NOTICES_OF_A_KIND);
   const loads = tuples.loads.filter(chosen);
-  showBags({ bags: tuples.bags.filter(chosen), blocked, loads, whole: tuples.whole });
+  showBags({ bags: tuples.bags.filter(chosen), blocked, loads, whole: tuples.whole, space: byId("space").value });
+  showFleets(tuples.fleets.filter(chosen));
+  showScores(tuples.scores.filter(chosen));
   show(byId("notices"),
     absentSpace && notice("warn", `There is no space ${JSON.stringify(absentSpace)}, so this page shows all spaces.`),
     problems.map(([level, text, more]) => notice(level, text, more?.())),

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { byId, errorText, html, notice, quiet, show } from "./dom.js";
-import { count, counted, errorCause, errorSummary, plainError } from "./format.js";
+import { count, counted, errorCause, errorSummary, plainError, withoutNumbers } from "./format.js";
 
 // Longer than the node's own limit, whose error says more.
 const TIMEOUT_SECONDS = 15;
@@ -37,16 +37,20 @@ async function tryPattern() {
 const list = (rows) => html("ul", {}, rows.map((row) =>
   html("li", {}, html("code", {}, row.text), row.failures > 0 && html("small", {}, ` Failed ${counted(row.failures, "time")}`))));
 
-const commonestFirst = (rows, keyOf) => [...Map.groupBy(rows, (row) => keyOf(row.error))].sort(([, a], [, b]) => b.length - a.length);
+const commonestFirst = (rows, partOf) => [...Map.groupBy(rows, (row) => withoutNumbers(partOf(row.error)))].sort(([, a], [, b]) => b.length - a.length);
 
-// Errors that start and end alike share a heading. Each job is listed under the whole text of its own.
-const byError = (rows) => commonestFirst(rows, errorSummary).map(([summary, alike]) => html("div", { class: "group" },
-  html("h4", {}, `${counted(alike.length, "job")}: ${summary || "no error was given"}`),
-  commonestFirst(alike, errorCause).map(([, jobs]) => [
-    jobs.length < alike.length && quiet(`${counted(jobs.length, "job")}:`),
-    plainError(jobs[0].error) !== summary && errorText(plainError(jobs[0].error)),
-    list(jobs),
-  ])));
+// Errors that start and end alike share a heading. Each job is listed under a whole text that differs from its own at most by numbers.
+const byError = (rows) => commonestFirst(rows, errorSummary).map(([masked, alike]) => {
+  const summaries = new Set(alike.map((row) => errorSummary(row.error)));
+  const [summary] = summaries.size === 1 ? summaries : [masked];
+  return html("div", { class: "group" },
+    html("h4", {}, `${counted(alike.length, "job")}: ${summary || "no error was given"}`),
+    commonestFirst(alike, errorCause).map(([, jobs]) => [
+      jobs.length < alike.length && quiet(`${counted(jobs.length, "job")}:`),
+      plainError(jobs[0].error) !== summary && errorText(plainError(jobs[0].error)),
+      list(jobs),
+    ]));
+});
 
 function matches(found) {
   const column = (title, rows, total, layOut, command) => rows && html("div", {},

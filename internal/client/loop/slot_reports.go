@@ -1,0 +1,91 @@
+package loop
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// A loop tells its node how its slots are used, for the dashboard and the metrics. It looks at them now and
+// then, so that a job pays for no clock or lock. See journal/fleet-dashboard.md.
+
+const (
+	// A report covers samplesInReport looks at the slots, but the first comes sooner.
+	sampleEvery, samplesInReport, samplesInFirstReport = time.Second, 10, 2
+	// lastReportWait is how long a loop's end waits for its node.
+	lastReportWait = 200 * time.Millisecond
+)
+
+// slotMeter follows the slots of a loop.
+type slotMeter struct {
+	samples atomic.Int64
+	// since has for each slot one more than the samples before its job started, or 0 if it is idle.
+	since []atomic.Int64
+	// wasted is the time of the runs that have failed since the last report.
+	wasted atomic.Int64
+}
+
+func (m *slotMeter) begin(slot int)           { m.since[slot].Store(m.samples.Load() + 1) }
+func (m *slotMeter) end(slot int)             { m.since[slot].Store(0) }
+func (m *slotMeter) waste(took time.Duration) { m.wasted.Add(int64(took)) }
+
+// sample returns how many slots are busy, and about how long their jobs have run in all.
+func (m *slotMeter) sample() (busy int, running time.Duration) {
+	now := m.samples.Add(1)
+	for i := range m.since {
+		if since := m.since[i].Load(); since > 0 {
+			busy, running = busy+1, running+time.Duration(max(now-since, 0))*sampleEvery+sampleEvery/2
+		}
+	}
+	return busy, running
+}
+
+// idleSlots returns the loop's share of its worker's.
+func (l *loop) idleSlots(busy int) float64 {
+	if l.portion == nil {
+		return float64(l.Slots - busy)
+	}
+	for _, other := range l.portion.loops {
+		if other != l {
+			busy += int(other.running.Load())
+		}
+	}
+	return float64(max(l.Slots-busy, 0)) / float64(len(l.portion.loops))
+}
+
+func (l *loop) startSlotReports() (stop func()) {
+	reporting, cancel := context.WithCancel(l.ending)
+	var reporter sync.WaitGroup
+	reporter.Go(func() { l.reportSlots(reporting) })
+	return func() { cancel(); reporter.Wait() }
+}
+
+// reportSlots reports nothing of a loop that ends at once.
+func (l *loop) reportSlots(reporting context.Context) {
+	report, busy, idle, samples := wire.SlotReport{Loop: rand.Uint32(), IsFirst: true}, 0, 0.0, 0
+	send := func(patience context.Context, report wire.SlotReport, limit time.Duration) {
+		ctx, cancel := context.WithTimeout(patience, limit)
+		defer cancel()
+		_, _ = l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpPing, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)}) // it is only for display
+	}
+	for pace.Sleep(reporting, sampleEvery) {
+		nowBusy, running := l.meter.sample()
+		busy, idle, samples = busy+nowBusy, idle+l.idleSlots(nowBusy), samples+1
+		if samples == samplesInReport || report.IsFirst && samples == samplesInFirstReport {
+			report.Busy, report.RunningMillis = float64(busy)/float64(samples), delayMillis(running)
+			report.Slots = report.Busy + idle/float64(samples)
+			report.WastedMillis = delayMillis(time.Duration(l.meter.wasted.Swap(0)))
+			send(reporting, report, samplesInReport*sampleEvery)
+			report.IsFirst, busy, idle, samples = false, 0, 0, 0
+		}
+	}
+	if !report.IsFirst {
+		wasted := time.Duration(l.meter.wasted.Load())
+		send(l.ending, wire.SlotReport{Loop: report.Loop, IsLast: true, WastedMillis: delayMillis(wasted)}, lastReportWait)
+	}
+}

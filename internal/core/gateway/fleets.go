@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A gateway keeps running sums of what its workers report, so showing them costs the same for any number of workers.
+
+// Reports are only for display, so those beyond these bounds are left out.
+const mostFleets, mostLoopsOfClient, fleetPatternBytes = 256, 256, 512
+
+// fleets has the sums for each pattern.
+type fleets map[queryKey]*admin.SlotUse
+
+// reportedLoop is a loop's last report, and the sums that include it.
+type reportedLoop struct {
+	wire.SlotReport
+	fleet *admin.SlotUse
+}
+
+// count adds the loop to its sums, or with a sign of -1 takes it out.
+func (l *reportedLoop) count(sign int64) {
+	l.fleet.Add(admin.SlotUse{Workers: sign, Slots: float64(sign) * l.Slots, BusySlots: float64(sign) * l.Busy})
+}
+
+// of returns nil for a pattern that is not shown.
+func (f fleets) of(space uint64, pattern []byte) *admin.SlotUse {
+	key := queryKey{space: space, pattern: string(pattern[:min(len(pattern), fleetPatternBytes+1)])}
+	if f[key] != nil || len(pattern) > fleetPatternBytes {
+		return f[key]
+	}
+	if len(f) == mostFleets {
+		maps.DeleteFunc(f, func(_ queryKey, use *admin.SlotUse) bool { return use.Workers == 0 })
+	}
+	if _, err := tuple.ParsePattern(pattern); err == nil && len(f) < mostFleets {
+		f[key] = new(admin.SlotUse)
+	}
+	return f[key]
+}
+
+func (c *Client) hearSlotReport(r *wire.Request) {
+	const steps = 1024 // Sums of such fractions are exact.
+	var loop reportedLoop
+	if wire.Decode(r.Body, &loop.SlotReport) != nil || !(0 <= loop.Busy && loop.Busy <= loop.Slots && loop.Slots <= math.MaxUint32) {
+		return
+	}
+	loop.Slots, loop.Busy = math.Round(loop.Slots*steps)/steps, math.Round(loop.Busy*steps)/steps
+	if i := slices.IndexFunc(c.loops, func(known reportedLoop) bool { return known.Loop == loop.Loop }); i >= 0 {
+		c.loops[i].count(-1)
+		c.loops = slices.Delete(c.loops, i, i+1)
+	}
+	if loop.fleet = c.gateway.fleets.of(r.Space, r.Pattern); loop.fleet == nil || len(c.loops) == mostLoopsOfClient {
+		return
+	}
+	if loop.fleet.WastedMillis += loop.WastedMillis; loop.IsFirst {
+		loop.fleet.Joined++
+	}
+	if loop.IsLast {
+		loop.fleet.Left++
+		return
+	}
+	loop.count(1)
+	c.loops = append(c.loops, loop)
+}
+
+// forgetLoops takes a closed connection's loops for dead, unless it was told to move. Then they report to another node.
+func (c *Client) forgetLoops() {
+	for _, loop := range c.loops {
+		if loop.count(-1); c.closedAt >= c.mayLeaveUntil {
+			loop.fleet.Add(admin.SlotUse{Left: 1, WastedMillis: loop.RunningMillis})
+		}
+	}
+	c.loops = nil
+}
+
+// Fleets returns this gateway's share of each.
+func (g *Gateway) Fleets() []admin.Fleet {
+	own := map[queryKey]admin.Fleet{}
+	for key, use := range g.fleets {
+		own[key] = admin.Fleet{Space: key.space, Pattern: []byte(key.pattern), SlotUse: *use}
+	}
+	return appendSorted(nil, own)
+}
+
+func sumFleets(shares []admin.Fleet) []admin.Fleet {
+	sums := map[queryKey]admin.Fleet{}
+	for _, share := range shares {
+		key := queryKey{space: share.Space, pattern: string(share.Pattern)}
+		share.Add(sums[key].SlotUse)
+		sums[key] = share
+	}
+	return appendSorted(nil, sums)
+}
