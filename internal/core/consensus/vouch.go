@@ -221,6 +221,8 @@ func (r *replica) answer(to NodeID, ask *message) {
 			f.applied = 0
 			l.beatSoon()
 		}
+	} else if r.leader != 0 {
+		r.speakUp() // A rejoiner counts on this leader, whose replica may be gone from a node that is still there.
 	}
 	reply, known := ask.reply(msgAnswer), r.knownMemberships()
 	reply.term, reply.flag, reply.commit = r.state.Term, r.state.Doubt == trusted, r.leader
