@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -56,7 +55,7 @@ func (f *fanIn) write(t *world.Task, count int) bool {
 		request.Name = f.newName()
 	}
 	reply := f.c.insist(t, request)
-	if reply.Code != "" && (reply.Code != string(errcode.Invalid) || !strings.Contains(reply.Message, "cluster version")) {
+	if reply.Code != "" && reply.Code != string(errcode.Version) {
 		f.unexpected("the write of a group", reply)
 	}
 	return reply.Code == ""
