@@ -120,8 +120,20 @@ That last load also shows a storm of dials at boot, probably of handshakes that 
 - **The simulation's floods no longer piled up, and accepted `overloaded`.** Refusing a flood that fills the share is right. But the change also hid that other clients were refused, since their part of the share was divided among idle connections too.
   Now only heavy clients count, and each may have a whole equal part. Floods pile up again, within one client's slots, and only then may their takes be refused.
 
+## No largest window
+
+The largest window capped the rate while syncs were slow, and [is gone](open/171-five-replicas-break-the-bound.md#the-short-form-failed-in-the-same-way).
+These single runs of `bench overload --factor 10 --duration 8s` looked for a cost of that change. The nodes and their load shared seven cores of a busy machine, so the capacity varied by a quarter,
+and the plain load offered only 1.3 to 1.6 times of it. They show no cost, but say nothing about the targets. All were verified, with no unplanned election.
+
+| Form | Jobs/s before | After | Light user's p99 before, ms | After |
+|---|--:|--:|--:|--:|
+| Plain | 69,179 | 69,953 | 74 | 62 |
+| Time-outs | 42,187 | 51,830 | 75 | 67 |
+
 ## Not done
 
+- **The misses above** of plain calls, time-outs and the tails after a backlog are still untraced. Nor has a run shown whether the library's limit on takes is still needed.
 - **Servers that join.** One small run on the busy machine kept 72% in its worst 2 s (`bench fleet --slots 60000 --job-length 1s --node-cores 2 --join 6`). All nine nodes shared four cores, which were full just then, so it needs a run at full size.
 - **A frozen leader** still costs its own clients 0.7 s and more: 0.96 s in one small run. [Impatient clients](silent-nodes.md#clients-built-and-taken-out-again) failed before there were receipts. With a receipt after 0.1 s they might be safe.
 - **A crowd of TLS clients** still costs the others what [crowds.md](crowds.md) says.
