@@ -121,7 +121,7 @@ def main() -> None:
         serve = [*pin, options.program, "dev", "--nodes=3", f"--port={options.port}", "--data=data"]
         with subprocess.Popen(serve, stdout=subprocess.PIPE, text=True) as cluster:
             try:
-                assert cluster.stdout and any(line.startswith("ready") for line in cluster.stdout)
+                assert any(line.startswith("ready") for line in cluster.stdout or ())
                 Bench(options).all()
             finally:
                 cluster.terminate()

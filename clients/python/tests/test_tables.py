@@ -1,7 +1,6 @@
 """`load` and `table`, and files that other libraries must be able to read."""
 
 import asyncio
-import io
 import math
 import multiprocessing
 import os
@@ -383,7 +382,7 @@ def test_a_table_has_typed_columns_for_pandas_and_polars(either_api, caplog):
 
 
 def test_only_tables_need_pyarrow(space, monkeypatch):
-    monkeypatch.setitem(sys.modules, "pyarrow.parquet", None)
+    monkeypatch.setitem(sys.modules, "pyarrow.ipc", None)
     assert space.load([(1, "C")], "job").rows == 1
     with pytest.raises(ImportError, match="pip install pyarrow"):
         space.table(*JOB)
@@ -410,12 +409,36 @@ def test_exports_with_nan_open_in_pyarrow_and_polars(
         numpy.testing.assert_array_equal(scores, numpy.array([math.nan, -7.0]), strict=True)
 
 
-def test_a_table_on_a_full_disk_is_refused_with_the_cause(shardline_space, monkeypatch):
-    shardline_space.out("result", 1, "CCO", 1.5)
-    monkeypatch.delattr(os, "memfd_create", raising=False)
-    monkeypatch.setattr(tempfile, "TemporaryFile", lambda: FullFile("/dev/full", "r+b"))
-    with pytest.raises(shardline.Refused, match="no space left"):
-        shardline_space.table(*RESULT)
+def test_tables_and_frames_need_no_room_on_disk(shardline_space, program, tmp_path, monkeypatch):
+    script = tmp_path / "shardline"
+    script.write_text(f'#!/bin/sh\ntrap "" XFSZ; ulimit -f 200; exec "{program}" "$@"')
+    script.chmod(0o755)
+    monkeypatch.setenv("SHARDLINE_BIN", str(script))
+    space, rows = shardline_space, {"id": range(300_000), "smiles": ["c1ccccc1" * 3] * 300_000}
+    for make in pandas.DataFrame, polars.DataFrame, pyarrow.table:
+        space.empty_space(space.name)
+        assert space.load(make(rows), "job") == (JOB, 300_000, 0)
+        assert sorted(space.table(*JOB)["field1"].to_pylist()) == list(rows["id"])
+    with pytest.raises(shardline.Refused, match="set TMPDIR"):
+        space.load(pyarrow.table(rows).to_reader(), "job")
+
+
+def test_a_frame_is_sent_again_if_a_late_row_changes_a_type(space):
+    frame = pyarrow.table({"id": [*range(5000), None]})
+    assert space.load(frame, "job") == (("job", float), 5001, 0)
+    assert space.load(frame.to_reader(), "job").already_loaded == 5001
+
+
+def test_a_stream_that_breaks_between_two_batches_writes_nothing(space):
+    def batches():
+        yield batch
+        raise KeyError("the database went away")
+
+    batch = pyarrow.record_batch({"id": [1], "smiles": pyarrow.array(["C"], "string_view")})
+    with pytest.raises(shardline.Invalid, match="went away"):
+        space.load(pyarrow.RecordBatchReader.from_batches(batch.schema, batches()), "job")
+    assert space.count(*JOB) == (0, 0, 0)
+    assert space.load(batch, "job") == (JOB, 1, 0)
 
 
 @pytest.fixture
@@ -494,13 +517,6 @@ def test_a_table_starts_again_after_a_lost_scan(either_api, program, tmp_path, m
     monkeypatch.setenv("SHARDLINE_BIN", str(script))
     either_api.out("job", 1, "C")
     assert either_api.table(*JOB).num_rows == 1
-
-
-class FullFile(io.FileIO):
-    """It takes no bytes, and so has none to give, where /dev/full would give zeros for ever."""
-
-    def read(self, size=-1):
-        return b""
 
 
 def test_a_duckdb_relation_loads_and_leaves_no_file(space, tmp_path, monkeypatch):

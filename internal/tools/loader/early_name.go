@@ -68,7 +68,11 @@ func guessName(head []byte, options tabular.Options) string {
 		options.Header = new(false)
 		table, err = tabular.Open(bytes.NewReader(head), options)
 	}
-	if err != nil || len(table.First) > limits.NameBytes || !table.RepeatsFirst() {
+	if err != nil {
+		return admin.AnyName
+	}
+	defer table.Close()
+	if len(table.First) > limits.NameBytes || !table.RepeatsFirst() {
 		return admin.AnyName
 	}
 	return table.First

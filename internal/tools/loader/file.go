@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
@@ -31,11 +32,13 @@ type file struct {
 	// columns are those of the schema that become fields, in the fields' order, and places are their indexes there.
 	columns []*tabular.Column
 	places  []int
-	// past is the comparison with earlier loads, which had the columns in the order of comparedPlaces.
-	past           *history
-	comparedPlaces []int
-	parts          []*plan // what is left to write
-	result         *Result
+	// past is the comparison with earlier loads, which read the columns in compared.
+	past     *history
+	compared []tabular.Column
+	// isReread is set once a comparison has had a pass of its own.
+	isReread bool
+	parts    []*plan // what is left to write
+	result   *Result
 }
 
 // fault names the file in an error.
@@ -73,8 +76,8 @@ func (f *file) conform(s shape, name string) {
 }
 
 // open starts a pass over the file, which the caller closes.
-func (l *load) open(ctx context.Context, f *file, stage string) (*tabular.Table, func(), error) {
-	input, err := f.source.open(ctx, stage, l.Progress)
+func (l *load) open(ctx context.Context, f *file) (*tabular.Table, func(), error) {
+	input, err := f.source.open(ctx, l.progress)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -95,26 +98,71 @@ func (l *load) tableOptions(f *file) tabular.Options {
 var errNeedsName = errors.New("the first column is not one word throughout; name the tuples, as in --as job")
 
 // surveyRows reads the whole file, and calls named once the tuples' name is known.
+// It also compares the file with the earlier loads, in the shape that its first rows suggest.
 func (l *load) surveyRows(ctx context.Context, f *file, named func() error) error {
-	table, closeInput, err := l.open(ctx, f, "checking")
+	table, closeInput, err := l.open(ctx, f)
 	if err != nil {
 		return err
 	}
 	defer closeInput()
-	if err := l.checkPartitions(table); err != nil {
+	if err = l.checkPartitions(table); err == nil {
+		err = l.learnName(table, named)
+	}
+	if err != nil {
+		table.Close()
 		return err
 	}
-	l.name = cmp.Or(l.name, table.First)
-	if len(l.name) > limits.NameBytes {
+	f.past = nil
+	text := newDigest()
+	f.schema, err = table.Survey(func(head *tabular.Schema) []tabular.Column {
+		if l.earlier == nil { // a preview compares nothing
+			return nil
+		}
+		l.pickColumns(f, head)
+		l.startComparison(f, l.earlier, f.shape)
+		return f.compared
+	}, func(rows *tabular.Rows) {
+		for _, rowHash := range rows.TextHashes {
+			text.add(rowHash)
+		}
+		if f.past != nil {
+			f.past.seeAll(rows)
+		}
+	})
+	f.textDigest, f.unended = text.sum(), table.Unended()
+	return err
+}
+
+func (l *load) learnName(table *tabular.Table, named func() error) error {
+	if len(cmp.Or(l.name, table.First)) > limits.NameBytes {
 		return fmt.Errorf("the first field is longer than the limit of %d bytes for a load", limits.NameBytes)
 	}
-	if err := named(); err != nil {
-		return err
+	if l.name != "" {
+		return nil
 	}
-	rows := newDigest()
-	f.schema, err = table.Survey(rows.add)
-	f.textDigest, f.unended = rows.sum(), table.Unended()
-	return err
+	l.name = table.First
+	return named()
+}
+
+// pickColumns gives a file the shape that it would have alone.
+func (l *load) pickColumns(f *file, schema *tabular.Schema) {
+	f.columns, f.places = nil, nil
+	for i := range schema.Columns {
+		if i > 0 || l.As != "" {
+			f.columns, f.places = append(f.columns, &schema.Columns[i]), append(f.places, i)
+		}
+	}
+	f.shape = l.shapeOf(f)
+}
+
+// columnsAs returns the file's columns with the types of s.
+func (f *file) columnsAs(s shape) []tabular.Column {
+	columns := make([]tabular.Column, len(f.columns))
+	for i, c := range f.columns {
+		columns[i] = *c
+		columns[i].Kind = s.Fields[i].Kind
+	}
+	return columns
 }
 
 // survey finds a file's rows and columns. Of a file that is being written, it leaves out a last row that lacks its end.
@@ -132,12 +180,7 @@ func (l *load) survey(ctx context.Context, f *file, named func() error) error {
 		f.result.Notes = append(f.result.Notes, "the file is still being written, so its last row, which has no end yet, is left for a later load")
 		f.result.HeldBack = !f.source.hasGrown()
 	}
-	for i := range f.schema.Columns {
-		if i > 0 || l.As != "" {
-			f.columns, f.places = append(f.columns, &f.schema.Columns[i]), append(f.places, i)
-		}
-	}
-	f.shape = l.shapeOf(f)
+	l.pickColumns(f, f.schema)
 	fields := 1 + len(f.columns)
 	if l.Number {
 		fields++
@@ -152,58 +195,68 @@ func (l *load) survey(ctx context.Context, f *file, named func() error) error {
 	}
 }
 
-// eachTuple reads the surveyed file again, in the load's shape. The fields are valid during the visit, which
-// fills in the row's number if there is one.
-func (l *load) eachTuple(ctx context.Context, f *file, stage string, visit func(r row, fields []tuple.Field) error) error {
-	table, closeInput, err := l.open(ctx, f, stage)
+// reread passes on the rows of a surveyed file, in the load's shape.
+func (l *load) reread(ctx context.Context, f *file, withTextHashes bool, visit func(*tabular.Rows) error) error {
+	table, closeInput, err := l.open(ctx, f)
 	if err != nil {
 		return err
 	}
 	defer closeInput()
-	schema := *f.schema
-	schema.Columns = slices.Clone(schema.Columns)
-	for i, place := range f.places {
-		schema.Columns[place].Kind = l.shape.Fields[i].Kind
-	}
-	fields := []tuple.Field{{Kind: tuple.String, Data: []byte(l.name)}}
+	return table.Encode(f.schema, f.columnsAs(l.shape), withTextHashes, visit)
+}
+
+// appendTuple puts the name, and the number if there is one, before a row's values.
+func (l *load) appendTuple(dst, values []byte, number uint64) []byte {
+	arity, start := tuple.Header(values)
 	if l.Number {
-		fields = append(fields, tuple.Field{Kind: tuple.Int})
+		dst = msgp.AppendUint64(msgp.AppendString(msgp.AppendArrayHeader(dst, uint32(arity+2)), l.name), number)
+	} else {
+		dst = msgp.AppendString(msgp.AppendArrayHeader(dst, uint32(arity+1)), l.name)
 	}
-	head := len(fields)
-	var values []byte
-	return table.Encode(&schema, func(textHash uint64, cells []tuple.Field) error {
-		fields = fields[:head]
-		for _, place := range f.places {
-			fields = append(fields, cells[place])
-		}
-		values = tuple.AppendFields(values[:0], fields[head:])
-		return visit(row{textHash, xxhash.Sum64(values), len(values)}, fields)
-	})
+	return append(dst, values[start:]...)
 }
 
 func (f *file) baseName() string { return filepath.Base(f.source.name) }
 
-// compare reads the file beside the plans in the ledger, unless its last comparison still holds.
-func (l *load) compare(ctx context.Context, f *file) error {
-	pattern := l.shape.pattern(l.name)
-	if f.past != nil && slices.Equal(f.past.pattern, pattern) && slices.Equal(f.comparedPlaces, f.places) && !f.past.isOutdated() {
-		return nil
+func (l *load) startComparison(f *file, earlier *ledger, s shape) {
+	f.past, f.compared = earlier.history(f.baseName(), s.pattern(l.name), l.Again), f.columnsAs(s)
+	f.past.continues = func(cut *unendedRow) bool { return f.source.tail(cut.Size) == cut.Tail }
+}
+
+// isCompared reports whether the file's last comparison, which may be that of its survey, still holds.
+func (l *load) isCompared(f *file) bool {
+	if f.past == nil || f.past.rows != f.schema.Rows {
+		return false
 	}
-	past := l.ledger.history(f.baseName(), pattern, f.schema.Rows, l.Again)
-	past.continues = func(cut *unendedRow) bool { return f.source.tail(cut.Size) == cut.Tail }
+	f.past.ledger = l.ledger
+	return slices.EqualFunc(f.compared, f.columnsAs(l.shape), func(a, b tabular.Column) bool { return a.ReadsAs(&b) }) && !f.past.isOutdated()
+}
+
+// compare reads the file beside the plans in the ledger, unless its last comparison still holds.
+// A file that has been touched is read in any case, so that a load which would fail on it records no plan.
+func (l *load) compare(ctx context.Context, f *file) error {
+	if !l.isCompared(f) || !f.isReread && f.source.isTouched() {
+		l.startComparison(f, l.ledger, l.shape)
+		err := l.reread(ctx, f, true, func(rows *tabular.Rows) error {
+			f.past.seeAll(rows)
+			return nil
+		})
+		if f.isReread = true; err != nil {
+			return err
+		}
+	}
+	past := f.past
+	if past.textDigest.sum() != f.textDigest {
+		return tabular.ErrChanged
+	}
 	past.columns = len(f.places)
 	past.respellable = !slices.IsSorted(f.places) ||
 		slices.ContainsFunc(l.shape.Fields, func(f field) bool { return f.Kind != tuple.String })
-	err := l.eachTuple(ctx, f, "comparing", func(r row, fields []tuple.Field) error {
-		if past.see(r); past.trail.rows == past.rows && f.unended && !f.growing {
-			text := fmt.Sprintf("%.200s", notation.Text(tuple.AppendFields(nil, fields[len(fields)-len(f.places):])))
-			past.unended = &unendedRow{Before: past.beforeLast, Text: text, Values: r.values, Size: f.source.size, Tail: f.source.tail(f.source.size)}
+	if f.unended && !f.growing {
+		past.unended = &unendedRow{
+			Before: past.trail.sumBeforeLast(), Text: fmt.Sprintf("%.200s", notation.Text(past.last)), Values: xxhash.Sum64(past.last),
+			Size: f.source.size, Tail: f.source.tail(f.source.size),
 		}
-		return nil
-	})
-	if err == nil && past.textDigest.sum() != f.textDigest {
-		err = tabular.ErrChanged
 	}
-	f.past, f.comparedPlaces = past, slices.Clone(f.places)
-	return err
+	return nil
 }

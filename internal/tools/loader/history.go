@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
 // history compares a file with the earlier plans for one name. It refers to plans by their IDs,
@@ -25,8 +26,9 @@ type history struct {
 	text, values sketch
 	newFrom      uint64
 	// head is the sketch of the values of all the rows.
-	head       sketch
-	beforeLast uint64 // the digest of the values without the last row
+	head sketch
+	// last is the last row's values.
+	last []byte
 	// unended is the last row, if it has no line end. continues reports whether the file has been written on from such a row.
 	unended   *unendedRow
 	continues func(*unendedRow) bool
@@ -40,21 +42,28 @@ type history struct {
 	found    map[uint64]bool   // the plans' remembered rows that the file has
 }
 
-func (l *ledger) history(file string, pattern []byte, rows uint64, again bool) *history {
+func (l *ledger) history(file string, pattern []byte, again bool) *history {
 	return &history{
-		ledger: l, file: file, pattern: pattern, rows: rows, again: again, textDigest: newDigest(), trail: trail{digest: newDigest()},
+		ledger: l, file: file, pattern: pattern, again: again, textDigest: newDigest(), trail: trail{digest: newDigest()},
 		compared: l.sorted, ahead: l.sorted, starts: map[string]uint64{}, found: map[uint64]bool{},
 	}
 }
 
-// see takes in the file's next row.
-func (h *history) see(r row) {
-	place := h.trail.rows
-	if place+1 == h.rows || len(h.ahead) > 0 && h.ahead[0].Rows == place+1 {
-		h.beforeLast = h.trail.sum()
+// seeAll takes in the file's next rows, as far as they have their values.
+func (h *history) seeAll(rows *tabular.Rows) {
+	for i, values := range rows.ValueHashes {
+		h.see(row{rows.TextHashes[i], values, len(rows.Values(i))})
 	}
+	if count := len(rows.ValueHashes); count > 0 {
+		h.last = append(h.last[:0], rows.Values(count-1)...)
+	}
+}
+
+func (h *history) see(r row) {
+	place := h.rows
+	h.rows++
 	h.textDigest.add(r.text)
-	h.trail.add(r, place+1 == h.rows)
+	h.trail.add(r)
 	for ; len(h.ahead) > 0 && h.ahead[0].Rows == place+1; h.ahead = h.ahead[1:] {
 		h.meet(h.ahead[0])
 	}
@@ -73,7 +82,7 @@ func (h *history) meet(p *plan) {
 	switch byValues := p.byValues(h.pattern); {
 	case byValues && p.Values.Digest == h.trail.sum(), !byValues && p.Digest == h.textDigest.sum():
 		h.starts[p.ID] = p.Rows
-	case byValues && p.Done && (p.File == h.file || p.Rows > 1) && p.Unended != nil && p.Unended.Before == h.beforeLast &&
+	case byValues && p.Done && (p.File == h.file || p.Rows > 1) && p.Unended != nil && p.Unended.Before == h.trail.sumBeforeLast() &&
 		(h.continues(p.Unended) || p.Rows > 1 && h.wasCompleted(p)):
 		h.starts[p.ID] = p.Rows - 1
 	default:
@@ -98,11 +107,12 @@ func (h *history) isOutdated() bool {
 	if len(h.prefixes()) < len(h.starts) {
 		return true
 	}
-	shares := func(rowHash uint64) bool { return rowHash == h.head.First || slices.Contains(h.head.Sample, rowHash) }
-	return slices.ContainsFunc(h.sorted, func(p *plan) bool {
+	isNew := func(p *plan) bool {
 		_, compared := slices.BinarySearchFunc(h.compared, p, comparePlans)
-		return !compared && (p.Values == nil || h.starts[p.Base] > 0 || slices.ContainsFunc(p.Values.rows(), shares))
-	})
+		return !compared
+	}
+	return slices.ContainsFunc(h.head.rows(), func(rowHash uint64) bool { return slices.ContainsFunc(h.remembered[rowHash], isNew) }) ||
+		slices.ContainsFunc(h.sorted, func(p *plan) bool { return (p.Values == nil || p.Base != "" && h.starts[p.Base] > 0) && isNew(p) })
 }
 
 // prefixes returns, by their length, the plans whose rows the file starts with.

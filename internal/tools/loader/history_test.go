@@ -19,7 +19,7 @@ func TestEachRowOfAGrowingFileHasOnePlan(t *testing.T) {
 		stored, owners := map[string]*plan{}, map[uint64]string{}
 		for range 12 {
 			rows := 1 + random.Uint64N(40)
-			h := newLedger("job", slices.Collect(maps.Values(stored))).history("jobs.csv", []byte("pattern"), rows, false)
+			h := newLedger("job", slices.Collect(maps.Values(stored))).history("jobs.csv", []byte("pattern"), false)
 			for place := range rows {
 				h.see(row{values: xxhash.Sum64(binary.BigEndian.AppendUint64(nil, place))})
 			}

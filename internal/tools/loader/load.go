@@ -2,8 +2,8 @@
 // load is interrupted and run again.
 //
 // A load first surveys all its files, which refuses a broken one, and makes their columns agree
-// (shape.go). A second pass compares the values of their rows with earlier loads, and makes a plan
-// of the rest, whose ID names each batch.
+// (shape.go). The same pass compares the values of their rows with earlier loads, unless it has guessed their
+// types wrongly. The load makes a plan of the rest, whose ID names each batch, and a second pass sends them.
 // Batches are cut by size alone, so a second run sends the same bytes under the
 // same request IDs, and shards ignore those that they have. Plans are kept in the
 // space (history.go), which lets a later load see that a file has grown or was
@@ -19,12 +19,13 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/bulk"
@@ -87,14 +88,17 @@ type load struct {
 
 	space  bulk.Space
 	marker *runMarker
-	ledger *ledger
+	// earlier is the ledger as the surveys know it, and never changes.
+	ledger, earlier *ledger
+	// progress gets the bytes that the present stage reads, from any goroutine.
+	progress io.Writer
 	// movedIn is the first number above those that moves have brought into the space.
 	movedIn uint64
 }
 
 // newLoad opens the files. The results fill in as the load goes, and release frees the copies of pipes.
 func newLoad(given []string, o Options) (l *load, results []Result, release func(), err error) {
-	l = &load{Options: o, name: o.As, run: rand.Text()}
+	l = &load{Options: o, name: o.As, run: rand.Text(), progress: io.Discard}
 	paths, err := l.list(given)
 	if err := cmp.Or(err, o.checkFileByFile()); err != nil {
 		return nil, nil, nil, err
@@ -128,10 +132,42 @@ func newLoad(given []string, o Options) (l *load, results []Result, release func
 	return l, results, release, nil
 }
 
+// stage starts the display of a stage's progress, and returns the function that ends it.
+func (l *load) stage(name string, files []*file) (end func()) {
+	if l.Progress == nil {
+		return func() {}
+	}
+	var total int64
+	for _, f := range files {
+		if total += f.source.size; f.source.pipe != nil {
+			total = -1
+			break
+		}
+	}
+	bar := l.Progress(name, total)
+	l.progress = bar
+	return func() { _ = bar.Close() } // only a display
+}
+
+// filesAtOnce is how many files are read side by side. That matters for small ones, and for compressed ones, which each have one core to unpack them.
+var filesAtOnce = min(runtime.GOMAXPROCS(0), 8)
+
 // surveyEach surveys the files, and passes on those that have rows, in order.
 func (l *load) surveyEach(ctx context.Context, named func() error, passed func(*file)) error {
-	for _, f := range l.files {
-		if err := l.survey(ctx, f, named); err != nil {
+	defer l.stage("checking", l.files)()
+	ctx, stop := context.WithCancel(ctx)
+	var surveys sync.WaitGroup
+	defer surveys.Wait()
+	defer stop()
+	var outcomes []chan error
+	for i, f := range l.files {
+		// Until a file has given the name, each has the load to itself.
+		for ahead := len(outcomes) > i || l.name != ""; len(outcomes) == i || ahead && len(outcomes) < min(i+filesAtOnce, len(l.files)); {
+			next, outcome := l.files[len(outcomes)], make(chan error, 1)
+			outcomes = append(outcomes, outcome)
+			surveys.Go(func() { outcome <- l.survey(ctx, next, named) })
+		}
+		if err := <-outcomes[i]; err != nil {
 			return f.fault(err)
 		}
 		if f.schema.Rows > 0 {
@@ -167,12 +203,12 @@ func Preview(ctx context.Context, paths []string, o Options, visit func(encoded 
 	var number uint64
 	for _, f := range l.files {
 		f.conform(l.shape, l.name)
-		err := l.eachTuple(ctx, f, "loading", func(_ row, fields []tuple.Field) error {
-			if l.Number {
-				fields[1].Bits, number = number, number+1
+		err := l.reread(ctx, f, false, func(rows *tabular.Rows) (err error) {
+			for i := 0; i < len(rows.ValueHashes) && err == nil; i++ {
+				encoded, number = l.appendTuple(encoded[:0], rows.Values(i), number), number+1
+				err = visit(encoded)
 			}
-			encoded = tuple.AppendFields(encoded[:0], fields)
-			return visit(encoded)
+			return err
 		})
 		if err != nil {
 			return nil, f.fault(err)
@@ -233,13 +269,15 @@ func (l *load) writeAtOnce(ctx context.Context) (began bool, err error) {
 	return true, nil
 }
 
-// mark starts the marker of a load that knows its name.
+// mark gives a load that knows its name its marker, in place of one for a guessed name, and reads the earlier plans.
 func (l *load) mark(ctx context.Context) error {
 	marker, err := startMarker(ctx, l.space, l.name, l.input, l.files)
-	if err == nil {
-		l.marker, l.ledger = marker, newLedger(l.name, nil)
+	if err != nil {
+		return err
 	}
-	return err
+	guessed := l.marker
+	l.marker, l.ledger, l.earlier = marker, newLedger(l.name, nil), newLedger(l.name, nil)
+	return cmp.Or(guessed.stop(ctx), l.earlier.read(ctx, l.space))
 }
 
 // prepare checks the files, and records the plans for those that have rows.
@@ -252,12 +290,8 @@ func (l *load) prepare(ctx context.Context) error {
 		if l.name == "" || l.ledger != nil {
 			return nil
 		}
-		guessed := endGuessing()
-		l.marker = guessed
-		if err := l.mark(ctx); err != nil {
-			return err
-		}
-		return guessed.stop(ctx)
+		l.marker = endGuessing()
+		return l.mark(ctx)
 	}
 	if err = mark(); err == nil {
 		err = l.surveyAll(ctx, mark)
@@ -319,6 +353,7 @@ func (l *load) decide(ctx context.Context) (fresh []*plan, err error) {
 	if err != nil {
 		return nil, err
 	}
+	defer l.stage("comparing", l.files)()
 	for _, f := range l.files {
 		if err = l.compare(ctx, f); err == nil {
 			f.parts, err = f.past.decide(l.Options, l.run, next)
@@ -397,27 +432,6 @@ func (l *load) openRuns(ctx context.Context) error {
 					"if it was cut short, cancel the job of %s", cut.Unended.Text))
 			}
 			if err := l.ledger.open(ctx, l.space, part.run(), l.marker.path); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// write sends what is left of each file. Each step can be repeated.
-func (l *load) write(ctx context.Context) error {
-	for _, f := range l.files {
-		if err := l.send(ctx, f); err != nil {
-			return f.fault(err)
-		}
-		for _, part := range f.parts {
-			part.Done = true
-			if err := l.ledger.record(ctx, l.space, part); err != nil {
-				return err
-			}
-		}
-		if alias := f.past.alias(l.shape); alias != nil {
-			if err := l.ledger.record(ctx, l.space, alias); err != nil {
 				return err
 			}
 		}

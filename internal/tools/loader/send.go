@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
@@ -15,51 +16,130 @@ import (
 const (
 	// batchBytes decides which rows a request ID stands for, so it is part of a plan's ID.
 	batchBytes      = 256 << 10
-	batchesInFlight = 8
+	batchesInFlight = 32
+	// batchesAhead is how far a file is read before its turn.
+	batchesAhead = 16
+	// recordEvery is how long a file that has been written may wait to be recorded as done.
+	recordEvery = 200 * time.Millisecond
 )
 
-// send reads the file again and writes the rows of its parts, which follow one another to its end.
+// reading is a file on its way to batches. Its error may be read once they have ended.
+type reading struct {
+	batches chan wire.Request
+	err     error
+}
+
+// write sends what is left of each file, in their order. Each step can be repeated.
+func (l *load) write(ctx context.Context) error {
+	defer l.stage("loading", slices.DeleteFunc(slices.Clone(l.files), func(f *file) bool { return len(f.parts) == 0 }))()
+	ctx, stop := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	var readings []*reading
+	s := &sender{load: l}
+	for i, f := range l.files {
+		for len(readings) < min(i+filesAtOnce, len(l.files)) {
+			next, r := l.files[len(readings)], &reading{batches: make(chan wire.Request, batchesAhead)}
+			readings = append(readings, r)
+			readers.Go(func() {
+				defer close(r.batches)
+				r.err = l.cutBatches(ctx, next, r.batches)
+			})
+		}
+		for batch := range readings[i].batches {
+			if err := s.await(ctx, batchesInFlight-1); err != nil {
+				return err
+			}
+			s.steps = append(s.steps, step{f, l.space.Start(ctx, batch)})
+		}
+		if err := readings[i].err; err != nil {
+			return cmp.Or(s.await(ctx, 0), f.fault(err))
+		}
+		readings[i], s.steps = nil, append(s.steps, step{file: f})
+	}
+	return s.await(ctx, 0)
+}
+
+// sender follows the batches that are on their way.
+type sender struct {
+	*load
+	steps    []step
+	written  []*file // which are not yet recorded as done
+	recorded time.Time
+}
+
+// step is a file's batch, or else its end.
+type step struct {
+	file  *file
+	batch session.Awaited
+}
+
+// await waits for all but the last few steps.
+func (s *sender) await(ctx context.Context, left int) error {
+	for ; len(s.steps) > left; s.steps = s.steps[1:] {
+		if step := s.steps[0]; step.batch == nil {
+			s.written = append(s.written, step.file)
+		} else if _, err := step.batch(); err != nil {
+			return step.file.fault(err)
+		}
+	}
+	if left > 0 && time.Since(s.recorded) < recordEvery || len(s.written) == 0 {
+		return nil
+	}
+	var done []*plan
+	for _, f := range s.written {
+		for _, part := range f.parts {
+			part.Done, done = true, append(done, part)
+		}
+		if alias := f.past.alias(s.shape); alias != nil {
+			done = append(done, alias)
+		}
+	}
+	s.written, s.recorded = nil, time.Now()
+	return s.ledger.record(ctx, s.space, done...)
+}
+
+// cutBatches reads the file again for the rows of its parts, which follow one another to its end.
 // A batch leaves only once its rows have proved to be those that were compared, since no later
 // load would know of others.
-func (l *load) send(ctx context.Context, f *file) error {
+func (l *load) cutBatches(ctx context.Context, f *file, proven chan<- wire.Request) error {
 	parts := f.parts
 	if len(parts) == 0 {
 		return nil
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(batchesInFlight)
 	var batch []byte
 	var unproven []wire.Request
 	seen, first := trail{digest: newDigest()}, parts[0].From // first is the batch's first row
-	err := l.eachTuple(ctx, f, "loading", func(r row, fields []tuple.Field) error {
-		part, endsStretch := parts[0], seen.add(r, seen.rows+1 == f.schema.Rows)
-		if seen.rows > part.From {
-			if l.Number {
-				fields[1].Bits = part.Offset + seen.rows - 1
+	return l.reread(ctx, f, false, func(rows *tabular.Rows) error {
+		for i, rowHash := range rows.ValueHashes {
+			part, values := parts[0], rows.Values(i)
+			endsStretch := seen.add(row{values: rowHash, bytes: len(values)})
+			if seen.rows > part.From {
+				batch = l.appendTuple(batch, values, part.Offset+seen.rows-1)
 			}
-			batch = tuple.AppendFields(batch, fields)
+			if seen.rows == part.Rows {
+				parts = parts[1:]
+			}
+			if seen.rows == part.Rows || len(batch) >= batchBytes {
+				name := fmt.Sprintf("%s%s/%d", wire.LoadBatch, part.ID, first)
+				unproven = append(unproven, wire.Request{Op: wire.OpOut, Name: name, Tuples: part.schedule().Before(slices.Clone(batch))})
+				batch, first = batch[:0], seen.rows
+			}
+			if !endsStretch && seen.rows < f.schema.Rows {
+				continue
+			}
+			if !seen.follows(&f.past.trail) {
+				return tabular.ErrChanged
+			}
+			for ; len(unproven) > 0; unproven = unproven[1:] {
+				select {
+				case proven <- unproven[0]:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
 		}
-		if seen.rows == part.Rows {
-			parts = parts[1:]
-		}
-		if seen.rows == part.Rows || len(batch) >= batchBytes {
-			unproven = append(unproven, wire.Request{Op: wire.OpOut, Name: fmt.Sprintf("%s%s/%d", wire.LoadBatch, part.ID, first), Tuples: part.schedule().Before(batch)})
-			batch, first = make([]byte, 0, batchBytes+batchBytes/8), seen.rows
-		}
-		if !endsStretch {
-			return nil
-		}
-		if last, compared := len(seen.sums)-1, f.past.trail.sums; last >= len(compared) || seen.sums[last] != compared[last] {
-			return tabular.ErrChanged
-		}
-		for _, request := range unproven {
-			group.Go(func() error {
-				_, err := l.space.Call(ctx, request)
-				return err
-			})
-		}
-		unproven = nil
 		return nil
 	})
-	return cmp.Or(group.Wait(), err)
 }

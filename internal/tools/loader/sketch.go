@@ -42,20 +42,33 @@ func (s *sketch) rows() []uint64 { return append([]uint64{s.First}, s.Sample...)
 
 // digest sums up a sequence of rows.
 type digest struct {
-	hash *xxhash.Digest
-	rows uint64
+	hash xxhash.Digest
+	// recent are the last rows' hashes, at least one, which hash lacks.
+	recent []byte
+	rows   uint64
 }
 
-func newDigest() digest { return digest{hash: xxhash.New()} }
+func newDigest() digest { return digest{hash: *xxhash.New(), recent: make([]byte, 0, 512)} }
 
 func (d *digest) add(rowHash uint64) {
-	var b [8]byte
-	binary.LittleEndian.PutUint64(b[:], rowHash)
-	_, _ = d.hash.Write(b[:]) // never fails
+	if len(d.recent) == cap(d.recent) {
+		_, _ = d.hash.Write(d.recent) // never fails
+		d.recent = d.recent[:0]
+	}
+	d.recent = binary.LittleEndian.AppendUint64(d.recent, rowHash)
 	d.rows++
 }
 
-func (d *digest) sum() uint64 { return d.hash.Sum64() }
+func (d *digest) sum() uint64 { return d.sumWith(d.recent) }
+
+// sumBeforeLast leaves out the last row.
+func (d *digest) sumBeforeLast() uint64 { return d.sumWith(d.recent[:len(d.recent)-8]) }
+
+func (d *digest) sumWith(recent []byte) uint64 {
+	hash := d.hash
+	_, _ = hash.Write(recent) // never fails
+	return hash.Sum64()
+}
 
 // trail is the digest of a file's values after each stretch of about a batch.
 // Two passes over a file have one trail if they read the same.
@@ -65,12 +78,20 @@ type trail struct {
 	bytes int // since the last sum
 }
 
-// add reports whether r, which may be the file's last row, ends a stretch.
-func (t *trail) add(r row, last bool) bool {
+// add reports whether r ends a stretch.
+func (t *trail) add(r row) bool {
 	t.digest.add(r.values)
-	if t.bytes += r.bytes; t.bytes < batchBytes && !last {
+	if t.bytes += r.bytes; t.bytes < batchBytes {
 		return false
 	}
 	t.sums, t.bytes = append(t.sums, t.sum()), 0
 	return true
+}
+
+// follows reports whether a trail that has just ended a stretch, or has as many rows as whole, has read the same as that.
+func (t *trail) follows(whole *trail) bool {
+	if t.rows == whole.rows {
+		return t.sum() == whole.sum()
+	}
+	return len(t.sums) <= len(whole.sums) && t.sums[len(t.sums)-1] == whole.sums[len(t.sums)-1]
 }

@@ -1,10 +1,12 @@
 package loader
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"math"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,7 +25,8 @@ type source struct {
 	start, size int64
 	fingerprint uint64 // of a file's size and head
 	copy        *os.File
-	pipe        io.Reader // nil once it has been read
+	pipe        io.Reader     // nil once it has been read
+	repeats     *bufio.Reader // a pipe that gives its content again for each pass
 }
 
 // pipeName is the name that all pipes share.
@@ -53,7 +56,9 @@ func newSource(path string) (s *source, err error) {
 		if s.copy, err = os.CreateTemp("", "shardline-load-"); err != nil {
 			return nil, err
 		}
-		s.pipe = &pipe{path, input}
+		if s.pipe = (&pipe{path, input}); path == "-" && os.Getenv(repeatedInputVariable) != "" {
+			s.repeats = bufio.NewReader(s.pipe)
+		}
 		return s, os.Remove(s.copy.Name())
 	case path == "-":
 		if s.start, err = input.Seek(0, io.SeekCurrent); err != nil {
@@ -144,36 +149,69 @@ func (p *pipe) Read(b []byte) (n int, err error) {
 
 // pass is one reading of a source. Its reads fail once its context ends, even if a pipe is silent.
 type pass struct {
-	io.Reader
-	ctx   context.Context
-	whole io.ReaderAt
-	close func()
+	source   *source
+	ctx      context.Context
+	stream   io.Reader
+	isPipe   bool
+	whole    io.ReaderAt
+	progress io.Writer
+	close    func()
 }
 
-func (p pass) ReadAt(b []byte, offset int64) (int, error) {
+func (p pass) Read(b []byte) (int, error) {
 	if err := p.ctx.Err(); err != nil {
 		return 0, err
 	}
-	return p.whole.ReadAt(b, offset)
+	n, err := p.stream.Read(b)
+	_, _ = p.progress.Write(b[:n]) // only a display
+	return n, err
 }
 
-func (s *source) open(ctx context.Context, stage string, progress func(string, int64) io.WriteCloser) (pass, error) {
+func (p pass) ReadAt(b []byte, offset int64) (int, error) {
+	p.stream = io.NewSectionReader(p.whole, offset, int64(len(b)))
+	return p.Read(b)
+}
+
+// Seek goes only to the end, which a pipe must be read for.
+func (p pass) Seek(int64, int) (int64, error) {
+	if p.isPipe {
+		if _, err := io.Copy(io.Discard, p); err != nil {
+			return 0, err
+		}
+	}
+	return p.source.size, nil
+}
+
+func (s *source) open(ctx context.Context, progress io.Writer) (pass, error) {
 	file, closeFile, err := s.openFile()
 	if err != nil {
 		return pass{}, err
 	}
-	size := s.size
-	var input io.Reader = io.NewSectionReader(file, s.start, size)
-	if s.pipe != nil {
-		s.pipe, size, input = nil, -1, io.TeeReader(s.pipe, spool{s})
-	}
 	ctx, cancel := context.WithCancel(ctx)
-	p := pass{bulk.Interruptible(ctx, input), ctx, io.NewSectionReader(file, s.start, math.MaxInt64), func() { cancel(); closeFile() }}
-	if progress != nil {
-		bar, closeInput := progress(stage, size), p.close
-		p.Reader, p.close = io.TeeReader(p.Reader, bar), func() { closeInput(); _ = bar.Close() }
+	p := pass{
+		source: s, ctx: ctx, stream: io.NewSectionReader(file, s.start, s.size), whole: io.NewSectionReader(file, s.start, math.MaxInt64),
+		progress: progress, close: func() { cancel(); closeFile() },
+	}
+	switch {
+	case s.repeats != nil:
+		p.stream = bulk.Interruptible(ctx, s.nextRepeat())
+	case s.pipe != nil:
+		s.pipe, p.isPipe, p.stream = nil, true, bulk.Interruptible(ctx, io.TeeReader(s.pipe, spool{s}))
 	}
 	return p, nil
+}
+
+// repeatedInputVariable says that standard input has its content over and over, each time in the chunks
+// of HTTP, so that it needs no copy. Python's load sets it for a data frame.
+const repeatedInputVariable = "SHARDLINE_REPEATED_INPUT"
+
+// nextRepeat copies only the head, by which markers know a pipe.
+func (s *source) nextRepeat() io.Reader {
+	content := httputil.NewChunkedReader(s.repeats)
+	if s.size > 0 {
+		return content
+	}
+	return io.MultiReader(io.TeeReader(io.LimitReader(content, fingerprintBytes), spool{s}), content)
 }
 
 type spool struct{ *source }

@@ -17,13 +17,26 @@ func (s *source) hasGrown() bool {
 	if s.copy != nil {
 		return false
 	}
-	file, closeFile, err := s.openFile()
-	if err != nil {
+	info, err := s.stat()
+	return err == nil && os.SameFile(info, s.info) && info.Size() > s.start+s.size
+}
+
+// isTouched reports whether a file has been changed or replaced since the load began.
+func (s *source) isTouched() bool {
+	if s.copy != nil {
 		return false
 	}
+	info, err := s.stat()
+	return err != nil || !os.SameFile(info, s.info) || info.Size() != s.info.Size() || !info.ModTime().Equal(s.info.ModTime())
+}
+
+func (s *source) stat() (os.FileInfo, error) {
+	file, closeFile, err := s.openFile()
+	if err != nil {
+		return nil, err
+	}
 	defer closeFile()
-	info, err := file.Stat()
-	return err == nil && os.SameFile(info, s.info) && info.Size() > s.start+s.size
+	return file.Stat()
 }
 
 // isBeingWritten reports whether a file has grown, or is open for writing. It sees the open files of

@@ -41,7 +41,22 @@ func (c *Column) String() string {
 	return fmt.Sprintf("column %d (%.40q)", c.index+1, c.Name)
 }
 
-// field converts a cell. The result may point into text.
+// ReadsAs reports whether two columns make the same fields of a table's rows.
+func (c *Column) ReadsAs(other *Column) bool {
+	return c.index == other.index && c.Kind == other.Kind && c.given == other.given && (c.decimal == other.decimal || c.Kind == tuple.String)
+}
+
+// takesAsItIs reports whether a typed table's number of that kind is already the column's field.
+func (c *Column) takesAsItIs(number tuple.Kind) bool { return number == c.Kind && c.decimal != ',' }
+
+func (c *Column) fieldOf(value *cell) (tuple.Field, error) {
+	if c.takesAsItIs(value.number) {
+		return tuple.Field{Kind: c.Kind, Bits: value.bits}, nil
+	}
+	return c.field(value.text)
+}
+
+// field converts a cell's text. The result may point into text.
 func (c *Column) field(text []byte) (tuple.Field, error) {
 	if c.Kind == tuple.String {
 		return tuple.Field{Kind: c.Kind, Data: text}, nil
@@ -109,7 +124,7 @@ const moleculeRows = 5
 type tally struct {
 	Column
 	point, comma reading // by decimal mark
-	cells        int
+	cells        int     // as far as that matters
 	filled       bool
 	missing      witness
 	withComma    witness
@@ -119,7 +134,7 @@ type tally struct {
 	unmarked     bool // some cell has no quotes, or needs them for the delimiter in it
 }
 
-func (t *tally) see(c cell, line int, delimiter byte) {
+func (t *tally) see(c *cell, line int, delimiter byte) {
 	t.quoted = t.quoted || c.quoted
 	if !t.unmarked && len(c.text) > 0 {
 		t.unmarked = !c.quoted || bytes.IndexByte(c.text, delimiter) >= 0
@@ -128,7 +143,7 @@ func (t *tally) see(c cell, line int, delimiter byte) {
 		t.Molecules = (t.cells == 0 || t.Molecules) && len(c.text) > 1 && isMolecule(string(c.text))
 	}
 	t.filled = t.filled || len(c.text) > 0 || c.kind != tuple.Any
-	t.cells++
+	t.cells = min(t.cells+1, sampleRows+1)
 	if t.point.kind == tuple.String && t.comma.kind == tuple.String && t.cells > sampleRows {
 		return // its type is settled, and it had its chance to show values
 	}

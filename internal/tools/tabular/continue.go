@@ -69,7 +69,7 @@ func (l Layout) jointOfText(file io.Reader, p *tuple.Pattern) ([]byte, error) {
 		return nil, err
 	}
 	end := lastByte{'\n'}
-	rest := newLines(io.TeeReader(transform.NewReader(text, encoding.UTF8Validator), &end), 0)
+	rest := newLines(io.TeeReader(transform.NewReader(text, encoding.UTF8Validator), &end))
 	rest.raw = true
 	if l.Format == JSONLines {
 		err = l.checkJSONRows(rest, len(p.Fields))

@@ -113,6 +113,7 @@ func filledWidth(row []cell) int {
 
 // delimitedRows are the records below a file's header.
 type delimitedRows struct {
+	stateless
 	records
 	header []string
 	// A row has at least minWidth cells, and none filled past maxWidth.
@@ -126,6 +127,12 @@ type delimitedRows struct {
 
 func (d *delimitedRows) line() int       { return d.start }
 func (d *delimitedRows) names() []string { return d.header }
+
+func (d *delimitedRows) fork(t *Table) rowReader {
+	fork := *d
+	fork.records = records{lines: t.lines, delimiter: d.delimiter}
+	return &fork
+}
 
 func (d *delimitedRows) next() ([]cell, error) {
 	for {

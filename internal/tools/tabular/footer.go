@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"regexp"
-	"slices"
 )
 
 // footerRows is the most rows that a footer has.
@@ -17,6 +16,8 @@ type footer struct {
 	held     []heldRow
 	released int // how many of held are known to be rows
 	current  int // the line of the row that was passed on last
+	// isFork is set if the rows may go on after their seeming end.
+	isFork bool
 }
 
 type heldRow struct {
@@ -24,7 +25,8 @@ type heldRow struct {
 	line  int
 }
 
-func (f *noteFilter) line() int { return f.current }
+func (f *noteFilter) line() int       { return f.current }
+func (f *noteFilter) holdsRows() bool { return len(f.held) > 0 }
 
 func (f *noteFilter) next() ([]cell, error) {
 	for f.released == 0 {
@@ -38,11 +40,7 @@ func (f *noteFilter) next() ([]cell, error) {
 		if f.current = f.rowReader.line(); !bare && len(f.held) == 0 {
 			return row, nil
 		}
-		row = slices.Clone(row)
-		for i := range row {
-			row[i].text = bytes.Clone(row[i].text)
-		}
-		f.held = append(f.held, heldRow{row, f.current})
+		f.held = append(f.held, heldRow{cloneRow(row), f.current})
 		if f.released = len(f.held); bare {
 			f.released = max(0, len(f.held)-footerRows)
 		}
@@ -55,7 +53,7 @@ func (f *noteFilter) next() ([]cell, error) {
 // end deals with the rows that are still held, and returns io.EOF unless the user has to decide about them.
 func (f *noteFilter) end() error {
 	for _, row := range f.held {
-		if f.table.options.Notes != SkipNotes {
+		if f.table.options.Notes != SkipNotes || f.isFork {
 			return askAboutNote(row.cells, row.line)
 		}
 		f.skip(row.line)

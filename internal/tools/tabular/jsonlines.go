@@ -2,6 +2,7 @@ package tabular
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -11,6 +12,7 @@ import (
 // jsonRows reads one array or object from each line. Keys become columns in the
 // order in which they first appear.
 type jsonRows struct {
+	stateless
 	lines   *lines
 	keys    []string
 	index   map[string]int
@@ -21,6 +23,11 @@ type jsonRows struct {
 
 func (r *jsonRows) line() int       { return r.lines.number }
 func (r *jsonRows) names() []string { return r.keys }
+func (r *jsonRows) learned() int    { return len(r.keys) + r.width }
+
+func (r *jsonRows) fork(t *Table) rowReader {
+	return &jsonRows{lines: t.lines, keys: slices.Clone(r.keys), index: maps.Clone(r.index), width: r.width}
+}
 
 func (r *jsonRows) next() ([]cell, error) {
 	line, err := r.lines.filled()

@@ -88,6 +88,19 @@ func showsMolecules(head []sampled, column int) bool {
 	return share(head, column, isMolecule) >= 0.5 && share(head, column, isPlainlyMolecule) > 0
 }
 
+func (f *noteFilter) learned() int {
+	if f.leading {
+		return 0
+	}
+	return 1 + min(f.skipped, reportedNotes) + f.rowReader.learned()
+}
+
+func (f *noteFilter) fork(t *Table) rowReader {
+	fork := *f
+	fork.rowReader, fork.table, fork.footer = f.rowReader.fork(t), t, footer{isFork: true}
+	return &fork
+}
+
 // nextUnlabelled returns the next row that does not read as a note.
 func (f *noteFilter) nextUnlabelled() ([]cell, error) {
 	for {

@@ -14,8 +14,8 @@ type outsideColumn struct {
 	name string
 	// kind is Any unless the file declares it.
 	kind tuple.Kind
-	// text gives the cell of a row, counted from 0. It is valid until the next call.
-	text func(row int64) []byte
+	// appendText adds the cell of the row on a line.
+	appendText func(dst []byte, line int) []byte
 }
 
 // widenedRows adds outside columns after those that a table's first row has.
@@ -23,20 +23,17 @@ type widenedRows struct {
 	rowReader
 	columns []outsideColumn
 	place   int
-	count   int64
+	text    []byte
 	cells   []cell
 }
 
 // addOutsideColumns widens a table that is at its first row. A column that the file has itself is not added again.
 func (t *Table) addOutsideColumns() {
-	var columns []outsideColumn
-	if t.parquet != nil {
-		columns = t.parquet.indexes
-	}
+	columns := t.pandas.indexes
 	for _, p := range t.options.Partitions {
 		if value := []byte(p.Value); !containsFold(t.rows.names(), p.Key) {
-			column := outsideColumn{p.Key, tuple.Any, func(int64) []byte { return value }}
-			if t.parquet != nil && t.parquet.declaresText(p.Key) {
+			column := outsideColumn{p.Key, tuple.Any, func(dst []byte, _ int) []byte { return append(dst, value...) }}
+			if t.pandas.declaresText(p.Key) {
 				column.kind = tuple.String
 			}
 			columns = append(columns, column)
@@ -58,6 +55,10 @@ func (w *widenedRows) names() []string {
 	return names
 }
 
+func (w *widenedRows) fork(t *Table) rowReader {
+	return &widenedRows{rowReader: w.rowReader.fork(t), columns: w.columns, place: w.place}
+}
+
 func (w *widenedRows) next() ([]cell, error) {
 	row, err := w.rowReader.next()
 	if err != nil {
@@ -68,9 +69,11 @@ func (w *widenedRows) next() ([]cell, error) {
 
 func (w *widenedRows) widen(row []cell) []cell {
 	w.cells = append(append(w.cells[:0], row...), make([]cell, max(0, w.place-len(row)))...)
+	w.text = w.text[:0]
 	for i, column := range w.columns {
-		w.cells = slices.Insert(w.cells, w.place+i, cell{text: column.text(w.count), kind: column.kind, outside: true})
+		start := len(w.text)
+		w.text = column.appendText(w.text, w.line())
+		w.cells = slices.Insert(w.cells, w.place+i, cell{text: w.text[start:], kind: column.kind, outside: true})
 	}
-	w.count++
 	return w.cells
 }

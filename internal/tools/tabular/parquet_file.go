@@ -57,7 +57,7 @@ func CountParquetRows(path string) (uint64, error) {
 	}
 	f, err := readParquetFooter(file, size)
 	if err != nil {
-		return 0, fmt.Errorf("%s: %w", path, damaged(err))
+		return 0, fmt.Errorf("%s: %w", path, Parquet.damaged(err))
 	}
 	return uint64(f.footer.NumRows), nil
 }
@@ -86,10 +86,10 @@ func (f *parquetFile) with(groups ...format.RowGroup) (*parquet.File, error) {
 }
 
 // openGroup checks the chunks of a row group's wanted leaves, and opens the group.
-func (f *parquetFile) openGroup(group format.RowGroup, wanted func(leaf int) bool) (parquet.RowGroup, error) {
-	for i := range group.Columns {
+func (f *parquetFile) openGroup(group format.RowGroup, leaves []int) (parquet.RowGroup, error) {
+	for _, i := range leaves {
 		chunk := &group.Columns[i]
-		if !wanted(i) || group.NumRows == 0 {
+		if group.NumRows == 0 {
 			continue
 		}
 		if err := checkFeatures(chunk); err != nil {
@@ -148,18 +148,4 @@ func checkFeatures(chunk *format.ColumnChunk) error {
 		return unreadFeature("encryption")
 	}
 	return nil
-}
-
-func damaged(cause error) error {
-	if feature, sound := errors.AsType[unreadFeature](cause); sound {
-		return feature
-	}
-	return fmt.Errorf("the Parquet file is damaged or cut short: %s", cause.Error()) // unwrapped, an io.EOF would end the rows
-}
-
-// recoverDamage turns a panic, which is how the libraries meet some damage, into an error.
-func recoverDamage(err *error) {
-	if cause := recover(); cause != nil {
-		*err = damaged(fmt.Errorf("%v", cause))
-	}
 }

@@ -35,18 +35,26 @@ type pandasColumn struct {
 	NumpyType  any `json:"numpy_type"`
 }
 
+// pandasFrame is what pandas says of the frame that it has saved.
+type pandasFrame struct {
+	// indexes are the columns that only this metadata holds. unnamedIndex is a stored column that is no part of the table.
+	indexes      []outsideColumn
+	unnamedIndex string
+	declared     []pandasColumn
+}
+
 // declaresText reports whether a column was text in its frame. A folder's name cannot show that of a PDB code such as 1e66.
-func (p *parquetRows) declaresText(name string) bool {
+func (p *pandasFrame) declaresText(name string) bool {
 	return slices.ContainsFunc(p.declared, func(c pandasColumn) bool {
 		return c.Name == name && (c.PandasType == "unicode" || c.NumpyType == "str" || c.NumpyType == "string")
 	})
 }
 
-// readPandasIndex finds the index of a file that pandas wrote. One with a name is a column, wherever it is stored.
+// read finds the index of a file that pandas wrote. One with a name is a column, wherever it is stored.
 // Ints without a name are only the places that the rows had in a larger frame.
-func (p *parquetRows) readPandasIndex(wanted []string) error {
-	text, found := p.file.lookUp("pandas")
-	if !found || p.total == 0 {
+func (p *pandasFrame) read(file *parquetFile, rows *typedRows, total int64, wanted []string) error {
+	text, found := file.lookUp("pandas")
+	if !found || total == 0 {
 		return nil
 	}
 	var metadata struct {
@@ -63,37 +71,35 @@ func (p *parquetRows) readPandasIndex(wanted []string) error {
 	}
 	var stored string
 	if json.Unmarshal(metadata.Indexes[0], &stored) == nil {
-		i := slices.Index(p.header, stored)
-		if (stored == "__index_level_0__" || stored == "__null_dask_index__") && i >= 0 && len(p.header) > 1 && p.kindOf(i) == tuple.Int {
+		i := slices.Index(rows.header, stored)
+		if (stored == "__index_level_0__" || stored == "__null_dask_index__") && i >= 0 && len(rows.header) > 1 && rows.kindOf(i) == tuple.Int {
 			p.unnamedIndex = stored
 		}
 		return nil
 	}
 	var index rangeIndex
 	if err := json.Unmarshal(metadata.Indexes[0], &index); err != nil {
-		return damaged(err)
+		return Parquet.damaged(err)
 	}
 	name := fmt.Sprint(index.Name)
 	switch {
-	case index.Kind != "range" || index.Name == nil || slices.Contains(p.header, name):
-	case index.length() == p.total:
-		var text []byte
-		p.indexes = []outsideColumn{{name, tuple.Any, func(row int64) []byte {
-			text = strconv.AppendInt(text[:0], index.Start+row*index.Step, 10)
-			return text
+	case index.Kind != "range" || index.Name == nil || slices.Contains(rows.header, name):
+	case index.length() == total:
+		p.indexes = []outsideColumn{{name, tuple.Any, func(dst []byte, line int) []byte {
+			return strconv.AppendInt(dst, index.Start+int64(line-1)*index.Step, 10)
 		}}}
 	case wanted == nil || containsFold(wanted, name):
 		return fmt.Errorf("the pandas index %.40q was saved for %d rows, and the file has %d of them, so their values are lost; "+
-			"save the frame again with index=True, or pick the other columns with --columns", name, index.length(), p.total)
+			"save the frame again with index=True, or pick the other columns with --columns", name, index.length(), total)
 	}
 	return nil
 }
 
 // leaveOutUnnamedIndex picks the other columns, unless the user has picked some or given a type for each.
 func (t *Table) leaveOutUnnamedIndex() {
-	if t.parquet == nil || t.parquet.unnamedIndex == "" || t.options.Columns != nil || len(t.options.Types) == len(t.rows.names()) {
+	if t.pandas.unnamedIndex == "" || t.options.Columns != nil || len(t.options.Types) == len(t.rows.names()) {
 		return
 	}
-	t.options.Columns = slices.DeleteFunc(slices.Clone(t.rows.names()), func(name string) bool { return name == t.parquet.unnamedIndex })
-	t.note("left out the pandas index, which has no name; to keep it, list %s in --columns", t.parquet.unnamedIndex)
+	t.options.Columns = slices.DeleteFunc(slices.Clone(t.rows.names()), func(name string) bool { return name == t.pandas.unnamedIndex })
+	t.note("left out the pandas index, which has no name; to keep it, list %s in --columns", t.pandas.unnamedIndex)
 }

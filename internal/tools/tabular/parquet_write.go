@@ -38,12 +38,12 @@ func (g orderedGroup) Fields() []parquet.Field { return g.columns }
 
 func (l Layout) parquetSchema(p *tuple.Pattern) (*parquet.Schema, error) {
 	if l.Gzip {
-		return nil, errors.New("a Parquet file is compressed already; leave out .gz")
+		return nil, errors.New("only text is gzipped, and a Parquet file is compressed already; leave out .gz")
 	}
 	group := orderedGroup{Group: parquet.Group{}}
 	for i, f := range p.Fields {
 		if f.Kind == tuple.Any {
-			return nil, fmt.Errorf("a Parquet column has one type, so field %d of the pattern needs one, such as ?float", i)
+			return nil, fmt.Errorf("a column has one type, so field %d of the pattern needs one, such as ?float", i)
 		}
 		name := l.columnName(i)
 		if l.Names != nil && (name == "" || slices.Contains(l.Names[:i], name)) {
@@ -72,7 +72,7 @@ func (l Layout) Columns(p *tuple.Pattern) string {
 }
 
 type parquetWriter struct {
-	file    *parquet.Writer
+	file    *parquet.GenericWriter[any]
 	pattern *tuple.Pattern
 	// filling gets the next batches. The groups before it are being encoded, and are committed in order.
 	filling  *rowGroup
@@ -91,7 +91,7 @@ func (l Layout) newParquetWriter(w io.Writer, p *tuple.Pattern) (Writer, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &parquetWriter{file: parquet.NewWriter(w, schema, parquet.Compression(&parquet.Snappy)), pattern: p}, nil
+	return &parquetWriter{file: parquet.NewGenericWriter[any](w, schema, parquet.Compression(&parquet.Snappy)), pattern: p}, nil
 }
 
 func (w *parquetWriter) WriteBatch(batch []byte) (err error) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,29 +21,56 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// read makes both passes over a file, and returns its tuples as text.
+// read makes both passes over a file, and returns its tuples as text. It requires the same outcome from tiny pieces,
+// nearly all of which go to other cores.
 func read(t testing.TB, file string, o Options) (rows string, schema *Schema, err error) {
+	t.Helper()
+	rows, schema, err = readInPieces(t, file, o)
+	o.pieceBytes, o.guessRows = 1+len(file)/200, 1
+	tinyRows, tinySchema, tinyErr := readInPieces(t, file, o)
+	require.Equal(t, fmt.Sprint(err), fmt.Sprint(tinyErr))
+	require.Equal(t, schema, tinySchema)
+	require.True(t, rows == tinyRows, "%.300s\n%.300s", rows, tinyRows)
+	return rows, schema, err
+}
+
+func noGuess(*Schema) []Column { return nil }
+
+func readInPieces(t testing.TB, file string, o Options) (rows string, schema *Schema, err error) {
 	t.Helper()
 	table, err := Open(strings.NewReader(file), o)
 	if err != nil {
 		return "", nil, err
 	}
-	var surveyed, encoded []uint64
-	if schema, err = table.Survey(func(hash uint64) { surveyed = append(surveyed, hash) }); err != nil {
+	var guessed []Column
+	var surveyed Rows
+	collect := func(all, rows *Rows) {
+		all.TextHashes, all.ValueHashes = append(all.TextHashes, rows.TextHashes...), append(all.ValueHashes, rows.ValueHashes...)
+	}
+	schema, err = table.Survey(func(head *Schema) []Column { guessed = head.Columns; return guessed }, func(rows *Rows) { collect(&surveyed, rows) })
+	if err != nil {
 		return "", nil, err
 	}
-	table, err = Open(strings.NewReader(file), o)
-	require.NoError(t, err)
 	var text []byte
-	require.NoError(t, table.Encode(schema, func(hash uint64, fields []tuple.Field) error {
-		encoded = append(encoded, hash)
-		if len(fields) > limits.Fields {
-			return nil
+	for _, hashed := range []bool{true, false} {
+		table, err = Open(strings.NewReader(file), o)
+		require.NoError(t, err)
+		var encoded Rows
+		require.NoError(t, table.Encode(schema, schema.Columns, hashed, func(rows *Rows) (err error) {
+			collect(&encoded, rows)
+			for i := 0; i < rows.count && !hashed && len(schema.Columns) <= limits.Fields && err == nil; i++ {
+				text, err = notation.AppendText(text, rows.Values(i)), tuple.CheckValues(tuple.Fields(rows.Values(i), nil))
+			}
+			return err
+		}))
+		if hashed {
+			require.Equal(t, surveyed.TextHashes, encoded.TextHashes)
 		}
-		text = notation.AppendText(text, tuple.AppendFields(nil, fields))
-		return tuple.CheckValues(fields)
-	}))
-	require.Equal(t, surveyed, encoded)
+		if !hashed || slices.EqualFunc(guessed, schema.Columns, func(a, b Column) bool { return a.ReadsAs(&b) }) {
+			require.Equal(t, surveyed.ValueHashes, encoded.ValueHashes)
+		}
+		surveyed.ValueHashes = encoded.ValueHashes
+	}
 	return string(text), schema, nil
 }
 
@@ -272,9 +300,9 @@ func BenchmarkSurveyAndEncode(b *testing.B) {
 	b.SetBytes(int64(len(file)))
 	for b.Loop() {
 		table, _ := Open(strings.NewReader(file), Options{})
-		schema, err := table.Survey(func(uint64) {})
+		schema, err := table.Survey(func(head *Schema) []Column { return head.Columns }, func(*Rows) {})
 		require.NoError(b, err)
 		table, _ = Open(strings.NewReader(file), Options{})
-		require.NoError(b, table.Encode(schema, func(uint64, []tuple.Field) error { return nil }))
+		require.NoError(b, table.Encode(schema, schema.Columns, false, func(*Rows) error { return nil }))
 	}
 }

@@ -288,7 +288,7 @@ func TestARowWithOneReadingNeedsNoFlag(t *testing.T) {
 func TestAClosedRowOfJSONIsEnded(t *testing.T) {
 	table, err := Open(strings.NewReader("[1]\n[2]"), Options{Format: JSONLines})
 	require.NoError(t, err)
-	_, err = table.Survey(func(uint64) {})
+	_, err = table.Survey(noGuess, func(*Rows) {})
 	require.NoError(t, err)
 	require.False(t, table.Unended())
 }

@@ -21,6 +21,7 @@ var molfileStart = regexp.MustCompile(`\A(.*\n){3}[ \d]{6}.*(V[23]000|\n( *-?\d+
 // sdRows reads each record of an SD file as a row: its whole text, its title, and then
 // those of its data items that the user asked for.
 type sdRows struct {
+	stateless
 	lines   *lines
 	columns []string
 	picks   []itemPick // of the columns after the first two
@@ -46,6 +47,21 @@ func openSD(lines *lines, wanted []string) *sdRows {
 func (r *sdRows) line() int       { return r.start }
 func (r *sdRows) names() []string { return r.columns }
 
+func (r *sdRows) fork(t *Table) rowReader {
+	return &sdRows{lines: t.lines, columns: r.columns, picks: slices.Clone(r.picks)}
+}
+
+func (r *sdRows) learned() (facts int) {
+	for _, pick := range r.picks {
+		if facts += len(pick.spelling); pick.exact {
+			facts++
+		}
+	}
+	return facts
+}
+
+func endsMolecule(line []byte) bool { return string(bytes.TrimSpace(line)) == "$$$$" }
+
 func (r *sdRows) next() ([]cell, error) {
 	if err := r.readRecord(); errors.Is(err, io.EOF) && len(r.cells) > 0 {
 		return nil, cmp.Or(r.checkFound(), err)
@@ -64,9 +80,9 @@ func (r *sdRows) next() ([]cell, error) {
 
 // readRecord reads up to the next $$$$ line. The last record may lack that, if it is whole.
 func (r *sdRows) readRecord() error {
-	r.text, r.start = r.text[:0], max(r.lines.number, r.lines.skip)+1
 	line, err := r.lines.first()
-	for ; err == nil && string(bytes.TrimSpace(line)) != "$$$$"; line, err = r.lines.next() {
+	r.text, r.start = r.text[:0], r.lines.number
+	for ; err == nil && !endsMolecule(line); line, err = r.lines.next() {
 		r.text = append(append(r.text, line...), '\n')
 		if len(r.text) > limits.RowBytes {
 			return rowTooLong(r.start)

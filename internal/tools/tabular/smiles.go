@@ -37,6 +37,7 @@ func closesRings(molecule string) bool {
 // smilesRows reads a SMILES string and then a name, which may hold spaces. More
 // columns need tabs or a header.
 type smilesRows struct {
+	stateless
 	lines  *lines
 	header []string
 	width  int // 0 while the head of the file is sampled
@@ -91,6 +92,10 @@ func namesSMILES(name string) bool { return strings.Contains(strings.ToLower(nam
 
 func (r *smilesRows) line() int       { return r.lines.number }
 func (r *smilesRows) names() []string { return r.header }
+
+func (r *smilesRows) fork(t *Table) rowReader {
+	return &smilesRows{lines: t.lines, header: r.header, width: r.width}
+}
 
 func (r *smilesRows) next() ([]cell, error) {
 	for {

@@ -1,6 +1,7 @@
 package tabular
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -27,31 +28,89 @@ type Schema struct {
 type survey struct {
 	*Table
 	tallies []*tally
-	count   uint64
+	hasRows bool
 	first   int // the line of the first row
 	label   string
 	// unquoted is set if some filled cell has no quotes, so that quotes around others mean something.
 	unquoted bool
-	hasher   rowHasher
-	visit    func(rowHash uint64)
 }
 
-// Survey reads the whole table and returns its schema. If it succeeds, so does
-// Encode on the same bytes. It passes visit a hash of each row's kept cells.
-func (t *Table) Survey(visit func(rowHash uint64)) (*Schema, error) {
-	s := &survey{Table: t, visit: visit, first: t.rows.line()}
-	for {
-		row, err := t.next()
+func (s *survey) fork(t *Table) *survey {
+	fork := *s
+	fork.Table, fork.tallies = t, make([]*tally, len(s.tallies))
+	for i, own := range s.tallies {
+		fork.tallies[i] = new(*own)
+	}
+	return &fork
+}
+
+func (s *survey) equals(other *survey) bool {
+	return s.label == other.label && s.unquoted == other.unquoted &&
+		slices.EqualFunc(s.tallies, other.tallies, func(a, b *tally) bool { return *a == *b })
+}
+
+// Survey reads the whole table and returns its schema. If it succeeds, so does Encode on the same bytes.
+// It visits the rows with their TextHashes, which cover the kept cells. They are valid during the visit.
+//
+// guess is given the schema of the first rows. If it returns columns, the rows also have those as their
+// Values, for as long as they fit.
+func (t *Table) Survey(guess func(head *Schema) []Column, visit func(*Rows)) (*Schema, error) {
+	defer t.Close()
+	if t.pending == nil {
+		return &Schema{Notes: t.notes}, nil
+	}
+	s := &survey{Table: t, first: t.rows.line()}
+	head, hasMore, err := s.readHead()
+	if err != nil {
+		return nil, err
+	}
+	p := &pass{table: t, survey: s, rows: newRows(), visit: func(rows *Rows) error { visit(rows); return nil }}
+	if schema, err := s.fork(t.fork(piece{})).schema(); err == nil {
+		p.encoded = guess(schema)
+	}
+	for _, row := range head {
+		_ = p.add(row) // only a visit could fail it
+	}
+	if err = p.flush(); hasMore {
+		err = p.readOnAllCores()
+	}
+	if err != nil {
+		return nil, err
+	}
+	schema, err := s.schema()
+	if err == nil {
+		schema.Rows = p.count
+	}
+	return schema, err
+}
+
+// readHead surveys the first rows, and returns copies of them.
+func (s *survey) readHead() (head [][]cell, hasMore bool, err error) {
+	for size := 0; len(head) < s.options.guessRows && size < headBytes; {
+		row, err := s.next()
 		if errors.Is(err, io.EOF) {
-			return s.schema()
+			return head, false, nil
 		}
 		if err == nil {
-			err = s.add(row, t.rows.line())
+			err = s.add(row, s.rows.line())
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
+		}
+		head = append(head, cloneRow(row))
+		for _, c := range row {
+			size += 1 + len(c.text)
 		}
 	}
+	return head, true, nil
+}
+
+func cloneRow(row []cell) []cell {
+	row = slices.Clone(row)
+	for i := range row {
+		row[i].text = bytes.Clone(row[i].text)
+	}
+	return row
 }
 
 // track starts a tally for each kept column that has none yet.
@@ -74,8 +133,8 @@ func (s *survey) track(width int) error {
 		if s.fixedDecimal() == '.' && !t.given {
 			t.comma.kind = tuple.String // which saves reading each cell both ways
 		}
-		if s.count > 0 {
-			t.see(cell{}, s.first, 0)
+		if s.hasRows {
+			t.see(&cell{}, s.first, 0)
 		}
 		s.tallies = append(s.tallies, t)
 	}
@@ -89,12 +148,12 @@ func (s *survey) add(row []cell, line int) error {
 	if len(row) > limits.FileColumns {
 		return lineError(line, "there are more columns than the limit of %d", limits.FileColumns)
 	}
-	if s.count == 0 || len(row) > len(s.tallies) && s.options.Columns == nil {
+	if !s.hasRows || len(row) > len(s.tallies) && s.options.Columns == nil {
 		if err := s.track(len(row)); err != nil {
 			return err
 		}
 	}
-	if first := cellAt(row, s.tallies[0].index).text; s.count == 0 {
+	if first := cellAt(row, s.tallies[0].index).text; !s.hasRows {
 		s.label = string(first)
 	} else if s.label != string(first) {
 		s.label = ""
@@ -104,22 +163,23 @@ func (s *survey) add(row []cell, line int) error {
 	for _, t := range s.tallies {
 		c := cellAt(row, t.index)
 		t.see(c, line, s.options.Delimiter)
-		s.hasher.add(t.index, c.text)
 		size += len(c.text) + 9
 	}
 	if size > limits.TupleBytes {
 		return lineError(line, "the row does not fit a tuple, whose limit is %d bytes", limits.TupleBytes)
 	}
-	s.count++
-	s.visit(s.hasher.sum())
+	s.hasRows = true
 	return nil
 }
 
-func cellAt(row []cell, index int) cell {
+// noCell is only read.
+var noCell cell
+
+func cellAt(row []cell, index int) *cell {
 	if index < len(row) {
-		return row[index]
+		return &row[index]
 	}
-	return cell{}
+	return &noCell
 }
 
 // rowHasher leaves out empty cells, so that a row's hash does not depend on columns found later.
@@ -138,9 +198,6 @@ func (h *rowHasher) sum() uint64 {
 }
 
 func (s *survey) schema() (*Schema, error) {
-	if s.count == 0 {
-		return &Schema{Notes: s.notes}, nil
-	}
 	if err := s.checkPicks(); err != nil {
 		return nil, err
 	}
@@ -152,7 +209,10 @@ func (s *survey) schema() (*Schema, error) {
 	if given := len(s.options.Types); given > 0 && given != len(s.tallies) {
 		return nil, fmt.Errorf("--types gives %d types, but there are %d columns", given, len(s.tallies))
 	}
-	schema := &Schema{Rows: s.count}
+	if len(s.tallies) == 0 {
+		return nil, errors.New("no column has a name or a value")
+	}
+	schema := &Schema{}
 	for _, t := range s.tallies {
 		if err := s.settle(t); err != nil {
 			return nil, err
@@ -191,7 +251,7 @@ func (s *survey) settle(t *tally) (err error) {
 		return r.refused
 	}
 	t.Kind, t.blank = cmp.Or(r.kind, tuple.String), r.kind == tuple.Any
-	if p := s.parquet; p != nil { // whose nulls have a type
+	if p := s.typed; p != nil { // whose nulls have a type
 		switch declared := p.kindOf(t.index); {
 		case declared == tuple.Bytes:
 			t.Kind, t.blank = declared, false
@@ -223,29 +283,29 @@ func (s *survey) settle(t *tally) (err error) {
 // ErrChanged says that a file no longer fits its survey.
 var ErrChanged = errors.New("the file changed while it was being read")
 
-// Encode passes visit the hash and the fields of each row that schema counted,
-// until visit fails. The fields are valid during the visit.
-func (t *Table) Encode(schema *Schema, visit func(rowHash uint64, fields []tuple.Field) error) error {
-	fields := make([]tuple.Field, len(schema.Columns))
-	var hasher rowHasher
-	for range schema.Rows {
-		row, err := t.next()
-		if errors.Is(err, io.EOF) {
+// Encode visits the rows that schema counted until a visit fails, with columns as their Values. Those are
+// the schema's, in any order and with any type that they accept. The rows are valid during the visit.
+func (t *Table) Encode(schema *Schema, columns []Column, withTextHashes bool, visit func(*Rows) error) error {
+	defer t.Close()
+	p := &pass{table: t, encoded: append([]Column{}, columns...), rows: newRows()}
+	p.visit = func(rows *Rows) error {
+		if p.count > schema.Rows {
 			return ErrChanged
-		} else if err != nil {
+		}
+		return visit(rows)
+	}
+	if withTextHashes {
+		p.hashed = schema.Columns
+	} else if t.typed != nil {
+		t.typed.spellOnlyFor(columns)
+	}
+	if t.pending != nil {
+		if err := p.readOnAllCores(); err != nil {
 			return err
 		}
-		for i := range schema.Columns {
-			column := &schema.Columns[i]
-			text := cellAt(row, column.index).text
-			hasher.add(column.index, text)
-			if fields[i], err = column.field(text); err != nil {
-				return lineError(t.rows.line(), "%w: %w", ErrChanged, err)
-			}
-		}
-		if err := visit(hasher.sum(), fields); err != nil {
-			return err
-		}
+	}
+	if p.count != schema.Rows {
+		return ErrChanged
 	}
 	return nil
 }

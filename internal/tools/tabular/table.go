@@ -1,7 +1,7 @@
 // Package tabular reads files of rows as tuples, and writes tuples as such files.
 //
 // A file is read twice. Survey checks all of it and gives each column one type,
-// and Encode then turns its rows into tuples. Both use constant memory.
+// and Encode then turns its rows into tuples. Both use all cores, and constant memory.
 package tabular
 
 import (
@@ -36,6 +36,7 @@ const (
 	SMILES    Format = "smi"
 	SD        Format = "sdf"
 	Parquet   Format = "parquet"
+	Arrow     Format = "arrow" // its streaming form
 )
 
 // FormatOf returns the format that a file's name implies, or "", and the ending of a compressed file, or "".
@@ -47,7 +48,7 @@ func FormatOf(path string) (format Format, compression string) {
 	return map[string]Format{
 		".csv": CSV, ".tsv": TSV, ".tab": TSV, ".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSONLines,
 		".smi": SMILES, ".smiles": SMILES, ".ism": SMILES, ".cxsmiles": SMILES, ".parquet": Parquet,
-		".sdf": SD, ".sd": SD, ".mol": SD,
+		".sdf": SD, ".sd": SD, ".mol": SD, ".arrows": Arrow,
 	}[filepath.Ext(path)], compression
 }
 
@@ -66,6 +67,9 @@ type Options struct {
 	Partitions []Partition
 	// Growing says that the file is still being written, so that a last row without its end is not whole.
 	Growing bool
+	// pieceBytes is about how much of a table one core reads at a time. A guess at the types goes by guessRows,
+	// or by fewer if they fill headBytes. Only tests set them.
+	pieceBytes, guessRows int
 }
 
 // cell is one value of a row. Its kind is Any unless the format fixes it.
@@ -74,6 +78,9 @@ type cell struct {
 	kind    tuple.Kind
 	quoted  bool
 	outside bool // it is not from the file's rows
+	// number is Int or Float if the format gives the value as bits, which need not be read back from the text.
+	number tuple.Kind
+	bits   uint64
 }
 
 // rowReader yields a file's rows, and then io.EOF. A row is valid until the next
@@ -82,13 +89,28 @@ type rowReader interface {
 	next() ([]cell, error)
 	line() int       // where the last row began
 	names() []string // of the columns seen so far; nil without a header
+	// fork returns a reader that knows what this one does, and reads t's supply.
+	fork(t *Table) rowReader
+	// learned rises whenever a row changes how later ones are read.
+	learned() int
+	// holdsRows reports whether the fate of some rows depends on those that follow.
+	holdsRows() bool
 }
 
-// Table is an open file, positioned at its first row. It can be read once.
+// stateless is part of a rowReader that holds no rows, and by default learns nothing.
+type stateless struct{}
+
+func (stateless) learned() int    { return 0 }
+func (stateless) holdsRows() bool { return false }
+
+// Table is an open file, positioned at its first row. It can be read once, which closes it.
 type Table struct {
-	rows    rowReader
-	lines   *lines       // nil for Parquet
-	parquet *parquetRows // nil for text
+	rows   rowReader
+	supply supply
+	lines  *lines     // nil for typed columns
+	typed  *typedRows // nil for text
+	pandas pandasFrame
+	closed chan struct{}
 	// width is how many columns the rows have, if the first may have fewer.
 	width   int
 	options Options
@@ -103,30 +125,35 @@ type Table struct {
 // headBytes is how much of a file decides its layout.
 const headBytes = 256 << 10
 
-// Input is a file. ReadAt is used only for Parquet, and only once Read has reached the end.
+// Input is a file. Only Parquet needs more than Read: it seeks the end, and then uses ReadAt.
 type Input interface {
-	io.Reader
+	io.ReadSeeker
 	io.ReaderAt
 }
 
 // Open unpacks and decodes r, and finds its layout.
 func Open(r Input, o Options) (t *Table, err error) {
-	t = &Table{options: o}
+	o.pieceBytes, o.guessRows = cmp.Or(o.pieceBytes, headBytes), cmp.Or(o.guessRows, 1000)
+	t = &Table{options: o, closed: make(chan struct{})}
 	raw := bufio.NewReader(r)
-	if magic, _ := raw.Peek(5); len(magic) == 5 && string(magic[:4]) == "PAR1" && magic[4] < ' ' { // an error comes up again below
+	switch magic, _ := raw.Peek(5); { // an error comes up again below
+	case len(magic) == 5 && string(magic[:4]) == parquetMagic && magic[4] < ' ':
+		t.options.Format = Parquet
 		var size int64
-		if size, err = io.Copy(io.Discard, raw); err == nil {
-			t.options.Format = Parquet
-			t.parquet, err = openParquet(r, size, o.Columns)
-			t.rows = t.parquet
+		if size, err = r.Seek(0, io.SeekEnd); err == nil {
+			t.rows, err = t.openParquet(r, size)
 		}
-	} else {
+	case bytes.HasPrefix(magic, []byte(arrowMagic)):
+		t.options.Format = Arrow
+		t.rows, err = t.openArrow(raw)
+	default:
 		t.rows, err = t.openText(raw)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if t.pending, err = t.rows.next(); err != nil && !errors.Is(err, io.EOF) {
+		t.Close()
 		return nil, err
 	}
 	if len(t.pending) > 0 {
@@ -135,6 +162,19 @@ func Open(r Input, o Options) (t *Table, err error) {
 		t.leaveOutUnnamedIndex()
 	}
 	return t, nil
+}
+
+// Close ends the work on a table that will not be read.
+func (t *Table) Close() { close(t.closed) }
+
+// fork returns a table that is laid out as this one, and has only one piece.
+func (t *Table) fork(part piece) *Table {
+	fork := &Table{options: t.options, supply: only(part)}
+	if t.lines != nil {
+		fork.lines = &lines{supply: fork.supply, growing: t.lines.growing, decoded: t.lines.decoded}
+	}
+	fork.rows = t.rows.fork(fork)
+	return fork
 }
 
 func (t *Table) openText(r io.Reader) (rowReader, error) {
@@ -148,8 +188,9 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 	if err != nil && !whole {
 		return nil, readError(err)
 	}
-	sample, lines := sample{head, whole && !o.Growing, o.Skip}, newLines(text, o.Skip)
-	t.lines, lines.growing, lines.decoded = lines, o.Growing, decoded
+	sample, cutter := sample{head, whole && !o.Growing, o.Skip}, &cutter{input: text, size: o.pieceBytes}
+	lines := &lines{supply: func(betweenRows bool) (piece, error) { return t.supply(betweenRows) }, skip: o.Skip, growing: o.Growing, decoded: decoded}
+	t.lines, t.supply = lines, cutter.next
 	if signature := signatureOf(head); molfileStart.Match(signature) {
 		o.Format = SD
 	} else if err := checkIsTable(signature); err != nil && o.Delimiter == 0 && o.Skip == 0 {
@@ -162,6 +203,7 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 	}
 	switch o.Format {
 	case CSV, TSV:
+		cutter.wholeRows = outsideQuotes
 		return t.openDelimited(sample, lines)
 	case JSONLines:
 		return &jsonRows{lines: lines, index: map[string]int{}}, nil
@@ -171,11 +213,14 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 		items := slices.DeleteFunc(slices.Clone(o.Columns), func(name string) bool {
 			return slices.ContainsFunc(o.Partitions, func(p Partition) bool { return strings.EqualFold(p.Key, name) })
 		})
+		cutter.wholeRows = wholeMolecules
 		return openSD(lines, items), nil
 	case Parquet:
 		return nil, errors.New("this is no Parquet file, since it does not start as one does")
+	case Arrow:
+		return nil, errors.New("this is no Arrow stream, since it does not start as one does")
 	default:
-		return nil, fmt.Errorf("cannot read the format %q; use csv, tsv, jsonl, smi, sdf or parquet", o.Format)
+		return nil, fmt.Errorf("cannot read the format %q; use csv, tsv, jsonl, smi, sdf, parquet or arrow", o.Format)
 	}
 }
 
@@ -212,17 +257,18 @@ func decode(r io.Reader, encoding string) (text *bufio.Reader, decoded bool, err
 	if err != nil {
 		return nil, false, fmt.Errorf("unknown encoding %q", encoding)
 	}
-	var decoder transform.Transformer = transform.Nop
-	if decoded = named != unicode.UTF8; decoded {
-		decoder = named.NewDecoder()
-	}
-	raw := bufio.NewReader(r)
-	mark, err := raw.Peek(2)
+	raw := bufio.NewReaderSize(r, headBytes)
+	mark, err := raw.Peek(3)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, false, err
 	}
-	decoded = decoded || string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
-	return bufio.NewReaderSize(transform.NewReader(raw, unicode.BOMOverride(decoder)), headBytes), decoded, nil
+	if named != unicode.UTF8 || bytes.HasPrefix(mark, []byte("\xff\xfe")) || bytes.HasPrefix(mark, []byte("\xfe\xff")) {
+		return bufio.NewReaderSize(transform.NewReader(raw, unicode.BOMOverride(named.NewDecoder())), headBytes), true, nil
+	}
+	if string(mark) == "\ufeff" {
+		_, _ = raw.Discard(len(mark)) // which it has
+	}
+	return raw, false, nil
 }
 
 // sample is the head of a file.
@@ -237,7 +283,7 @@ func (s sample) lines() *lines {
 	if !s.whole {
 		text = text[:bytes.LastIndexAny(text, "\r\n")+1]
 	}
-	return newLines(bytes.NewReader(text), s.skip)
+	return &lines{text: text, supply: func(bool) (piece, error) { return piece{}, io.EOF }, skip: s.skip}
 }
 
 // extensionEndsCell is the second half of a CXSMILES string in a CSV file.

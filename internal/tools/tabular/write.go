@@ -26,6 +26,9 @@ type Layout struct {
 	Verbatim bool
 }
 
+// IsTyped reports whether a format has typed columns, and is no text.
+func (f Format) IsTyped() bool { return f == Parquet || f == Arrow }
+
 // Check refuses a layout that cannot hold the matches of p.
 func (l Layout) Check(p *tuple.Pattern) error {
 	if l.Names != nil && len(l.Names) != len(p.Fields) {
@@ -41,11 +44,11 @@ func (l Layout) Check(p *tuple.Pattern) error {
 			}
 		}
 		return nil
-	case Parquet:
+	case Parquet, Arrow:
 		_, err := l.parquetSchema(p)
 		return err
 	default:
-		return fmt.Errorf("cannot write the format %q; use csv, tsv, jsonl or parquet", l.Format)
+		return fmt.Errorf("cannot write the format %q; use csv, tsv, jsonl, parquet or arrow", l.Format)
 	}
 }
 
@@ -55,11 +58,14 @@ type Writer interface {
 	Close() error
 }
 
-// NewWriter starts a file of p's matches in a checked layout. In every format but
-// Parquet, a file is whole after each batch, and continued leaves out the header.
+// NewWriter starts a file of p's matches in a checked layout. In a text
+// format, a file is whole after each batch, and continued leaves out the header.
 func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer, error) {
 	if l.Format == Parquet {
 		return l.newParquetWriter(w, p)
+	}
+	if l.Format == Arrow {
+		return l.newArrowWriter(w, p), nil
 	}
 	t := &textWriter{out: w, parts: make([]formatter, maxParts)}
 	for i := range t.parts {

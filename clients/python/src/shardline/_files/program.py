@@ -16,7 +16,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from typing import IO
+from typing import IO, TypeVar
 
 from .. import errors
 from .._requests.fields import decode_pattern, encode_pattern
@@ -26,6 +26,7 @@ from .._transport.call import seconds
 from .._transport.lifecycle import Client
 from .streams import Streams
 
+T = TypeVar("T")
 Feed = Callable[[IO[bytes]], object]
 """Writes the program's standard input."""
 
@@ -122,11 +123,33 @@ class Command:
     ) -> Iterator[tuple[IO[bytes], list[str]]]:
         """Give the program's output and its notes, or raise its error.
 
-        No pipe is used. A child that the program forks meanwhile would keep one open for ever.
         The output's file has no name, so a killed process does not leave it behind.
         """
+        with tempfile.TemporaryFile() as output:
+            with self._running(arguments, output) as streams:
+                if feed is not None:
+                    self._feed(feed, streams)
+            output.seek(0)
+            yield output, streams.notes().splitlines()
+
+    def read(self, arguments: Sequence[str], use: Callable[[IO[bytes]], T]) -> tuple[T, list[str]]:
+        """Like run, but pass the output to use as it comes, and return what that makes of it."""
+        with self._running(arguments, None) as streams:
+            try:
+                result = use(io.BufferedReader(streams))
+            except Exception:
+                # If the output is cut short, the program's own error says why.
+                if not streams.wait(_REFUSAL_SECONDS if streams.has_all_output else 0):
+                    raise
+        return result, streams.notes().splitlines()
+
+    @contextmanager
+    def _running(self, arguments: Sequence[str], output: IO[bytes] | None) -> Iterator[Streams]:
+        """Start the program. After the block, wait for it and raise its error.
+
+        No pipe is used. A child that the program forks meanwhile would keep one open for ever.
+        """
         with ExitStack() as stack:
-            output = stack.enter_context(tempfile.TemporaryFile())
             sink, stdin = map(stack.enter_context, socket.socketpair())
             source, stderr = map(stack.enter_context, socket.socketpair())
             variables = stack.enter_context(environment(self._client, self._space))
@@ -140,7 +163,7 @@ class Command:
                 self._process = process = subprocess.Popen(
                     [find_program(), "--error-code", timeout, *arguments],
                     stdin=stdin.fileno(),
-                    stdout=output,
+                    stdout=stdin.fileno() if output is None else output,
                     stderr=stderr.fileno(),
                     env=os.environ | variables | self.variables,
                     close_fds=False,  # so that Popen needs no pipe either
@@ -149,18 +172,14 @@ class Command:
             stdin.close()
             stderr.close()
             try:
-                if feed is not None:
-                    self._feed(feed, streams)
+                yield streams
                 streams.wait()
             except BaseException:
                 self.interrupt()
                 streams.wait()  # unread messages could keep it from ending
                 raise
-            output.seek(0)
-            notes = streams.messages.decode(errors="replace")
             if process.returncode != 0:
-                raise self._error(process.returncode, notes)
-            yield output, notes.splitlines()
+                raise self._error(process.returncode, streams.notes())
 
     def _feed(self, feed: Feed, streams: Streams) -> None:
         try:

@@ -1,4 +1,4 @@
-"""The standard input and the messages of a running `shardline` program."""
+"""The input, output and messages of a running `shardline` program."""
 
 from __future__ import annotations
 
@@ -17,7 +17,7 @@ _READ_BYTES = 1 << 16
 
 
 class Streams(io.RawIOBase):
-    """Writes a program's input and waits for its end, and reads its messages during both.
+    """Writes a program's input, reads its output or waits for it, and reads its messages meanwhile.
 
     The messages may have to say that $TMPDIR is full, so they go to no file. The caller's own
     thread reads them, since an exiting interpreter would refuse another.
@@ -28,7 +28,7 @@ class Streams(io.RawIOBase):
     ) -> None:
         self.messages = bytearray()
         self._process, self._sink, self._source = process, sink, source
-        self._has_all_messages = False
+        self._has_all_messages = self.has_all_output = False
         sink.setblocking(False)
         source.setblocking(False)
 
@@ -44,8 +44,27 @@ class Streams(io.RawIOBase):
         while time.monotonic() < deadline:
             with suppress(BlockingIOError):
                 return self._sink.send(data)
-            self._listen(is_writing=True)
+            self._listen(select.POLLOUT)
         return 0
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        while not self.has_all_output:
+            has_ended = self._process.poll() is not None
+            try:
+                size = self._sink.recv_into(buffer)
+            except BlockingIOError:
+                self.has_all_output = has_ended
+                self._listen(select.POLLIN)
+            else:
+                self.has_all_output = not size
+                return size
+        return 0
+
+    def notes(self) -> str:
+        return self.messages.decode(errors="replace")
 
     def end_input(self) -> None:
         self._sink.shutdown(socket.SHUT_WR)
@@ -58,16 +77,16 @@ class Streams(io.RawIOBase):
                 with suppress(subprocess.TimeoutExpired):
                     self._process.wait(None if seconds == math.inf else deadline - time.monotonic())
             else:
-                self._listen(is_writing=False)
+                self._listen(0)
         self._read_messages()
         return self._process.returncode
 
-    def _listen(self, is_writing: bool) -> None:
+    def _listen(self, events: int) -> None:
         poll = select.poll()
         if not self._has_all_messages:
             poll.register(self._source, select.POLLIN)
-        if is_writing:
-            poll.register(self._sink, select.POLLOUT)
+        if events:
+            poll.register(self._sink, events)
         poll.poll(_LOOK_MILLIS)
         self._read_messages()
 

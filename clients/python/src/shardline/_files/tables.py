@@ -7,7 +7,6 @@ import io
 import json
 import os
 import re
-import sys
 import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
@@ -20,6 +19,7 @@ from .._requests.fields import as_fields, as_value
 from .._requests.operations import Fields, Loaded, check_name
 from .._transport.call import seconds
 from ..errors import Invalid, InvalidField, ScanLost, ShardlineError
+from .frames import import_arrow, is_in_memory, write_frame
 from .own_files import flush_own_files, open_for_writing, path_of_finished
 from .program import Command as Command
 from .program import Feed, duration, field_to_json, kind_name, pattern_from_json, pattern_to_json
@@ -88,7 +88,8 @@ def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
     if paths := _paths_of(source):
         arguments, advice = [*arguments, *paths], _hand_over(command, paths, is_finished)
     elif is_frame:
-        feed, arguments = partial(_write_frame, source), [*arguments, "--format=parquet"]
+        feed, arguments = partial(write_frame, source), [*arguments, "--format=arrow"]
+        command.variables["SHARDLINE_REPEATED_INPUT"] = "1" if is_in_memory(source) else ""
     elif isinstance(source, Iterable) and not isinstance(source, (bytes, Mapping)):
         feed = partial(_write_rows, source)
         arguments = [*arguments, "--format=jsonl", "--notes=load"]
@@ -196,16 +197,15 @@ def drain(command: Command, arguments: list[str]) -> int:
 
 
 def table(command: Command, pattern: Fields, names: Sequence[str] | None) -> pyarrow.Table:
-    parquet = _import_parquet()
+    ipc = import_arrow().ipc
     if names is not None and (
         isinstance(names, str) or {len(names), len(set(names))} != {len(pattern)}
     ):
         raise Invalid(f"names needs {len(pattern)} different names, one for each field")
-    arguments = ["export", "--format=parquet", pattern_to_json(pattern)]
+    arguments = ["export", "--format=arrow", pattern_to_json(pattern)]
     for tries in range(1, _SCAN_TRIES + 1):
         try:
-            with command.run(arguments) as (output, notes):
-                found = parquet.ParquetFile(output).read()
+            found, notes = command.read(arguments, lambda rows: ipc.open_stream(rows).read_all())
             break
         except ScanLost:
             if tries == _SCAN_TRIES:
@@ -234,36 +234,6 @@ def _in_python_terms(message: str) -> str:
 
 def _as_argument(flag: re.Match[str]) -> str:
     return _ARGUMENTS[flag[1]] + (f'"{flag[2]}"' if flag[2] else "")
-
-
-def _import_parquet() -> Any:
-    try:
-        import pyarrow.parquet
-    except ImportError as error:
-        raise ImportError("tables and data frames need pyarrow: pip install pyarrow") from error
-    return pyarrow.parquet
-
-
-def _write_frame(frame: Any, sink: IO[bytes]) -> None:
-    """Write Parquet, which the program refuses if it is cut short."""
-    if _is_frame_of("polars", frame):  # Polars has types that pyarrow cannot write
-        whole = io.BytesIO()
-        frame.write_parquet(whole)
-        sink.write(whole.getbuffer())
-        return
-    parquet = _import_parquet()
-    import pyarrow
-
-    try:
-        if _is_frame_of("pandas", frame):  # a pandas index is a column only if it has a name
-            frame = frame.reset_index(drop=all(name is None for name in frame.index.names))
-        parquet.write_table(pyarrow.table(frame), sink)
-    except pyarrow.ArrowException as error:
-        raise Invalid(f"this {type(frame).__name__} is not a table of fields: {error}") from None
-
-
-def _is_frame_of(library: str, frame: object) -> bool:
-    return library in sys.modules and isinstance(frame, sys.modules[library].DataFrame)
 
 
 def _write_rows(rows: Iterable[Any], sink: IO[bytes]) -> None:

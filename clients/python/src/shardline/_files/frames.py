@@ -1,0 +1,110 @@
+"""Sends data frames to the program as Arrow streams, and reads its tables."""
+
+from __future__ import annotations
+
+import io
+import sys
+from collections.abc import Callable
+from typing import IO, Any, NoReturn
+
+from ..errors import Invalid
+
+# The program holds a few batches in memory.
+_BATCH_BYTES = 4 << 20
+
+
+def import_arrow() -> Any:
+    try:
+        import pyarrow.ipc
+    except ImportError as error:
+        raise ImportError("tables and data frames need pyarrow: pip install pyarrow") from error
+    return pyarrow
+
+
+def is_in_memory(frame: object) -> bool:
+    """Return whether it can be read again. A query could give other rows, or another order."""
+    return _is_a(frame, "polars") or _is_a(frame, "pandas") or _is_a(frame, "pyarrow", "Table")
+
+
+def write_frame(frame: Any, sink: IO[bytes]) -> None:
+    """Write the frame once. If it is in memory, repeat it until the program has ended."""
+    if _is_a(frame, "polars"):  # which needs no pyarrow
+        polars, frame = sys.modules["polars"], _prepared_in_polars(frame)
+        _repeat(
+            lambda to: frame.write_ipc_stream(to, compat_level=polars.CompatLevel.oldest()), sink
+        )
+    pyarrow = import_arrow()
+    try:
+        if _is_a(frame, "pandas"):  # a pandas index is a column only if it has a name
+            frame = frame.reset_index(drop=all(name is None for name in frame.index.names))
+        if is_in_memory(frame):
+            table = pyarrow.table(frame)
+            _repeat(lambda to: _write_batches(table.to_reader(), to), sink)
+        if not hasattr(frame, "__arrow_c_stream__"):
+            frame = pyarrow.table(frame)
+        _write_batches(pyarrow.RecordBatchReader.from_stream(frame), sink)
+    except pyarrow.ArrowException as error:
+        raise Invalid(f"this {type(frame).__name__} is not a table of fields: {error}") from None
+
+
+def _is_a(frame: object, library: str, kind: str = "DataFrame") -> bool:
+    return isinstance(frame, getattr(sys.modules.get(library), kind, ()))
+
+
+def _batch_rows(rows: int, size: int) -> int:
+    return max(rows * _BATCH_BYTES // max(size, 1), 1)
+
+
+def _prepared_in_polars(frame: Any) -> Any:
+    """Cut the frame into batches. Arrow lacks 128-bit ints, so they get another refused type."""
+    polars = sys.modules["polars"]
+    wide = [name for name, kind in frame.schema.items() if str(kind).endswith("Int128")]
+    frame = frame.with_columns(polars.lit(None, polars.Date).alias(name) for name in wide)
+    step = _batch_rows(frame.height, frame.estimated_size())
+    return polars.concat([*frame.iter_slices(step)] or [frame], rechunk=False)
+
+
+def _write_batches(batches: Any, sink: IO[bytes]) -> None:
+    """Write the stream's end only after its last row, since the program takes that as proof."""
+    pyarrow = import_arrow()
+    # Each slice of a view would carry all its text along.
+    plain = {"string_view": pyarrow.large_string(), "binary_view": pyarrow.large_binary()}
+    schema = pyarrow.schema(f.with_type(plain.get(str(f.type), f.type)) for f in batches.schema)
+    writer = pyarrow.ipc.new_stream(sink, schema)
+    for batch in batches if schema == batches.schema else batches.cast(schema):
+        step = _batch_rows(batch.num_rows, batch.nbytes)
+        for start in range(0, batch.num_rows, step):
+            writer.write_batch(batch.slice(start, step))
+    writer.close()
+
+
+def _repeat(write: Callable[[Any], object], sink: IO[bytes]) -> NoReturn:
+    chunks = _Chunks(sink)
+    while True:
+        try:
+            write(chunks)
+        finally:
+            if chunks.error is not None:  # Polars would wrap it, even a KeyboardInterrupt
+                raise chunks.error from None
+        sink.write(b"0\r\n")
+        sink.flush()
+
+
+class _Chunks(io.RawIOBase):
+    """Frames what is written as HTTP does, so the program can tell one repeat from the next."""
+
+    def __init__(self, sink: IO[bytes]) -> None:
+        self._sink = sink
+        self.error: BaseException | None = None
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        try:
+            if size := memoryview(data).nbytes:
+                self._sink.writelines([b"%x\r\n" % size, data, b"\r\n"])
+        except BaseException as error:
+            self.error = error
+            raise
+        return size
