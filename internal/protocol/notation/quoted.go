@@ -46,10 +46,20 @@ func (p *parser) quoted(binary bool) ([]byte, error) {
 		case c < ' ' && p.json:
 			return nil, p.expected("an escape in place of the control character")
 		default:
-			p.at++
+			p.at += 1 + ordinaryBytes(p.text[p.at+1:], quote)
 		}
 	}
 	return nil, p.expected("the closing quote")
+}
+
+// ordinaryBytes returns how many bytes of a string stand for themselves.
+func ordinaryBytes(text []byte, quote byte) int {
+	for i, c := range text {
+		if c == quote || c == '\\' || c < ' ' {
+			return i
+		}
+	}
+	return len(text)
 }
 
 // escape reads one of JSON's or Python's escapes. It does not move unless it succeeds.

@@ -80,8 +80,8 @@ func (s *arrowStream) next(bool) (_ piece, err error) {
 	}
 	part := &stripe{first: s.first, rows: min(s.step, int(s.batch.NumRows())-s.used), columns: make([]func() valueReader, len(s.columns))}
 	for i, values := range s.batch.Columns() {
-		if start := s.used; s.columns[i].kind != tuple.Any {
-			part.columns[i] = func() valueReader { return arrowValues(values, start) }
+		if start, kind := s.used, s.columns[i].kind; kind != tuple.Any {
+			part.columns[i] = func() valueReader { return arrowValues(values, kind, start) }
 		}
 	}
 	s.first, s.used = s.first+part.rows, s.used+part.rows
@@ -120,67 +120,71 @@ func arrowColumn(t arrow.DataType) typedColumn {
 	}
 }
 
-func arrowValues(values arrow.Array, at int) valueReader {
-	get := arrowGetter(values)
+func arrowValues(values arrow.Array, kind tuple.Kind, at int) valueReader {
+	set := arrowSetter(values)
 	return func(dst []tuple.Field) error {
 		for i := range dst {
-			dst[i] = get(at + i)
+			dst[i].Kind = kind
+			set(&dst[i], at+i)
 		}
 		at += len(dst)
 		return nil
 	}
 }
 
-func arrowGetter(values arrow.Array) func(i int) tuple.Field {
-	get := arrowGetterOfFilled(values)
+// setter gives a field the i'th value of an array, or else the kind of a null.
+type setter func(f *tuple.Field, i int)
+
+func arrowSetter(values arrow.Array) setter {
+	set := setterOfFilled(values)
 	if len(values.NullBitmapBytes()) == 0 {
-		return get
+		return set
 	}
-	return func(i int) tuple.Field {
+	return func(f *tuple.Field, i int) {
 		if values.IsNull(i) {
-			return tuple.Field{}
+			f.Kind = tuple.Any
+		} else {
+			set(f, i)
 		}
-		return get(i)
 	}
 }
 
-func arrowGetterOfFilled(values arrow.Array) func(i int) tuple.Field {
-	float := func(x float64) tuple.Field { return tuple.Field{Kind: tuple.Float, Bits: math.Float64bits(x)} }
+func setterOfFilled(values arrow.Array) setter {
 	switch a := values.(type) {
 	case *array.Dictionary:
-		get := arrowGetter(array.MakeFromData(a.Data().Dictionary())) // Dictionary is not safe for concurrent use
-		return func(i int) tuple.Field { return get(a.GetValueIndex(i)) }
+		set := arrowSetter(array.MakeFromData(a.Data().Dictionary())) // an array of this goroutine's own
+		return func(f *tuple.Field, i int) { set(f, a.GetValueIndex(i)) }
 	case *array.Float16:
-		return func(i int) tuple.Field { return float(halfFloat(a.Value(i).Uint16())) }
+		return func(f *tuple.Field, i int) { f.Bits = math.Float64bits(halfFloat(a.Value(i).Uint16())) }
 	case *array.Float32:
-		return func(i int) tuple.Field { return float(float64(a.Value(i))) }
+		return func(f *tuple.Field, i int) { f.Bits = math.Float64bits(float64(a.Value(i))) }
 	case *array.Float64:
-		return func(i int) tuple.Field { return float(a.Value(i)) }
+		return func(f *tuple.Field, i int) { f.Bits = math.Float64bits(a.Value(i)) }
 	case *array.Boolean:
-		return func(i int) tuple.Field { return boolField(a.Value(i)) }
+		return func(f *tuple.Field, i int) { f.Bits = boolBits(a.Value(i)) }
 	case arrow.TypedArray[[]byte]:
-		return func(i int) tuple.Field { return tuple.Field{Kind: tuple.Bytes, Data: a.Value(i)} }
+		return func(f *tuple.Field, i int) { f.Data = a.Value(i) }
 	case arrow.TypedArray[string]:
-		return func(i int) tuple.Field {
+		return func(f *tuple.Field, i int) {
 			text := a.Value(i) // which points into the batch
-			return tuple.Field{Kind: tuple.String, Data: unsafe.Slice(unsafe.StringData(text), len(text))}
+			f.Data = unsafe.Slice(unsafe.StringData(text), len(text))
 		}
 	}
-	for _, ints := range []func(arrow.Array) func(int) tuple.Field{
-		arrowInts[int64], arrowInts[int32], arrowInts[int16], arrowInts[int8], arrowInts[uint64], arrowInts[uint32], arrowInts[uint16], arrowInts[uint8],
+	for _, ints := range []func(arrow.Array) setter{
+		intSetter[int64], intSetter[int32], intSetter[int16], intSetter[int8], intSetter[uint64], intSetter[uint32], intSetter[uint16], intSetter[uint8],
 	} {
-		if get := ints(values); get != nil {
-			return get
+		if set := ints(values); set != nil {
+			return set
 		}
 	}
-	return func(int) tuple.Field { return tuple.Field{} } // the type that has only nulls
+	return func(f *tuple.Field, _ int) { f.Kind = tuple.Any } // the type that has only nulls
 }
 
-// arrowInts returns nil unless the values have that type.
-func arrowInts[T arrow.IntType | arrow.UintType](values arrow.Array) func(i int) tuple.Field {
+// intSetter returns nil unless the values have that type.
+func intSetter[T arrow.IntType | arrow.UintType](values arrow.Array) setter {
 	a, ok := values.(interface{ Value(i int) T })
 	if !ok {
 		return nil
 	}
-	return func(i int) tuple.Field { return tuple.Field{Kind: tuple.Int, Bits: uint64(a.Value(i))} }
+	return func(f *tuple.Field, i int) { f.Bits = uint64(a.Value(i)) }
 }

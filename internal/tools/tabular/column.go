@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -49,11 +51,19 @@ func (c *Column) ReadsAs(other *Column) bool {
 // takesAsItIs reports whether a typed table's number of that kind is already the column's field.
 func (c *Column) takesAsItIs(number tuple.Kind) bool { return number == c.Kind && c.decimal != ',' }
 
-func (c *Column) fieldOf(value *cell) (tuple.Field, error) {
-	if c.takesAsItIs(value.number) {
-		return tuple.Field{Kind: c.Kind, Bits: value.bits}, nil
+// appendField appends a cell as its field, and takes short cuts for the commonest.
+func (c *Column) appendField(dst []byte, value *cell) ([]byte, error) {
+	bits, isPlain := value.bits, c.takesAsItIs(value.number)
+	if c.Kind == tuple.String {
+		return msgp.AppendStringFromBytes(dst, value.text), nil
+	} else if !isPlain && c.decimal == '.' {
+		bits, isPlain = plainNumber(value.text, c.Kind)
 	}
-	return c.field(value.text)
+	if isPlain {
+		return (&tuple.Field{Kind: c.Kind, Bits: bits}).Append(dst), nil
+	}
+	field, err := c.field(value.text)
+	return field.Append(dst), err
 }
 
 // field converts a cell's text. The result may point into text.
@@ -147,6 +157,9 @@ func (t *tally) see(c *cell, line int, delimiter byte) {
 	if t.point.kind == tuple.String && t.comma.kind == tuple.String && t.cells > sampleRows {
 		return // its type is settled, and it had its chance to show values
 	}
+	if t.teachesNothing(c) {
+		return
+	}
 	text := bytes.TrimSpace(c.text)
 	marked := false // the cell may read differently with a decimal comma
 	if t.comma.kind != tuple.String {
@@ -172,6 +185,20 @@ func (t *tally) see(c *cell, line int, delimiter byte) {
 		t.missing.see(line, text)
 	default:
 		t.infer(text, line, marked)
+	}
+}
+
+// teachesNothing is a quick test for a plain number in a column that has had such numbers, and whose decimal mark is no longer in doubt.
+func (t *tally) teachesNothing(c *cell) bool {
+	kind := t.point.kind
+	switch hasOnlyPoints := t.comma.kind == tuple.String || t.comma.refused != nil && t.withPoint.line != 0 && (t.withNoMark || bytes.IndexByte(c.text, '.') >= 0); {
+	case kind == tuple.Float && hasOnlyPoints && c.number == tuple.Float:
+		return true
+	case kind == tuple.Float && hasOnlyPoints, kind == tuple.Int && (t.comma.kind == tuple.String || t.comma.kind == tuple.Int && t.withNoMark):
+		_, isPlain := plainNumber(c.text, kind)
+		return isPlain && c.kind == tuple.Any
+	default:
+		return false
 	}
 }
 

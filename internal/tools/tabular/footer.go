@@ -5,6 +5,9 @@ import (
 	"errors"
 	"io"
 	"regexp"
+	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // footerRows is the most rows that a footer has.
@@ -66,14 +69,14 @@ func (f *noteFilter) end() error {
 // are often missing, a table without molecules also needs the row to be a lone phrase. A full row
 // of totals counts too.
 func (f *noteFilter) isBare(row []cell) bool {
-	if first := row[0].text; len(row) > 1 && isSummary(first) && bytes.Contains(bytes.ToLower(first), []byte("total")) {
+	if first := row[0].text; len(row) > 1 && len(first) > 0 && first[0] > '9' && isSummary(first) && bytes.Contains(bytes.ToLower(first), []byte("total")) {
 		return !f.hasMolecule(row)
 	}
 	molecules, numbers := false, false
 	for i, traits := range f.traits {
 		switch text := cellAt(row, i).text; {
 		case traits.holds == nil, traits.words:
-		case traits.molecules && (hasOnlyAtoms(text) || substituent.Match(text)), !traits.molecules && bytes.ContainsAny(text, "0123456789") && isNumeric(text):
+		case traits.molecules && (hasOnlyAtoms(text) || substituent.Match(text)), !traits.molecules && isNumeric(text):
 			return false
 		default:
 			molecules, numbers = molecules || traits.molecules, true
@@ -86,23 +89,28 @@ func (f *noteFilter) isBare(row []cell) bool {
 var substituent = regexp.MustCompile(`^(\d-|[inst]-?)?((Me|Et|Pr|Bu|Ph|Bn|Bz|Ac|Ts|Ms|Tf|Boc|Cl|Br|[HCNOSF])\d?)+$`)
 
 func isNumeric(text []byte) bool {
-	return text[0] >= '0' && text[0] <= '9' || isValue(string(text)) || isCensored(string(text))
+	if len(text) > 0 && text[0]-'0' <= 9 {
+		return true
+	}
+	if _, plain := plainNumber(text, tuple.Float); plain {
+		return true
+	}
+	return hasDigit(string(text)) && (isValue(string(text)) || isCensored(string(text)))
 }
 
 // hasOnlyAtoms is a quick test, which every molecule passes and hardly any word does.
 func hasOnlyAtoms(text []byte) bool {
 	for _, c := range text {
-		if c == '[' || c == '|' {
-			return true
-		}
-		if c >= 'A' && !atomLetters[c] {
-			return false
+		if notPlainAtom[c] {
+			return c == '[' || c == '|'
 		}
 	}
 	return len(text) > 0 && (text[0] >= 'A' || text[0] == '*')
 }
 
-var atomLetters = [256]bool{
-	'B': true, 'C': true, 'N': true, 'O': true, 'P': true, 'S': true, 'F': true, 'I': true, 'l': true, 'r': true,
-	'b': true, 'c': true, 'n': true, 'o': true, 'p': true, 's': true, '\\': true, '~': true,
-}
+var notPlainAtom = func() (table [256]bool) {
+	for c := 'A'; int(c) < len(table); c++ {
+		table[c] = !strings.ContainsRune(`BCNOPSFIlrbcnops\~`, c)
+	}
+	return table
+}()

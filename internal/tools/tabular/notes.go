@@ -201,5 +201,5 @@ func (f *noteFilter) mayBeNote(cells []cell) bool {
 
 func isSummary(text []byte) bool {
 	text = bytes.TrimSuffix(text, []byte(":"))
-	return slices.ContainsFunc(summaries, func(word string) bool { return len(word) == len(text) && strings.EqualFold(word, string(text)) })
+	return len(text) <= len(longestSummary) && slices.ContainsFunc(summaries, func(word string) bool { return len(word) == len(text) && strings.EqualFold(word, string(text)) })
 }

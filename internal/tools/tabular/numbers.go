@@ -2,6 +2,7 @@ package tabular
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"unicode/utf8"
 
@@ -117,4 +118,34 @@ func appendThousands(dst, text []byte, decimal byte) (out, rest []byte) {
 		}
 		dst, text = append(dst, group...), rest
 	}
+}
+
+// plainDigits is how many digits a float always holds exactly.
+const plainDigits = 15
+
+// plainNumber returns the bits of a short number such as -7 or 7.25, as an Int or a Float, in one look at its text.
+// Such a float is the quotient of two exact ones, so it is rounded as strconv would round it.
+func plainNumber(text []byte, kind tuple.Kind) (bits uint64, ok bool) {
+	sign := int64(1)
+	if len(text) > 0 && text[0] == '-' {
+		text, sign = text[1:], -1
+	}
+	if len(text) == 0 || len(text) > plainDigits || len(text) > 1 && text[0] == '0' && text[1] != '.' {
+		return 0, false
+	}
+	digits, decimals := int64(0), 0
+	for i, c := range text {
+		switch {
+		case c-'0' <= 9:
+			digits = 10*digits + int64(c-'0')
+		case c != '.' || decimals > 0 || i == 0 || i+1 == len(text):
+			return 0, false
+		default:
+			decimals = len(text) - i - 1
+		}
+	}
+	if kind == tuple.Float {
+		return math.Float64bits(float64(sign) * float64(digits) / math.Pow10(decimals)), true
+	}
+	return uint64(sign * digits), kind == tuple.Int && decimals == 0
 }

@@ -98,7 +98,7 @@ func parquetValues(reader parquet.ValueReader, kind tuple.Kind, unsigned bool) v
 				return cmp.Or(err, io.ErrNoProgress)
 			}
 			for i := range n {
-				dst[i] = parquetField(&values[i], kind, unsigned)
+				setFromParquet(&dst[i], &values[i], kind, unsigned)
 			}
 			dst = dst[n:]
 		}
@@ -106,14 +106,14 @@ func parquetValues(reader parquet.ValueReader, kind tuple.Kind, unsigned bool) v
 	}
 }
 
-func parquetField(value *parquet.Value, kind tuple.Kind, unsigned bool) tuple.Field {
-	if value.IsNull() {
-		return tuple.Field{}
+func setFromParquet(field *tuple.Field, value *parquet.Value, kind tuple.Kind, unsigned bool) {
+	if field.Kind = kind; value.IsNull() {
+		field.Kind = tuple.Any
+		return
 	}
-	field := tuple.Field{Kind: kind}
 	switch value.Kind() {
 	case parquet.Boolean:
-		return boolField(value.Boolean())
+		field.Bits = boolBits(value.Boolean())
 	case parquet.Int32:
 		if field.Bits = uint64(value.Int32()); unsigned {
 			field.Bits = uint64(value.Uint32())
@@ -129,7 +129,6 @@ func parquetField(value *parquet.Value, kind tuple.Kind, unsigned bool) tuple.Fi
 			field.Bits = math.Float64bits(halfFloat(binary.LittleEndian.Uint16(field.Data)))
 		}
 	}
-	return field
 }
 
 // halfFloat returns the value of an IEEE 754 float of 16 bits.

@@ -21,7 +21,7 @@ import (
 const rowGroupBytes, mostRowGroups, groupsOfOneSize = 8 << 20, 8, 4096
 
 // valuesAtOnce go from the tuples to each column, and fit the processor's cache.
-const valuesAtOnce = 1024
+const valuesAtOnce = 500
 
 var columnTypes = map[tuple.Kind]parquet.Node{
 	tuple.Int: parquet.Int(64), tuple.Float: parquet.Leaf(parquet.DoubleType), tuple.Bool: parquet.Leaf(parquet.BooleanType),
@@ -150,7 +150,16 @@ func (g *rowGroup) encode(p *tuple.Pattern) error {
 	}
 	err := eachInColumns(g.tuples, p, func(fields []tuple.Field) error {
 		for i := range fields {
-			values[i][rows] = parquetValue(&fields[i]).Level(0, 0, i)
+			switch f, value := &fields[i], &values[i][rows]; f.Kind {
+			case tuple.Int:
+				*value = parquet.Int64Value(int64(f.Bits))
+			case tuple.Float:
+				*value = parquet.DoubleValue(f.Float())
+			case tuple.Bool:
+				*value = parquet.BooleanValue(f.Bits == 1)
+			default:
+				*value = parquet.ByteArrayValue(f.Data)
+			}
 		}
 		if rows++; rows < valuesAtOnce {
 			return nil
@@ -208,16 +217,3 @@ func appendWidened(dst, fields []tuple.Field, p *tuple.Pattern) ([]tuple.Field, 
 
 // FitsFloat reports whether a column of floats holds n exactly.
 func FitsFloat(n int64) bool { return -1<<53 <= n && n <= 1<<53 }
-
-func parquetValue(f *tuple.Field) parquet.Value {
-	switch f.Kind {
-	case tuple.Int:
-		return parquet.Int64Value(int64(f.Bits))
-	case tuple.Float:
-		return parquet.DoubleValue(f.Float())
-	case tuple.Bool:
-		return parquet.BooleanValue(f.Bits == 1)
-	default:
-		return parquet.ByteArrayValue(f.Data)
-	}
-}

@@ -115,14 +115,12 @@ func (p *pass) add(row []cell) error {
 	}
 }
 
-func (r *Rows) encode(row []cell, columns []Column) error {
+func (r *Rows) encode(row []cell, columns []Column) (err error) {
 	values := msgp.AppendArrayHeader(r.values, uint32(len(columns)))
 	for i := range columns {
-		field, err := columns[i].fieldOf(cellAt(row, columns[i].index))
-		if err != nil {
+		if values, err = columns[i].appendField(values, cellAt(row, columns[i].index)); err != nil {
 			return err
 		}
-		values = field.Append(values)
 	}
 	r.ValueHashes = append(r.ValueHashes, xxhash.Sum64(values[len(r.values):]))
 	r.values, r.ends = values, append(r.ends, len(values))

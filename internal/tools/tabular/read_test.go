@@ -306,3 +306,28 @@ func BenchmarkSurveyAndEncode(b *testing.B) {
 		require.NoError(b, table.Encode(schema, schema.Columns, false, func(*Rows) error { return nil }))
 	}
 }
+
+func FuzzShortCutsForNumbers(f *testing.F) {
+	for _, text := range []string{"0", "-0", "-0.0", "007", "0.1", "1.", ".5", "-", "1.2.3", "1.234", "999999999999999", "0.1234567890123", "1e5", "1,5"} {
+		f.Add(text, "2.5", "3")
+	}
+	f.Fuzz(func(t *testing.T, text, first, second string) {
+		for _, kind := range []tuple.Kind{tuple.Int, tuple.Float, tuple.Bool} {
+			column := Column{Kind: kind, decimal: '.'}
+			want, wantErr := column.field([]byte(text))
+			got, err := column.appendField(nil, &cell{text: []byte(text)})
+			require.Equal(t, wantErr, err)
+			require.Equal(t, want.Append(nil), got)
+		}
+		for _, given := range []tuple.Kind{tuple.Any, tuple.Int, tuple.Float} {
+			quick := tally{Column: Column{Kind: given, given: given != tuple.Any}, point: reading{kind: given}, comma: reading{kind: given}, unmarked: true, filled: true}
+			quick.see(&cell{text: []byte("NA")}, 1, ',')
+			slow := quick
+			for _, each := range []string{first, second, text} {
+				quick.see(&cell{text: []byte(each)}, 1, ',')
+				slow.see(&cell{text: []byte(" " + each)}, 1, ',') // which is no plain number
+			}
+			require.Equal(t, slow, quick)
+		}
+	})
+}

@@ -119,9 +119,11 @@ func (r *smilesRows) next() ([]cell, error) {
 
 // split cuts a line into cells, and reports whether it is sure that each is in its column.
 func (r *smilesRows) split(line []byte) (fits bool) {
-	end := bytes.IndexAny(line, " \t")
-	if end < 0 {
-		end = len(line)
+	end := len(line)
+	for _, space := range [...]byte{' ', '\t'} { // which is much quicker than IndexAny
+		if at := bytes.IndexByte(line[:end], space); at >= 0 {
+			end = at
+		}
 	}
 	r.cells = append(r.cells[:0], cell{text: line[:end], kind: tuple.String})
 	if extension, ok := bytes.CutPrefix(line[end:], []byte(" |")); ok { // CXSMILES

@@ -170,11 +170,11 @@ func (r *typedRows) decode() (err error) {
 	return nil
 }
 
-func boolField(set bool) tuple.Field {
+func boolBits(set bool) uint64 {
 	if set {
-		return tuple.Field{Kind: tuple.Bool, Bits: 1}
+		return 1
 	}
-	return tuple.Field{Kind: tuple.Bool}
+	return 0
 }
 
 func (f Format) damaged(cause error) error {

@@ -23,7 +23,7 @@ func pattern(t testing.TB, text string) *tuple.Pattern {
 }
 
 // write puts each tuple in a batch of its own.
-func write(t *testing.T, l Layout, p string, tuples ...string) string {
+func write(t testing.TB, l Layout, p string, tuples ...string) string {
 	t.Helper()
 	require.NoError(t, l.Check(pattern(t, p)))
 	var out bytes.Buffer
@@ -60,7 +60,7 @@ func TestTextThatLooksLikeSomethingElseLoadsAgain(t *testing.T) {
 		"a;b", "a\tb", "a,b", molfile, "MODEL 1\nATOM      1  C   UNL\n", "pose\n@<TRIPOS>MOLECULE\n",
 	} {
 		first, second := fmt.Sprintf(`("r", %q, 0xff, nan)`, text), fmt.Sprintf(`("r", %q, 0x, nan)`, text)
-		for _, l := range []Layout{{Format: CSV}, {Format: TSV}, {Format: Parquet}, {Format: JSONLines, Names: []string{"a", "b", "c", "d"}}} {
+		for _, l := range []Layout{{Format: CSV}, {Format: TSV}, {Format: Parquet}, {Format: Arrow}, {Format: JSONLines, Names: []string{"a", "b", "c", "d"}}} {
 			rows, _, err := read(t, write(t, l, `("r", ?string, ?bytes, ?float)`, first, second), Options{})
 			require.NoError(t, err, "%q as %s", text, l.Format)
 			require.Equal(t, first+second, rows, l.Format)
