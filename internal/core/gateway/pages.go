@@ -97,7 +97,11 @@ func (o *scan) findPage() {
 
 func (o *scan) scanFrom(cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
-	page := &command.Scan{Query: o.query(), Cursor: cursor, Max: o.batch(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
+	rows := command.Scan{Query: o.query(), Cursor: cursor, Max: o.batch(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
+	var page command.Command = &rows
+	if o.Columns && o.gateway.cluster.View().ClusterVersion >= wire.Version4 {
+		page = &command.ScanColumns{Scan: rows}
+	}
 	o.call(o.walk.shard, page, func(a *command.Answer) {
 		switch {
 		case a.Outcome.Status != command.Done:

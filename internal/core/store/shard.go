@@ -141,6 +141,17 @@ func (s *Shard) Read(k BagKey, from, end uint64, dst []byte) (out []byte, count 
 	return dst, count
 }
 
+// ReadMixed is Read, but keeps column blocks. It also returns how many bytes that has saved.
+func (s *Shard) ReadMixed(k BagKey, from, end uint64, dst []byte) (out []byte, count, saved int) {
+	if b := s.liveBag(k); b != nil {
+		count = b.collect(from, end, false, func(b *bag, blk *block, first, stop int) {
+			batch, rowBytes := b.mixed(blk, first, stop)
+			dst, saved = append(dst, batch...), saved+rowBytes-len(batch)
+		})
+	}
+	return dst, count, saved
+}
+
 // Measure is Read for only the count and the size.
 func (s *Shard) Measure(k BagKey, from, end uint64) (count, bytes int) {
 	if b := s.liveBag(k); b != nil {

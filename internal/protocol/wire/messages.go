@@ -220,7 +220,7 @@ type Request struct {
 	// the reply's Claims are some that have ended. For Check in a write, see IsInquiry.
 	Claims []ClaimID `msg:"claims,omitempty,limit=4096"`
 	Check  bool      `msg:"check,omitempty"`
-	// Columns, in an OpIn or OpInp, says that the reply's Tuples may have column blocks.
+	// Columns, in an OpIn, OpInp or OpScan, says that the reply's Tuples may have column blocks.
 	Columns bool `msg:"columns,omitempty"`
 	// Value is the large value that the request is about.
 	Value *Value `msg:"value,omitempty"`

@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -59,7 +60,8 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 		consume = e.Ranking.offer
 	}
 	for _, bag := range e.bags() {
-		for page, err := range e.Space.Scan(ctx, wire.Waiting, bag) {
+		scan := wire.Request{Pattern: bag, Columns: e.Layout.Format.IsTyped() && e.Ranking == nil}
+		for page, err := range session.Pages(ctx, scan, e.Space.Start) {
 			if err != nil {
 				return count, err
 			}

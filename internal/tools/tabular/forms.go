@@ -21,6 +21,9 @@ var (
 
 // differOnlyByNumbers reports whether a and b are one text but for their numbers, as ligand1 and ligand20 are.
 func differOnlyByNumbers(a, b string) bool {
+	if !hasDigit(a) {
+		return a == b
+	}
 	return digits.ReplaceAllString(a, "0") == digits.ReplaceAllString(b, "0")
 }
 

@@ -14,7 +14,12 @@ var smilesShape = regexp.MustCompile(
 	`^(\[[^\] ]+\]|Cl|Br|[BCNOPSFIbcnops*])(\[[^\] ]+\]|Cl|Br|[BCNOPSFIbcnops*0-9()=#$:/\\.%+@<>~-])*( \|.*\|)?$`)
 
 // isMolecule reports whether text is spelled as SMILES or CXSMILES is. It checks no chemistry.
-func isMolecule(text string) bool { return smilesShape.MatchString(text) }
+func isMolecule(text string) bool {
+	if text == "" || !strings.Contains("[BCNOPSFIbcnops*", text[:1]) { // which spares most cells the slow search
+		return false
+	}
+	return smilesShape.MatchString(text)
+}
 
 // isPlainlyMolecule reports whether text is a molecule that can hardly be a word, as BBB or no can.
 func isPlainlyMolecule(text string) bool {

@@ -60,9 +60,12 @@ func (c *client) scanArea(t *world.Task, area wire.Area, pattern ...any) [][]any
 // scanPages goes on to the scan's end or its first refusal, and also returns the last reply.
 func (c *client) scanPages(t *world.Task, request wire.Request) (tuples [][]any, reply *wire.Reply) {
 	for rest := [][]byte{nil}; len(rest) > 0; {
-		request.Cursor = rest[0]
+		request.Cursor, request.Columns = rest[0], !request.Columns
 		if reply = c.do(t, request); reply.Code != "" {
 			break
+		}
+		if request.Columns {
+			reply.Tuples = tuple.Rows(reply.Tuples)
 		}
 		tuples, rest = append(tuples, decodeAll(reply.Tuples)...), rest[1:]
 		if len(reply.Cursor) > 0 {

@@ -82,6 +82,7 @@ const (
 	KindTurn        Kind = 92
 	KindRequeue     Kind = 93
 	KindReaders     Kind = 96
+	KindScanColumns Kind = 97
 	KindStandby     Kind = 100
 	KindCarry       Kind = 101
 	KindSpans       Kind = 102
@@ -154,6 +155,7 @@ var kinds = [Kinds]struct {
 	KindReserve:     {empty[Reserve], wire.Version1},
 	KindDecline:     {empty[Decline], wire.Version1},
 	KindCount:       {empty[Count], wire.Version1},
+	KindScanColumns: {empty[ScanColumns], wire.Version4},
 	KindScan:        {empty[Scan], wire.Version1},
 	KindHold:        {empty[Hold], wire.Version1},
 	KindHome:        {empty[Home], wire.Version1},

@@ -4,7 +4,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Count Scan Readers ViewName OpenView DropView
+//msgp:tuple Count Scan ScanColumns Readers ViewName OpenView DropView
 
 // Count counts one page of matches, from Cursor.
 type Count struct {
@@ -19,6 +19,9 @@ type Scan struct {
 	Max    uint32
 	Split  bool
 }
+
+// ScanColumns is a Scan whose page may keep its column blocks.
+type ScanColumns struct{ Scan }
 
 // Readers names, in order, the views of scans whose client is still connected. The answer's Claims are those that have no page left to serve.
 type Readers struct{ Views []uint64 }
@@ -38,8 +41,9 @@ type DropView struct{ Name ViewName }
 
 //revive:disable:exported
 
-func (*Count) Kind() Kind    { return KindCount }
-func (*Scan) Kind() Kind     { return KindScan }
-func (*Readers) Kind() Kind  { return KindReaders }
-func (*OpenView) Kind() Kind { return KindOpenView }
-func (*DropView) Kind() Kind { return KindDropView }
+func (*Count) Kind() Kind       { return KindCount }
+func (*ScanColumns) Kind() Kind { return KindScanColumns }
+func (*Scan) Kind() Kind        { return KindScan }
+func (*Readers) Kind() Kind     { return KindReaders }
+func (*OpenView) Kind() Kind    { return KindOpenView }
+func (*DropView) Kind() Kind    { return KindDropView }

@@ -57,14 +57,15 @@ func init() {
 		command.KindRecheck:     {serve: l.confirm, confirmed: typed(l.recheck)},
 
 		// Reads of many tuples
-		command.KindCount:    {serve: l.confirm, confirmed: typed(l.count)},
-		command.KindScan:     {serve: l.confirm, confirmed: typed(l.scan)},
-		command.KindReaders:  {serve: typed(l.serveReaders)},
-		command.KindOpenView: {applied: l.viewOpened},
-		command.KindDropView: {applied: l.viewDropped},
-		command.KindTop:      {serve: l.confirm, confirmed: typed(l.top)},
-		command.KindHeld:     {serve: l.confirm, confirmed: l.queueHeld},
-		command.KindInspect:  {serve: l.confirm, confirmed: l.inspect},
+		command.KindCount:       {serve: l.confirm, confirmed: typed(l.count)},
+		command.KindScanColumns: {serve: l.confirm, confirmed: typed(l.scanColumns)},
+		command.KindScan:        {serve: l.confirm, confirmed: typed(l.scan)},
+		command.KindReaders:     {serve: typed(l.serveReaders)},
+		command.KindOpenView:    {applied: l.viewOpened},
+		command.KindDropView:    {applied: l.viewDropped},
+		command.KindTop:         {serve: l.confirm, confirmed: typed(l.top)},
+		command.KindHeld:        {serve: l.confirm, confirmed: l.queueHeld},
+		command.KindInspect:     {serve: l.confirm, confirmed: l.inspect},
 
 		// Finishes and their outboxes
 		command.KindSettle:  {describe: typed(l.describeSettle), serve: typed(l.serveSettle), diskFull: typed(l.withholdEffects), applied: l.settleApplied},

@@ -20,7 +20,12 @@ type scanPage struct {
 	most uint64
 	// first is where the page begins.
 	first lead
+	// keepsColumns lets the page have column blocks. saved is then how much smaller they make it.
+	keepsColumns bool
+	saved        int
 }
+
+func (l *leader) scanColumns(c *call, scan *command.ScanColumns) { l.scan(c, &scan.Scan) }
 
 func (l *leader) scan(c *call, scan *command.Scan) {
 	if len(scan.Cursor) == 0 {
@@ -57,6 +62,7 @@ func (c *call) viewName(id uint64) command.ViewName {
 // A page stands if its view has lasted, or if no match has been replaced.
 func (l *leader) readPage(c *call, scan *command.Scan, v *view) {
 	p := &scanPage{pager: l.newPager(c, scan.Cursor), page: command.Outcome{Status: command.Done}, most: uint64(scan.Max)}
+	p.keepsColumns = c.Kind == command.KindScanColumns
 	replacements := func() uint64 { return l.machine.Replacements(c.Space, c.Area, p.asked) }
 	var before uint64
 	if v != nil {
@@ -93,6 +99,9 @@ func (l *leader) readPage(c *call, scan *command.Scan, v *view) {
 
 // answerScan gives out a page that has been filled. v is nil if that is the scan's only one.
 func (l *leader) answerScan(c *call, scan *command.Scan, p *scanPage, v *view) {
+	if p.keepsColumns {
+		p.page.MixedBytes = uint32(p.rowBytes())
+	}
 	answer := command.Answer{Outcome: p.page, Cursor: p.cursor()}
 	if scan.Split && !p.ended && p.first.bag == p.at.bag {
 		parts := p.split(p.at.from-p.first.from, min(mostParts, partsBytes/len(answer.Cursor)))
@@ -115,8 +124,10 @@ func (l *leader) noteServed(v *view, cursor []byte, answer *command.Answer) {
 	}
 }
 
+func (p *scanPage) rowBytes() int { return len(p.page.Tuples) + p.saved }
+
 func (p *scanPage) hasRoom() bool {
-	return p.page.Count < p.most && len(p.page.Tuples) < limits.BatchBytes
+	return p.page.Count < p.most && p.rowBytes() < limits.BatchBytes
 }
 
 func (p *scanPage) fill() {
@@ -190,9 +201,13 @@ func (p *scanPage) copySpan() {
 		until = min(end, run.First)
 	}
 	if p.at.from < until {
-		first, past, count, _ := p.reader.Span(p.shard, bag, p.at.from, int(min(p.most-p.page.Count, until-p.at.from)), limits.BatchBytes-len(p.page.Tuples))
+		first, past, count, _ := p.reader.Span(p.shard, bag, p.at.from, int(min(p.most-p.page.Count, until-p.at.from)), limits.BatchBytes-p.rowBytes())
 		if count > 0 && first < until {
-			p.machine.Copy(bag, command.Span{First: first, End: min(past, until)}, &p.page)
+			if span := (command.Span{First: first, End: min(past, until)}); p.keepsColumns {
+				p.saved += p.machine.CopyMixed(bag, span, &p.page)
+			} else {
+				p.machine.Copy(bag, span, &p.page)
+			}
 			p.advance(first, min(past, until))
 			return
 		}

@@ -194,3 +194,12 @@ func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcom
 	page.Tuples, count = m.store.Read(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)
 }
+
+// CopyMixed is Copy, but keeps column blocks. It returns how many bytes that has saved.
+func (m *Machine) CopyMixed(bag store.BagKey, span command.Span, page *command.Outcome) (saved int) {
+	m.visitNotes(bag, span, page, func(uint64) {})
+	var count int
+	page.Tuples, count, saved = m.store.ReadMixed(bag, span.First, span.End, page.Tuples)
+	page.Count += uint64(count)
+	return saved
+}
