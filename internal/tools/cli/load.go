@@ -47,7 +47,7 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	set.BoolVar(&o.FileByFile, "file-by-file", false, "write each file as soon as it is checked, so that workers can start; needs --types")
 	set.StringSliceVar(&o.Columns, "columns", nil, "keep these columns, by name or by number from 1")
 	set.StringSlice("types", nil, "the type of each column: int, float, string, bytes, bool or any (inferred)")
-	set.StringVar((*string)(&o.Format), "format", "", "csv, tsv, jsonl, smi, sdf, parquet or arrow (default: by the file's name and content)")
+	set.StringVar((*string)(&o.Format), "format", "", "csv, tsv, jsonl, smi, sdf or parquet (default: by the file's name and content)")
 	set.StringVar(&o.Encoding, "encoding", "", "the text's encoding, such as windows-1252 (default UTF-8)")
 	set.String("delimiter", "", `the character between cells, or "tab" (default: comma, semicolon or tab)`)
 	set.String("decimal", "", "the decimal mark, . or ,")

@@ -33,21 +33,13 @@ func arrowSample(t testing.TB) string {
 
 func TestAnArrowStreamLoadsOnlyIfItIsWhole(t *testing.T) {
 	stream := arrowSample(t)
-	rows, _, err := read(t, stream, Options{})
+	rows, _, err := read(t, stream, Options{Format: Arrow})
 	require.NoError(t, err)
 	require.Equal(t, strings.Repeat(`(-1.0, "18446744073709551615", 0.5, "a text of over twelve bytes", 0x00ff, "x")(nan, "", nan, "", 0x, "")`, 2), rows)
 	for end := len(arrowMagic); end < len(stream); end++ {
-		_, _, err := read(t, stream[:end], Options{})
+		_, _, err := read(t, stream[:end], Options{Format: Arrow})
 		require.ErrorContains(t, err, "cut short", end)
 	}
-	_, _, err = read(t, stream+stream, Options{})
+	_, _, err = read(t, stream+stream, Options{Format: Arrow})
 	require.ErrorContains(t, err, "follows its end")
-}
-
-func FuzzTypedColumns(f *testing.F) {
-	f.Add(arrowSample(f))
-	for _, format := range []Format{Arrow, Parquet} {
-		f.Add(write(f, Layout{Format: format}, `("r", ?int, ?float, ?bytes, ?bool)`, `("r", -1, inf, 0xff, true)`, `("r", 2, 0.5, 0x01, false)`))
-	}
-	f.Fuzz(func(t *testing.T, file string) { _, _, _ = readInPieces(t, file, Options{}) })
 }

@@ -13,7 +13,7 @@ var nonTables = []struct {
 	what string
 }{
 	{regexp.MustCompile(`\APK\x03\x04`), "a workbook or a zip archive; unpack it, or save it as CSV"},
-	{regexp.MustCompile(`\AARROW1\x00`), "a Feather file; save it as Parquet, or as an Arrow stream"},
+	{regexp.MustCompile(`\AARROW1\x00`), "a Feather file; save it as Parquet"},
 	{regexp.MustCompile(`\A%PDF-`), "a PDF document"},
 	{regexp.MustCompile(`\APAR1.*\x00`), "a compressed Parquet file; unpack it first"},
 	{regexp.MustCompile(`\A(?s:.{257})ustar[\x00 ]`), "a tar archive; unpack it first"},

@@ -88,3 +88,8 @@ func TestSoundParquetFilesAreNotCalledDamaged(t *testing.T) {
 		require.ErrorContains(t, err, "uses "+feature)
 	}
 }
+
+func FuzzParquet(f *testing.F) {
+	f.Add(write(f, Layout{Format: Parquet}, `("r", ?int, ?float, ?bytes, ?bool)`, `("r", -1, inf, 0xff, true)`, `("r", 2, 0.5, 0x01, false)`))
+	f.Fuzz(func(t *testing.T, file string) { _, _, _ = readInPieces(t, file, Options{}) })
+}

@@ -48,7 +48,7 @@ func FormatOf(path string) (format Format, compression string) {
 	return map[string]Format{
 		".csv": CSV, ".tsv": TSV, ".tab": TSV, ".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSONLines,
 		".smi": SMILES, ".smiles": SMILES, ".ism": SMILES, ".cxsmiles": SMILES, ".parquet": Parquet,
-		".sdf": SD, ".sd": SD, ".mol": SD, ".arrows": Arrow,
+		".sdf": SD, ".sd": SD, ".mol": SD,
 	}[filepath.Ext(path)], compression
 }
 
@@ -143,9 +143,10 @@ func Open(r Input, o Options) (t *Table, err error) {
 		if size, err = r.Seek(0, io.SeekEnd); err == nil {
 			t.rows, err = t.openParquet(r, size)
 		}
-	case bytes.HasPrefix(magic, []byte(arrowMagic)):
-		t.options.Format = Arrow
+	case o.Format == Arrow: // which Python gives for its frames
 		t.rows, err = t.openArrow(raw)
+	case bytes.HasPrefix(magic, []byte(arrowMagic)): // The library can run out of memory on a damaged file. See journal/fast-files.md.
+		err = errors.New("this is an Arrow stream; save it as Parquet, or give it to Python's load")
 	default:
 		t.rows, err = t.openText(raw)
 	}
@@ -217,10 +218,8 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 		return openSD(lines, items), nil
 	case Parquet:
 		return nil, errors.New("this is no Parquet file, since it does not start as one does")
-	case Arrow:
-		return nil, errors.New("this is no Arrow stream, since it does not start as one does")
 	default:
-		return nil, fmt.Errorf("cannot read the format %q; use csv, tsv, jsonl, smi, sdf, parquet or arrow", o.Format)
+		return nil, fmt.Errorf("cannot read the format %q; use csv, tsv, jsonl, smi, sdf or parquet", o.Format)
 	}
 }
 

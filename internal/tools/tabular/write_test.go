@@ -61,7 +61,11 @@ func TestTextThatLooksLikeSomethingElseLoadsAgain(t *testing.T) {
 	} {
 		first, second := fmt.Sprintf(`("r", %q, 0xff, nan)`, text), fmt.Sprintf(`("r", %q, 0x, nan)`, text)
 		for _, l := range []Layout{{Format: CSV}, {Format: TSV}, {Format: Parquet}, {Format: Arrow}, {Format: JSONLines, Names: []string{"a", "b", "c", "d"}}} {
-			rows, _, err := read(t, write(t, l, `("r", ?string, ?bytes, ?float)`, first, second), Options{})
+			var o Options
+			if l.Format == Arrow {
+				o.Format = Arrow
+			}
+			rows, _, err := read(t, write(t, l, `("r", ?string, ?bytes, ?float)`, first, second), o)
 			require.NoError(t, err, "%q as %s", text, l.Format)
 			require.Equal(t, first+second, rows, l.Format)
 		}
