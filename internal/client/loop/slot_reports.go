@@ -2,6 +2,7 @@ package loop
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ import (
 const (
 	// A report covers samplesInReport looks at the slots, but the first comes sooner.
 	sampleEvery, samplesInReport, samplesInFirstReport = time.Second, 10, 2
+	// A loop stays silent for up to longestSilence while its figures change by less than this share of its slots.
+	longestSilence, notableShare = time.Minute, 0.05
 	// lastReportWait is how long a loop's end waits for its node.
 	lastReportWait = 200 * time.Millisecond
 )
@@ -73,14 +76,20 @@ func (l *loop) reportSlots(reporting context.Context) {
 		defer cancel()
 		_, _ = l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpPing, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)}) // it is only for display
 	}
+	var toldBusy float64
+	var toldAt time.Duration
 	for pace.Sleep(reporting, sampleEvery) {
 		nowBusy, running := l.meter.sample()
 		busy, idle, samples = busy+nowBusy, idle+l.idleSlots(nowBusy), samples+1
 		if samples == samplesInReport || report.IsFirst && samples == samplesInFirstReport {
 			report.Busy, report.RunningMillis = float64(busy)/float64(samples), delayMillis(running)
 			report.Slots = report.Busy + idle/float64(samples)
-			report.WastedMillis = delayMillis(time.Duration(l.meter.wasted.Swap(0)))
-			send(reporting, report, samplesInReport*sampleEvery)
+			change := math.Abs(report.Busy-toldBusy) + float64(l.meter.wasted.Load())/float64(samplesInReport*sampleEvery)
+			// The node of a new connection has yet to hear of the loop.
+			if report.IsFirst || change >= notableShare*float64(l.Slots) || clock()-toldAt >= min(longestSilence, l.space.Session.ConnectionAge()) {
+				report.WastedMillis, toldBusy, toldAt = delayMillis(time.Duration(l.meter.wasted.Swap(0))), report.Busy, clock()
+				send(reporting, report, samplesInReport*sampleEvery)
+			}
 			report.IsFirst, busy, idle, samples = false, 0, 0, 0
 		}
 	}
