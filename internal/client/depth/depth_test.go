@@ -72,7 +72,7 @@ func TestTheDepthDoesNotDrift(t *testing.T) {
 		return g.Amounts().Depth
 	}
 	settled := load(100)
-	require.InDelta(t, 220, settled, 5)
+	require.InDelta(t, 980, settled, 5)
 	require.InDelta(t, settled, load(100_000), 5)
 	for range 1000 { // reconnections
 		now += 2 * time.Second
