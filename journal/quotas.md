@@ -42,6 +42,8 @@ Each figure is one run, on three local nodes with 64 shards that shared a few bu
 | Priorities, parked jobs | They count. | `store.TestOldTuplesAreCountedExactlyWhileTheyChange` |
 | Moves | The source asks before each batch. A move within the space is free. | `sim.TestQuotas` |
 | `cancel`, drains | They are takes. A drain's put-back is known by its name. | `cli.TestSharing`, but not the put-back |
+| Groups | Members on their way to another shard count at the sender. Near the limit, it then admits nothing until the receiver has had time to book them. | `sim.TestGroupsDoNotPassAQuota` |
+| A lowered quota | Room that was booked ahead counts only as far as the new quota allows that. | `sim.TestALoweredQuotaRefusesNothingThatFits` |
 | An emptied space | It keeps its quota. | `TestAnEmptiedSpaceKeepsItsQuotaAndHasRoomAgain` |
 | A full disk | It refuses by itself. | `sim.TestQuotas` |
 | A backup | It has the quota and the sizes. | None |

@@ -30,6 +30,8 @@ type Size struct {
 	Space     uint64
 	Bytes     int64
 	IsPartial bool
+	// Ahead is the part of a booking that no write has asked for yet.
+	Ahead int64
 }
 
 //revive:disable:exported

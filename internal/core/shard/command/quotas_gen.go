@@ -14,11 +14,11 @@ func (z *Book) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Shard)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
 	for za0001 := range z.Sizes {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Sizes[za0001].Space)
-		o = msgp.AppendInt64(o, z.Sizes[za0001].Bytes)
-		o = msgp.AppendBool(o, z.Sizes[za0001].IsPartial)
+		o, err = z.Sizes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sizes", za0001)
+			return
+		}
 	}
 	return
 }
@@ -52,29 +52,9 @@ func (z *Book) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Sizes = make(Sizes, zb0002)
 	}
 	for za0001 := range z.Sizes {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Sizes[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Sizes", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Sizes[za0001].Space, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sizes", za0001, "Space")
-			return
-		}
-		z.Sizes[za0001].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sizes", za0001, "Bytes")
-			return
-		}
-		z.Sizes[za0001].IsPartial, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sizes", za0001, "IsPartial")
 			return
 		}
 	}
@@ -84,7 +64,10 @@ func (z *Book) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Book) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (23 + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize))
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Sizes {
+		s += z.Sizes[za0001].Msgsize()
+	}
 	return
 }
 
@@ -167,13 +150,14 @@ func (z Measure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Size) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Size) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Space)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendBool(o, z.IsPartial)
+	o = msgp.AppendInt64(o, z.Ahead)
 	return
 }
 
@@ -185,8 +169,8 @@ func (z *Size) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
@@ -204,13 +188,18 @@ func (z *Size) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsPartial")
 		return
 	}
+	z.Ahead, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ahead")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Size) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+func (z *Size) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -219,11 +208,11 @@ func (z Sizes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z[za0001].Space)
-		o = msgp.AppendInt64(o, z[za0001].Bytes)
-		o = msgp.AppendBool(o, z[za0001].IsPartial)
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
 	}
 	return
 }
@@ -242,29 +231,9 @@ func (z *Sizes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		(*z) = make(Sizes, zb0002)
 	}
 	for zb0001 := range *z {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, zb0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		(*z)[zb0001].Space, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001, "Space")
-			return
-		}
-		(*z)[zb0001].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001, "Bytes")
-			return
-		}
-		(*z)[zb0001].IsPartial, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001, "IsPartial")
 			return
 		}
 	}
@@ -274,6 +243,9 @@ func (z *Sizes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Sizes) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (23 + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize))
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
 	return
 }

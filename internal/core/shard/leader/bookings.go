@@ -23,7 +23,7 @@ var countedBytes = threshold.Of[uint32](512<<10, 64)
 type bookings struct {
 	byShard map[uint32]command.Sizes
 	// totals are by space.
-	totals map[uint64]int64
+	totals map[uint64]command.Size
 	// firstAt and lastAt are when the first and the latest came.
 	firstAt, lastAt time.Duration
 	unanswered      []*call
@@ -31,7 +31,9 @@ type bookings struct {
 
 func (b *bookings) add(sizes command.Sizes, sign int64) {
 	for _, size := range sizes {
-		if b.totals[size.Space] += sign * size.Bytes; b.totals[size.Space] == 0 {
+		total := b.totals[size.Space]
+		total = command.Size{Space: size.Space, Bytes: total.Bytes + sign*size.Bytes, Ahead: total.Ahead + sign*size.Ahead}
+		if b.totals[size.Space] = total; total.Bytes == 0 {
 			delete(b.totals, size.Space)
 		}
 	}
@@ -40,7 +42,7 @@ func (b *bookings) add(sizes command.Sizes, sign int64) {
 func (l *leader) serveBook(c *call, asked *command.Book) {
 	b := &l.bookings
 	if b.byShard == nil {
-		b.byShard, b.totals, b.firstAt = map[uint32]command.Sizes{}, map[uint64]int64{}, l.now()
+		b.byShard, b.totals, b.firstAt = map[uint32]command.Sizes{}, map[uint64]command.Size{}, l.now()
 	}
 	b.add(b.byShard[asked.Shard], -1)
 	b.add(asked.Sizes, 1)
@@ -63,7 +65,7 @@ func (l *leader) answerBookings() {
 		own, others := b.byShard[c.Command.(*command.Book).Shard], command.Sizes{}
 		b.add(own, -1)
 		for _, space := range slices.Sorted(maps.Keys(b.totals)) {
-			others = append(others, command.Size{Space: space, Bytes: b.totals[space]})
+			others = append(others, b.totals[space])
 		}
 		b.add(own, 1)
 		c.reply(&command.Answer{Outcome: command.Outcome{Status: status}, Body: wire.Append(nil, others)})

@@ -54,17 +54,24 @@ type quota struct {
 	limit int64
 	// booked is how much this shard may hold without asking again, and elsewhere what the others have booked.
 	booked, elsewhere int64
+	// aheadElsewhere is how much of that they have booked ahead, perhaps under a larger limit.
+	aheadElsewhere int64
 	// lastWanted is what it held or had writes for at the last booking.
 	lastWanted int64
-	// logged is the size of the outs that have been admitted and not applied.
+	// logged is the size of the outs that have been admitted and are not stored yet, here or elsewhere.
 	logged int64
+	// handed is what outs have stored on other shards, which may not have booked it yet. The latest did so at handedAt.
+	handed   int64
+	handedAt time.Duration
 	// waiting are writes that need more room than is booked. The booking under way is for the first `covered` of them.
 	waiting []*call
 	covered int
 }
 
 // size is that of the whole space, as far as this leader knows.
-func (l *leader) size(q *quota) int64 { return q.elsewhere + l.ownSize(q) }
+func (l *leader) size(q *quota) int64 {
+	return q.elsewhere - max(0, q.aheadElsewhere-q.limit/aheadShare) + l.ownSize(q)
+}
 
 func (l *leader) ownSize(q *quota) int64 { return l.machine.SizeOf(q.space).Bytes + q.logged }
 
@@ -111,7 +118,7 @@ func (l *leader) serveWithinQuota(c *call) {
 		l.run(handlers[c.Kind].serve, c)
 		return
 	}
-	isBooked := bytes > 0 && len(q.waiting) == 0 && l.ownSize(q)+bytes <= q.booked && l.size(q)+bytes <= q.limit
+	isBooked := bytes > 0 && len(q.waiting) == 0 && l.ownSize(q)+bytes <= q.booked && l.size(q)+q.handed+bytes <= q.limit
 	if isBooked || l.quotas.isUnanswered {
 		l.admitOrRefuse(c, q, bytes)
 		return
@@ -168,7 +175,11 @@ func (l *leader) refusesClaims(q *quota) bool {
 // noteSizes follows each call that is applied while some space has a quota.
 func (l *leader) noteSizes(c *call, outcome *command.Outcome) {
 	if q := c.quota; q != nil {
-		q.logged, c.quotaBytes = q.logged-c.quotaBytes, 0
+		var posted int64
+		if out, isOut := c.Command.(*command.Out); isOut && len(outcome.Receipts) > 0 {
+			posted = l.bytesForOthers(out)
+		}
+		q.logged, c.quotaBytes = q.logged-c.quotaBytes+posted, posted
 		if ending, isClose := c.Command.(*command.Close); isClose && ending.Ending == command.OverQuota && outcome.Code == string(errcode.DiskFull) {
 			outcome.Message = q.refusal(l.size(q), c.lease != nil)
 		}
@@ -179,6 +190,24 @@ func (l *leader) noteSizes(c *call, outcome *command.Outcome) {
 		}
 	}
 	l.bookIfChanged(c.Space)
+}
+
+// bytesForOthers is the size of what an out of groups passes on to other shards.
+func (l *leader) bytesForOthers(out *command.Out) (bytes int64) {
+	for _, run := range out.Parcel.Runs {
+		if run.FanIn.Home != l.shard {
+			bytes += int64(tuple.RowBytes(run.Tuples))
+		}
+	}
+	return bytes
+}
+
+// handOverRoom leaves it to other shards to book what a call has stored there.
+func (l *leader) handOverRoom(c *call) {
+	if q := c.quota; c.quotaBytes > 0 {
+		q.logged, q.handed, q.handedAt = q.logged-c.quotaBytes, q.handed+c.quotaBytes, l.now()
+		c.quotaBytes = 0
+	}
 }
 
 func (q *quota) refusal(size int64, isClaim bool) string {
@@ -253,8 +282,9 @@ func (l *leader) bookIfDue() {
 	book := &command.Book{Shard: l.shard, Sizes: slices.DeleteFunc(l.sizes(), func(size command.Size) bool { return all.bySpace[size.Space] != nil })}
 	asked := map[uint64]int64{}
 	for _, space := range all.view.SpacesWithQuotas() {
-		if bytes := l.roomToBook(all.bySpace[space.ID]); bytes > 0 {
-			book.Sizes, asked[space.ID] = append(book.Sizes, command.Size{Space: space.ID, Bytes: bytes}), bytes
+		q := all.bySpace[space.ID]
+		if bytes := l.roomToBook(q); bytes > 0 {
+			book.Sizes, asked[space.ID] = append(book.Sizes, command.Size{Space: space.ID, Bytes: bytes, Ahead: bytes - q.lastWanted}), bytes
 		}
 	}
 	all.isDue, all.bookedAt = false, l.now()
@@ -283,17 +313,22 @@ func (l *leader) booked(asked map[uint64]int64, a *command.Answer) {
 	all := &l.quotas
 	var others command.Sizes
 	_, _ = others.UnmarshalMsg(a.Body) // a leader has encoded it
-	elsewhere := map[uint64]int64{}
+	elsewhere := map[uint64]command.Size{}
 	for _, size := range others {
-		elsewhere[size.Space] = size.Bytes
+		elsewhere[size.Space] = size
 	}
 	for _, space := range all.view.SpacesWithQuotas() {
 		q := all.bySpace[space.ID]
-		if isWhole := a.Outcome.Status == command.Done; isWhole || elsewhere[space.ID] > q.elsewhere {
-			q.elsewhere = elsewhere[space.ID]
+		if isWhole, size := a.Outcome.Status == command.Done, elsewhere[space.ID]; isWhole || size.Bytes > q.elsewhere {
+			q.elsewhere, q.aheadElsewhere = size.Bytes, size.Ahead
 		}
 		q.booked = asked[space.ID]
-		l.endWaits(q, q.covered)
+		if all.bookedAt >= q.handedAt+bookEvery*all.view.TimeoutScale() {
+			q.handed = 0
+		}
+		if q.handed == 0 || q.elsewhere+q.booked+q.handed <= q.limit { // Otherwise only a later booking can tell.
+			l.endWaits(q, q.covered)
+		}
 		l.bookIfChanged(space.ID)
 	}
 	l.markDirty()
