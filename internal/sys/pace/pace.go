@@ -1,4 +1,4 @@
-// Package pace times work that a context can end.
+// Package pace has alarms, and waits that a context can end.
 package pace
 
 import (
