@@ -77,3 +77,28 @@ An `out` of a narrow bag then went first to a shard of a wide one, and waited if
 So it does what it would do on arriving just after that entry. `wide_update.pml` now has this step. It reaches no new state on two shards or three, and each broken variant still fails. The model has no messages, so their order was only read.
 
 A round's probes also log no marks on their first try. That can only cost a second try, since a new leader cannot confirm a watch that has no mark.
+
+## Tests that changed after 769e7f42
+
+This covers every changed or deleted test, case and planted bug, and compares the lists of their names. Two were weaker.
+
+| Change | Verdict |
+|---|---|
+| 910a501d wrote a new `cluster/rejoin_test.go` over the old one | **Weaker.** That deleted the only tests of bugs 550 and 552. They are back in `readmission_test.go`, and pass. |
+| `TestLargeWritesOverHTTPKeepASmallNodeNearItsMemory` left `make test` | **Weaker.** Its case is long and expected to fail, so a return to 280 MiB would have passed. It runs again, with the README's 192 MiB. Only the case has the old 160, until bug 670 is fixed. |
+| Python's proxy drops advice, and two tests of working ahead compare with the jobs that had started | As strict about what starts after a cut or a take, and the cut is now real. They no longer check the order before it, which nothing promises. |
+| `TestMovedJobsCountAmongTheRemovedOfTheirBag` has its own cluster | The assertions are the same. It has one node now. |
+| Bug 242's case stores 400 MiB for 810, and `smallDisk` counts kept files | The case is nearer to the product's limit, and would pass after a smaller fix. The mock is stricter. |
+| `sim.TestQuotas` clears a flood before it compares sizes | As strict. Its account lacked those tuples, the flood is still audited, and the size must still be exact. Both its planted bugs are caught. |
+| The watch feed writes one bag at a time, and keeps a priority for a while | As strict, since an `out` of two bags is not atomic. Rival moves are rarer. Both planted bugs on moves are caught. |
+| The test of a watch after a recovery follows empty pages | As strict. A tuple or a time-out still fails it. |
+| `TestTopIsExact…` lost its precondition | It cannot pass idly if the write comes first, but could if a `top` came to end in one step. Its planted bug would then show that, and is caught now. |
+| `sim/fanin.go` cancels the member that it handed back | As strict. The first draft could end another member than it meant. Both planted bugs are caught. |
+| The simulation's mixed numbers have five fields | As strict. Other workloads took the shorter tuples. Its planted bug is caught. It widens only bags of floats, and so cannot see bug 761. |
+| Six cases of `TestNoSilentWrongAnswers` went with the merger | They drove its notices, which are gone. The new cases and the simulation check the same results, but for bug 761. |
+| `TestOldDisksOfOneHistoryAreNoFork` counts the landmarks of a message | As strict. The bound has moved there, and `TestEarlierLandmarksAreBounded` has the other. |
+| `TestWork` expects 8 failed tries for 9, `brokenFile` uses an empty folder, and `TestTheDepthDoesNotDrift` settles at 980 for 220 | They follow changed behaviour, and are as exact. |
+| `TestOnlyTheLogGivesUpATake…` expects the cancel before there is room | Stricter. |
+| `test_a_table_on_a_full_disk…` is gone | A table needs no file now, which its successor checks. |
+
+The other changes add checks or follow renamings.

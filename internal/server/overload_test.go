@@ -204,8 +204,9 @@ func TestReplicasKeepNoLargeEntryInMemory(t *testing.T) {
 }
 
 func TestLargeWritesOverHTTPKeepASmallNodeNearItsMemory(t *testing.T) {
-	if os.Getenv("SHARDLINE_OPEN_BUGS") == "" {
-		t.Skip("it can fail on a busy machine, and is run by the case of bug 670")
+	mostMiB := 192 // The README promises this much while bug 670 is open.
+	if os.Getenv("SHARDLINE_OPEN_BUGS") != "" {
+		mostMiB = 160
 	}
 	f := newFixture(t)
 	f.Cluster = clustertest.Start(t, localcluster.Options{Nodes: 3, Shards: 64, Args: []string{"--memory", "128MiB"}})
@@ -231,7 +232,7 @@ func TestLargeWritesOverHTTPKeepASmallNodeNearItsMemory(t *testing.T) {
 		_, err = fmt.Sscan(rest, &peakKiB)
 		require.NoError(t, err)
 		t.Logf("node %d peaked at %d MiB", node, peakKiB>>10)
-		require.Less(t, peakKiB>>10, 160) // Replicas that kept their last entries took it to 280.
+		require.Less(t, peakKiB>>10, mostMiB) // Replicas that kept their last entries took it to 280.
 	}
 }
 

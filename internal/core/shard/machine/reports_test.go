@@ -16,7 +16,7 @@ import (
 func (r *savingRig) storeGroup(space uint64, lastJobsShard uint32, name string, members uint32) store.BagKey {
 	group := command.FanIn{ID: space, Shard: lastJobsShard, Members: members}
 	var parcel command.Parcel
-	if lastJobsShard == r.Machine.shard {
+	if lastJobsShard == r.shard {
 		parcel.Runs = []command.Run{{Count: 1, Tuples: r.tupleOf("last"), Schedule: wire.Schedule{DelayMillis: wire.UntilGroupEnds}, FanIn: group}}
 	}
 	for i := range int(members) {
@@ -42,7 +42,7 @@ func (r *savingRig) hasLastJob(space uint64) bool {
 func TestOneExpiryEndsTheGroupsOfSeveralSpaces(t *testing.T) {
 	r, spaces := newSavingRig(t, wire.Version4), []uint64{1, 2}
 	for _, space := range spaces {
-		r.claimForOneTry(r.storeGroup(space, r.Machine.shard, "member", 1), space)
+		r.claimForOneTry(r.storeGroup(space, r.shard, "member", 1), space)
 	}
 	r.Execute(&command.Logged{Command: &command.Expire{Charged: spaces}})
 	require.True(t, r.hasLastJob(1))
@@ -53,7 +53,7 @@ func TestMembersThatACapDropsAsTheyArriveHaveEnded(t *testing.T) {
 	r := newSavingRig(t, wire.Version4)
 	bag := r.BagOf(1, wire.Waiting, r.tupleOf("member", 0))
 	r.setCap(&command.SetCap{Bag: command.Bag{Space: 1, Signature: bag.Signature()}, Cap: command.Cap{Serial: 1, Keep: 2, Field: 1}})
-	r.storeGroup(1, r.Machine.shard, "member", 10)
+	r.storeGroup(1, r.shard, "member", 10)
 	require.False(t, r.hasLastJob(1))
 	r.remove(bag, command.Span{End: math.MaxUint64}, &command.Outcome{})
 	r.endCommand(nil, nil)
@@ -62,8 +62,8 @@ func TestMembersThatACapDropsAsTheyArriveHaveEnded(t *testing.T) {
 
 func TestAWaitSeesTheReportOfAMemberThatIsParkedBesideAFinish(t *testing.T) {
 	r := newSavingRig(t, wire.Version4)
-	parked := r.claimForOneTry(r.storeGroup(1, r.Machine.shard+1, "parked", 1), 1)
-	finished := r.claimForOneTry(r.storeGroup(1, r.Machine.shard+1, "finished", 1), 2)
+	parked := r.claimForOneTry(r.storeGroup(1, r.shard+1, "parked", 1), 1)
+	finished := r.claimForOneTry(r.storeGroup(1, r.shard+1, "finished", 1), 2)
 	r.fail(parked, "bad", 0)
 	r.removeClaim(finished)
 	r.endCommand([]*Claim{finished}, nil)
