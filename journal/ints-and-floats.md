@@ -40,4 +40,4 @@ There is no new message or state, so there is no model. The precheck needs no ch
 
 ## Left
 
-If a bag of ints is made wide while a float for it is already past its gateway, that float starts a tuple of its own. Nothing is lost, and `?` matches both.
+If a bag of ints is made wide while a float for it is already past its gateway, that float starts a tuple of its own. That is one way to [bug 761](open/761-sum-splits-beside-a-wide-bag-of-ints.md).

@@ -3,7 +3,7 @@
 One node of three is away while the others confirm more than their logs keep. Then both their stores are destroyed. The logs are sound, but do not reach back to the third store.
 [Kept snapshots](../damage.md#a-sound-store-behind-the-kept-log) bridge that gap if there is room and time for them. Otherwise the shard stops, with no wrong answer, until `shardline recover` gives up what the third store lacks.
 
-**What to avoid.** Bring a node back, or replace it, before the tuples stored since it left take a quarter of the disk that the others then had free.
+**What to avoid.** Bring a node back, or replace it, before the tuples stored since it left take a quarter of the room that the others then had beyond twice their reserve.
 
 ## Why no fix exists
 
@@ -68,3 +68,13 @@ It stands for stores that are destroyed whole, with new tuples over two thirds o
 | Parity in the two logs | Step 3 already counts their sum, and random tuples do not compress. |
 | Room on other nodes | That is `--rebuild-after`. The argument needs a cluster with no spare node. |
 | Merge two stores that are damaged in different places | The argument does not cover this likelier fault, and it needs no room beforehand. Both stores would be brought to one index from the logs, and then supply the key ranges that they can read. But a store with a hole cannot apply its log, so the replicas would first have to take their checkpoints at the same indexes. Not built. |
+
+## A second try, after chains and sharing
+
+The bound on N stands. Three things beside it did not.
+
+- **The advice was wrong for a disk that is partly full.** It allowed a quarter of F, which is over the product's limit whenever F is under 1.6 R.
+  With another file taking 600 of the case's 1,200 MiB, 110 MiB were not repaired, and 30 were. The advice now leaves out two reserves. It was not tried with a large `--log-size`, which adds to R.
+- **Sharing can leave a gap.** `TestTwoLogsShareTheSnapshotsThatFitInNeither` failed once in 25 runs on a starved machine, and 15 more runs did not repeat that. Its first `GoesOn` was false, so the two parts did not make a whole chain.
+  Its seeds are fixed, so the cause is probably Pebble's timing, on which `chooseBase` depends. That was not traced, and the test is unchanged.
+- **The case shows a loss that a program could avoid.** Its 400 MiB are under both 470 and 800. No case now shows the range in which no fix exists, though `MIB=810` does.

@@ -143,3 +143,14 @@ A machine's ID, a disk's serial number and a second file outside the folder all 
 
 **Keep a checkpoint of a disk that is proved older.** The table above says that a node cannot tell these replacements from ordinary ones. With the proof it can, even in story 2, where B is proved older.
 B would link its store and copy its log to `other-branch-*` before it is vouched for. The answers would still be wrong, but the original's tuples could be had back. Every restored disk would then hold its old data until someone deleted it.
+
+## A second try: a clone that was suspended
+
+"On its way from the rehearsal the clone loses its majority" is false for one that is suspended, and resumed beside the originals. Silence counts only while a node is awake, and its peers have the boot IDs that it knows. So it never asks.
+
+To see that, replace `r.Net.Isolate(clone.Machine)` with `clone.Life().Freeze()` in `cluster/rejoin_test.go`. In "it runs on", the originals take the clone's catalog and lose their space, even after 20 writes of their own.
+Real sockets would be reset, so the clone would ask if it found both peers down at one moment. That is a race, and was not run.
+
+This way is open, and the argument does not cover it, since the histories differ in committed entries. A node could hold its news back and ask anew whenever one peer's connection breaks, or that peer's heartbeat says that it has missed the node.
+
+**Rejoining could also leave a sound majority without a leader.** That is fixed, as [bug 762](../bugs/762-rejoiner-trusts-a-leader-that-has-moved.md).
