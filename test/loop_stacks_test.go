@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"testing"
 
@@ -20,6 +21,7 @@ func TestASlotsStackStaysWithin4KiB(t *testing.T) {
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(slots*rounds)))
 	var before, after runtime.MemStats
 	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection would shrink the stacks.
 	runtime.ReadMemStats(&before)
 
 	working, stop := context.WithCancel(s.ctx)
