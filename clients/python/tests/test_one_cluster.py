@@ -56,12 +56,15 @@ def table(space):
 
 @pytest.mark.parametrize("call", [in_a_fork, in_a_pool, load, table])
 def test_another_cluster_at_the_same_address_is_refused(shardline_cluster, call):
-    with shardline.testing.cluster() as first, Proxy(first.nodes[0]) as proxy:
-        with shardline.connect(proxy.address) as space:
+    with (
+        shardline.testing.cluster() as first,
+        Proxy(first.nodes[0]) as proxy,
+        shardline.connect(proxy.address) as space,
+    ):
+        call(space)
+        proxy._upstream = dial._split(shardline_cluster.nodes[0])
+        with pytest.raises(shardline.Invalid, match="began with"):
             call(space)
-            proxy._upstream = dial._split(shardline_cluster.nodes[0])
-            with pytest.raises(shardline.Invalid, match="began with"):
-                call(space)
 
 
 def test_a_script_keeps_to_the_cluster_of_its_worker(shardline_cluster, space, monkeypatch):
