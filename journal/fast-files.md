@@ -28,6 +28,20 @@ The last column has smaller files, and its gain is lost in the noise. Before the
 Encoding row groups side by side, with takes as columns, took a drain from 2.3 to 4.8, and an export from 3.7 to 4.8. Scans that keep columns took the export to 9.1 and `table` from 5.9 to 12.9, but the machine was quieter then.
 3,000 files of 100 rows took 8 s, against 27. Two thirds of that is finding each file's layout, twice.
 
+## The targets were all missed
+
+[The manual](../docs/performance.md#files) has the figures of a quiet machine. They were alternated with 769e7f42, which had a tenth of the rows. A limit of 70 s cut each run off before the drain to a folder, and one before the drain to a file.
+
+| Million rows a second | 769e7f42 | Now | Target | Client's cores, of six | If it could use all six |
+|---|--:|--:|--:|--:|--:|
+| CSV; JSON Lines; SMILES | 0.42; 0.41; 0.55 | 2.2; 2.0; 2.6 | 5 | 2.1; 3.2; 2.3 | 6; 4; 7 |
+| Parquet of jobs; of results | 0.49; 0.51 | 2.6; 5.0 | 8 | 2.2; 3.7 | 7; 8 |
+| A frame of jobs; of results | 0.49; 0.43 | 1.9; 4.9 | 8 | 1.7; 3.2 | 7; 9 |
+| Export; drain; `table` | 2.7; 1.8; 2.8 | 16; 9.5; 7.7 | 20 | 2.1; 1.8; 1.3 | 46; 32; 36 |
+
+The client leaves most of its cores idle. The likely limit of a load is its second pass waiting for the servers, which were not profiled.
+By the prices in [columns.md](columns.md), three logs and three sockets for 70 bytes cost about 0.3 µs, so six cores could store 20 million jobs a second. Loads are at a ninth of that.
+
 ## Libraries
 
 A small program takes 12 MB with arrow-go's `ipc`, 35 MB with its Parquet reader too, and 54 MB with `pqarrow`, which brings gRPC. That reader checks no page's checksum. So Parquet stays with parquet-go, and arrow-go does only streams.
@@ -37,6 +51,7 @@ Fuzzing found in three seconds that arrow-go allocates by the counts in a damage
 
 ## What is left
 
+- Profile the servers during a load, and try larger batches for new plans.
 - Check the counts in each Arrow message, fuzz that, and then let `load` take Arrow files.
 - Keep a file's layout for its second pass.
 - Named loads and the Python library's own calls still send rows, and Python's plain rows still go as JSON.
