@@ -35,9 +35,12 @@ In the second, one node stored 33,000 of the 45,000 jobs a second. That bag had 
 ## A join
 
 On one machine, three saturated nodes that became nine gained only 1.6 times. The shards' loads showed that 7 of 64 had all the jobs. A stripe ended after 64 KiB, and a column block of 10,000 numbered jobs has about 200 bytes.
-A stripe now counts tuples too. That command has not been timed since.
+A stripe now counts tuples too.
 
-All moves began at once, so a node now gives up one working shard in each plan. That was not measured by itself. The runs below have it, with 42 million jobs and 1,150 workers on real servers.
+All moves began at once, so a node now gives up one working shard in each plan. The two changes were measured only together, in one run each of `claims -cores 1 -workers 1000 -slots 12 -job-length 1ms -singly join`.
+The gain rose from 1.58 to 2.14, the worst 2 s from 55 to 83%, and the busiest node fell from 1.30 to 1.03 times the mean. The nine nodes were then 79% busy, and shared one disk.
+
+The runs below have both changes, with 42 million jobs and 1,150 workers on real servers.
 
 | Copies | Thousands of jobs/s before | Then, every 2 s | Worst | Longest wait of a worker |
 |---|--:|---|--:|--:|

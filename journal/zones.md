@@ -46,6 +46,7 @@ A test then needed two snapshots, because the limit of two million entries gives
 
 ## What is left
 
-- Measure again with a stock that cannot run dry, as with `-stored-mib 0 -duration 110s -- --jobs 80000000`, and on real machines. Release 0.3 was not measured.
+- One run with a stock that cannot run dry (`-stored-mib 0 -duration 110s -- --workers 1024 --jobs 80000000`) ended 69 s into its rebuilding, on a contended host. Between the loss and the rebuilding it did 546,000 jobs/s, and 76% of that in its worst 5 s.
+  While rebuilding it kept 92%, and **49% in the worst 5 s.** So a dry bag does not explain the miss. The swings were not profiled. Real machines and release 0.3 were not measured.
 - A shard that takes over about a minute at this pace finishes unpaced, though alone. Keeping the log longer for it would mend that.
 - Drains, and moves that even out the nodes, are not paced. Leaders are placed without regard to zones.
