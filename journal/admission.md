@@ -131,6 +131,15 @@ and the plain load offered only 1.3 to 1.6 times of it. They show no cost, but s
 | Plain | 69,179 | 69,953 | 74 | 62 |
 | Time-outs | 42,187 | 51,830 | 75 | 67 |
 
+Three alternated runs of 20 s then compared 769e7f42 with e957220a, which differ in much else too. Three clusters ran at once, as above, and the host was contended in every run. All were verified, with no unplanned election.
+The load reached only 1.1 to 1.3 times the capacity for plain calls, and at most four times for the others. Plain calls may have become worse.
+
+| Form | Share of the peak before, % | After | Light user's p99 before, ms | After |
+|---|--:|--:|--:|--:|
+| Plain | 98; 90; 93 | 77; 93; 79 | 114; 122; 91 | 142; 138; 135 |
+| Time-outs | 77; 81; 41 | 72; 103; 106 | 177; 268; 336 | 187; 164; 309 |
+| Calls | 172; 83; 123 | 147; 167; 126 | 160; 725; 119 | 221; 125; 173 |
+
 ## Not done
 
 - **The misses above** of plain calls, time-outs and the tails after a backlog are still untraced. Nor has a run shown whether the library's limit on takes is still needed.
@@ -138,4 +147,3 @@ and the plain load offered only 1.3 to 1.6 times of it. They show no cost, but s
 - **A frozen leader** still costs its own clients 0.7 s and more: 0.96 s in one small run. [Impatient clients](silent-nodes.md#clients-built-and-taken-out-again) failed before there were receipts. With a receipt after 0.1 s they might be safe.
 - **A crowd of TLS clients** still costs the others what [crowds.md](crowds.md) says.
 - Heartbeats and Raft come first only because the windows keep turns short. They share the peers' connections with calls.
-- A space has no weight or quota.
