@@ -1,6 +1,7 @@
 # 171. Five replicas of 64 shards break the bound of 5 s
 
-Its case needs an idle machine, and has not run on one since the changes below. Before them it failed there after 17 s, when a `wait` on two stages got no answer.
+Its case needs an idle machine. At first it failed there after 17 s, when a `wait` on two stages got no answer.
+With all the changes below, at 8d5eab39, its one run failed after 183 s: a `top` of a capped wide bag had been owed for 11 s, and 425 answers were owed. That was not traced.
 
 ## The early failure
 

@@ -251,10 +251,8 @@ def test_a_crash_at_the_quota_fails_only_its_future(space, worker, name):
     with space.executor(name) as executor:
         crash, other = executor.submit(os._exit, 1), executor.submit(abs, -1)
         eventually(lambda: space.count(*tuples.CALLS).waiting == 2)
-        space.out(bytes(100_000))
-        # A call carries this process's settings, so its size depends on what has been imported.
-        calls = sum(len(call[3]) + len(call[4]) for call in space.scan(*tuples.CALLS))
-        space.set_space(space.name, max_bytes=95_000 + calls)  # That still allows claims.
+        space.out(bytes(1_000_000))  # The calls, whose size depends on imports, are far smaller.
+        space.set_space(space.name, max_bytes=950_000)  # That still allows claims.
         with worker():
             assert isinstance(crash.exception(30), shardline.Crashed)
             assert other.result(30) == 1
