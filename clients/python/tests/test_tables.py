@@ -328,7 +328,8 @@ def test_the_rows_of_a_killed_program_are_not_taken_for_all(space, spawn):
 
 def test_a_cancelled_load_holds_up_wait_until_it_is_run_again(space, proxy, tmp_path):
     path, total = tmp_path / "jobs.csv", 400_000
-    path.write_text("".join(f"{n},CCO\n" for n in range(total)))
+    # The rows must be more than the 8 MiB that a load sends before it needs a reply.
+    path.write_text("".join(f"{n},{'CCO' * 20}\n" for n in range(total)))
     has_written = threading.Event()
 
     def hold_back(_reply):
