@@ -3,7 +3,7 @@ linters:
   default: standard
   enable: [depguard, errorlint, misspell, unconvert, wastedassign]
   settings:
-    # Each layer lists the project's packages that it may import, as docs/architecture.md
+    # Each layer lists the project's packages that it may import, as docs/internals/architecture.md
     # describes. Tests are exempt, because they may start whole clusters.
     depguard:
       rules:

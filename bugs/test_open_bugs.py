@@ -82,7 +82,7 @@ def test_open_bug(case, runs):
     assert code == 0, f"the case broke before its verdict:\n{output[-4000:]}"
 
 
-def test_the_readme_lists_the_bugs_that_have_cases():
-    known_issues = (HERE.parent / "README.md").read_text().split("## Known issues")[1]
-    rows = re.findall(r"^\| (\d+) \|", known_issues.split("\n## ")[0], re.MULTILINE)
+def test_the_known_issues_are_the_bugs_that_have_cases():
+    known_issues = (HERE.parent / "docs/known-issues.md").read_text()
+    rows = re.findall(r"^\| (\d+) \|", known_issues, re.MULTILINE)
     assert sorted(map(int, rows)) == sorted({number_of(case) for case in CASES})

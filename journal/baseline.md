@@ -15,4 +15,4 @@ include the warm-up. These are the three runs of one sitting on a quiet machine.
 In an earlier sitting, whose host was busy at first, the campaign ran at 28,891, 42,997 and 52,850. Valkey did 34,908 jobs/s in the
 quiet sitting, so the baseline was about 1.5 times as fast. With the busiest leader killed in mid-run, the campaign still verified.
 
-`docs/performance.md` has the baseline beside the current code.
+`docs/reference/performance.md` has the baseline beside the current code.

@@ -5,7 +5,7 @@ The checker wrote none of the product's code. No run on real processes lost, dou
 
 ## What is promised
 
-[What holds each promise](../docs/promises.md) has the whole list. In short, and with the workloads of the [second checker](../internal/verify/checker/README.md):
+[What holds each promise](../docs/internals/promises.md) has the whole list. In short, and with the workloads of the [second checker](../internal/verify/checker/README.md):
 
 | Promise | Checked by |
 |---|---|

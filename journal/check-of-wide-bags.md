@@ -87,7 +87,7 @@ The recorder catches a collector that drops a batch, one that counts a batch twi
 ## What a wide bag does not spread
 
 `home-down.sh` first wrote 200 tuples with `shardline out` to a bag that was set `--wide`, and killed two replicas of its home. Every take timed out, and I took that for a broken promise. It was not: all 200 lay on the home. So did 200 with names.
-A client's first `out`, a named one under 4 KiB, and every unnamed one of a 0.3 library go to the home, and wait while it is down. [Concepts](../docs/concepts.md#wide-bags) says only that new tuples spread.
+A client's first `out`, a named one under 4 KiB, and every unnamed one of a 0.3 library go to the home, and wait while it is down. [Concepts](../docs/reference/concepts.md#wide-bags) says only that new tuples spread.
 
 With tuples from `load`, both programs could take, read and claim through each of three nodes that I tried, although the home and the catalog had no leader. One of those nodes had just restarted.
 

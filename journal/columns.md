@@ -46,7 +46,7 @@ A client that sends and takes rows gains little, since the gateway then spends 1
 
 ## The format
 
-[The protocol](../docs/protocol.md#column-blocks) has the layout. A block is one more kind of element in a batch, so no request, command or key had to change its shape.
+[The protocol](../docs/internals/protocol.md#column-blocks) has the layout. A block is one more kind of element in a batch, so no request, command or key had to change its shape.
 
 | Choice | Why |
 |---|---|

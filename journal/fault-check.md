@@ -1,7 +1,7 @@
 # The fault check
 
 The promises had to be checked on real processes, by code that knows only what a user knows. The check was written from
-the promises before a cluster could run. [docs/fault-check.md](../docs/fault-check.md) is its manual.
+the promises before a cluster could run. [docs/internals/fault-check.md](../docs/internals/fault-check.md) is its manual.
 
 ## Decisions
 

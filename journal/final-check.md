@@ -142,7 +142,7 @@ took 2 s there. de0fbb2 [keeps more log, and first sends what restores a majorit
 
 ## Not fixed
 
-- A shard whose followers both lack its data waits for one copy, however large. [The guarantees](../docs/guarantees.md#what-is-not-promised) say so.
+- A shard whose followers both lack its data waits for one copy, however large. [The guarantees](../docs/reference/guarantees.md#what-is-not-promised) say so.
 - The first lookup by new fields still grows with the bag, and takes seconds for a hundred million tuples. They say that too.
 - In the logging build, offers of snapshots that were sent just as links healed got no answer, and held all four places until they were sent again 0.5 s later.
 - These runs missed a stall that real machines showed on de0fbb2: [lookups on a cold leader](indexes.md#a-small-bag-of-large-tuples-on-a-cold-leader), with default memory.
@@ -170,7 +170,7 @@ The third check read these changes, which others had made:
 Its own `exports` at first failed when it resumed a drain while a process that the check was starting still shared the file's lock. It now waits for the lock, within the 5 s bound.
 
 The relaxations that the first check reviewed remain: an `out` over several shards may end as unknown when a disk is nearly full, and power cuts spare a majority while a
-disk is gone for good. Both are in [the guarantees](../docs/guarantees.md).
+disk is gone for good. Both are in [the guarantees](../docs/reference/guarantees.md).
 
 ## The check of 0.2
 
@@ -249,8 +249,8 @@ By reading, `node remove OLD-ADDRESS` has a like gap, which was not reproduced. 
 
 ### What the check does not hold
 
-The promises were listed again from the requirements and [the guarantees](../docs/guarantees.md). The five main ones are held under faults, and every test that
-[the table of promises](../docs/promises.md) names exists. A search of the tests found nothing aimed at the first four of these:
+The promises were listed again from the requirements and [the guarantees](../docs/reference/guarantees.md). The five main ones are held under faults, and every test that
+[the table of promises](../docs/internals/promises.md) names exists. A search of the tests found nothing aimed at the first four of these:
 
 | Promise | What there is |
 |---|---|
@@ -261,7 +261,7 @@ The promises were listed again from the requirements and [the guarantees](../doc
 | Order, leases across elections and restarts, and upgrades | Scripted tests and the simulation, but not the fault check |
 | All of them at 6,000 workers and 200,000 operations a second | These runs made about 10,000 requests a second or fewer |
 
-The gaps that [its manual](../docs/fault-check.md#what-the-fault-check-does-not-cover) lists remain.
+The gaps that [its manual](../docs/internals/fault-check.md#what-the-fault-check-does-not-cover) lists remain.
 
 ## The last check of 0.2
 
@@ -312,7 +312,7 @@ Three guesses were wrong: other load on the machine, the new [shares and budget]
 
 ### What was added
 
-The promises were listed again from the requirements and the docs. Every test that [the table](../docs/promises.md) names exists. These had no test on real processes, and now have scenarios with a power cut.
+The promises were listed again from the requirements and the docs. Every test that [the table](../docs/internals/promises.md) names exists. These had no test on real processes, and now have scenarios with a power cut.
 Each scenario failed when the product was broken by hand in the way named.
 
 | Promise | Broken by hand |
@@ -321,7 +321,7 @@ Each scenario failed when the product was broken by hand in the way named.
 | Failed and taken-back jobs go first, and released ones last, with their tries | Returned jobs are not listed |
 | A move keeps a job's tries, and leaves claimed, delayed and parked jobs | A move drops notes |
 
-The fault check itself still lacks these, besides [the gaps in its manual](../docs/fault-check.md#what-the-fault-check-does-not-cover):
+The fault check itself still lacks these, besides [the gaps in its manual](../docs/internals/fault-check.md#what-the-fault-check-does-not-cover):
 
 | Promise | What there is |
 |---|---|

@@ -7,7 +7,7 @@ and three were open: `aspirin,max_time` was dropped (456), and the headers `BB1,
 
 ## The rule
 
-A row needs proof either way, and is refused without it. Each cell fits its column, is odd, is a listed name, or says nothing. [The manual](../docs/files.md#the-first-row) has the rule.
+A row needs proof either way, and is refused without it. Each cell fits its column, is odd, is a listed name, or says nothing. [The manual](../docs/reference/files.md#the-first-row) has the rule.
 Two guesses went: that any text with a digit is data, and that one listed word above numbers is a header.
 
 A reviewer's model of it had 17 lines. Read against the tests of earlier bugs, it would have dropped rows that 0.3 asks about, so it was made stricter in these ways.

@@ -1,7 +1,7 @@
 # One worker loop for every language
 
 `shardline work` started a program for each job, which rules out a model that takes a minute to load. Python had a loop of its own for that, so each rule about failures,
-outages and working ahead was written twice. [The protocol](../docs/persistent.md) lets any long-lived program use the Go loop.
+outages and working ahead was written twice. [The protocol](../docs/reference/persistent.md) lets any long-lived program use the Go loop.
 
 | Choice | Other options | Why |
 |---|---|---|

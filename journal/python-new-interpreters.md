@@ -7,7 +7,7 @@ threads. Each mend guessed between two programs that look alike, and the next te
 [396](bugs/396-restored-state-repeats.md) had proofs that no guess could work, and [515](bugs/515-duckdb-hangs-children.md) showed that every library with threads needed its own. The mends also covered only one program's children:
 four separate workers with `default_rng(42)` drew 11 different numbers in 40 jobs.
 
-So `space.work` now starts [`shardline work --persistent`](../docs/persistent.md), and each child is a new interpreter. A function must then give the program's own result, or be refused with the remedy.
+So `space.work` now starts [`shardline work --persistent`](../docs/reference/persistent.md), and each child is a new interpreter. A function must then give the program's own result, or be refused with the remedy.
 
 ## How the function reaches a child
 

@@ -5,7 +5,7 @@ The targets were 90,000 jobs a second for `space.work` with four processes and 2
 
 ## Scripts: met for runs of half a minute or more
 
-The figures are in `docs/performance.md`. The gap is a fixed 1.1 s, nearly all the signal grace, so 48 jobs reach only 57%. Skipping the last jobs' grace would store a signalled program's half results (`late-stops.md`).
+The figures are in `docs/reference/performance.md`. The gap is a fixed 1.1 s, nearly all the signal grace, so 48 jobs reach only 57%. Skipping the last jobs' grace would store a signalled program's half results (`late-stops.md`).
 
 ## Python: missed
 

@@ -4,7 +4,7 @@ This was the design up to 0.3. Release 0.4 [runs the Go loop instead](python-new
 
 A Python job can hold the interpreter lock for an hour, or crash its process. In a `jobs()` loop one hanging molecule wedged every worker in
 turn, and a crash took 51 s to park. Working ahead makes that worse: the frozen process would also sit on unstarted jobs and unsent results.
-So a supervisor holds the claims, and children run the jobs. The rules of depth and blame are Go's, in [Worker loops](../docs/workers.md).
+So a supervisor holds the claims, and children run the jobs. The rules of depth and blame are Go's, in [Worker loops](../docs/reference/workers.md).
 
 ## Taking a job back from a frozen child
 

@@ -503,7 +503,7 @@ Runs 2 and 3 make 31.5 minutes, but **no single run lasted 30,** because the fir
 
 **Why run 1 failed.** My script killed server b, emptied its folder and started it again within 55 ms. The dying process still had the port, so the new one exited with "address already in use", and I did not notice.
 Cutting off c then left no majority, and requests stalled for 21.4 s. A pause of all stalled them for 10.2 s. Then a lost its power, and waited for b to vouch for it:
-[one dead node and one reboot stop a shard of three](../docs/guarantees.md#when-a-take-waits-although-there-is-a-match). Its only earlier stalls were 9.1 s in a power loss on all, and 5.7 s in a SIGKILL of all.
+[one dead node and one reboot stop a shard of three](../docs/reference/guarantees.md#when-a-take-waits-although-there-is-a-match). Its only earlier stalls were 9.1 s in a power loss on all, and 5.7 s in a SIGKILL of all.
 For run 2 the script waited for the port. The limits and the load were the same, and its first ten minutes had the faults that were planned for run 1, in the same order.
 
 **In run 2, none of the 50 faults that left a majority stalled a request for 5 s.** They were five power losses, five SIGKILLs and eight pauses of one server, nine partitions both ways (one for 60 s) and six one way,

@@ -14,7 +14,7 @@ Names in the last columns are planted bugs, which `faultcheck plant NAME` runs. 
 | Nothing showed that `no-election-by-load` can fail | A list of bags that holds the loop for 2 s caused 21 elections under `greedy-clients` | `list-of-bags-holds-the-loop` |
 
 With the skip simply removed, 13 of 16 runs in version 1 gave a wrong answer: stale reads, tuples taken twice, and a lost one. That is the limit which
-[the guarantees](../docs/guarantees.md#what-is-not-promised) state. A cluster stays at version 1 only while it has a node of 0.1, which can neither remember a start nor read a stamp.
+[the guarantees](../docs/reference/guarantees.md#what-is-not-promised) state. A cluster stays at version 1 only while it has a node of 0.1, which can neither remember a start nor read a stamp.
 If the original and one peer run 0.1, they are a majority in which no code of a later release runs, so none can mend it. An original without its mirror must be vouched for in any version, and that is now tested.
 
 ## The last check's own changes to tests

@@ -7,7 +7,7 @@ Chunks made by hand worked, but two crashes left 60 MB behind for one pose. A pa
 
 ## The design
 
-[The manual](../docs/values.md) has the behaviour, and [the formats](../docs/formats.md) the records.
+[The manual](../docs/guides/large-values.md) has the behaviour, and [the formats](../docs/internals/formats.md) the records.
 
 - A value has one record, on its **home** shard. A job's value has its claim's shard as its home, so the log entry that ends the claim also stores or dooms it. A finish carries nothing extra, and a shard without open puts pays one length check.
 - Pieces of 256 KiB go round the 64 shards that follow the home. So one value uses every node, and no shard's log gets more than a piece at a time from it.
@@ -52,7 +52,7 @@ The fault check found one bug. Followers decode commands into a reused struct, a
 
 ## Speed
 
-The target was to store 500 MB at 300 MB/s and read it at 1 GB/s, while small requests keep their p99 within 3 times. **[The figures](../docs/performance.md#large-values) miss it,** but for a cached read, which is close.
+The target was to store 500 MB at 300 MB/s and read it at 1 GB/s, while small requests keep their p99 within 3 times. **[The figures](../docs/reference/performance.md#large-values) miss it,** but for a cached read, which is close.
 
 A transfer has eight pieces under way. Fewer cost speed, and do not bring the p99 within its target. These are medians of three runs on the same machine:
 

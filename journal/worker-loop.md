@@ -2,7 +2,7 @@
 
 Campaigns on real files ended with exit code 0 and a wrong screen. One broken machine parked 1,944 of 2,000 healthy jobs in 8 s. A job
 that killed its worker parked the seven beside it. A score printed as `-11` fell out of `--keep-min`. The command had its own copy of the
-library's loop, so it was first made a handler of that loop. The rules are in [Worker loops](../docs/workers.md).
+library's loop, so it was first made a handler of that loop. The rules are in [Worker loops](../docs/reference/workers.md).
 
 ## A bad job or a broken machine
 

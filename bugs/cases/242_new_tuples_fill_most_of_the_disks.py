@@ -1,6 +1,6 @@
 """One node is down while the others store random tuples that take a third of their disks.
 Both of their stores are then lost, and all three logs are sound. Right: "While a shard's logs are
-sound, one undamaged store is enough to repair all its other replicas" (docs/guarantees.md).
+sound, one undamaged store is enough to repair all its other replicas" (docs/reference/guarantees.md).
 CONTROL=1 stores a tenth as much. MIB sets the amount, and DISK_MIB the disks; see
 journal/open/242-no-room-for-a-kept-snapshot.md."""
 

@@ -1,4 +1,4 @@
-"""`load` drops no row of data unasked (docs/files.md; bug 433). A table has no header, and its first
+"""`load` drops no row of data unasked (docs/reference/files.md; bug 433). A table has no header, and its first
 row is sugar, with the remark rt for its number. The load must refuse it, or make three jobs.
 CONTROL=1 uses the remark timeout."""
 

@@ -1,4 +1,4 @@
-"""docs/files.md: exported text gets an apostrophe "so that a spreadsheet does not run it". A spreadsheet that splits at semicolons
+"""docs/reference/files.md: exported text gets an apostrophe "so that a spreadsheet does not run it". A spreadsheet that splits at semicolons
 ignores quotes that open in the middle of its cell, so text with a formula behind a semicolon or a line break is run.
 Python's csv module splits as LibreOffice 7.4 was seen to. CONTROL=1 has the formula only at the start of the text."""
 

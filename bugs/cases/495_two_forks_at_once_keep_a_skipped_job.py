@@ -1,4 +1,4 @@
-"""A job that only a `for` variable has fails a lease after its loop moves on (docs/python.md).
+"""A job that only a `for` variable has fails a lease after its loop moves on (docs/reference/python.md).
 A loop under `enumerate` skips a job and waits, while two pools replace their workers.
 CONTROL=1 gives the pools workers that are never replaced. POOLS=1 and PLAIN=1 are variants."""
 

@@ -1,4 +1,4 @@
-"""A space at its quota refuses each out (docs/sharing.md), whatever its request ID.
+"""A space at its quota refuses each out (docs/guides/sharing.md), whatever its request ID.
 With CONTROL=1 the IDs do not look like a drain's."""
 
 import os

@@ -1,4 +1,4 @@
-"""`--add` keeps one tuple for each sum, whether its results are ints or floats (docs/cli.md).
+"""`--add` keeps one tuple for each sum, whether its results are ints or floats (docs/reference/cli.md).
 Here the bag of ints is made wide after the first float. CONTROL=1 leaves it alone."""
 
 import os

@@ -1,4 +1,4 @@
-# Four servers. docs/kubernetes.md says how to make their image and secret.
+# Four servers. docs/guides/kubernetes.md says how to make their image and secret.
 apiVersion: v1
 kind: Service
 metadata:

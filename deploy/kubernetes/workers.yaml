@@ -1,5 +1,5 @@
 # Workers that KEDA starts as jobs arrive. Each ends by itself once it is idle, so scaling down stops no job.
-# Change the image, the program, and the pattern in both places. See docs/kubernetes.md.
+# Change the image, the program, and the pattern in both places. See docs/guides/kubernetes.md.
 apiVersion: keda.sh/v1alpha1
 kind: ScaledJob
 metadata:

@@ -1,5 +1,5 @@
 // A persistent child, for Node.js 18 or later. It scores molecules as examples/shell/score.sh does, without a
-// new process for each. docs/persistent.md has the messages. With `shardline dev` running:
+// new process for each. docs/reference/persistent.md has the messages. With `shardline dev` running:
 //
 //   jobs=$(shardline load ../shell/molecules.smi --as job --number)
 //   shardline work "$jobs" --persistent --jobs 4 --until-done --allow-parked --keep-max best:1 -- node child.mjs

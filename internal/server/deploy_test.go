@@ -36,7 +36,7 @@ func TestAlertsAndTheManualNameRealMetrics(t *testing.T) {
 		_, seen = f.request(f.Addrs()[0], path, "", "Authorization", "Bearer "+f.newToken(stranger, "--space", "other"))
 		require.NotContains(t, seen, "busy_slots")
 	}
-	for _, path := range []string{"../../deploy/prometheus/alerts.yml", "../../deploy/grafana/shardline.json", "../../docs/operating.md"} {
+	for _, path := range []string{"../../deploy/prometheus/alerts.yml", "../../deploy/grafana/shardline.json", "../../docs/reference/metrics.md"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`\bshardline_\w+`).FindAllString(string(text), -1)

@@ -14,7 +14,12 @@ import pytest
 from support import ROOT, eventually
 
 EXAMPLES = ROOT / "examples/python"
-PAGES = "docs/python.md", "README.md", "docs/values.md", "docs/futures.md"
+PAGES = (
+    "docs/reference/python.md",
+    "README.md",
+    "docs/guides/large-values.md",
+    "docs/reference/futures.md",
+)
 MANUAL = "".join((ROOT / page).read_text() for page in PAGES)
 SNIPPETS = re.findall(r"^```python\n(.*?)^```", MANUAL, re.MULTILINE | re.DOTALL)
 

@@ -1,6 +1,6 @@
 // Package gate lets a job's program see the results of its slot's earlier jobs, which its worker stores in the
 // background. The worker listens on a socket, and the program's client asks there before each call that has
-// a pattern. docs/persistent.md specifies the exchange.
+// a pattern. docs/reference/persistent.md specifies the exchange.
 package gate
 
 import (

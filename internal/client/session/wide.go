@@ -14,7 +14,7 @@ const (
 	mostOutHints    = 256
 )
 
-// wideBags is what replies have said about wide bags. See "Wide bags" in docs/protocol.md. Its zero value knows of none.
+// wideBags is what replies have said about wide bags. See "Wide bags" in docs/internals/protocol.md. Its zero value knows of none.
 type wideBags struct {
 	// tokens are by space.
 	tokens   map[uint64]uint64

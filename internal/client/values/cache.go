@@ -28,7 +28,7 @@ import (
 
 // A cache is a folder with a file for each value, named by its hash. Whoever holds the lock on that name's
 // partial file fetches the value, and the others wait. A file is hashed at each use, so none needs to be
-// synced or trusted. The Python library shares the folder, by the rules in docs/protocol.md.
+// synced or trusted. The Python library shares the folder, by the rules in docs/internals/protocol.md.
 
 const (
 	// FolderVariable names the cache's folder, and sizeVariable has its size.

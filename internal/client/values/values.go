@@ -1,4 +1,4 @@
-// Package values stores and fetches large values a piece at a time. docs/protocol.md has the requests.
+// Package values stores and fetches large values a piece at a time. docs/internals/protocol.md has the requests.
 package values
 
 import (

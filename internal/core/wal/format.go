@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 )
 
-// FormatVersion is written in every segment. docs/formats.md describes the layout.
+// FormatVersion is written in every segment. docs/internals/formats.md describes the layout.
 const FormatVersion = 1
 
 // Errors of Open and Read.

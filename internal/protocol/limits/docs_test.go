@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// documented matches a row of docs/limits.md: | what | value | `Constant` |.
+// documented matches a row of docs/reference/limits.md: | what | value | `Constant` |.
 var documented = regexp.MustCompile("(?m)^\\|.*\\| ([^|]+) \\| `(\\w+)` \\|$")
 
 func TestTheManualListsEveryLimit(t *testing.T) {
@@ -39,7 +39,7 @@ func TestTheManualListsEveryLimit(t *testing.T) {
 			want[name] = describe(c)
 		}
 	}
-	page, err := os.ReadFile("../../../docs/limits.md")
+	page, err := os.ReadFile("../../../docs/reference/limits.md")
 	require.NoError(t, err)
 	got := map[string]string{}
 	for _, row := range documented.FindAllStringSubmatch(string(page), -1) {

@@ -1,4 +1,4 @@
-// Package limits holds every bound that a user can run into. docs/limits.md
+// Package limits holds every bound that a user can run into. docs/reference/limits.md
 // lists the same values.
 package limits
 

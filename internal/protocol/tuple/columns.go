@@ -10,7 +10,7 @@ import (
 )
 
 // A column block stands in a batch for several tuples of one signature. It is checked, stored and taken whole, and
-// opened only where its rows are needed. docs/protocol.md has its layout. In short, it is a MessagePack extension
+// opened only where its rows are needed. docs/internals/protocol.md has its layout. In short, it is a MessagePack extension
 // with a header and one column for each field, whose values lie side by side as Arrow and Parquet keep them.
 //
 // A batch that may hold blocks is called mixed. Only the functions that say so accept one.

@@ -1,4 +1,4 @@
-// Package wire is the protocol between a client and a node. docs/protocol.md
+// Package wire is the protocol between a client and a node. docs/internals/protocol.md
 // describes it for the authors of clients.
 //
 // Decoded messages point into the frame that they came from.

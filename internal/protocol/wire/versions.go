@@ -13,7 +13,7 @@ const (
 	Version2 = 2
 	// Version3 is what release 0.3 follows.
 	Version3 = 3
-	// Version4 is what release 0.4 follows. docs/formats.md lists what each version adds.
+	// Version4 is what release 0.4 follows. docs/internals/formats.md lists what each version adds.
 	Version4 = 4
 	// OldestVersion is the lowest cluster version at which this build serves. It raises older data to that as it opens them.
 	OldestVersion = Version3

@@ -1,5 +1,5 @@
 // Package workmsg has the messages that `shardline work` exchanges with its persistent children, its launcher and
-// the callers of its gate. Each is a map, as a line of JSON or in MessagePack. docs/persistent.md specifies them.
+// the callers of its gate. Each is a map, as a line of JSON or in MessagePack. docs/reference/persistent.md specifies them.
 package workmsg
 
 import (

@@ -1,6 +1,6 @@
 // Package httpapi serves the tuple space as HTTP with JSON. It is an ordinary
 // client of its node, so it has no routing, waiting or permission logic of its
-// own. docs/http.md and openapi.yaml describe it.
+// own. docs/reference/http.md and openapi.yaml describe it.
 package httpapi
 
 import (

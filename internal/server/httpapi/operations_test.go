@@ -294,7 +294,7 @@ func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 // The manual's shell examples make one script, and its comments are what that prints.
 func TestTheManual(t *testing.T) {
 	a := startNode(t)
-	manual, err := os.ReadFile("../../../docs/http.md")
+	manual, err := os.ReadFile("../../../docs/reference/http.md")
 	require.NoError(t, err)
 	var script, want string
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(manual), -1) {

@@ -18,7 +18,7 @@ import (
 // version is the release's number, which clients/python/pyproject.toml states too.
 const version = "0.4.0"
 
-// The exit codes. docs/cli.md lists them.
+// The exit codes. docs/reference/cli.md lists them.
 const (
 	exitNoMatch  = 1
 	exitRefused  = 2

@@ -16,7 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/tools/worker/process"
 )
 
-// This file is the worker's side of docs/persistent.md.
+// This file is the worker's side of docs/reference/persistent.md.
 
 // mostIdleChildren is how many children in a row may exit without taking a job.
 const mostIdleChildren = 3

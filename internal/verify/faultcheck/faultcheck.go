@@ -1,5 +1,5 @@
 // Package faultcheck runs load against a cluster, injects faults, and checks every
-// answer against the promises. docs/fault-check.md is its manual.
+// answer against the promises. docs/internals/fault-check.md is its manual.
 package faultcheck
 
 import (

@@ -1,6 +1,6 @@
 """Runs the functions that executors and `eval` have sent to a space.
 
-It runs any code that a writer to that space gives it. docs/futures.md has the details.
+It runs any code that a writer to that space gives it. docs/reference/futures.md has the details.
 """
 
 from __future__ import annotations

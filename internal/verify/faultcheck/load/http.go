@@ -25,7 +25,7 @@ const (
 	hangUpAfter = 200 * time.Millisecond
 )
 
-// httpDoor is the careful client that docs/http.md describes. It gives a write an ID and
+// httpDoor is the careful client that docs/reference/http.md describes. It gives a write an ID and
 // repeats it on one node after another until it has an answer. But an unnamed write with
 // a deadline is sent once, as it is, so that "timeout" and hang-ups are checked too.
 type httpDoor struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline"
 )
 
-// This is the JSON of docs/http.md, written anew so that the check shares no mistake
+// This is the JSON of docs/reference/http.md, written anew so that the check shares no mistake
 // with the server.
 
 type object map[string]any

@@ -1,3 +1,3 @@
 // Package scenarios tests one known way to fail at a time, on real node processes.
-// docs/promises.md lists them.
+// docs/internals/promises.md lists them.
 package scenarios

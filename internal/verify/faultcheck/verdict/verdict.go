@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Promise is something that the product must keep. docs/promises.md explains each.
+// Promise is something that the product must keep. docs/internals/promises.md explains each.
 type Promise string
 
 // The promises.

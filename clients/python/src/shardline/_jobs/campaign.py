@@ -126,7 +126,7 @@ def _encode_stages(after: Stages) -> list[bytes]:
 
 
 class Campaign:
-    """Follows "When a loop is done" in docs/workers.md."""
+    """Follows "When a loop is done" in docs/reference/workers.md."""
 
     def __init__(self, options: Options) -> None:
         self.options = options

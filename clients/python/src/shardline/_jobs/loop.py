@@ -1,4 +1,4 @@
-"""One `jobs()` loop, for both APIs. docs/workers.md gives the rules that it follows."""
+"""One `jobs()` loop, for both APIs. docs/reference/workers.md gives the rules that it follows."""
 
 from __future__ import annotations
 

@@ -1,7 +1,7 @@
 """Lets a job's own calls see the results of its slot's earlier jobs.
 
 The worker stores those in the background. So a process that it has started asks the worker's gate
-before each call that has a pattern. docs/persistent.md has the protocol.
+before each call that has a pattern. docs/reference/persistent.md has the protocol.
 """
 
 from __future__ import annotations

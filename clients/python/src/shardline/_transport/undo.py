@@ -40,7 +40,7 @@ def undo_of(take: Message) -> Message:
 
 
 def advice(client: int, undo: Message) -> str:
-    """Say how any process can make an undo. docs/protocol.md defines the ID."""
+    """Say how any process can make an undo. docs/internals/protocol.md defines the ID."""
     attempt, shard, _ = undo.get("attempt", (0, 0, 0))
     data = struct.pack(">3Q4I", client, undo["seq"], undo["stamp"], undo["slot"], attempt, shard, 0)
     checksum = zlib.crc32(data + struct.pack(">Q", undo["space"]) + undo["pattern"])

@@ -1,4 +1,4 @@
-"""What replies say about wide bags. See "Wide bags" in docs/protocol.md."""
+"""What replies say about wide bags. See "Wide bags" in docs/internals/protocol.md."""
 
 from __future__ import annotations
 

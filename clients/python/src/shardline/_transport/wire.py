@@ -1,4 +1,4 @@
-"""The constants and framing of docs/protocol.md."""
+"""The constants and framing of docs/internals/protocol.md."""
 
 from __future__ import annotations
 

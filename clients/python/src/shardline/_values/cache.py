@@ -1,8 +1,8 @@
 """The folder in which processes share the values that they have fetched.
 
 Whoever holds the lock on a value's partial file fetches it, and the others wait. A file is hashed
-at each use, so none needs to be synced or trusted. docs/protocol.md has the rules, which the Go
-library follows too.
+at each use, so none needs to be synced or trusted. docs/internals/protocol.md has the rules,
+which the Go library follows too.
 """
 
 from __future__ import annotations

@@ -1,4 +1,4 @@
-"""Puts and gets of large values, a piece at a time. docs/protocol.md has the requests."""
+"""Puts and gets of large values, a piece at a time. docs/internals/protocol.md has the requests."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""`space.work`, which runs on `shardline work --persistent`. docs/persistent.md is the protocol.
+"""`space.work`, which runs on `shardline work --persistent`. See docs/reference/persistent.md.
 
 | Module | Runs in | Its job |
 |---|---|---|
