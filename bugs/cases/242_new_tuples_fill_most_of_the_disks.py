@@ -1,7 +1,7 @@
-"""One node is down while the others store random tuples that take a third of their disks.
+"""One node is down while the others store random tuples that take two thirds of their disks.
 Both of their stores are then lost, and all three logs are sound. Right: "While a shard's logs are
 sound, one undamaged store is enough to repair all its other replicas" (docs/reference/guarantees.md).
-CONTROL=1 stores a tenth as much. MIB sets the amount, and DISK_MIB the disks; see
+CONTROL=1 stores a twentieth as much. MIB sets the amount, and DISK_MIB the disks; see
 journal/open/242-no-room-for-a-kept-snapshot.md."""
 
 import base64
@@ -16,7 +16,7 @@ from pathlib import Path
 from harness.cluster import ANY, INT, Cluster, verdict
 
 disks = {i: Path(tempfile.mkdtemp(dir=os.environ.get("CASE_DIR"))) for i in (0, 1)}
-mib = int(os.environ.get("MIB", 40 if os.environ.get("CONTROL") else 400))
+mib = int(os.environ.get("MIB", 40 if os.environ.get("CONTROL") else 810))
 options = f"size={os.environ.get('DISK_MIB', 1200)}m,mode=700"
 for disk in disks.values():
     subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", disk], check=True)

@@ -47,7 +47,7 @@ I had also assumed that a snapshot is no larger than its store. Pebble compresse
 
 Let each disk have F bytes free when C leaves, and N bytes of random tuples be stored. If a program leaves R bytes of each disk to other uses, the two log folders hold at most 2(F − R − N).
 That must be at least N, so **no program gets past N = 2(F − R)/3.** The product's R is one and a half reserves, the ballast, and the part of the log that repeats the chain. That is about 500 MiB in the case,
-which gives 470, and at most about 4 GiB on any disk. Each replica also drops whole snapshots, of up to an eighth of the disk that was free when they were written. The case stores 400 MiB, the least that was seen to fail.
+which gives 470, and at most about 4 GiB on any disk. Each replica also drops whole snapshots, of up to an eighth of the disk that was free when they were written. The least that was seen to fail is `MIB=400`.
 
 The rows below are open by choice. Only their costs are argued.
 
@@ -75,6 +75,5 @@ The bound on N stands. Three things beside it did not.
 
 - **The advice was wrong for a disk that is partly full.** It allowed a quarter of F, which is over the product's limit whenever F is under 1.6 R.
   With another file taking 600 of the case's 1,200 MiB, 110 MiB were not repaired, and 30 were. The advice now leaves out two reserves. It was not tried with a large `--log-size`, which adds to R.
-- **Sharing can leave a gap.** `TestTwoLogsShareTheSnapshotsThatFitInNeither` failed once in 25 runs on a starved machine, and 15 more runs did not repeat that. Its first `GoesOn` was false, so the two parts did not make a whole chain.
-  Its seeds are fixed, so the cause is probably Pebble's timing, on which `chooseBase` depends. That was not traced, and the test is unchanged.
-- **The case shows a loss that a program could avoid.** Its 400 MiB are under both 470 and 800. No case now shows the range in which no fix exists, though `MIB=810` does.
+- **Sharing could leave a gap.** That is fixed, as [bug 845](../bugs/845-shared-chain-has-a-gap.md).
+- **The case showed a loss that a program could avoid,** and once passed. Its 400 MiB were near the product's limit, and under both 470 and 800. It now stores 810 MiB, where no fix exists.

@@ -88,7 +88,8 @@ func (r *replica) strandsMember() bool {
 }
 
 // chooseBase has a draft follow its chain, given what store.Exporter.Measure says of starting anew. That is better if it
-// fits, and if a third of the chain is outdated, if following would save little, or if the chain has lost its start.
+// fits, and if a third of the chain is outdated or following would save little. A chain that has lost its start gets it back
+// only if a third of the room stays free. Otherwise it would soon drop all that at once, which is more than the other replica keeps.
 func (h *Host) chooseBase(d *keptDraft, blocks, repeated int64) {
 	chain, anew := h.kept.byGroup[d.r.group], blocks+repeated
 	d.base = entryID{d.Base.Term, d.Base.Index}
@@ -97,11 +98,12 @@ func (h *Host) chooseBase(d *keptDraft, blocks, repeated int64) {
 		d.crowdedOut = anew > max(h.spareToKeep(), largest)
 		return
 	}
-	isBetter := 3*anew <= 2*chain.bytes() || blocks < repeated || chain[0].base.index > max(d.base.index, d.r.allHave)
+	room, hasLostStart := h.spareToKeep()+chain.bytes(), chain[0].base.index > max(d.base.index, d.r.allHave)
+	isBetter := anew+anew/2 <= chain.bytes() || blocks < repeated || hasLostStart && anew+anew/2 <= room
 	if threshold.Small { // The estimates depend on Pebble's timing, which no seed replays.
 		isBetter = len(chain) > 2
 	}
-	if isBetter && anew <= h.spareToKeep()+chain.bytes() {
+	if isBetter && anew <= room {
 		return
 	}
 	last := len(chain) - 1

@@ -80,6 +80,14 @@ func TestTwoLogsShareTheSnapshotsThatFitInNeither(t *testing.T) {
 	}
 }
 
+func TestAChainThatHasLostItsStartDoesNotStartAnewInRoomThatItSoonOutgrows(t *testing.T) {
+	w := leaveWithRoom(t, 1, 3<<20)
+	w.storeTuples(7)
+	w.nodes[1].freeBytes.Store(4800 << 10)
+	w.storeTuples(4)
+	w.requireRepair(t)
+}
+
 func TestAChainStaysShortWhileLittleIsStored(t *testing.T) {
 	w := leaveWithRoom(t, 1, 6<<20)
 	w.storeTuples(2)
