@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -18,6 +20,7 @@ const fleetHostCommand = "fleet-host"
 func addFleetCommand(parent *cobra.Command, f *benchFlags) {
 	config := fleet.Config{HostArgs: []string{parent.Name(), fleetHostCommand}}
 	var nodeCores uint
+	var site int
 	cmd := &cobra.Command{
 		Use:   "fleet",
 		Short: "Measure the paid time that machines of many slots lose to preemption, distance and faults",
@@ -25,14 +28,18 @@ func addFleetCommand(parent *cobra.Command, f *benchFlags) {
 
 lost_percent is the share of paid slot time that does not end in a counted result: idle time
 and discarded runs, but not the runs that were under way on a machine when it went. Times count
-from the start of the boot. The benchmark starts its own cluster, and needs Linux.`,
+from the start of the boot. The benchmark needs Linux.
+
+On a running cluster it makes the space bench-fleet, and drops it if all checks pass. With --meet,
+the machines run on other computers, one for each site. Give those the same flags, and --run-site.`,
 		Example: `  shardline bench fleet --slots 100000 --duration 3m --preempt 30 --kill-leader
   shardline bench fleet --duration 2m --site share=3 --site rtt=80ms,mbit=1000,cut-at=30s,cut-for=1m`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.runFleet(cmd, config, nodeCores) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.runFleet(cmd, config, nodeCores, site) },
 	}
 	addFleetFlags(cmd.Flags(), &config)
 	cmd.Flags().UintVar(&nodeCores, "node-cores", 0, "the most cores that each node runs Go code on (default: all)")
+	cmd.Flags().IntVar(&site, "run-site", 0, "run only the machines of the site with this `number`, from 0, and report to --meet")
 	parent.AddCommand(cmd, &cobra.Command{
 		Use: fleetHostCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -46,7 +53,10 @@ func addFleetFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.IntVar(&c.Slots, "slots", 10_000, "slots in the fleet")
 	set.IntSliceVar(&c.Sizes, "machine-slots", []int{16, 96, 32, 64, 16, 192, 32, 48}, "the machines' sizes, which are used in turn")
 	set.IntVar(&c.Processes, "processes", 0, "processes that share the machines (default: one for 16,000 slots, and at least 4)")
-	set.Func("site", "add a site with these `settings`: share=1,rtt=240ms,mbit=1000,cut-at=1m,cut-for=1m", func(text string) error {
+	set.IntVar(&c.PythonMachines, "python-machines", 0, "machines that run a real Python worker, with a process for each slot")
+	set.StringVar(&c.Python, "python", "python3", "their interpreter, which can import shardline")
+	set.IntVar(&c.CommandMachines, "command-machines", 0, "machines that run a real 'shardline work', with a process of bash for each job")
+	set.Func("site", "add a site with these `settings`: share=1,rtt=240ms,mbit=1000,cut-at=1m,cut-for=1m; with real=true, you delay and cut the link yourself", func(text string) error {
 		site, err := fleet.ParseSite(text)
 		c.Sites = append(c.Sites, site)
 		return err
@@ -64,10 +74,13 @@ func addFleetFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.IntVar(&c.ParamBytes, "param-bytes", 0, "bytes to add to each parameter")
 	set.DurationVar(&c.ParamChange, "param-change", 0, "replace one parameter this often (default: never)")
 	set.IntVar(&c.Collectors, "collectors", 4, "clients that take results during the run")
+	set.Int64Var(&c.Stock, "stock", 0, "the most jobs that are loaded ahead (default: 10 million, or 10 for each slot)")
 
 	p := &c.Preemption
 	set.Float64Var(&p.Percent, "preempt", 0, "`percent` of the machines that are preempted and replaced")
-	set.IntVar(&p.Waves, "waves", 6, "waves of preemption, evenly spaced after the boot")
+	set.IntVar(&p.Waves, "waves", 6, "waves of preemption, evenly spaced")
+	set.DurationVar(&p.From, "waves-from", 0, "they come after this time (default: the end of the boot)")
+	set.DurationVar(&p.To, "waves-to", 0, "and before this one (default: the end of the run)")
 	set.Float64Var(&p.NoticedPercent, "noticed", 50, "`percent` of the preempted machines that get notice")
 	set.DurationVar(&p.Notice, "notice", 30*time.Second, "how long such a machine has to end its worker")
 	set.DurationVar(&p.Grace, "grace", 0, "how long its running jobs may go on")
@@ -76,19 +89,29 @@ func addFleetFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.BoolVar(&c.TLS, "tls", true, "use TLS and tokens")
 	set.IntVar(&c.Join, "join", 0, "more nodes that join during the run")
 	set.DurationVar(&c.JoinAt, "join-at", 0, "when they do (default: a third into the run)")
+	set.StringVar(&c.Meet, "meet", "", "`host:port` on a trusted network, where this run listens for its sites")
 }
 
-func (f *benchFlags) runFleet(cmd *cobra.Command, config fleet.Config, nodeCores uint) error {
-	for _, name := range []string{"addr", "credentials", "token", "space", "rate"} {
+func (f *benchFlags) runFleet(cmd *cobra.Command, config fleet.Config, nodeCores uint, site int) error {
+	for _, name := range []string{"token", "rate"} {
 		if cmd.Flags().Changed(name) {
-			return fmt.Errorf("a fleet runs at its own pace on a cluster of its own, so leave out --%s", name)
+			return fmt.Errorf("a fleet runs at its own pace, and takes its token from --credentials, so leave out --%s", name)
 		}
 	}
 	shared, err := f.complete(cmd)
 	if err != nil {
 		return err
 	}
-	config.Cluster, config.Fault, config.Keyed, config.MaxWait, config.Log = *shared.Cluster, shared.Fault, shared.Keyed, shared.MaxWait, shared.Log
+	config.Cluster, config.Fault, config.Keyed, config.MaxWait, config.Log = f.cluster, shared.Fault, shared.Keyed, shared.MaxWait, shared.Log
+	switch {
+	case shared.Cluster == nil:
+		config.Outside = fleet.Access{Addrs: shared.Addrs, Credentials: f.client.credentials, Space: cmp.Or(shared.Space, "bench-fleet")}
+	case shared.Space != "":
+		return errors.New("--space needs a running cluster, so give --addr or --credentials")
+	}
+	if cmd.Flags().Changed("run-site") {
+		return fleet.RunSite(cmd.Context(), config, site)
+	}
 	if nodeCores > 0 {
 		config.Cluster.Wrap = append(config.Cluster.Wrap, "env", fmt.Sprint("GOMAXPROCS=", nodeCores))
 	}

@@ -28,6 +28,7 @@ const (
 type run struct {
 	Job  int64
 	Site int
+	Kind kind
 	Fate fate
 	// Length is what the job needs. A busy load generator lets it end later. Reported is when its fate was known.
 	Length, Start, End, Reported time.Duration
@@ -36,6 +37,7 @@ type run struct {
 // paidLife is the time for which a machine was on.
 type paidLife struct {
 	Site, Slots int
+	Kind        kind
 	From, To    time.Duration
 }
 
@@ -74,7 +76,7 @@ func (s series) seconds(from, to time.Duration) (sum float64) {
 	return sum
 }
 
-// siteAccount is where one site's time went.
+// siteAccount is where the time of one site went, or that of one kind of machine.
 type siteAccount struct {
 	Site
 	paid, overrun series
@@ -87,7 +89,8 @@ type siteAccount struct {
 
 // account is where the fleet's time went.
 type account struct {
-	sites []*siteAccount
+	sites  []*siteAccount
+	byKind [kinds]*siteAccount
 	// doubtful has the complete runs that were not confirmed, by job. One of them may have been stored all the same.
 	doubtful map[int64][]run
 	// runs counts the booked ones.
@@ -96,17 +99,26 @@ type account struct {
 
 func newAccount(c *Config) *account {
 	a, steps := &account{doubtful: map[int64][]run{}}, c.Duration/step
-	for _, site := range c.Sites {
+	open := func(site Site) *siteAccount {
 		s := &siteAccount{Site: site, paid: make(series, steps), overrun: make(series, steps), finishes: make([]int64, steps)}
 		for f := range s.spent {
 			s.spent[f] = make(series, steps)
 		}
-		a.sites = append(a.sites, s)
+		return s
+	}
+	for _, site := range c.Sites {
+		a.sites = append(a.sites, open(site))
+	}
+	for k := range kinds {
+		a.byKind[k] = open(Site{})
 	}
 	return a
 }
 
-func (a *account) addLife(l paidLife) { a.sites[l.Site].paid.add(l.From, l.To, int64(l.Slots)) }
+func (a *account) addLife(l paidLife) {
+	a.sites[l.Site].paid.add(l.From, l.To, int64(l.Slots))
+	a.byKind[l.Kind].paid.add(l.From, l.To, int64(l.Slots))
+}
 
 func (a *account) addRun(r run) {
 	if r.Fate == refused || r.Fate == unanswered {
@@ -131,8 +143,12 @@ func (a *account) settle(hasUnconfirmedResults func(job int64) bool) {
 }
 
 func (a *account) book(r run) {
-	s := a.sites[r.Site]
 	a.runs[r.Fate]++
+	a.sites[r.Site].book(r)
+	a.byKind[r.Kind].book(r)
+}
+
+func (s *siteAccount) book(r run) {
 	s.spent[r.Fate].add(r.Start, r.End, 1)
 	s.overrun.add(r.Start+r.Length, r.End, 1)
 	if i := int(r.Reported / step); r.Fate == stored && i < len(s.finishes) {

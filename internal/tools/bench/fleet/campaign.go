@@ -48,13 +48,13 @@ func (c *campaign) prepare(ctx context.Context) error {
 
 // restock fills the bag if it is half empty.
 func (c *campaign) restock(ctx context.Context) error {
-	stock, done := max(leastStock, 10*int64(c.Slots)), c.audit.Results.Load()/screen.Poses
-	if c.loaded-done > stock/2 {
+	done := c.audit.Results.Load() / screen.Poses
+	if c.loaded-done > c.Stock/2 {
 		return nil
 	}
 	var group errgroup.Group
 	group.SetLimit(loaders)
-	for end := min(done+stock, c.mostJobs()); c.loaded < end; {
+	for end := min(done+c.Stock, c.mostJobs()); c.loaded < end; {
 		first, next := c.loaded, min(c.loaded+c.BatchJobs(), end)
 		c.loaded = next
 		group.Go(func() error {

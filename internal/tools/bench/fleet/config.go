@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"runtime"
@@ -26,7 +27,12 @@ type Config struct {
 	// Boot is the time within which the machines start.
 	Boot       time.Duration
 	Preemption Preemption
-	// Processes is how many share the machines. With 0, that follows from Slots.
+	// PythonMachines of the machines run a real space.work with the interpreter Python, and CommandMachines a real "shardline work".
+	PythonMachines, CommandMachines int
+	Python                          string
+	// Meet is where [Run] listens for a [RunSite] of each site. Without it, Run has all the machines.
+	Meet string
+	// Processes is how many share one computer's machines. With 0, that follows from Slots.
 	Processes int
 	// HostArgs make the cluster's program call [Host].
 	HostArgs []string
@@ -35,7 +41,11 @@ type Config struct {
 	ParamChange time.Duration
 	Collectors  int
 	Keyed       bool
+	// Stock is the most jobs that the bag holds. With 0, that follows from Slots.
+	Stock int64
 
+	// Outside is a running cluster, and the space to make there. If that has no name, the run starts Cluster.
+	Outside Access
 	Cluster localcluster.Options
 	TLS     bool
 	Fault   bench.Fault
@@ -67,7 +77,9 @@ type Work struct {
 type Preemption struct {
 	// Percent of the machines go in all, and NoticedPercent of those are told first.
 	Percent, NoticedPercent float64
-	Waves                   int
+	// The waves divide the time from From to To evenly. With zeros, that is from the end of the boot to the end of the run.
+	Waves    int
+	From, To time.Duration
 	// A machine that is told stops its worker, and lets running jobs go on for Grace. It is off when the worker has ended, or after Notice.
 	Notice, Grace time.Duration
 	// ReplaceAfter is when another machine of the same size boots at the same site.
@@ -83,6 +95,8 @@ type Site struct {
 	Mbit float64
 	// The link passes nothing from CutAt on, for CutFor.
 	CutAt, CutFor time.Duration
+	// IsReal says that the network itself has this round trip and this cut, so they are not simulated.
+	IsReal bool
 }
 
 // ParseSite reads settings such as "rtt=240ms,mbit=1000,cut-at=1m,cut-for=1m,share=2".
@@ -94,9 +108,10 @@ func ParseSite(text string) (Site, error) {
 	set.Float64Var(&s.Mbit, "mbit", 0, "")
 	set.DurationVar(&s.CutAt, "cut-at", 0, "")
 	set.DurationVar(&s.CutFor, "cut-for", 0, "")
+	set.BoolVar(&s.IsReal, "real", false, "")
 	for setting := range strings.SplitSeq(text, ",") {
 		if key, value, _ := strings.Cut(setting, "="); set.Set(key, value) != nil {
-			return s, invalid("%q is not like share=1, rtt=240ms, mbit=1000, cut-at=1m or cut-for=1m", setting)
+			return s, invalid("%q is not like share=1, rtt=240ms, mbit=1000, cut-at=1m, cut-for=1m or real=true", setting)
 		}
 	}
 	return s, nil
@@ -105,6 +120,22 @@ func ParseSite(text string) (Site, error) {
 func invalid(format string, args ...any) error { return errcode.New(errcode.Invalid, format, args...) }
 
 const mostSlots, mostMachineSlots, mostShare, mostParamBytes = 100_000_000, 10_000, 1000, 1_000_000
+
+func (c *Config) isOutside() bool { return c.Outside.Space != "" }
+
+func (c *Config) complete() error {
+	if len(c.Sites) == 0 {
+		c.Sites = []Site{{Share: 1}}
+	}
+	if c.Fault.Kind != "" {
+		c.Fault.At = cmp.Or(c.Fault.At, c.Duration/3)
+	}
+	if c.Join > 0 {
+		c.JoinAt = cmp.Or(c.JoinAt, c.Duration/3)
+	}
+	c.Stock = cmp.Or(c.Stock, max(leastStock, 10*int64(c.Slots)))
+	return cmp.Or(c.Cluster.Complete(), c.check())
+}
 
 func (c *Config) check() error {
 	p, f := c.Preemption, c.Fault
@@ -119,7 +150,7 @@ func (c *Config) check() error {
 		return invalid("--machine-slots must each be from 1 to %d", mostMachineSlots)
 	case c.Collectors < 1 || p.Waves < 1:
 		return invalid("--collectors and --waves must be at least 1")
-	case min(c.Processes, c.Join) < 0 || min(c.ParamChange, p.Notice, p.Grace, p.ReplaceAfter) < 0:
+	case min(c.Processes, c.Join, c.PythonMachines, c.CommandMachines) < 0 || c.Stock < 0 || min(c.ParamChange, p.Notice, p.Grace, p.ReplaceAfter) < 0:
 		return invalid("no count or time can be negative")
 	case c.JobLength < time.Millisecond || !(c.Sigma >= 0 && c.Sigma <= 3):
 		return invalid("--job-length must be at least 1ms, and --sigma from 0 to 3")
@@ -131,17 +162,27 @@ func (c *Config) check() error {
 		return invalid("--duration, --warm-up and --interval must be multiples of %v", step)
 	case !isWithinRun(c.WarmUp, 0) || !isWithinRun(c.Boot, 0):
 		return invalid("--boot and --warm-up must end within --duration")
+	case p.From < 0 || p.To > c.Duration || cmp.Or(p.From, c.Boot) >= cmp.Or(p.To, c.Duration):
+		return invalid("--waves-from must come before --waves-to, and both within --duration")
 	case !isWithinRun(c.JoinAt, 0) || !isWithinRun(f.At, f.For):
 		return invalid("the join, the fault and the restart must come within --duration")
 	case f.Kind == "" && (f.At != 0 || f.For != 0) || c.Join == 0 && c.JoinAt != 0:
 		return invalid("--fault-at and --restart-after need --kill-leader or --freeze-leader, and --join-at needs --join")
 	case f.Kind != "" && c.Cluster.Replicas < 3:
 		return invalid("a cluster needs 3 nodes and 3 replicas to survive a fault")
+	case c.isOutside() && (f.Kind != "" || c.Join > 0):
+		return invalid("the benchmark cannot start or stop a running cluster's nodes, so do that yourself")
+	case c.isOutside() && !strings.HasPrefix(c.Outside.Space, "bench-"):
+		return invalid(`the benchmark makes and drops its space, so --space must start with "bench-"`)
+	case c.Meet != "" && !c.isOutside():
+		return invalid("--meet needs a running cluster, so give --addr or --credentials")
 	}
 	for i, s := range c.Sites {
 		switch {
 		case s.Share < 1 || s.Share > mostShare || s.RoundTrip < 0 || !(s.Mbit >= 0 && s.Mbit <= 1e6):
 			return invalid("site %d needs a share from 1 to %d, an rtt from 0, and mbit from 0 to a million", i, mostShare)
+		case s.IsReal && s.Mbit > 0:
+			return invalid("site %d has a real link, so leave out mbit", i)
 		case !isWithinRun(s.CutAt, s.CutFor) || s.CutAt > 0 && s.CutFor == 0:
 			return invalid("the cut of site %d needs a cut-for that ends within --duration", i)
 		}

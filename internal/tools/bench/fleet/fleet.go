@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,62 +36,69 @@ const (
 // trial is one run of the benchmark.
 type trial struct {
 	campaign
-	servers   *servers
-	owner     access
-	machines  int
-	processes []*process
-	start     time.Time
+	// servers is nil for a running cluster, and listener unless the sites run apart.
+	servers        *servers
+	listener       *net.TCPListener
+	owner, workers Access
+	machines       int
+	processes      []*process
+	start          time.Time
 	// These are the nodes' metrics at the start, after the warm-up and at the end. The last two are nil if the nodes did not say.
 	atStart, whenWarm, atEnd map[string]float64
 
-	mu           sync.Mutex
-	account      *account
-	longestWait  time.Duration
+	mu      sync.Mutex
+	account *account
+	// longestWaits has the longest wait that was reported in each interval, and lastly after them.
+	longestWaits []time.Duration
 	workerErrors int
 }
 
-// Run runs the benchmark on a cluster of its own. The report is nil if it could not start. Otherwise its
+// Run runs the benchmark. The report is nil if it could not start. Otherwise its
 // "verified" says whether every check passed, and the error says which did not.
 func Run(ctx context.Context, c Config) (report bench.Report, err error) {
-	if len(c.Sites) == 0 {
-		c.Sites = []Site{{Share: 1}}
-	}
-	if c.Fault.Kind != "" {
-		c.Fault.At = cmp.Or(c.Fault.At, c.Duration/3)
-	}
-	if c.Join > 0 {
-		c.JoinAt = cmp.Or(c.JoinAt, c.Duration/3)
-	}
 	if c.Cluster.Dir, err = os.MkdirTemp(c.Cluster.Dir, "shardline-bench-"); err != nil {
 		return nil, err
 	}
-	t := &trial{campaign: campaign{Config: &c, audit: screen.Audit{Campaign: c.Campaign, IsPatient: true}}}
+	t := &trial{campaign: campaign{Config: &c, audit: screen.Audit{Campaign: c.Campaign, IsPatient: true}}, owner: c.Outside, workers: c.Outside}
 	defer func() {
-		if report["verified"] == false && ctx.Err() == nil {
+		if report["verified"] == false && ctx.Err() == nil && !c.isOutside() {
 			t.logf("the nodes' data and logs are kept in %s", c.Cluster.Dir)
 		} else {
 			err = cmp.Or(err, os.RemoveAll(c.Cluster.Dir))
 		}
 	}()
-	if err := cmp.Or(c.Cluster.Complete(), c.check()); err != nil {
+	if err := c.complete(); err != nil {
 		return nil, err
 	}
-	if t.servers, err = startServers(ctx, c.Cluster, c.TLS); err != nil {
-		return nil, err
+	if c.Meet != "" {
+		listener, err := net.Listen("tcp", c.Meet)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = listener.Close() }() // the run is over
+		t.listener = listener.(*net.TCPListener)
 	}
-	defer t.servers.stop()
-	t.owner = access{Addrs: t.servers.first.Addrs(), Credentials: t.servers.adminFile}
-	if c.Keyed {
-		t.owner.Space = "bench-keyed"
+	if !c.isOutside() {
+		if t.servers, err = startServers(ctx, c.Cluster, c.TLS); err != nil {
+			return nil, err
+		}
+		defer t.servers.stop()
+		t.owner = Access{Addrs: t.servers.first.Addrs(), Credentials: t.servers.adminFile}
+		if c.Keyed {
+			t.owner.Space = "bench-keyed"
+		}
+		t.workers = Access{t.owner.Addrs, t.servers.workerFile, t.owner.Space}
 	}
+	return t.runInSpace(ctx)
+}
+
+// runInSpace leaves a running cluster as it was, unless the run fails.
+func (t *trial) runInSpace(ctx context.Context) (report bench.Report, err error) {
 	if t.client, err = t.owner.connect(ctx); err != nil {
 		return nil, err
 	}
-	defer func() { _ = t.client.Close() }() // the cluster goes too
-	if c.Keyed {
-		_, err = t.client.CreateSpace(ctx, t.owner.Space, map[string]int{"job": 1, "result": 1})
-	}
-	if err == nil {
+	defer func() { _ = t.client.Close() }() // all its requests have been answered
+	if err = t.makeSpace(ctx); err == nil {
 		err = t.prepare(ctx)
 	}
 	if err != nil {
@@ -98,8 +107,25 @@ func Run(ctx context.Context, c Config) (report bench.Report, err error) {
 	report, err = t.run(ctx)
 	if report["verified"] = err == nil; err != nil {
 		report["error"] = err.Error()
+	} else if t.isOutside() {
+		err = t.client.DropSpace(ctx, t.owner.Space)
 	}
 	return report, err
+}
+
+func (t *trial) makeSpace(ctx context.Context) error {
+	if t.owner.Space == "" {
+		return nil
+	}
+	if _, err := t.client.Count(ctx, screen.JobPattern); !errors.Is(err, shardline.ErrNoSpace) {
+		return cmp.Or(err, invalid("the space %s exists, so drop it or give another --space", t.owner.Space))
+	}
+	var keys map[string]int
+	if t.Keyed {
+		keys = map[string]int{"job": 1, "result": 1}
+	}
+	_, err := t.client.CreateSpace(ctx, t.owner.Space, keys)
+	return err
 }
 
 // run returns the figures even if the audit fails, provided that the machines ran to the end.
@@ -149,13 +175,21 @@ func (t *trial) collect(ctx context.Context, workDone <-chan struct{}) error {
 // work runs the machines, and all that happens beside them.
 func (t *trial) work(ctx context.Context) error {
 	lives, machines := t.plan()
-	t.machines, t.processes, t.account = machines, t.divide(lives, machines), newAccount(t.Config)
+	t.machines, t.processes, t.account = machines, t.divide(lives, t.workers), newAccount(t.Config)
+	t.longestWaits = make([]time.Duration, t.Duration/t.Interval+2)
 	t.logf("loaded %d jobs; starting %d machines in %d processes", t.loaded, machines, len(t.processes))
 	var err error
-	if t.atStart, err = t.servers.metrics(); err != nil {
+	switch {
+	case t.listener != nil:
+		err = t.meet(ctx)
+	case t.servers != nil:
+		t.atStart, err = t.servers.metrics()
+	}
+	if err != nil {
 		return err
 	}
 	t.start = time.Now().Add(leadTime + time.Duration(len(t.processes))*leadPerProcess)
+	t.logf("second 0 is at %s", t.start.UTC().Format(time.RFC3339Nano))
 	// The machines get MaxWait to settle their last runs, and as long again to stop.
 	ctx, cancel := context.WithDeadline(ctx, t.start.Add(t.Duration+tail+2*t.MaxWait+2*stopWait))
 	defer cancel()
@@ -163,8 +197,13 @@ func (t *trial) work(ctx context.Context) error {
 	over, end := context.WithDeadline(ctx, t.start.Add(t.Duration+tail+t.MaxWait))
 	defer end()
 	for _, p := range t.processes {
-		p.Start, p.Access = t.start, access{t.owner.Addrs, t.servers.workerFile, t.owner.Space}
-		group.Go(func() error { return t.host(ctx, over, p) })
+		p.Start = t.start
+		group.Go(func() error {
+			if p.conn != nil {
+				return t.attend(ctx, over, p)
+			}
+			return t.launch(ctx, over, p, func(news io.Reader) error { return t.follow(p, news) })
+		})
 	}
 	// every calls do at each multiple of period within the measurement, from the given one on.
 	every := func(first int, period time.Duration, do func(round int) error) {
@@ -175,17 +214,18 @@ func (t *trial) work(ctx context.Context) error {
 			return cmp.Or(err, ctx.Err())
 		})
 	}
-	every(0, step, func(int) error { t.servers.sample(); return nil })
 	every(1, t.Interval, func(int) error { t.logProgress(); return nil })
 	every(1, time.Second, func(int) error { return t.restock(ctx) })
 	every(1, t.ParamChange, func(round int) error { return t.setParam(ctx, (round-1)%t.Keys) })
-	group.Go(func() error { return t.strike(ctx) })
-	group.Go(func() error { return t.grow(ctx) })
-
-	t.sleepUntil(ctx, t.WarmUp)
-	t.whenWarm, _ = t.servers.metrics()
-	t.sleepUntil(ctx, t.Duration)
-	t.atEnd, _ = t.servers.metrics()
+	if t.servers != nil {
+		every(0, step, func(int) error { t.servers.sample(); return nil })
+		group.Go(func() error { return t.strike(ctx) })
+		group.Go(func() error { return t.grow(ctx) })
+		t.sleepUntil(ctx, t.WarmUp)
+		t.whenWarm, _ = t.servers.metrics()
+		t.sleepUntil(ctx, t.Duration)
+		t.atEnd, _ = t.servers.metrics()
+	}
 	for slices.ContainsFunc(t.processes, func(p *process) bool { return !p.isSettled.Load() }) && pace.Sleep(over, pollEvery) {
 	}
 	end()
@@ -227,7 +267,8 @@ func (t *trial) hear(n *news) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.longestWait = max(t.longestWait, n.LongestWait)
+	longest := &t.longestWaits[min(int(max(t.now(), 0)/t.Interval), len(t.longestWaits)-1)]
+	*longest = max(*longest, n.LongestWait)
 	for _, text := range n.WorkerErrors {
 		if t.workerErrors++; t.workerErrors <= loggedErrors {
 			t.logf("%.1f s: a worker ended: %s", t.now().Seconds(), text)

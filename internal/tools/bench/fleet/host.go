@@ -22,23 +22,25 @@ const (
 	stopWait = 20 * time.Second
 )
 
-// access is how to reach the campaign's space.
-type access struct {
+// Access is how to reach the campaign's space.
+type Access struct {
 	Addrs              []string
 	Credentials, Space string
 }
 
-func (a *access) connect(ctx context.Context, opts ...shardline.ConnectOption) (*shardline.Client, error) {
+func (a *Access) connect(ctx context.Context, opts ...shardline.ConnectOption) (*shardline.Client, error) {
 	return shardline.Connect(ctx, a.Addrs, append(opts, shardline.WithoutEnvironment(), shardline.WithCredentials(a.Credentials), shardline.WithSpace(a.Space))...)
 }
 
 // assignment is all that a process of machines is told. The end of its input then stops it.
 type assignment struct {
 	Work
-	Access access
-	Grace  time.Duration
-	Start  time.Time
-	Lives  []life
+	Access Access
+	// Program is shardline, and Python an interpreter that can import it.
+	Program, Python string
+	Grace           time.Duration
+	Start           time.Time
+	Lives           []life
 	// Links has this process's part of each site.
 	Links []Site
 }
@@ -55,6 +57,7 @@ type news struct {
 	Busy int64
 	// IsSettled is set once the measurement is over, and no outcome is worth waiting for.
 	IsSettled bool
+	IsLast    bool
 }
 
 // host is one process of machines.
@@ -92,6 +95,7 @@ func Host(ctx context.Context, in io.Reader, out io.Writer) error {
 	for {
 		select {
 		case <-over:
+			h.note(func(n *news) { n.IsLast = true })
 			return encoder.Encode(h.takeNews())
 		case <-ticks:
 			if err := encoder.Encode(h.takeNews()); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,10 +12,13 @@ import (
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
+// dialTimeout is that of the library's own dialer.
+const dialTimeout = 2500 * time.Millisecond
+
 // line is one machine's end of a link. While it is cut, nothing passes: no data, no acknowledgement and no hang-up.
 type line struct {
 	*link
-	dialer net.Dialer
+	loopback net.Addr
 	// mayBeCut is false if the machine can have plain sockets, which cost the load generator less.
 	mayBeCut bool
 	fail     func(error)
@@ -33,7 +37,7 @@ func newLine(l *link, machine int, mayBeCut bool, fail func(error)) *line {
 	mended := make(chan struct{})
 	close(mended)
 	return &line{
-		link: l, dialer: net.Dialer{LocalAddr: addr, KeepAlive: -1}, mayBeCut: mayBeCut, fail: fail,
+		link: l, loopback: addr, mayBeCut: mayBeCut, fail: fail,
 		mended: mended, sockets: map[*net.TCPConn]bool{},
 	}
 }
@@ -41,13 +45,17 @@ func newLine(l *link, machine int, mayBeCut bool, fail func(error)) *line {
 func (l *line) dial(ctx context.Context, addr string) (net.Conn, error) {
 	// On a cut line the kernel tries again after a second, and the library's own dialer gives up before the next try.
 	if l.isCut() && (!pace.Sleep(ctx, time.Second) || l.isCut()) {
-		pace.Sleep(ctx, 1500*time.Millisecond)
+		pace.Sleep(ctx, dialTimeout-time.Second)
 		return nil, cmp.Or(ctx.Err(), context.DeadlineExceeded)
 	}
 	if l.oneWay > 0 && !pace.Sleep(ctx, 2*l.oneWay) {
 		return nil, ctx.Err()
 	}
-	conn, err := l.dialer.DialContext(ctx, "tcp4", addr)
+	dialer := net.Dialer{KeepAlive: -1, Timeout: dialTimeout}
+	if strings.HasPrefix(addr, "127.") {
+		dialer.LocalAddr = l.loopback
+	}
+	conn, err := dialer.DialContext(ctx, "tcp4", addr)
 	if err != nil || !l.mayBeCut && !l.isSlow() {
 		return conn, err
 	}

@@ -69,6 +69,9 @@ func (m *machine) live() {
 }
 
 func (m *machine) work() error {
+	if m.Kind != simulated {
+		return m.runWorker()
+	}
 	client, err := m.host.Access.connect(m.working, shardline.WithDialer(m.line.dial), shardline.WithLog(func(string) {}))
 	if err != nil {
 		if m.working.Err() != nil {
@@ -112,7 +115,7 @@ func (m *machine) turnOff() {
 		}
 	}
 	m.ended = nil
-	m.host.note(func(n *news) { n.Lives = append(n.Lives, paidLife{m.Site, m.Slots, m.BootAt, m.offAt}) })
+	m.host.note(func(n *news) { n.Lives = append(n.Lives, paidLife{m.Site, m.Slots, m.Kind, m.BootAt, m.offAt}) })
 }
 
 // endWait notes how long a slot has been without a job. The caller has the lock.
@@ -131,12 +134,17 @@ func (w *Work) lengthOf(job int64) time.Duration {
 	return time.Duration(min(float64(w.JobLength)*math.Exp(w.Sigma*normal-w.Sigma*w.Sigma/2), float64(never)))
 }
 
-func (m *machine) handle(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
-	h, slot, param := m.host, shardline.SlotOf(ctx), shardline.ClaimOf(ctx).Reads[0]
+// unpad checks and removes a parameter's padding.
+func (m *machine) unpad(param shardline.Tuple) shardline.Tuple {
 	value, padding, _ := strings.Cut(param.Text(2), "\n")
-	if len(padding) != h.ParamBytes {
+	if h := m.host; len(padding) != h.ParamBytes {
 		h.fail(fmt.Errorf("parameter %d came with %d of its %d bytes", param.Int(1), len(padding), h.ParamBytes))
 	}
+	return shardline.Tuple{param[0], param[1], value}
+}
+
+func (m *machine) handle(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
+	slot, param := shardline.SlotOf(ctx), m.unpad(shardline.ClaimOf(ctx).Reads[0])
 	r, ok := m.begin(slot, job.Int(1))
 	if !ok { // the fleet falls quiet while its last runs end
 		<-m.running.Done()
@@ -145,13 +153,13 @@ func (m *machine) handle(ctx context.Context, job shardline.Tuple) (shardline.Ef
 	if !m.end(slot, r, pace.Sleep(m.running, r.Length)) {
 		return shardline.Effects{}, context.Canceled
 	}
-	return m.dockers[slot].Dock(job, shardline.Tuple{param[0], param[1], value}), nil
+	return m.dockers[slot].Dock(job, param), nil
 }
 
 // begin reports false if the machine is off, or the measurement over.
 func (m *machine) begin(slot int, job int64) (r run, ok bool) {
 	h := m.host
-	r = run{Job: job, Site: m.Site, Length: h.lengthOf(job)}
+	r = run{Job: job, Site: m.Site, Kind: m.Kind, Length: h.lengthOf(job)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r.Start = h.now()
@@ -174,6 +182,10 @@ func (m *machine) end(slot int, r run, isComplete bool) bool {
 	defer m.mu.Unlock()
 	r.End = min(h.now(), m.offAt)
 	switch {
+	case isComplete && m.offAt == never && m.Kind != simulated: // only its results can tell what became of it
+		m.idleSince[slot] = r.End
+		h.record(r, unanswered)
+		return true
 	case isComplete && m.offAt == never:
 		m.idleSince[slot], m.ended[r.Job] = r.End, append(m.ended[r.Job], r)
 		return true

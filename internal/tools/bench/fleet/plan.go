@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,7 @@ type life struct {
 	Number, Place, Slots, Site int
 	// NoticeAt and KillAt may be never.
 	BootAt, NoticeAt, KillAt time.Duration
+	Kind                     kind
 }
 
 // plan returns every machine of a run. It depends only on the settings, so two builds meet the same fleet.
@@ -28,14 +30,15 @@ func (c *Config) plan() (lives []life, machines int) {
 	}
 	for left := c.Slots; left > 0; machines++ {
 		slots := min(c.Sizes[machines/len(sites)%len(c.Sizes)], left)
-		lives = append(lives, life{machines, machines, slots, sites[machines%len(sites)], within(c.Boot), never, never})
+		lives = append(lives, life{machines, machines, slots, sites[machines%len(sites)], within(c.Boot), never, never, simulated})
 		left -= slots
 	}
 
 	p, gone := c.Preemption, 0
+	from, to := cmp.Or(p.From, c.Boot), cmp.Or(p.To, c.Duration)
 	part := func(n int, percent float64) int { return int(math.Round(float64(n) * percent / 100)) }
 	for wave := 1; wave <= p.Waves; wave++ {
-		at := c.Boot + (c.Duration-c.Boot)/time.Duration(p.Waves+1)*time.Duration(wave)
+		at := from + (to-from)/time.Duration(p.Waves+1)*time.Duration(wave)
 		due := part(machines, p.Percent*float64(wave)/float64(p.Waves))
 		for _, i := range random.Perm(len(lives)) {
 			victim := &lives[i]
@@ -47,8 +50,18 @@ func (c *Config) plan() (lives []life, machines int) {
 				victim.NoticeAt, victim.KillAt = at, at+p.Notice
 			}
 			if bootAt := at + p.ReplaceAfter + within(p.ReplaceAfter/10); bootAt < c.Duration {
-				lives = append(lives, life{len(lives), victim.Place, victim.Slots, victim.Site, bootAt, never, never})
+				lives = append(lives, life{len(lives), victim.Place, victim.Slots, victim.Site, bootAt, never, never, simulated})
 			}
+		}
+	}
+
+	ranks := random.Perm(machines)
+	for i, l := range lives {
+		switch rank := ranks[l.Place]; {
+		case rank < c.PythonMachines:
+			lives[i].Kind = pythonWork
+		case rank < c.PythonMachines+c.CommandMachines:
+			lives[i].Kind = commandWork
 		}
 	}
 	return lives, machines

@@ -36,7 +36,7 @@ func TestAMillionSlotsArePreemptedInWavesAndSharedEvenly(t *testing.T) {
 	require.Equal(t, c.Slots, survivingSlots)
 
 	var mbit float64
-	for _, p := range c.divide(lives, machines) {
+	for _, p := range c.divide(lives, Access{}) {
 		slots := 0
 		for _, l := range p.Lives {
 			if l.KillAt == never {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -109,7 +110,11 @@ func (t *trial) requests() bench.Report {
 func (t *trial) report() bench.Report {
 	a := t.account
 	between := func(from, to time.Duration) bench.Report {
-		r, used := figures(a.sites, from, to), t.servers.usedBetween(from, to)
+		r := figures(a.sites, from, to)
+		if t.servers == nil {
+			return r
+		}
+		used := t.servers.usedBetween(from, to)
 		r["server_cores"] = round(used.cpu / (to - from).Seconds())
 		r["server_written_mb_per_s"] = round(used.written / 1e6 / (to - from).Seconds())
 		if jobs := finishes(a.sites, from, to); jobs > 0 {
@@ -117,22 +122,31 @@ func (t *trial) report() bench.Report {
 		}
 		return r
 	}
-	var timeline, sites []bench.Report
+	var timeline, sites, workers []bench.Report
 	for from := time.Duration(0); from < t.Duration; from += t.Interval {
 		line := between(from, min(from+t.Interval, t.Duration))
-		line["from_s"] = from.Seconds()
+		line["from_s"], line["max_wait_ms"] = from.Seconds(), t.longestWaits[len(timeline)].Milliseconds()
 		timeline = append(timeline, line)
 	}
 	for i, s := range a.sites {
 		sites = append(sites, s.report(&t.Work))
 		sites[i]["site"] = i
 	}
+	for k, name := range kindNames {
+		if line := figures(a.byKind[k:k+1], t.WarmUp, t.Duration); line["paid_slots"] != int64(0) {
+			line["kind"] = name
+			workers = append(workers, line)
+		}
+	}
 	r := between(t.WarmUp, t.Duration)
 	maps.Copy(r, bench.Report{
-		"timeline": timeline, "sites": sites, "slots": t.Slots, "machines": t.machines, "processes": len(t.processes),
+		"timeline": timeline, "sites": sites, "workers": workers, "slots": t.Slots, "machines": t.machines, "processes": len(t.processes),
 		"seconds": (t.Duration - t.WarmUp).Seconds(), "jobs": a.runs[stored], "worker_errors": t.workerErrors,
-		"max_wait_ms": round(t.longestWait.Seconds() * 1000), "largest_node_mib": t.servers.mostMemory >> 20,
+		"max_wait_ms": round(slices.Max(t.longestWaits).Seconds() * 1000),
 	})
+	if t.servers != nil {
+		r["largest_node_mib"] = t.servers.mostMemory >> 20
+	}
 	if t.atEnd != nil {
 		r["unplanned_elections"] = max(int(t.atEnd[localcluster.UnplannedElectionsMetric]-t.atStart[localcluster.UnplannedElectionsMetric]), 0)
 	}
@@ -167,8 +181,9 @@ func Print(w io.Writer, r bench.Report) error {
 		_, _ = fmt.Fprintln(table, text) // Flush reports errors
 	}
 	if r["timeline"] != nil {
-		printTable("timeline", "from_s "+parts+" server_cores")
+		printTable("timeline", "from_s "+parts+" max_wait_ms server_cores")
 		printTable("sites", "site rtt_ms "+parts+" cut_runs_discarded_percent busy_after_cut_s")
+		printTable("workers", "kind "+parts)
 	}
 	if err := table.Flush(); err != nil {
 		return err
