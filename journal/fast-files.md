@@ -47,12 +47,12 @@ By the prices in [columns.md](columns.md), three logs and three sockets for 70 b
 A small program takes 12 MB with arrow-go's `ipc`, 35 MB with its Parquet reader too, and 54 MB with `pqarrow`, which brings gRPC. That reader checks no page's checksum. So Parquet stays with parquet-go, and arrow-go does only streams.
 `parquet_arrow.go` stays, since it must pass over the 128-bit ints of Polars.
 
-Fuzzing found in three seconds that arrow-go allocates by the counts in a damaged schema, and so runs out of memory. Hence `load` reads Arrow only when Python asks for it, for a stream that a library has just made, and refuses such a file.
+Fuzzing found in three seconds that arrow-go allocates by the counts in a damaged schema, and so runs out of memory. `arrow_messages.go` now checks each message's counts first. Fuzzing then found that the library also reads past a batch's list of view buffers, so that is checked too. `load` still reads Arrow only with `--format arrow`, which Python gives.
 
 ## What is left
 
 - Profile the servers during a load, and try larger batches for new plans.
-- Check the counts in each Arrow message, fuzz that, and then let `load` take Arrow files.
+- Let `load` take Arrow files, with their compression.
 - Keep a file's layout for its second pass.
 - Named loads and the Python library's own calls still send rows, and Python's plain rows still go as JSON.
 - A drain converts its spool only after its last take.

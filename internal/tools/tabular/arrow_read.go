@@ -45,7 +45,7 @@ func (c *countedInput) Read(b []byte) (n int, err error) {
 func (t *Table) openArrow(r io.Reader) (_ rowReader, err error) {
 	defer Arrow.recoverDamage(&err)
 	s := &arrowStream{table: t, input: &countedInput{Reader: r}}
-	if s.batches, err = ipc.NewReader(s.input); err != nil {
+	if s.batches, err = ipc.NewReaderFromMessageReader(newCheckedMessages(s.input)); err != nil {
 		return nil, s.fault(err)
 	}
 	var header []string

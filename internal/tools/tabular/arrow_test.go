@@ -43,3 +43,19 @@ func TestAnArrowStreamLoadsOnlyIfItIsWhole(t *testing.T) {
 	_, _, err = read(t, stream+stream, Options{Format: Arrow})
 	require.ErrorContains(t, err, "follows its end")
 }
+
+func TestAHugeCountAnywhereInAnArrowStreamIsRefusedOrIsData(t *testing.T) {
+	stream, refusals := arrowSample(t), 0
+	for at := 0; at < len(stream); at += 4 {
+		_, _, err := read(t, stream[:at]+"\xff\xff\xff\x7f"+stream[at+4:], Options{Format: Arrow})
+		if err != nil && strings.Contains(err.Error(), "counts more than it holds") {
+			refusals++
+		}
+	}
+	require.Positive(t, refusals)
+}
+
+func FuzzArrow(f *testing.F) {
+	f.Add(arrowSample(f))
+	f.Fuzz(func(t *testing.T, stream string) { _, _, _ = readInPieces(t, stream, Options{Format: Arrow}) })
+}

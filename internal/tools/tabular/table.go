@@ -145,7 +145,7 @@ func Open(r Input, o Options) (t *Table, err error) {
 		}
 	case o.Format == Arrow: // which Python gives for its frames
 		t.rows, err = t.openArrow(raw)
-	case bytes.HasPrefix(magic, []byte(arrowMagic)): // The library can run out of memory on a damaged file. See journal/fast-files.md.
+	case bytes.HasPrefix(magic, []byte(arrowMagic)):
 		err = errors.New("this is an Arrow stream; save it as Parquet, or give it to Python's load")
 	default:
 		t.rows, err = t.openText(raw)
