@@ -8,7 +8,7 @@ import (
 )
 
 // Try is the record of one run of a job: its Job, Ending, Number, Host, Started, Wall, Batch and Error. A job
-// that ran in a process of its own also has CPU, PeakBytes and Output. docs/reference/history.md describes them.
+// that ran in a process of its own also has CPU, PeakBytes and Output. docs/reference/workers.md describes them.
 type Try = history.Try
 
 // WithRecord makes Work keep a record of each try, for [Client.History] and [Client.Slowest].

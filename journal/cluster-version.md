@@ -63,3 +63,53 @@ drops it at its next checkpoint, so a stale mark cannot come back.
 | Before the version | 3 | 6.7 s |
 | With it | 7 | 6.2 s |
 | With marks in checkpoints | 0 | 2.6 s |
+
+## What each version changes
+
+| For | Version 2 adds to a shard's log and checkpoints |
+|---|---|
+| Speed | Commands as arrays, packs, a `Settle` of many claims or of jobs ahead, and a `Take` from several bags |
+| Claims | `Elapse`; shared leases, a `Renew` that ends the sharing, and an `Expire` that counts losses; losses and interruptions in a job's note; returned jobs and take-backs; each claim's client and stamp |
+| Memory | `Spill` and spilled records, an `Acknowledge` of an unnamed take, and a `Close` that refuses a claim |
+| Steering | Priorities and delays in runs of tuples, `Promote`, a `Take` that moves its tuples, ranges in patterns, and the update `set` |
+
+| For | Version 3 adds or changes |
+|---|---|
+| Large records | A backup has values of over 8 MiB in pieces |
+| Long first fields | A bag's key of over 1 KiB is stored with a label, once the folder is marked |
+| Named open takes | An `Advance` may end only the copies with its library ID, as cancelled or refused. That is recorded under the slot, and no later `Advance` of theirs counts |
+| Delays | A `Promote` with a budget of 0 starts all new timers, and moves nothing |
+| Tokens | A revocation may take the catalog 64 KiB past its limit. A change of a setting may list `given` settings, which must still hold. A record's `hides_until` ends the first tokens whose authority was made no later. That time, in Unix nanoseconds, is the serial number in the authority's subject |
+| Copies | Branches, whose ID stands for the cluster's in envelopes; inquiries and their answers, which have no stamp |
+| Backups | Orders and replies that go through a third node |
+| Members | Joint memberships, in the log, in checkpoints' headers and in vouching's answers |
+| The catalog | A rebuilt catalog has a generation in the high 32 bits of its version, and of its group's indexes, terms and replica IDs. That is the calendar's period of 4 s since 2026, or a later one than the copy's, above 4 bits that are zero unless release 0.3 made it. Its space IDs are above 2^20 times the generation. It lists the shards that have not settled since, and the leaving nodes that have said with a `Vacate` that they hold no replica. It names the processes of its founders. After a loss that release 0.3 accepted, the group's terms are 2^31 or more into their generation, and its last entry holds the first version of the next |
+| Space IDs | A change that makes, empties or drops a space names the `least` ID that it may give out. That is the milliseconds since 2026 on the catalog leader's clock, plus 2^20 times the catalog's generation, or plus its `SpaceLead` if that is more. A restore sets that to how far the backup's last ID was ahead of the clock |
+| The cluster's clock | The ledger keeps the highest stamp of any entry, from which a new leader goes on |
+| Scans | The ledger counts updates and moves within a space, by bucket of signatures, of types, of first fields and of arities, or under up to 256 of their own patterns. A scan's cursor names its view, and the unlogged call `Readers` names the views of connected clients |
+| Takes that wait by offer | The call `Queue`, which is not logged |
+| Outboxes | The calls `Standby` and `Carry`, neither of which is logged; the notice that a call has stalled; a lone `Settle` may be answered as undecided; `Renumber`, which the ledger lists, and a `Deliver` without messages, which skips numbers |
+| Steering | The calls `Ship`, `Arrivals`, `Turn` and `Requeue`, none of which is logged; a `Close` that ends a move for a full target, or at a load's jobs |
+| Shipments | A move's pick may have a shipment's number as its secret. If its tuples have gone, the match that stands in for them is announced. `Abandon`; messages that start with the byte 1 and announce a shipment or its end; the ledger's lists of announced and expected ones. A delivered withdrawal counts ahead of its number. The notice that a shipment is overdue; a `Carry` may ask only for the ends of shipments. A space's record `M` says that a move may have brought numbered jobs |
+| Takes | If the tuples that a leader picked have been updated, the next match of their bag is taken, whatever other priorities the space has. If that needs a long search for later values, the take is tried again |
+| Claims | An ending that passes a job over, with its streak and stamp in place of an error; both are kept in the job's note |
+| The ledger | Each space's buckets are records of their own. A new bag's count of finished jobs may take the place of others, and the spaces that have lost one are listed |
+| Past jobs | The ledger has hashes of the patterns that have claimed, and of the values of finished jobs, where 0 stands for values that were not noted. Tuples that were moved to another space are tallied apart from cancelled ones, under their bag's key with area 3 |
+| Sums | An add in a finish that overflows parks its sum and later deltas, and an add does not start such a sum anew. The error in the parts' notes is what marks them, so its text never changes |
+| Requests | `Undo`; digests of named requests that cover a claim's lease, a release's interruption, a renewal's end of sharing, a move's target by name, and a finish's schedules however they are written; a `Spill` of a large answer deletes its slot's earlier copies; answers on shelves, which a `Drop` or an `Acknowledge` frees; a `Drop` also replaces its space's large answers in memory with a refusal; an `Advance` that a full disk refuses |
+
+| For | Version 4 adds or changes |
+|---|---|
+| Placement | A space that is made or emptied has `JoinsNumbers`, and its signatures are hashed with each float after the first field as an int. A `Move` to such a space has a key whose field is -1 |
+| Wide bags | Commands 41 to 46; the calls `Spans` and `PartReport`, which are not logged; an `Out` with an attempt; a message that names its bag; spans and parts in the ledger, and the buckets of updated bags |
+| Bags that keep their best | `SetCap` and `Trim`; the call `Describe`, which is not logged; a cap in the catalog's record of a bag and in `Obey`; the ledger lists capped bags, and each has a record in its space, under `K` and its signature, with its cap and the rank of each tuple |
+| Watches | `BeginTenure`, and the ledger's list of those; the call `Follow`, which is not logged; the ledger counts each space's batches that get another priority, and each leaves a record of its old and new numbers, under `P` and that count modulo 16,384 |
+| Scans that outlive their leader | `OpenView` and `DropView`, and the records of views |
+| Columns | Column blocks in runs of tuples, in the store's blocks, and in the recorded tuples of a large take, which then has the key `x` |
+| Leases of connections | `Assign`, and what it says in a claim's record; the calls `Report`, `Heartbeat` and `Starved`, which are not logged |
+| Quotas | A space's quota and share in the catalog, and its size in the ledger; `CountOn`; a `Close` that refuses for a quota; the calls `Book` and `Measure`, which are not logged |
+| Groups of jobs | A run may name its group, and a note the group of its job. A message that starts with the byte 7 counts ended members, and the ledger keeps those that wait for results. A record `G` and the group's ID, in its space, has the members that are left and the place of the last job |
+| Pauses | A space's paused patterns in the catalog and the ledger; `Pause`; the call `ReserveJob`, which is not logged |
+| Writes that meet a dropped space | The call `Inquire`, which is not logged, and `check` in a client's write; a named `Out` or `Update` also leaves a record without an outcome in its slot |
+| Large values | Commands 57 to 62; the calls `TouchPut`, `GetPiece` and `ListValues`, which are not logged; their records; an ending that parks a job at once |
+| Recovery | The catalog has a base for each shard that was founded again. That is the Unix time in microseconds, or 2^20 above the group's highest term and index if that is more. The group's terms, indexes and replica IDs start above it, and a replica with a lower ID takes no part. A record of another node's start counts only if its commit index is the `starts_since` of `identity` |

@@ -7,7 +7,7 @@ and three were open: `aspirin,max_time` was dropped (456), and the headers `BB1,
 
 ## The rule
 
-A row needs proof either way, and is refused without it. Each cell fits its column, is odd, is a listed name, or says nothing. [The manual](../docs/reference/files.md#the-first-row) has the rule.
+A row needs proof either way, and is refused without it. Each cell fits its column, is odd, is a listed name, or says nothing. [The rule](#the-rule-in-full) is at the end.
 Two guesses went: that any text with a digit is data, and that one listed word above numbers is a header.
 
 A reviewer's model of it had 17 lines. Read against the tests of earlier bugs, it would have dropped rows that 0.3 asks about, so it was made stricter in these ways.
@@ -84,3 +84,20 @@ All have a header. Each was saved without row names or needless quotes, with its
 Of those seven, five are like `count,spray`, the twin of `aspirin,time`. The other two, such as `Sex,Bwt,Hwt`, have two unlisted words above numbers, as `aspirin,oops,untested` has.
 Six of the eight wrong readings have a header of only numbers. The other two are one table whose header was made from a row of data.
 The last column is tuned on this set. Files that were saved in other ways showed one more needless refusal, of a row with a number and then a broken molecule. That is data again.
+
+## The rule in full
+
+Each cell of the first row is compared with the 200 rows below.
+
+- A cell **fits** if its form occurs below it. The forms are a number or date, a molecule, a chemical formula, a file's extension, a code such as `1abc`, and the same text with other digits.
+- A word that does not fit is **odd** if it stands above numbers or molecules, and a **stranger** above other words that nearly all occur at least three times.
+- It is a **name** if it is on a fixed list, or is a symbol or has a unit, as `pKa` and `uptake (mg/g)` do.
+
+| The row | Is | Examples |
+|---|---|---|
+| Has a molecule above molecules or a file above files, or has a cell that fits and nothing odd or named | Data | `CCO,failed` and `lig1,6.5` |
+| Has a name that is hardly ever a cell, such as `id` or `smiles` | A header | `name,BBB` |
+| Has no cell that fits, and has two names or three odd words, or only two cells, both odd | A header | `solvent,yield` and `x,y` |
+| Has three names above text that end in such a word as `id`, and three more for each cell that fits | A header | `iso_code,short_name,long_name` |
+| Has no cell that fits, an odd word, and five odd words and strangers together, or three if a cell is a usual name | A header | `age,fat,sex` |
+| Is anything else | Refused | `aspirin,oops`, `herb,extract`, `country,2019`, `,2019,2020`, and `JAK2` above `EGFR` |

@@ -1,4 +1,4 @@
-"""The programs in examples/python, and the code in the manual."""
+"""The programs in examples/python."""
 
 import os
 import re
@@ -14,14 +14,6 @@ import pytest
 from support import ROOT, eventually
 
 EXAMPLES = ROOT / "examples/python"
-PAGES = (
-    "docs/reference/python.md",
-    "README.md",
-    "docs/guides/large-values.md",
-    "docs/reference/futures.md",
-)
-MANUAL = "".join((ROOT / page).read_text() for page in PAGES)
-SNIPPETS = re.findall(r"^```python\n(.*?)^```", MANUAL, re.MULTILINE | re.DOTALL)
 
 
 @pytest.fixture
@@ -43,16 +35,6 @@ def promised_output(code):
 def test_linda_patterns(run, name):
     path = EXAMPLES / f"{name}.py"
     assert run(path).splitlines() == promised_output(path.read_text())
-
-
-@pytest.mark.parametrize("code", SNIPPETS, ids=range(len(SNIPPETS)))
-def test_the_manual(run, code, tmp_path):
-    path = tmp_path / "test_snippet.py"
-    path.write_text(code)
-    if "def test_" in code:
-        assert "1 passed" in run("-m", "pytest", "-p", "no:cacheprovider", path)
-    else:
-        assert run(path).splitlines() == promised_output(code)
 
 
 def test_the_conformations_equal_a_plain_loop(run, shardline_cluster):

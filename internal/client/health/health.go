@@ -1,6 +1,6 @@
 // Package health judges whether a failed job is the job's fault or its worker's. It is
 // the policy of a worker loop, and makes no requests. The rules are numbered as in
-// docs/reference/workers.md, and Python's loops follow the same ones.
+// docs/internals/worker-loop.md, and Python's loops follow the same ones.
 package health
 
 import (

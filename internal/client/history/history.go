@@ -1,4 +1,4 @@
-// Package history has the tuples in which workers record their tries. docs/reference/history.md describes them.
+// Package history has the tuples in which workers record their tries. docs/reference/workers.md describes them.
 package history
 
 import (

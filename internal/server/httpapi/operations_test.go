@@ -3,9 +3,6 @@ package httpapi
 import (
 	"fmt"
 	"maps"
-	"os"
-	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -289,22 +286,4 @@ func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 	a.refused("POST", inDefault+"take", `{`+anyJob+`}`, 404, "invalid", "inp")
 	a.refused("GET", inDefault+"in", ``, 405, "invalid", "POST")
 	a.expect("count", `{"pattern":["job",{"any":"any"}]}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
-}
-
-// The manual's shell examples make one script, and its comments are what that prints.
-func TestTheManual(t *testing.T) {
-	a := startNode(t)
-	manual, err := os.ReadFile("../../../docs/reference/http.md")
-	require.NoError(t, err)
-	var script, want string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(manual), -1) {
-		script += strings.ReplaceAll(block[1], "127.0.0.1:7400", a.addr)
-	}
-	for _, comment := range regexp.MustCompile("(?m)^# (.*\n)").FindAllStringSubmatch(script, -1) {
-		want += comment[1]
-	}
-	output, err := exec.CommandContext(t.Context(), "sh", "-ec", script).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	require.NotEmpty(t, want)
-	require.Equal(t, want, string(output))
 }

@@ -1,5 +1,5 @@
 // Package backup writes a running cluster to a folder, and checks and restores such
-// folders. docs/guides/backup.md describes them.
+// folders. docs/internals/formats.md describes them.
 package backup
 
 import (

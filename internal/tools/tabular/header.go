@@ -8,7 +8,7 @@ import (
 )
 
 // A first row is loaded or left out only on proof, because aspirin,oops is built as herb,extract is.
-// docs/reference/files.md states the rule, and journal/first-rows.md has its figures.
+// journal/first-rows.md has the rule and its figures.
 
 type verdict int
 

@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// These are the rules of docs/reference/workers.md that packages supply and losses do not decide.
+// These are the rules of docs/internals/worker-loop.md that packages supply and losses do not decide.
 const (
 	loopLease   = time.Second
 	spreadDelay = time.Second

@@ -167,7 +167,7 @@ func (p *pipeline) Send(ask supply.Ask) {
 	p.open = nil
 }
 
-// longestGathering is the limit in docs/reference/workers.md on how long a batch's first finish waits for others.
+// longestGathering is the limit in docs/internals/worker-loop.md on how long a batch's first finish waits for others.
 func (p *pipeline) longestGathering(b *loopBatch) time.Duration {
 	period := min(p.longestJob/4, 700*time.Millisecond)
 	limit := max(period+period/4, 40*time.Millisecond)

@@ -45,7 +45,7 @@ func (f *fleet) install(program string) {
 	require.NoError(f.t, os.Symlink(program, f.installed))
 }
 
-// replace takes the steps of docs/guides/servers.md for one node.
+// replace takes the steps of docs/guides/upgrading.md for one node.
 func (f *fleet) replace(node int, program string) error {
 	ctx, cancel := context.WithTimeout(f.t.Context(), maxWait)
 	defer cancel()

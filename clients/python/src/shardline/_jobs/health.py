@@ -1,4 +1,4 @@
-"""Tells a bad job from a broken machine, by the numbered rules of docs/reference/workers.md.
+"""Tells a bad job from a broken machine, by the numbered rules of docs/internals/worker-loop.md.
 
 It sends nothing and reads no clock, so any kind of loop can use it.
 """

@@ -1,4 +1,4 @@
-"""The tuples in which workers record their tries. docs/reference/history.md describes them."""
+"""The tuples in which workers record their tries. docs/reference/workers.md describes them."""
 
 from __future__ import annotations
 
