@@ -37,7 +37,7 @@ And `shardline work` sent its flag's default as if the user had set it.
 
 ## Results
 
-[The manual](../docs/reference/performance.md#far-sites) has the runs. No run was discarded, where release 0.3 discarded all, and the site was busy 3.3 to 3.5 s after the link returned.
+[The manual](earlier-figures.md#far-sites) has the runs. No run was discarded, where release 0.3 discarded all, and the site was busy 3.3 to 3.5 s after the link returned.
 Those seconds are the library's pause of up to 2 s, and its try to connect. The benchmark gives release 0.3 the same dialer, so it does not show what the shorter tries gain.
 The tail was checked by tests and not measured: a waiting worker has a spared job within a second, in a narrow, a keyed and a wide bag.
 

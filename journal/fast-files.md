@@ -30,7 +30,7 @@ Encoding row groups side by side, with takes as columns, took a drain from 2.3 t
 
 ## The targets were all missed
 
-[The manual](../docs/reference/performance.md#files) has the figures of a quiet machine. They were alternated with 769e7f42, which had a tenth of the rows. A limit of 70 s cut each run off before the drain to a folder, and one before the drain to a file.
+[The manual](earlier-figures.md#files) has the figures of a quiet machine. They were alternated with 769e7f42, which had a tenth of the rows. A limit of 70 s cut each run off before the drain to a folder, and one before the drain to a file.
 
 | Million rows a second | 769e7f42 | Now | Target | Client's cores, of six | If it could use all six |
 |---|--:|--:|--:|--:|--:|

@@ -29,7 +29,7 @@ When one parameter changes, the machines need it at different times, as their jo
 
 ## Results
 
-[The manual](../docs/reference/performance.md#far-sites) has the runs at full size. With 200 KB, a change costs under 0.1% of the 10 s that follow it.
+[The manual](earlier-figures.md#far-sites) has the runs at full size. With 200 KB, a change costs under 0.1% of the 10 s that follow it.
 
 With 1 MB a change fills the link for 8 s, and at first that held up every reply on each machine's connection. These are single runs at a tenth of the size: 102 machines behind 100 Mbit/s,
 with four parameters. Half of the jobs read the first that changes, and a quarter the second.

@@ -79,7 +79,7 @@ So the old node cannot know. The next one does: its heartbeats name the clients 
 
 ## Results
 
-[The manual](../docs/reference/performance.md#many-claims) has the runs. A million idle claims meet their target of 0.2 cores and no log. Release 0.3 also lost 8,274 of them in one run.
+[The manual](earlier-figures.md#many-claims) has the runs. A million idle claims meet their target of 0.2 cores and no log. Release 0.3 also lost 8,274 of them in one run.
 When the holders of 300,000 claims reconnected, other workers fell from 2,296 jobs/s to about 30 before this change. After it they had 4,849, at worst 3,295 in 5 s, and then over 4,900.
 
 **A join misses its target of 90%.** The worst 2 s are no better than 0.3's. They now come in the first 6 s, and the rate then recovers, while 0.3's stays low.

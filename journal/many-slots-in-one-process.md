@@ -10,7 +10,7 @@ Memory that the machine has never touched is several times slower, which probabl
 
 ## What each change gained
 
-These are single runs on the [usual machine](../docs/reference/performance.md#method), and all were verified. A star marks a run that met untouched memory. Before the last two rows, 48 GB had been touched once.
+These are single runs on the [usual machine](earlier-figures.md#method), and all were verified. A star marks a run that met untouched memory. Before the last two rows, 48 GB had been touched once.
 
 | Change | 250,000 slots: idle, % | A million: idle, % |
 |---|---|---|

@@ -1,6 +1,6 @@
 # One job at a time, in wide bags
 
-Three targets concern workers that wait for each finish. **All three are missed.** The machine is [the usual one](../docs/reference/performance.md#method), and every run was verified.
+Three targets concern workers that wait for each finish. **All three are missed.** The machine is [the usual one](earlier-figures.md#method), and every run was verified.
 
 | Work | Before | Now | Target | Floor |
 |---|--:|--:|--:|--:|
@@ -25,7 +25,7 @@ A slow leader can now have six times as many checks waiting from each gateway. T
 
 ## The main number
 
-[The figure](../docs/reference/performance.md#release-04) is of d1f057bb, in turn with release 0.3. Both had a median p99 of 19.5 ms, so neither limit is exact. The runs last 30 s, where the earlier 140,000 had 12,
+[The figure](earlier-figures.md#release-04) is of d1f057bb, in turn with release 0.3. Both had a median p99 of 19.5 ms, so neither limit is exact. The runs last 30 s, where the earlier 140,000 had 12,
 and longer runs have less of the narrow start. So not all of the gain is from the changes above.
 
 With jobs of 14 ms, the servers settle at 205,000 to 218,000 jobs/s, and **45 µs a job, which is 2.5 times the floor.** They use 9.8 of their 12 cores, while three more threads wait for one.

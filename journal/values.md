@@ -52,7 +52,7 @@ The fault check found one bug. Followers decode commands into a reused struct, a
 
 ## Speed
 
-The target was to store 500 MB at 300 MB/s and read it at 1 GB/s, while small requests keep their p99 within 3 times. **[The figures](../docs/reference/performance.md#large-values) miss it,** but for a cached read, which is close.
+The target was to store 500 MB at 300 MB/s and read it at 1 GB/s, while small requests keep their p99 within 3 times. **[The figures](earlier-figures.md#large-values) miss it,** but for a cached read, which is close.
 
 A transfer has eight pieces under way. Fewer cost speed, and do not bring the p99 within its target. These are medians of three runs on the same machine:
 

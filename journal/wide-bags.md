@@ -141,7 +141,7 @@ A leader now reports whether its load is mostly a share of wide bags'. Counting 
 
 ## Measurements
 
-These compare one build with and without widening, on [the usual machine](../docs/reference/performance.md#method). The host was contended in the first two of three rounds, worst for the wide runs, so only the third says much.
+These compare one build with and without widening, on [the usual machine](earlier-figures.md#method). The host was contended in the first two of three rounds, worst for the wide runs, so only the third says much.
 
 | `bench campaign`, jobs/s | Narrow | Wide |
 |---|--:|--:|

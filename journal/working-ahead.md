@@ -1,7 +1,7 @@
 # Working ahead in the Go library
 
 A worker stopped after every job for a read and a finish. One worker did 400 empty jobs a second, and 6,000 workers with jobs of 100 ms lost
-a tenth of their time. The rules that came of this are in [Worker loops](../docs/reference/workers.md#working-ahead).
+a tenth of their time. The rules that came of this are in [Worker loops](../docs/internals/worker-loop.md#working-ahead).
 
 All figures are from `bench campaign` with three nodes on 12 cores. "Quiet" runs had the machine to themselves, and lasted 20 s. The others lasted
 2 to 12 s beside builds and other benchmarks, so only large differences count.

@@ -58,7 +58,7 @@ files, and with --follow it goes on doing so as results arrive.`,
 	set.StringVarP(&f.output, "output", "o", "", "write to this `file`; a name that ends in .gz is gzipped, and one that ends in / is a folder")
 	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl, parquet or arrow (default: by the file's name, else csv)")
 	set.StringSliceVar(&f.Names, "names", nil, "a name for each field, for a header, JSON keys or Parquet columns")
-	// Verbatim text reaches other programs unchanged; there is no figure to measure. It is off because a
+	// Verbatim text reaches other programs unchanged. It is off because a
 	// spreadsheet would run a cell such as =1+1. Turn it on for files that only programs read. See
 	// journal/reading-files.md.
 	set.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, put no apostrophe before text that a spreadsheet would run")
@@ -70,15 +70,15 @@ files, and with --follow it goes on doing so as results arrive.`,
 	set.DurationVar(&f.folder.Every, "every", 10*time.Second, "with --follow, how long a match may wait for its file")
 	set.StringVar(&f.values.Path, "values", "", "with --drain, move the large values that the rows refer to into this `folder`")
 	set.IntSliceVar(&f.values.Fields, "value-fields", nil, "the `fields` whose values --values moves, counted from 0 (default: all)")
-	// This lets a drain empty a bag that has priorities; there is no figure to measure. It is off because the rows
+	// This lets a drain empty a bag that has priorities. It is off because the rows
 	// would load back without them. Turn it on if the order no longer matters. See
 	// journal/bugs/50-export-loads-back.md.
 	set.BoolVar(&f.forgetPriorities, "forget-priorities", false, "let --drain remove tuples that have a priority, which rows do not hold")
-	// Salvaging frees the rows of a drain that cannot be resumed; there is no figure to measure. It is off because
+	// Salvaging frees the rows of a drain that cannot be resumed. It is off because
 	// a mistyped name or address would look the same, and end a drain that could go on. Turn it on once the space
 	// is gone for good. See journal/bugs/101-parquet-drain-strands-spool.md.
 	set.BoolVar(&f.salvage, "salvage", false, "with --drain, end an unfinished drain whose space or cluster is gone, and keep what it had received")
-	// Strict types export exactly what the pattern matches; there is no figure to measure. They are off because a
+	// Strict types export exactly what the pattern matches. They are off because a
 	// score printed as -11 would be left out beside -11.5. Turn them on if ints and floats mean different things.
 	// See journal/bugs/189-drain-misses-later-bag.md.
 	set.BoolVar(&f.strictTypes, "strict-types", false, "leave out tuples that have an int for a ?float, or a float for an ?int")

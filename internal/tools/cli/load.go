@@ -38,7 +38,7 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	var o loader.Options
 	set.StringVar(&o.As, "as", "", "the `name` that becomes each tuple's first field (default: the file's first column)")
 	set.BoolVar(&o.Number, "number", false, "put a number after the name, counting on from 0 or from earlier loads of that name")
-	// Loading again repeats a campaign from the same file; there is no figure to measure. It is off so that a
+	// Loading again repeats a campaign from the same file. It is off so that a
 	// rerun of an interrupted load writes each row once. Turn it on to have every row run a second time. See
 	// journal/load-exactly-once.md.
 	set.BoolVar(&o.Again, "again", false, "load the file anew, even if it was loaded before")
@@ -53,7 +53,7 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	set.String("decimal", "", "the decimal mark, . or ,")
 	set.Bool("header", false, "the first row names the columns")
 	set.Bool("no-header", false, "the first row is data")
-	set.StringVar((*string)(&o.Notes), "notes", "", "skip or load the rows that look like notes, units or sums (default: ask)")
+	set.StringVar((*string)(&o.Notes), "notes", "", "skip or load the rows that look like notes, units or sums (default: refuse the file)")
 	set.StringVar((*string)(&o.Partitions), "partitions", "", "load or skip the columns that folders named key=value hold (default: load them if they differ between the files)")
 	set.IntVar(&o.Skip, "skip", 0, "ignore this many lines at the top")
 	scheduled := addScheduleFlags(cmd, "rows")

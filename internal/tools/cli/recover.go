@@ -38,7 +38,7 @@ If this command is interrupted, the nodes may stay paused until it is run again.
 		Args: exactArgs(0),
 	}
 	flags := addClientFlags(cmd)
-	// Accepting a loss restarts shards that have no sound majority; there is no figure to measure. It is off because
+	// Accepting a loss restarts shards that have no sound majority. It is off because
 	// confirmed writes may vanish. Turn it on once the missing disks are gone for good. See journal/recover.md.
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go ahead, and give up what only the absent nodes have")
 	cmd.RunE = func(*cobra.Command, []string) error {

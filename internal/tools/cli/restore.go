@@ -28,7 +28,7 @@ needs --found. Clients are let in once every shard has all its replicas.`,
 	}
 	dataDir := cmd.Flags().String("data", "", "the node's data folder (required)")
 	replicas := cmd.Flags().Int("replicas", 0, "the copies of each shard (default: as many as it had)")
-	// This admits a folder that a group shares; nothing about it was measured. It is off because other users could
+	// This admits a folder that a group shares. It is off because other users could
 	// swap the data. Turn it on where you trust all who can write there. See
 	// journal/bugs/105-another-users-folder.md.
 	trustsFolder := cmd.Flags().Bool("trust-local-users", false, "accept a data folder that other users may write to")

@@ -57,7 +57,7 @@ saved in the data folder, so --data alone starts a node again.`,
 	founder := set.String("founder", "", "act as with --found if this `address` is the node's --advertise or --listen, so that all nodes can have the same flags")
 	set.IntVar(&node.Shards, "shards", limits.DefaultShards, "with --found: the number of shards, which never changes")
 	set.IntVar(&node.Replicas, "replicas", 3, "with --found: the copies of each shard")
-	// Dropping the last write lets a lone node of release 0.2 start after a crash; there is no figure to measure. It is off
+	// Dropping the last write lets a lone node of release 0.2 start after a crash. It is off
 	// because that write may have been confirmed. Give it when a refusal to start names it. See
 	// journal/bugs/379-lone-node-of-02-drops-its-last-write.md.
 	set.StringVar(&node.DropLastWrite, "drop-last-write", "", "give up the log's bad last write, which the node has named in its refusal to start")

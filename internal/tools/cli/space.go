@@ -29,9 +29,6 @@ func newSpaceCreateCommand() *cobra.Command {
 		Args:    exactArgs(1),
 	}
 	flags, keys := addClientFlags(cmd), fieldsFlag{}
-	// A key lets every shard serve one bag: 64 workers did 437,000 jobs/s against 411,000. It is off because the
-	// bag then has no single order, and open patterns ask every shard. Give one when a bag outgrows one shard. See
-	// journal/batches.md.
 	cmd.Flags().Var(keys, "key", "spread the tuples with this name over all shards, by this field")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
