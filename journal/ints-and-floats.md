@@ -14,7 +14,7 @@ It follows from a single result tuple (`protocol/rule`), which the gateway check
 2. The floats of all those bags and of the result decide the stored types. An int beyond 2^53 stays an int, and is compared exactly.
 3. A keep-best leaves the best of the bags' oldest tuples and its own. An add moves its sum from another bag first, with the parked parts of an overflow.
 
-There is no new message or state, so there is no model. The precheck needs no change: a result that loses to a tuple of its own types widens nothing.
+Narrow bags need no new message or state. The precheck needs no change: a result that loses to a tuple of its own types widens nothing.
 
 ## Options
 
@@ -30,7 +30,6 @@ There is no new message or state, so there is no model. The precheck needs no ch
 
 | Feature | What happens | Test in `tools/cli` |
 |---|---|---|
-| Wide bags | A wide bag's floats count as seen, and the widened update takes the usual pending path. Its ints are on other shards, so the gateway refuses a float there. | `rulesInWideBags`, the simulation |
 | Keys | The gateway clears the key's bit, since converting a key would misplace its tuple. | `keysKeepTheirTypes` |
 | Priorities | Converted and replaced tuples keep theirs, but for a sum that was left over by a first float. | `firstFloatConvertsOtherSums` |
 | A repeated `finish --id` | The request no longer depends on what is stored, so it has one digest. | `repeatedFinishGetsItsAnswer` |
@@ -38,6 +37,26 @@ There is no new message or state, so there is no model. The precheck needs no ch
 | Old spaces | Refused without types. | `upgrade.checkRulesInAnOldSpace` |
 | Moves, `cancel`, an emptied space, a full disk, a backup, a token | As for any finish's update, since nothing is stored but tuples. | |
 
-## Left
+## Wide bags
 
-If a bag of ints is made wide while a float for it is already past its gateway, that float starts a tuple of its own. That is one way to [bug 761](open/761-sum-splits-beside-a-wide-bag-of-ints.md).
+The first version converted nothing in a field where a wide bag had ints, and had the gateway refuse a float there. That split sums ([bug 761](bugs/761-sum-splits-beside-a-wide-bag-of-ints.md)).
+Now such an update is [pending](wide-updates.md) like any other, unless the home has a match in some bag of the family. A name in brackets is the broken variant of `models/wide_sum.pml` that drops a rule.
+
+1. A family has one queue, and so one round at a time. One probe has a watch for each bag on the home [`WIDE_ONLY`] and on each of that bag's parts [`OWN_BAG`]. A new shard in any of their spans voids its "none" [`OWN_GROWTH`].
+2. The home may then create the tuple in a bag without parts, whose probes have no second round. So it holds back their only answer [`LONE_NONE`].
+3. **A tuple that gets a float stays on its shard.** If that has no part of the new bag, it says so and stops [`UNLISTED`]. The entry with that answer widens the bag, lists the shard as draining, and sends the updates again.
+4. That `Try` carries the order. The leader's own order waits for it, since an empty draining part would close at once.
+
+| Other option | Why not |
+|---|---|
+| The part hands its match to the home | I had designed this in full before I reread the guarantees. Probes can wait for a tuple on its way, but a scan visits the home first, and would miss it. |
+| One span for a whole family | It needs no step 3, but listings, owners' choices, caps and the gateways' caches all go by bag. Widening the ints would also cost the floats their order, even if no sum is on a part. |
+| Convert whenever the family has floats, or refuse to widen then | Each closes only one of the bug's two ways. |
+
+Only a tuple that was written, and not created by an update, can be on a part. So most families never reach step 3. These differences from narrow bags remain:
+
+- Tuples on parts become floats when they are next updated. So do the home's, once a bag with those floats is wide, since that counts as having seen one.
+- An update that has a match leaves a second one on another shard alone, as a typed update does. On a narrow bag's home it would merge the two.
+- Step 3 also widens a bag that its owner has made ordered. That part takes no other tuples, and closes once it is empty.
+
+The model holds with 141,085 states on two shards. `leader/wide_numbers_test.go` scripts each rule, `sim.TestSumsInWideBags` has scans and probes beside the conversions, and the fault check has the workload `sums`.

@@ -13,7 +13,7 @@ Someone who had written none of them read their code, and used them through Pyth
 | Futures and a quota | One crashed call broke the whole executor. | Fixed |
 | Futures and a pause | `cancel` hung. | Fixed |
 | Quotas | A request ID can pass one. | [Bug 760](open/760-drain-id-passes-a-quota.md) |
-| Sums and wide bags | One sum became two tuples. | [Bug 761](open/761-sum-splits-beside-a-wide-bag-of-ints.md) |
+| Sums and wide bags | One sum became two tuples. | [Bug 761](bugs/761-sum-splits-beside-a-wide-bag-of-ints.md) |
 | Rejoining | A sound majority stayed without a leader. | [Fixed](bugs/762-rejoiner-trusts-a-leader-that-has-moved.md) |
 
 The tests are in `machine/reports_test.go` and `test_futures.py`. The first and third rows were found by reading, and shown only on a shard's machine.

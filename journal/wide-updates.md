@@ -6,16 +6,16 @@ no gateway to look after it. Refusing updates was no option, since a program wou
 ## The design
 
 Every update goes to the home, as before. If the home has a match it runs at once, so a narrow bag pays one lookup in an empty map. Otherwise its entry makes it **pending** (`machine/pending.go`),
-and the home's leader sees it through in **rounds,** one at a time for each bag (`leader/rounds.go`).
+and the home's leader sees it through in **rounds,** one at a time for each [family of bags](ints-and-floats.md#wide-bags) (`leader/rounds.go`).
 
 1. The leader takes the oldest pending updates, up to 128 patterns that cannot see each other's writes (`leader/batches.go`).
-2. For each pattern it leaves a watch on the home, and then probes the parts [`HOME_ALONE`, `ONE_PASS`, `PARTS_ONLY`].
+2. For each pattern it probes the home and the parts [`HOME_ALONE`, `ONE_PASS`, `PARTS_ONLY`].
 3. It logs `Resolve`, which runs updates at the home or marks them as sent to a part. A tuple is created only after a "none", and only if the span has gained no shard since the round began [`ANY_EPOCH`].
 4. It calls each part with `Try`, whose answer the part records under the call's number. It logs that answer as `Tried`. An update that missed is pending again [`RESEND`].
 
 | Case | Rule |
 |---|---|
-| A created tuple counts from the probe's instant, but is stored later | During a round, the home holds back the second round of the probes that could see what it creates [`NONE_PASSES`]. Each waits for one round at most. |
+| A created tuple counts from the probe's instant, but is stored later | From that instant on, the home holds back the second round of the probes that could see what it creates [`NONE_PASSES`]. Each waits for one round at most. |
 | A finish's update | The home stores the message, and all that follow it, but answers their `Deliver` only once the update has run. A finish on the home posts an empty message to its own shard. |
 | An update that came during a round | `Resolve` runs it too if the home then has its match, as it would have on arrival. |
 | A cancel | It ends an update that has not been sent, and otherwise waits for `Tried` [`CANCEL_SENT`]. |
@@ -63,7 +63,7 @@ The source asks for no part. A large target widens by its size, and the batches 
 
 ## Checks
 
-The model holds with 497,535 states on two shards and 16,806,720 on three, and each broken variant fails. It has two updates of one pattern, and no numbers. So the test for conflicts, late copies of a `Try`, and overflows are left to `leader/rounds_test.go`.
+The model holds with 522,935 states on two shards and 19,117,070 on three, and each broken variant fails. It has two updates of one pattern, and no numbers. So the test for conflicts, late copies of a `Try`, and overflows are left to `leader/rounds_test.go`.
 
 Of nine bugs that I planted there, seven are caught. The other two drop guards against races that I could not script: the leader's last look at its watch on the home, which matters only if its stream to itself has restarted, and the end of a "none" once one update of its pattern has run.
 

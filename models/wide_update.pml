@@ -1,7 +1,7 @@
 /* Two updates of a wide bag, each "change a match, or create one", beside a probe. journal/wide-updates.md has the design.
  *
  * The home logs an update as pending unless it has a match itself. Its leader sees the pending ones through in rounds.
- * It leaves a watch on the home, probes the parts, and logs what it found. That entry runs the updates at the home, or
+ * It probes the home and the parts, and logs what it found. That entry runs the updates at the home, or
  * sends them to a part. The parts go on taking tuples all the while. wide_probe.h has the spans and the probes.
  *
  * The reader's pattern overlaps the updates', so a tuple matches one, the other or both. A created tuple matches both.
@@ -55,16 +55,16 @@ bool has_grown;                   /* since the leader took the span that it sear
 #ifdef NONE_PASSES
 #define DEFERS false
 #else
-#define DEFERS (round != 0)
+#define DEFERS (round != 0 && HAS(confirmed[LEADER], 0))
 #endif
 #ifdef PARTS_ONLY
 #define IS_WATCHED(c) (c > 0)
 #else
 #define IS_WATCHED(c) true
 #endif
-/* The leader asks the parts once its home is dry. It needs no call to confirm the home's watch. */
-#define IS_DRY(p, c) (p == READER -> for_reader[c] + for_both[c] == 0 : (MATCHES(c) == 0 || !IS_WATCHED(c)) && (c == 0 || HAS(dry[p], 0)))
-#define MAY_CONFIRM(p, c) (c > 0 || p == READER && !DEFERS)
+/* The leader confirms the home's watch first, and needs no call for that. */
+#define IS_DRY(p, c) (p == READER -> for_reader[c] + for_both[c] == 0 : MATCHES(c) == 0 || !IS_WATCHED(c))
+#define MAY_CONFIRM(p, c) (p == READER -> c > 0 || !DEFERS : c == 0 || HAS(confirmed[p], 0))
 #ifdef NO_EPOCH
 #define STILL_CURRENT(p, c) MAY_CONFIRM(p, c)
 #else
@@ -138,13 +138,12 @@ active [NS] proctype others() {
 #endif
 #define IN_ROUND(u) (HAS(round, u) && IS_AT_HOME(u))
 #define PARTS       (ASKED(LEADER) & ~1)
-#define ALL_DRY     (dry[LEADER] == ASKED(LEADER) && HAS(clean[LEADER], 0))
 #if defined(HOME_ALONE)
 #define SEES_NONE true
 #elif defined(ONE_PASS)
-#define SEES_NONE ALL_DRY
+#define SEES_NONE HAS(confirmed[LEADER], 0)
 #else
-#define SEES_NONE (ALL_DRY && ((PARTS & PARTS - 1) == 0 || (confirmed[LEADER] & PARTS) == PARTS))
+#define SEES_NONE (confirmed[LEADER] == ASKED(LEADER))
 #endif
 #ifdef ANY_EPOCH
 #define MAY_CREATE found_none

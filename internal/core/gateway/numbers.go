@@ -22,11 +22,6 @@ func (r *router) checkNumbers(u wire.Update, to *route) ([]wire.Update, error) {
 		return nil, errcode.New(errcode.TooLarge, "with floats for its ints, the result would be over the limit of %d bytes", limits.TupleBytes)
 	}
 	u.Numbers &^= 1 << to.keyField // 7 and 7.0 are different keys, on different shards
-	for _, wide := range r.preparer.view.Listings(r.placement.Space) {
-		if rule.AreAlike(to.signature, wide, u.Numbers) && rule.FieldsOf(to.signature, tuple.Float)&rule.FieldsOf(wide, tuple.Int) != 0 {
-			return nil, errcode.New(errcode.Invalid, "the result has a float where a wide bag of its name has ints, which cannot be converted; give it another name")
-		}
-	}
 	return []wire.Update{u}, nil
 }
 

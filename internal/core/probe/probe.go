@@ -52,6 +52,10 @@ type Probe struct {
 	UntilMatch bool
 	// IsForUpdate sends each watch as a command.Seek.
 	IsForUpdate bool
+	// Own is how many of Shards, from the first on, the owner leads itself. Round two does not ask those, but begins
+	// with ConfirmOwn, if that is set. Unless it reports true for their tokens, the probe ends with Missed.
+	Own        int
+	ConfirmOwn func(tokens []uint64) bool
 	// IsStale, if set, sees each answer that has no match, and reports whether it shows that Shards may be the wrong ones.
 	IsStale func(index int, a *command.Answer) bool
 	// Pace, if set, must call ask once with each index, unless it is stopped. Otherwise all shards are asked at once.
@@ -76,7 +80,7 @@ func (p *Probe) Start() {
 	marked := !p.UntilMatch && len(p.Shards) > 1 && unsettled
 	p.askAll(Watching, func(i int) {
 		watch := p.Watch(i)
-		p.space, watch.Marked = watch.Space, marked
+		p.space, watch.Marked = watch.Space, marked && i >= p.Own
 		if p.IsForUpdate {
 			p.call(i, &command.Seek{Watch: *watch}, p.watched)
 		} else {
@@ -114,7 +118,9 @@ func (p *Probe) watched(i int, a *command.Answer) {
 	p.advance()
 	switch p.pending--; {
 	case p.pending > 0 || p.UntilMatch:
-	case len(p.Shards) == 1:
+	case p.ConfirmOwn != nil && !p.ConfirmOwn(p.tokens[:p.Own]):
+		p.end(i, &command.Answer{Outcome: command.Outcome{Status: command.Missed}})
+	case len(p.Shards) == max(1, p.Own):
 		p.end(i, &command.Answer{Outcome: command.Outcome{Status: command.None}})
 	default:
 		p.confirm()
@@ -122,7 +128,7 @@ func (p *Probe) watched(i int, a *command.Answer) {
 }
 
 func (p *Probe) confirm() {
-	pending, tokens := len(p.Shards), slices.Clone(p.tokens)
+	pending, tokens := len(p.Shards)-p.Own, slices.Clone(p.tokens)
 	rechecked := func(i int, a *command.Answer) {
 		p.advance()
 		switch pending--; {
@@ -133,7 +139,11 @@ func (p *Probe) confirm() {
 			p.end(i, a)
 		}
 	}
-	p.askAll(Confirming, func(i int) { p.call(i, &command.Recheck{Space: p.space, Token: tokens[i]}, rechecked) })
+	p.askAll(Confirming, func(i int) {
+		if i >= p.Own {
+			p.call(i, &command.Recheck{Space: p.space, Token: tokens[i]}, rechecked)
+		}
+	})
 }
 
 func (p *Probe) askAll(round Round, ask func(index int)) {

@@ -16,7 +16,7 @@ import (
 // largestExact is the int up to which a float rounds none.
 const largestExact = 1 << 53
 
-// Update keeps one best tuple for each signature, or one sum for each value of the other fields. It is typed until the caller sets its Numbers.
+// Update keeps one best tuple for each signature, or one sum for each value of the other fields. It is typed.
 func Update(kind wire.UpdateKind, field int, result []tuple.Field) wire.Update {
 	u := wire.Update{Kind: kind, Field: uint32(field)}
 	if kind != wire.Add {
@@ -29,6 +29,13 @@ func Update(kind wire.UpdateKind, field int, result []tuple.Field) wire.Update {
 	u.Initial = tuple.AppendFields(nil, sum)
 	sum[field].Wild = true
 	u.Pattern, u.Operand = tuple.AppendFields(nil, sum), tuple.AppendFields(nil, result[field:field+1])
+	return u
+}
+
+// ByValue is Update with ints and floats alike.
+func ByValue(kind wire.UpdateKind, field int, result []tuple.Field) wire.Update {
+	u := Update(kind, field, result)
+	u.Numbers = Numbers(result)
 	return u
 }
 
@@ -120,6 +127,19 @@ func PatternIn(u *wire.Update, bag tuple.Signature) []byte {
 			*f = tuple.Field{Kind: tuple.Int, Bits: uint64(int64(x))}
 		case !Widen(u, fields, 1<<i):
 			return nil
+		}
+	}
+	return tuple.AppendFields(nil, fields)
+}
+
+// FloatPattern returns u's pattern with floats wherever its match may have them. Updates with the same matches have the same one.
+func FloatPattern(u *wire.Update) []byte {
+	fields := tuple.Fields(u.Pattern, nil)
+	for i := range fields {
+		if bit := u.Numbers & (1 << i); fields[i].Wild && bit != 0 {
+			fields[i].Kind = tuple.Float
+		} else if bit != 0 {
+			Widen(u, fields, bit)
 		}
 	}
 	return tuple.AppendFields(nil, fields)

@@ -37,13 +37,19 @@ func (p *Placement) Home(signature Signature) uint32 {
 		return p.Hash(signature)
 	}
 	var scratch [88]byte
-	joined := append(scratch[:0], signature...)
-	for i := 2; i <= int(joined[0]); i++ {
-		if Kind(joined[i]) == Float {
-			joined[i] = byte(Int)
+	return p.Hash(signature.AppendFamily(scratch[:0]))
+}
+
+// AppendFamily appends s with an int for each float after the first field. Signatures that differ only in that are a family.
+func (s Signature) AppendFamily(dst []byte) Signature {
+	dst = append(dst, s...)
+	family := dst[len(dst)-len(s):]
+	for i := 2; i <= int(family[0]); i++ {
+		if Kind(family[i]) == Float {
+			family[i] = byte(Int)
 		}
 	}
-	return p.Hash(joined)
+	return dst
 }
 
 // Hash returns the shard that a key or a request's name hashes to in this space.

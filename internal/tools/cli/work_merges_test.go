@@ -54,8 +54,14 @@ func rulesInWideBags(s *shell) {
 
 	s.ok("bag", "set", `("total", ?bool, ?int)`, "--wide")
 	s.finishWith(`("total", true, 2)`).exits(0)
-	s.finishWith(`("total", true, 0.5)`).exits(2)
-	s.prints(`("total", true, 2)`, "scan", `("total", ?bool, ?)`)
+	s.finishWith(`("total", true, 0.5)`).exits(0)
+	s.prints(`("total", true, 2.5)`, "scan", `("total", ?bool, ?)`)
+
+	s.finishWith(`("total", 0x00, 1)`, `("total", 0x00, 0.5)`).exits(0)
+	s.ok("bag", "set", `("total", ?bytes, ?int)`, "--wide")
+	s.finishWith(`("total", 0x00, 2)`).exits(0)
+	s.prints("1", "count", `("total", ?bytes, ?)`)
+	s.prints("1", "count", `("total", ?bytes, 3.5)`)
 }
 
 func noTupleIsWidenedPastTheLimit(s *shell) {

@@ -169,6 +169,15 @@ func (c *client) insist(t *world.Task, request wire.Request) *wire.Reply {
 	}
 }
 
+// mustInsist is insist for a request that nothing else may refuse.
+func (c *client) mustInsist(t *world.Task, request wire.Request) *wire.Reply {
+	reply := c.insist(t, request)
+	if reply.Code != "" {
+		c.s.unexpected(describe(&request), reply)
+	}
+	return reply
+}
+
 // admin repeats a command until it has an answer.
 func (c *client) admin(t *world.Task, command string, request any) []byte {
 	body, _ := json.Marshal(request) // plain data

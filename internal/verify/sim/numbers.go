@@ -30,17 +30,18 @@ func mixedUpdates(job int64) []wire.Update {
 		return n
 	}
 	update := func(kind wire.UpdateKind, result ...any) wire.Update {
-		fields := tuple.Fields(encode(append(result, true, true)...), nil) // no other workload's pattern has five fields
-		u := rule.Update(kind, 2, fields)
-		u.Numbers = rule.Numbers(fields)
-		return u
+		return mixedUpdate(kind, append(result, true, true)...) // no other workload's pattern has five fields
 	}
 	return []wire.Update{
 		update(wire.Add, "sum", printed(job%mixedSums, 13), printed(1, 7)), update(wire.KeepMax, "peak", printed(job, 11), printed(job, 4)),
 	}
 }
 
-// allFloats returns the tuple of an update with Numbers in the one bag of its family that may be wide.
+func mixedUpdate(kind wire.UpdateKind, result ...any) wire.Update {
+	return rule.ByValue(kind, 2, tuple.Fields(encode(result...), nil))
+}
+
+// allFloats returns the tuple of an update with Numbers in the bag where its family ends up.
 func allFloats(u *wire.Update) []byte {
 	fields := rule.Result(u)
 	rule.Widen(u, fields, u.Numbers)

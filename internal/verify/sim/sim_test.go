@@ -44,6 +44,10 @@ func TestWideBags(t *testing.T) {
 		"widenings met", "tuples parked beside a drain", "tuples undone beside a drain", "tuples moved beside a drain")
 }
 
+func TestSumsInWideBags(t *testing.T) {
+	playSeeds(t, sim.RunSums, "families of ints and floats", "parts closed", "entries beside tuples in a part")
+}
+
 func TestQuotas(t *testing.T) {
 	playSeeds(t, sim.RunQuotas, "refused by a quota: an out", "refused by a quota: a move")
 }

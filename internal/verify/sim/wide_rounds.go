@@ -34,11 +34,7 @@ func (s *simulation) meetWidening(t *world.Task, _ *client) {
 		if s.Chance(0.4) {
 			s.After(s.Between(0, 2*time.Millisecond), world.Pick(s.World, c.loseReplies, func() { c.trouble(s.Between(0, 100*time.Millisecond)) }))
 		}
-		reply := c.insist(t, request)
-		if reply.Code != "" {
-			s.unexpected(describe(&request), reply)
-		}
-		return reply
+		return c.mustInsist(t, request)
 	}
 	sendOnceOrTwice := func(t *world.Task, request wire.Request) [][]any {
 		t.Sleep(0, world.Pick(s.World, 0, 100*time.Millisecond))
@@ -110,11 +106,7 @@ func (s *simulation) outlastDraining(t *world.Task, c *client) {
 	bag.isPinned = true
 	must := func(request wire.Request) *wire.Reply {
 		request.Space = s.space
-		reply := c.insist(t, request)
-		if reply.Code != "" {
-			s.unexpected(describe(&request), reply)
-		}
-		return reply
+		return c.mustInsist(t, request)
 	}
 	drain := func(bag *knownBag) {
 		s.setWidth(t, bag, admin.Ordered)

@@ -68,7 +68,8 @@ func (s *simulation) noteBags(request *wire.Request) {
 	for _, update := range request.Updates {
 		if update.Numbers != 0 {
 			s.bagOf(request.Space, allFloats(&update))
-		} else if len(update.Initial) > 0 {
+		}
+		if len(update.Initial) > 0 {
 			s.bagOf(request.Space, update.Initial)
 		}
 	}

@@ -1,17 +1,20 @@
 package command
 
-import "github.com/shardline/shardline/internal/protocol/wire"
+import (
+	"github.com/shardline/shardline/internal/protocol/rule"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
-// These serve updates of wide bags, and need cluster version 4. See machine/pending.go.
+// These serve updates of wide bags, and need cluster version 4. Their Bag stands for its family. See machine/pending.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Seek Resolve Finding Try Trial Tried
+//msgp:tuple Seek Resolve Finding Sought Try Trial Tried
 
 // Seek is a Watch for an update's match. It does not wait for shipments, whose messages may be behind that update's own.
 type Seek struct{ Watch }
 
-// Resolve runs a bag's pending updates at its home or sends them to parts, as far as the one numbered Through.
+// Resolve runs a family's pending updates at its home or sends them to parts, as far as the one numbered Through.
 type Resolve struct {
 	Bag
 	Through uint64
@@ -20,10 +23,29 @@ type Resolve struct {
 	Findings []Finding
 }
 
-// Finding is where a match of some pending updates' pattern was.
+// Sought is the same for updates that have the same matches.
+type Sought struct {
+	Pattern string
+	Numbers uint64
+}
+
+// SoughtBy returns what an update looks for.
+func SoughtBy(u *wire.Update) Sought {
+	if u.Numbers == 0 {
+		return Sought{Pattern: string(u.Pattern)}
+	}
+	return Sought{string(rule.FloatPattern(u)), u.Numbers}
+}
+
+// Update returns one that has these matches, and is good only for searching.
+func (s Sought) Update() *wire.Update {
+	return &wire.Update{Pattern: []byte(s.Pattern), Numbers: s.Numbers}
+}
+
+// Finding is where a match of some pending updates was.
 type Finding struct {
-	Pattern []byte `msg:",zerocopy"`
-	Shard   uint32
+	Sought
+	Shard uint32
 	// IsNone says that the whole span had no match at one instant. Shard is then the home.
 	IsNone bool
 }
@@ -32,11 +54,16 @@ type Finding struct {
 // Undecided for those without a match, and may stop short. Its status is Missed if the part has run a Try with a higher Number.
 type Try struct {
 	Bag
+	Home   uint32
 	Number uint64
 	Trials []Trial
+	// These are for updates with Numbers. Floats has the fields in which the home knows of floats, and the part obeys Orders first.
+	Floats uint64
+	Orders []Obey
 }
 
 // Trial is one update of a Try. If a finish's add overflows, its outcome is a refusal with the sum, which has left the part.
+// If an update's tuple would enter a bag that has no part there, its outcome is Missed with that tuple, and is the last.
 type Trial struct {
 	Update   wire.Update
 	IsEffect bool
@@ -50,6 +77,14 @@ type Tried struct {
 	Outcomes []Outcome
 	// IsForgotten is set after Missed, which a Try in force gets only if its home has lost writes.
 	IsForgotten bool
+}
+
+// Unstored returns the tuple that the shard had no part for, or nil.
+func (c *Tried) Unstored() []byte {
+	if n := len(c.Outcomes); n > 0 && c.Outcomes[n-1].Status == Missed {
+		return c.Outcomes[n-1].Tuples
+	}
+	return nil
 }
 
 //revive:disable:exported

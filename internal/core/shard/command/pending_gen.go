@@ -11,7 +11,10 @@ func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendBytes(o, z.Pattern)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Sought.Pattern)
+	o = msgp.AppendUint64(o, z.Sought.Numbers)
 	o = msgp.AppendUint32(o, z.Shard)
 	o = msgp.AppendBool(o, z.IsNone)
 	return
@@ -29,9 +32,24 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	z.Pattern, bts, err = msgp.ReadBytesZC(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Pattern")
+		err = msgp.WrapError(err, "Sought")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Sought.Pattern, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sought", "Pattern")
+		return
+	}
+	z.Sought.Numbers, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sought", "Numbers")
 		return
 	}
 	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
@@ -50,7 +68,7 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Finding) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Pattern) + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Sought.Pattern) + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -68,11 +86,11 @@ func (z *Resolve) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, z.Findings[za0001].Pattern)
-		o = msgp.AppendUint32(o, z.Findings[za0001].Shard)
-		o = msgp.AppendBool(o, z.Findings[za0001].IsNone)
+		o, err = z.Findings[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings", za0001)
+			return
+		}
 	}
 	return
 }
@@ -116,29 +134,9 @@ func (z *Resolve) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Findings = make([]Finding, zb0002)
 	}
 	for za0001 := range z.Findings {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Findings[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Findings", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Findings[za0001].Pattern, bts, err = msgp.ReadBytesZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Findings", za0001, "Pattern")
-			return
-		}
-		z.Findings[za0001].Shard, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Findings", za0001, "Shard")
-			return
-		}
-		z.Findings[za0001].IsNone, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Findings", za0001, "IsNone")
 			return
 		}
 	}
@@ -150,7 +148,7 @@ func (z *Resolve) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Resolve) Msgsize() (s int) {
 	s = 1 + z.Bag.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Findings {
-		s += 1 + msgp.BytesPrefixSize + len(z.Findings[za0001].Pattern) + msgp.Uint32Size + msgp.BoolSize
+		s += z.Findings[za0001].Msgsize()
 	}
 	return
 }
@@ -192,6 +190,48 @@ func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seek) Msgsize() (s int) {
 	s = 1 + z.Watch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Sought) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Pattern)
+	o = msgp.AppendUint64(o, z.Numbers)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sought) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	z.Numbers, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Numbers")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Sought) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Pattern) + msgp.Uint64Size
 	return
 }
 
@@ -332,13 +372,14 @@ func (z *Tried) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Try) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Bag.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bag")
 		return
 	}
+	o = msgp.AppendUint32(o, z.Home)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Trials)))
 	for za0001 := range z.Trials {
@@ -351,6 +392,15 @@ func (z *Try) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendBool(o, z.Trials[za0001].IsEffect)
 	}
+	o = msgp.AppendUint64(o, z.Floats)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
+	for za0002 := range z.Orders {
+		o, err = z.Orders[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -362,13 +412,18 @@ func (z *Try) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Bag.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.Home, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Home")
 		return
 	}
 	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
@@ -409,15 +464,42 @@ func (z *Try) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Floats, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floats")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Orders")
+		return
+	}
+	if cap(z.Orders) >= int(zb0004) {
+		z.Orders = (z.Orders)[:zb0004]
+	} else {
+		z.Orders = make([]Obey, zb0004)
+	}
+	for za0002 := range z.Orders {
+		bts, err = z.Orders[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Try) Msgsize() (s int) {
-	s = 1 + z.Bag.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Bag.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Trials {
 		s += 1 + z.Trials[za0001].Update.Msgsize() + msgp.BoolSize
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Orders {
+		s += z.Orders[za0002].Msgsize()
 	}
 	return
 }

@@ -47,7 +47,7 @@ type expecting struct {
 // awaitsShipment reports whether a call that has no match must not be told so yet.
 func (l *leader) awaitsShipment(c *call) bool {
 	expected := l.machine.ExpectedShipments()
-	if len(expected) == 0 || c.Kind == command.KindUpdate || c.isSeek || c.Area.Whole() != wire.Waiting {
+	if len(expected) == 0 || !c.mayAwaitMatch() {
 		return false
 	}
 	if c.lastAwaited == 0 {
@@ -64,13 +64,24 @@ func (l *leader) awaitsShipment(c *call) bool {
 			l.tellOfOverdue(c, e.From)
 		}
 	}
-	if x := &l.expecting; awaits && !x.isListed[g] {
+	if awaits {
+		l.listExpecting(g)
+	}
+	return awaits
+}
+
+// mayAwaitMatch reports whether a call must see a tuple that is on its way.
+func (c *call) mayAwaitMatch() bool {
+	return c.Kind != command.KindUpdate && !c.isSeek && c.Area.Whole() == wire.Waiting
+}
+
+func (l *leader) listExpecting(g *group) {
+	if x := &l.expecting; !x.isListed[g] {
 		if len(x.groups) == 0 {
 			x.isListed, x.inserts = map[*group]bool{}, l.inserts
 		}
 		x.isListed[g], x.groups = true, append(x.groups, g)
 	}
-	return awaits
 }
 
 func (l *leader) tellOfOverdue(c *call, source uint32) {
@@ -80,8 +91,11 @@ func (l *leader) tellOfOverdue(c *call, source uint32) {
 	}
 }
 
-// expectsMatch reports whether a shipment may bring a match.
+// expectsMatch reports whether a shipment or a round of updates may bring a match.
 func (l *leader) expectsMatch(space uint64, pattern []byte) bool {
+	if len(l.updates.rounds) > 0 && l.creator(space, tuple.MustParsePattern(pattern)) != nil {
+		return true
+	}
 	return slices.ContainsFunc(l.machine.ExpectedShipments(), func(e machine.Expected) bool {
 		return e.Space == space && e.MayBring(space, tuple.MustParsePattern(pattern))
 	})

@@ -88,11 +88,19 @@ func (l *leader) acceptSeek(c *call, asked *command.Seek) {
 func (l *leader) tryApplied(c *call, r result) {
 	answer := command.Answer{Outcome: r.outcome}
 	if r.outcome.Status == command.Done {
-		_, answer.Others = l.machine.LastTry(c.Command.(*command.Try).Bag)
+		_, answer.Others = l.machine.LastTry(c.Command.(*command.Try))
 	}
 	c.reply(&answer)
 }
 
 func (l *leader) resolveApplied(c *call, _ result) { l.roundApplied(c.Command.(*command.Resolve).Bag) }
 
-func (l *leader) triedApplied(c *call, _ result) { l.roundApplied(c.Command.(*command.Tried).Bag) }
+// triedApplied also sends the orders that have waited for the Try.
+func (l *leader) triedApplied(c *call, r result) {
+	tried := c.Command.(*command.Tried)
+	if l.roundApplied(tried.Bag); tried.Unstored() != nil {
+		l.widened(c, r)
+	} else {
+		l.sendOrders(tried.Space)
+	}
+}

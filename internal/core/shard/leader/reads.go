@@ -167,7 +167,7 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 	}
 	unfinished = l.answerWaitsWithDelayed(g, budget)
 	g.undecided = slices.DeleteFunc(g.undecided, func(c *call) bool {
-		stays := c.inProgress && unfinished != nil || c.place != nil && l.awaitsShipment(c)
+		stays := c.inProgress && unfinished != nil || c.place != nil && (l.awaitsShipment(c) || l.awaitsCreation(c))
 		if c.place != nil && !stays {
 			l.noMatch(c, budget)
 		}

@@ -16,7 +16,7 @@ import (
 // to their parts and logs the answers. Each begins from the replicated state alone.
 //
 // A tuple is created only after a probe has found an instant with no match. It counts as existing from that instant, but is
-// stored later. So a round holds back the second round of other probes that could see what it creates. Once it has been applied,
+// stored later. So from then on a round holds back the last answer to other probes that could see what it creates. Once it has been applied,
 // the new tuple has ended their watches. If it never commits, it has created nothing. models/wide_update.pml checks this.
 
 type round struct {
@@ -24,9 +24,11 @@ type round struct {
 	// resolve is what a round of searches will log, and searches are those that have not ended.
 	resolve  *command.Resolve
 	searches []*spanSearch
-	// creations match every tuple that it may create, and rechecks wait for those.
+	// creations match every tuple that it may create and whose instant has come, and rechecks wait for those.
 	creations []*tuple.Pattern
 	rechecks  []*call
+	// isAwaited is set once a call that has no second round waits for them too.
+	isAwaited bool
 	// tries are the calls to parts. unanswered counts those that still wait, and logged the round's commands in the log.
 	tries              []*link.Call
 	unanswered, logged int
@@ -34,11 +36,10 @@ type round struct {
 	isStuck bool
 }
 
-// spanSearch looks for one pattern. Its watch on the home stands for as long as it probes the parts.
+// spanSearch looks for the match of some updates.
 type spanSearch struct {
-	pattern []byte
-	home    *link.Call
-	parts   *probe.Probe
+	sought command.Sought
+	probe.Probe
 }
 
 // startRounds is called at the end of each turn.
@@ -60,63 +61,54 @@ func (l *leader) startRounds() {
 func (l *leader) searchSpan(r *round) {
 	batch := nextBatch(l.machine.Pending(r.bag))
 	r.resolve = &command.Resolve{Bag: bagOf(r.bag), Through: batch.through, Epoch: l.machine.Epoch(r.bag.Space())}
-	r.creations = batch.creations
-	var parts []uint32
-	for _, part := range l.machine.Span(r.bag.Space(), r.bag.Signature()).Parts {
-		parts = append(parts, part.Shard)
-	}
-	for _, pattern := range batch.patterns {
-		r.searches = append(r.searches, l.startSearch(r, pattern, parts))
+	for place, sought := range batch.sought {
+		r.searches = append(r.searches, l.startSearch(r, sought, batch.creation(place)))
 	}
 }
 
-func (l *leader) startSearch(r *round, pattern []byte, parts []uint32) *spanSearch {
-	s := &spanSearch{pattern: pattern}
-	watch := func(int) *command.Watch {
-		return &command.Watch{Query: command.Query{Space: r.bag.Space(), Pattern: pattern}}
+// startSearch has a watch for each bag that may hold a match, on the home and on each of that bag's parts.
+func (l *leader) startSearch(r *round, sought command.Sought, creation *tuple.Pattern) *spanSearch {
+	space := r.bag.Space()
+	own := l.machine.SoughtPatterns(space, sought)
+	shards, patterns := slices.Repeat([]uint32{l.shard}, len(own)), slices.Clone(own)
+	for _, pattern := range own {
+		if span := l.machine.Span(space, l.machine.OnlyBag(space, []byte(pattern)).Signature()); span != nil {
+			for _, part := range span.Parts {
+				shards, patterns = append(shards, part.Shard), append(patterns, pattern)
+			}
+		}
 	}
-	var token uint64
-	ended := func(shard uint32, status command.Status) {
-		switch status {
+	s := &spanSearch{sought, probe.Probe{Links: l.host.links, Shards: shards, Own: len(own), IsForUpdate: true}}
+	s.Watch = func(i int) *command.Watch {
+		return &command.Watch{Query: command.Query{Space: space, Pattern: []byte(patterns[i])}}
+	}
+	// The home needs no barrier, since only this leader can commit what it finds.
+	s.ConfirmOwn = func(tokens []uint64) bool {
+		if creation != nil && !slices.Contains(r.creations, creation) {
+			r.creations = append(r.creations, creation)
+		}
+		hasEnded := func(token uint64) bool { return l.standingWatch(token) == nil }
+		isUnwatched := func(pattern string) bool { return !slices.Contains(own, pattern) }
+		return !slices.ContainsFunc(tokens, hasEnded) && !slices.ContainsFunc(l.machine.SoughtPatterns(space, sought), isUnwatched)
+	}
+	s.Done = func(i int, a *command.Answer) {
+		switch status := a.Outcome.Status; status {
 		case command.Done:
-			l.endSpanSearch(r, s, &command.Finding{Pattern: pattern, Shard: shard})
-		case command.None:
-			l.endSpanSearch(r, s, &command.Finding{Pattern: pattern, Shard: l.shard, IsNone: l.standingWatch(token) != nil})
+			l.endSpanSearch(r, s, &command.Finding{Sought: sought, Shard: shards[i]})
+		case command.None, command.Missed:
+			l.endSpanSearch(r, s, &command.Finding{Sought: sought, Shard: l.shard, IsNone: status == command.None})
 		default:
 			r.isStuck = true
 			l.endSpanSearch(r, s, nil)
 		}
 	}
-	s.home = l.host.links.Call(l.shard, &command.Seek{Watch: *watch(0)}, func(a *command.Answer) {
-		switch {
-		case a.Outcome.Status != command.Dry:
-			ended(l.shard, a.Outcome.Status)
-		case token != 0:
-		case len(parts) == 0:
-			token = a.Token
-			ended(l.shard, command.None)
-		default:
-			token = a.Token
-			s.parts = &probe.Probe{
-				Links: l.host.links, Shards: parts, Watch: watch, IsForUpdate: true,
-				Done: func(i int, a *command.Answer) { ended(parts[i], a.Outcome.Status) },
-			}
-			s.parts.Start()
-		}
-	})
+	s.Start()
 	return s
-}
-
-func (l *leader) stopSpanSearch(s *spanSearch) {
-	l.host.links.Withdraw(s.home, nil)
-	if s.parts != nil {
-		s.parts.Stop()
-	}
 }
 
 // endSpanSearch is given nil if the search has found out nothing.
 func (l *leader) endSpanSearch(r *round, s *spanSearch, finding *command.Finding) {
-	l.stopSpanSearch(s)
+	s.Stop()
 	r.searches = slices.DeleteFunc(r.searches, func(other *spanSearch) bool { return other == s })
 	if finding != nil {
 		r.resolve.Findings = append(r.resolve.Findings, *finding)
@@ -161,22 +153,49 @@ func (l *leader) endRoundIfIdle(r *round) {
 	for _, c := range r.rechecks {
 		l.answerRecheck(c)
 	}
-	r.creations, r.rechecks = nil, nil
+	if r.creations, r.rechecks = nil, nil; r.isAwaited {
+		l.wakeExpecting()
+	}
 	if !r.isStuck {
 		delete(l.updates.rounds, r.bag)
 		l.markDirty()
 	}
 }
 
-// defersRecheck reports whether a probe's second round must wait for a tuple that may be about to be created.
-func (l *leader) defersRecheck(c *call, pattern *tuple.Pattern) bool {
+// creator returns a round that may be about to create a match, or nil.
+func (l *leader) creator(space uint64, pattern *tuple.Pattern) *round {
 	for _, r := range l.rounds() {
-		if r.bag.Space() == c.Space && slices.ContainsFunc(r.creations, pattern.MayOverlap) {
-			r.rechecks = append(r.rechecks, c)
-			return true
+		if r.bag.Space() == space && slices.ContainsFunc(r.creations, pattern.MayOverlap) {
+			return r
 		}
 	}
-	return false
+	return nil
+}
+
+// defersRecheck reports whether a probe's second round must wait for a tuple that may be about to be created.
+func (l *leader) defersRecheck(c *call, pattern *tuple.Pattern) bool {
+	r := l.creator(c.Space, pattern)
+	if r != nil {
+		r.rechecks = append(r.rechecks, c)
+	}
+	return r != nil
+}
+
+// awaitsCreation is defersRecheck for a call without a match whose bags have no parts, so that no second round follows.
+// An update with Numbers may create its tuple in such a bag. The call waits for one round at most.
+func (l *leader) awaitsCreation(c *call) bool {
+	if len(l.updates.rounds) == 0 || !c.mayAwaitMatch() {
+		return false
+	}
+	pattern := c.group.pattern
+	hasParts := func(span command.WideBag) bool { return len(span.Parts) > 0 && pattern.Admits(span.Signature) }
+	r := l.creator(c.Space, pattern)
+	if r == nil || c.awaitedRound != nil && c.awaitedRound != r || slices.ContainsFunc(l.machine.WideBags(c.Space), hasParts) {
+		return false
+	}
+	c.awaitedRound, r.isAwaited = r, true
+	l.listExpecting(c.group)
+	return true
 }
 
 func (l *leader) rounds() (rounds []*round) {
@@ -194,9 +213,9 @@ func (l *leader) tickRounds() {
 	for _, r := range l.rounds() {
 		queue := l.machine.Pending(r.bag)
 		if len(r.searches) > 0 {
-			wanted := patternsThrough(queue, r.resolve.Through)
+			wanted := soughtThrough(queue, r.resolve.Through)
 			for _, s := range slices.Clone(r.searches) {
-				if !wanted[string(s.pattern)] {
+				if !wanted[s.sought] {
 					l.endSpanSearch(r, s, nil)
 				}
 			}
@@ -210,7 +229,7 @@ func (l *leader) tickRounds() {
 
 func (l *leader) stopRound(r *round) {
 	for _, s := range r.searches {
-		l.stopSpanSearch(s)
+		s.Stop()
 	}
 	for _, try := range r.tries {
 		l.host.links.Withdraw(try, nil)

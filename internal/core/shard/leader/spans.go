@@ -87,15 +87,15 @@ func (l *leader) withdrawOrder(id partID) {
 }
 
 // sendOrders tells each part of a space's spans the order that this leader has not sent it yet.
+// An order to drain waits for a Try that may need the part, which might otherwise close before each one.
 func (l *leader) sendOrders(space uint64) {
 	l.eachListed(space, func(id partID, part command.Listed) {
-		if l.spans.orders[id].epoch == part.Epoch {
+		if l.spans.orders[id].epoch == part.Epoch || part.Order == command.Drain && l.machine.MayEnter(id.bag, id.shard) {
 			return
 		}
 		l.withdrawOrder(id)
 		bag := bagOf(id.bag)
-		order := &command.Obey{Bag: bag, Home: l.shard, Order: part.Order, Epoch: part.Epoch, Cap: l.machine.Cap(id.bag)}
-		call := l.host.links.Call(id.shard, order, func(a *command.Answer) {
+		call := l.host.links.Call(id.shard, l.machine.Order(bag, part), func(a *command.Answer) {
 			if part.Order == command.Drain && a.Outcome.Status == command.Done && !l.deposed {
 				l.proposeOwn(&command.Unlist{Bag: bag, Shard: id.shard, Epoch: part.Epoch})
 			}

@@ -51,7 +51,7 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 		needs.Record(c.Space, homePrefix+c.Name)
 		return
 	case *command.Try:
-		needs.Record(c.Space, tryPrefix+string(c.Signature))
+		needs.Record(c.Space, tryKey(c))
 	case *command.Trim:
 		if b, bag, rest := m.nextUnranked(c); b != nil {
 			needs.Tuples(bag, rest.First, rest.First+uint64(c.Max))

@@ -29,6 +29,31 @@ func indexHints(list []command.SearchHint) searchHints {
 
 // UpdatesToSearch visits the updates that a command runs here, other than a client's own, if they NeedsPick.
 func (m *Machine) UpdatesToSearch(effects command.Command, visit func(space uint64, pattern []byte)) {
+	var seen map[sought]bool
+	search := func(space uint64, pattern []byte) {
+		if !m.NeedsPick(space, &wire.Update{Pattern: pattern}) {
+			return
+		}
+		if seen == nil {
+			seen = map[sought]bool{}
+		}
+		if key := (sought{space: space, pattern: string(pattern)}); !seen[key] {
+			seen[key] = true
+			visit(space, pattern)
+		}
+	}
+	m.eachUpdate(effects, func(space uint64, u *wire.Update) {
+		if u.Numbers == 0 || u.IsKeepBest() {
+			search(space, u.Pattern)
+			return
+		}
+		for _, pattern := range m.patternsOf(space, u) {
+			search(space, pattern)
+		}
+	})
+}
+
+func (m *Machine) eachUpdate(effects command.Command, visit func(space uint64, u *wire.Update)) {
 	var messages []command.Message
 	switch c := effects.(type) {
 	case *command.Settle:
@@ -37,33 +62,22 @@ func (m *Machine) UpdatesToSearch(effects command.Command, visit func(space uint
 		messages = c.Messages
 	case *command.Resolve:
 		for _, finding := range c.Findings {
-			if finding.Shard == m.shard && m.NeedsPick(c.Space, &wire.Update{Pattern: finding.Pattern}) {
-				visit(c.Space, finding.Pattern)
+			if finding.Shard == m.shard {
+				visit(c.Space, finding.Update())
 			}
 		}
 	case *command.Try:
-		seen := map[string]bool{}
-		for _, trial := range c.Trials {
-			if pattern := trial.Update.Pattern; !seen[string(pattern)] && m.NeedsPick(c.Space, &trial.Update) {
-				seen[string(pattern)] = true
-				visit(c.Space, pattern)
-			}
+		for i := range c.Trials {
+			visit(c.Space, &c.Trials[i].Update)
 		}
 	}
 	for i := range messages {
 		if messages[i].IsPacked() {
 			continue
 		}
-		for _, u := range m.open(&messages[i]).Updates {
-			patterns := [][]byte{u.Pattern}
-			if u.Numbers != 0 && u.Kind == wire.Add {
-				patterns = m.patternsOf(messages[i].Space, u)
-			}
-			for _, pattern := range patterns {
-				if m.NeedsPick(messages[i].Space, &wire.Update{Pattern: pattern}) {
-					visit(messages[i].Space, pattern)
-				}
-			}
+		updates := m.open(&messages[i]).Updates
+		for u := range updates {
+			visit(messages[i].Space, &updates[u])
 		}
 	}
 }

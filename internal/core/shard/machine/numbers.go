@@ -15,28 +15,24 @@ import (
 
 // An update with Numbers looks for its match in a family of bags: those that differ from its own only by int against
 // float, which all have their home here. A field is stored as a float once any of them has a float there.
-// See journal/ints-and-floats.md.
+// If any of them is wide, the update may be pending, and run on a part (wide_numbers.go). See journal/ints-and-floats.md.
 
 // These bound the stored tuples that a field's first float converts. The others follow when they are next updated.
 var widenedAtOnce, widenedBytes = threshold.Of(1<<15, 2), 16 << 20
 
 // family is the bags in which an update may have a match.
 type family struct {
-	// bags hold tuples, and are not wide. A sum's include the parked ones.
+	// bags hold tuples on this shard. A sum's include the parked ones.
 	bags []store.BagKey
-	// floats has the fields in which any bag of the family has floats.
-	floats uint64
-	// wideInts has those in which a wide bag has ints. They cannot be converted, since other shards hold them.
-	wideInts uint64
-	hasWide  bool
+	// floats has the fields in which any of those, or any wide bag of the family, has floats.
+	floats  uint64
+	hasWide bool
 }
 
 func (m *Machine) familyOf(space uint64, u *wire.Update) (f family) {
 	own := m.target(space, u.Pattern).bag.Signature()
-	for _, wide := range m.WideBags(space) {
-		if rule.AreAlike(own, wide.Signature, u.Numbers) {
-			f.floats, f.wideInts, f.hasWide = f.floats|rule.FieldsOf(wide.Signature, tuple.Float), f.wideInts|rule.FieldsOf(wide.Signature, tuple.Int), true
-		}
+	for _, wide := range m.spansOf(space, u) {
+		f.floats, f.hasWide = f.floats|rule.FieldsOf(wide.Signature, tuple.Float), true
 	}
 	areas, open := []wire.Area{}, tuple.MustParsePattern(tuple.AppendFields(nil, rule.Footprint(u)))
 	for priority := range m.Priorities(space, "").Descending {
@@ -47,7 +43,7 @@ func (m *Machine) familyOf(space uint64, u *wire.Update) (f family) {
 	}
 	for _, area := range areas {
 		for bag, found := m.store.NextBag(space, area, open, ""); found; bag, found = m.store.NextBag(space, area, open, bag) {
-			if s := bag.Signature(); rule.AreAlike(own, s, u.Numbers) && m.Span(space, s) == nil {
+			if s := bag.Signature(); rule.AreAlike(own, s, u.Numbers) {
 				f.bags, f.floats = append(f.bags, bag), f.floats|rule.FieldsOf(s, tuple.Float)
 			}
 		}
@@ -57,13 +53,23 @@ func (m *Machine) familyOf(space uint64, u *wire.Update) (f family) {
 
 // applyRule is applyEffect for an update with Numbers.
 func (m *Machine) applyRule(space uint64, u *wire.Update) {
-	f, own := m.familyOf(space, u), m.target(space, u.Pattern).bag.Signature()
+	if f := m.familyOf(space, u); !m.runRule(space, u, f, !f.hasWide) {
+		m.postponeEffect(space, u)
+	}
+}
+
+// runRule runs an update at its home, and reports whether it did. Unless it may create its tuple, it needs a match there.
+func (m *Machine) runRule(space uint64, u *wire.Update, f family, mayCreate bool) bool {
+	if !mayCreate && m.firstInFamily(u, f) == nil {
+		return false
+	}
+	own := m.target(space, u.Pattern).bag.Signature()
 	isOther := func(bag store.BagKey) bool { return !bytes.Equal(bag.Signature(), own) }
 	if !f.hasWide && !slices.ContainsFunc(f.bags, isOther) {
-		m.applyTypedEffect(space, u)
-		return
+		m.runEffect(space, u)
+		return true
 	}
-	floats := (f.floats | rule.FieldsOf(own, tuple.Float)) &^ f.wideInts & u.Numbers
+	floats := (f.floats | rule.FieldsOf(own, tuple.Float)) & u.Numbers
 	if floats&^f.floats != 0 {
 		m.widenStored(u, f.bags, floats)
 		f = m.familyOf(space, u)
@@ -73,6 +79,7 @@ func (m *Machine) applyRule(space uint64, u *wire.Update) {
 	} else {
 		m.keepInFamily(space, u, f.bags, floats)
 	}
+	return true
 }
 
 // storedTuple is a copy of a tuple, and its place.
@@ -96,6 +103,19 @@ func (m *Machine) findStored(bag store.BagKey, pattern []byte, goesOn func(match
 		return goesOn(match)
 	})
 	return found
+}
+
+// firstInFamily returns a waiting match of the highest priority on this shard, or nil.
+func (m *Machine) firstInFamily(u *wire.Update, f family) *storedTuple {
+	for _, bag := range f.bags {
+		if bag.Area() != wire.Waiting {
+			continue
+		}
+		if found := m.findStored(bag, rule.PatternIn(u, bag.Signature()), func([]byte) bool { return false }); len(found) > 0 {
+			return &found[0]
+		}
+	}
+	return nil
 }
 
 func (m *Machine) widenStored(u *wire.Update, bags []store.BagKey, floats uint64) {
@@ -144,10 +164,10 @@ func (m *Machine) addInFamily(space uint64, u *wire.Update, bags []store.BagKey,
 			default:
 				continue
 			}
-			m.applyTypedEffect(space, widened(tuple.Fields(part.tuple, nil)))
+			m.runEffect(space, widened(tuple.Fields(part.tuple, nil)))
 		}
 	}
-	m.applyTypedEffect(space, own)
+	m.runEffect(space, own)
 }
 
 // keepInFamily leaves the best of the update's tuple and the oldest one of each bag. A stored one wins a tie.
@@ -169,17 +189,14 @@ func (m *Machine) keepInFamily(space uint64, u *wire.Update, bags []store.BagKey
 	for _, holder := range holders {
 		m.removeReplaced(holder.bag, holder.seq, holder.bag.Signature().Pattern(), nil)
 	}
-	if typed := rule.Update(u.Kind, int(u.Field), winner); m.IsWide(space, wire.Waiting, typed.Pattern) {
-		m.applyWideEffect(space, &typed)
-	} else {
-		m.insertFields(space, priority, winner)
-	}
+	m.noteUpdated(m.target(space, tuple.AppendSignature(nil, winner).Pattern()))
+	m.insertFields(space, priority, winner)
 }
 
 // patternsOf returns those by which applying an update with Numbers may search a bag.
-func (m *Machine) patternsOf(space uint64, u wire.Update) (patterns [][]byte) {
-	for _, bag := range m.familyOf(space, &u).bags {
-		if pattern := rule.PatternIn(&u, bag.Signature()); pattern != nil && bag.Area() != wire.Parked {
+func (m *Machine) patternsOf(space uint64, u *wire.Update) (patterns [][]byte) {
+	for _, bag := range m.familyOf(space, u).bags {
+		if pattern := rule.PatternIn(u, bag.Signature()); pattern != nil && bag.Area() != wire.Parked {
 			patterns = append(patterns, pattern)
 		}
 	}

@@ -13,20 +13,21 @@ import (
 
 // Every update goes to its bag's home. If the bag is wide and the home has no match, the update becomes pending there, and the
 // home's leader finds out where it belongs (leader/rounds.go). It is then run at the home or sent to a part (resolve.go).
+// Bags that differ only by int against float share a queue, since an update with Numbers may have its match in any of them.
 //
 // A request that is pending has no outcome yet. A finish's update has come in a message, whose delivery is not confirmed while it
 // is pending. So its finish is not answered, and its job still counts as work. See journal/wide-updates.md.
 
 // pending is the updates that have yet to take effect, or whose outcome has yet to come back from a part.
 type pending struct {
-	// queues are in rising order of Number, and none is empty.
+	// queues are by family. They are in rising order of Number, and none is empty.
 	queues map[store.BagKey][]*Pending
 	// last is the highest number that an update or a Try has had.
 	last uint64
 	// requests finds the updates of clients, and messages counts those of each shard's finishes, in the order of their messages.
 	requests map[requestKey]*Pending
 	messages map[uint32][]messageCount
-	// origin is the message whose effects are being stored.
+	// origin is the message whose effects are being stored, or zero.
 	origin messageID
 }
 
@@ -52,7 +53,7 @@ func keyOfRequest(r *command.Request) requestKey {
 // IsSent reports whether the update is with a part, which may have run it.
 func (p *Pending) IsSent() bool { return p.Try != 0 }
 
-// PendingBags returns, in order, the bags that have pending updates.
+// PendingBags returns, in order, the families that have pending updates.
 func (m *Machine) PendingBags() []store.BagKey {
 	if len(m.pending.queues) == 0 {
 		return nil
@@ -60,7 +61,7 @@ func (m *Machine) PendingBags() []store.BagKey {
 	return slices.Sorted(maps.Keys(m.pending.queues))
 }
 
-// Pending returns a bag's pending updates, oldest first. They are valid until the next command.
+// Pending returns a family's pending updates, oldest first. They are valid until the next command.
 func (m *Machine) Pending(bag store.BagKey) []*Pending { return m.pending.queues[bag] }
 
 // IsPending reports whether a copy of the request is.
@@ -96,7 +97,7 @@ func (m *Machine) runBesidePending(p *Pending, logged *command.Logged, slot *slo
 	}
 	outcome := m.runAndRecord(logged, r, slot)
 	if m.isDecided(p) {
-		m.endPending(m.target(p.Request.Space, p.Update.Pattern).bag, func(other *Pending) bool { return other == p })
+		m.endPending(m.queueOf(p.Request.Space, &p.Update), func(other *Pending) bool { return other == p })
 	}
 	return outcome
 }
@@ -118,13 +119,30 @@ func (m *Machine) runUpdate(c *command.Update, pick *command.Pick) command.Outco
 	return outcome
 }
 
-// applyWideEffect is applyEffect in a wide bag. The updates of one message keep their order.
-func (m *Machine) applyWideEffect(space uint64, u *wire.Update) {
-	queue := m.pending.queues[m.target(space, u.Pattern).bag]
-	isBehind := len(queue) > 0 && queue[len(queue)-1].Message == m.pending.origin
-	if isBehind || m.update(space, withoutInitial(u), nil, surviveOverflow).Status == command.Undecided {
-		m.postpone(space, Pending{Update: *u, Message: m.pending.origin})
+// familyKey returns the key of the pending updates of a bag's family.
+func familyKey(bag store.BagKey) store.BagKey {
+	return store.NewBagKey(bag.Space(), wire.Waiting, bag.Signature().AppendFamily(nil))
+}
+
+func (m *Machine) queueOf(space uint64, u *wire.Update) store.BagKey {
+	t := m.target(space, u.Pattern)
+	if t.family == "" {
+		t.family = familyKey(t.bag)
 	}
+	return t.family
+}
+
+// followsPending reports whether a finish's update must wait, so that those of one message keep their order.
+func (m *Machine) followsPending(space uint64, u *wire.Update) bool {
+	if len(m.pending.queues) == 0 || m.pending.origin == (messageID{}) {
+		return false
+	}
+	queue := m.pending.queues[m.queueOf(space, u)]
+	return len(queue) > 0 && queue[len(queue)-1].Message == m.pending.origin
+}
+
+func (m *Machine) postponeEffect(space uint64, u *wire.Update) {
+	m.postpone(space, Pending{Update: *u, Message: m.pending.origin})
 }
 
 func withoutInitial(u *wire.Update) *wire.Update {
@@ -136,7 +154,7 @@ func withoutInitial(u *wire.Update) *wire.Update {
 // UpdatesWideBag reports whether a Settle's effects on this shard include an update that may become pending.
 func (m *Machine) UpdatesWideBag(c *command.Settle) bool {
 	isWide := func(u wire.Update) bool {
-		return m.IsWide(c.Space(), wire.Waiting, u.Pattern) || u.Numbers != 0 && m.familyOf(c.Space(), &u).hasWide
+		return m.IsWide(c.Space(), wire.Waiting, u.Pattern) || u.Numbers != 0 && len(m.spansOf(c.Space(), &u)) > 0
 	}
 	return len(c.Local) > 0 && m.Epoch(c.Space()) != 0 && slices.ContainsFunc(c.Local, func(message command.Message) bool {
 		return !message.IsPacked() && slices.ContainsFunc(m.open(&message).Updates, isWide)
@@ -153,7 +171,7 @@ func (m *Machine) postToSelf(space uint64) command.Receipt {
 
 func (m *Machine) postpone(space uint64, p Pending) {
 	p.Number = m.nextPendingNumber()
-	m.addPending(m.target(space, p.Update.Pattern).bag, p)
+	m.addPending(m.queueOf(space, &p.Update), p)
 }
 
 // nextPendingNumber does not repeat one that a loss has taken back. See losses.go.
@@ -165,6 +183,7 @@ func (m *Machine) nextPendingNumber() uint64 {
 func (m *Machine) addPending(bag store.BagKey, p Pending) {
 	u := &p.Update
 	u.Pattern, u.Operand, u.Expected, u.Initial = bytes.Clone(u.Pattern), bytes.Clone(u.Operand), bytes.Clone(u.Expected), bytes.Clone(u.Initial)
+	p.Sought = command.SoughtBy(u)
 	m.pending.queues[bag] = append(m.pending.queues[bag], &p)
 	if p.Request != nil {
 		m.pending.requests[keyOfRequest(p.Request)] = &p
@@ -183,7 +202,7 @@ func findMessage(counts []messageCount, number uint64) (index int, found bool) {
 	return slices.BinarySearchFunc(counts, number, func(c messageCount, number uint64) int { return cmp.Compare(c.number, number) })
 }
 
-// endPending shows ends a bag's updates in order, and removes those for which it reports true.
+// endPending shows ends a family's updates in order, and removes those for which it reports true.
 func (m *Machine) endPending(bag store.BagKey, ends func(*Pending) bool) {
 	queue := m.pending.queues[bag]
 	left := queue[:0]

@@ -217,6 +217,8 @@ type Pending struct {
 	// Try, unless it is zero, is the number under which the update has been sent to the part on Shard.
 	Try   uint64
 	Shard uint32
+	// Sought follows from Update.
+	Sought command.Sought `msg:"-"`
 }
 
 type messageID struct {

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -22,13 +23,12 @@ func (m *Machine) resolve(c *command.Resolve) {
 	if slices.ContainsFunc(m.Pending(bag), (*Pending).IsSent) {
 		return
 	}
-	// A shard that has left the span does no harm, but one that has joined may have had a match.
-	span := m.Span(c.Space, c.Signature)
-	isWhole := span != nil && span.GrewAt <= c.Epoch
-	findings := map[string]*command.Finding{}
+	// A shard that has left a span does no harm, but one that has joined may have had a match.
+	hasGrown := func(span command.WideBag) bool { return span.GrewAt > c.Epoch }
+	findings := map[command.Sought]*command.Finding{}
 	for _, finding := range c.Findings {
-		finding.IsNone = finding.IsNone && isWhole
-		findings[string(finding.Pattern)] = &finding
+		finding.IsNone = finding.IsNone && !slices.ContainsFunc(m.spansOf(c.Space, finding.Update()), hasGrown)
+		findings[finding.Sought] = &finding
 	}
 	try := m.nextPendingNumber()
 	var left messageID // the message of the last update that stays pending
@@ -38,7 +38,7 @@ func (m *Machine) resolve(c *command.Resolve) {
 				left = p.Message
 			}
 		}()
-		switch finding := findings[string(p.Update.Pattern)]; {
+		switch finding := findings[p.Sought]; {
 		case finding == nil:
 			return false
 		case m.isDecided(p):
@@ -49,7 +49,7 @@ func (m *Machine) resolve(c *command.Resolve) {
 				return false
 			}
 			if ended = m.runPending(c.Space, p, &command.Finding{}); !ended {
-				delete(findings, string(p.Update.Pattern))
+				delete(findings, p.Sought)
 			}
 			return ended
 		case finding.Shard == m.shard:
@@ -65,6 +65,10 @@ func (m *Machine) resolve(c *command.Resolve) {
 // The instant with no match is over once an update has run.
 func (m *Machine) runPending(space uint64, p *Pending, finding *command.Finding) (ended bool) {
 	u, rule := &p.Update, overflowRule(p.Request == nil)
+	if u.Numbers != 0 {
+		ended, finding.IsNone = m.runRule(space, u, m.familyOf(space, u), finding.IsNone), false
+		return ended
+	}
 	if !finding.IsNone {
 		u = withoutInitial(u)
 	}
@@ -96,17 +100,25 @@ func (m *Machine) recordPending(p *Pending, outcome command.Outcome) {
 	}
 }
 
-// Tries returns what is to be sent to each part for a bag's pending updates. The updates are valid until the next command.
+// Tries returns what is to be sent to each part for a family's pending updates. The updates are valid until the next command.
 func (m *Machine) Tries(bag store.BagKey) map[uint32]*command.Try {
 	tries := map[uint32]*command.Try{}
 	for _, p := range m.Pending(bag) {
 		if !p.IsSent() {
 			continue
 		}
-		if tries[p.Shard] == nil {
-			tries[p.Shard] = &command.Try{Bag: command.Bag{Space: bag.Space(), Signature: bag.Signature()}, Number: p.Try}
+		try := tries[p.Shard]
+		if try == nil {
+			try = &command.Try{Bag: command.Bag{Space: bag.Space(), Signature: bag.Signature()}, Home: m.shard, Number: p.Try}
+			if tries[p.Shard] = try; p.Update.Numbers != 0 {
+				m.describeFamily(try, p)
+			}
 		}
-		tries[p.Shard].Trials = append(tries[p.Shard].Trials, command.Trial{Update: *withoutInitial(&p.Update), IsEffect: p.Request == nil})
+		trial := command.Trial{Update: p.Update, IsEffect: p.Request == nil}
+		if trial.Update.Numbers == 0 { // Any other needs it for the rest of its result.
+			trial.Update.Initial = nil
+		}
+		try.Trials = append(try.Trials, trial)
 	}
 	return tries
 }
@@ -116,19 +128,27 @@ func (m *Machine) try(c *command.Try, d *command.Decision) command.Outcome {
 	if m.Dropped(c.Space) {
 		return command.SpaceDropped()
 	}
-	switch last, _ := m.LastTry(c.Bag); {
+	switch last, _ := m.LastTry(c); {
 	case c.Number < last:
 		return command.Outcome{Status: command.Missed}
 	case c.Number > last:
-		m.store.Put(c.Space, tryPrefix+string(c.Signature), m.encode(&tryRecord{c.Number, m.runTrials(c, d)}))
+		for i := range c.Orders {
+			m.obey(&c.Orders[i])
+		}
+		m.store.Put(c.Space, tryKey(c), m.encode(&tryRecord{c.Number, m.runTrials(c, d)}))
 	}
 	return command.Outcome{Status: command.Done}
 }
 
-// LastTry returns the number of the latest Try for a bag that this shard has run, and its outcomes.
-func (m *Machine) LastTry(bag command.Bag) (number uint64, outcomes []command.Outcome) {
+// tryKey has the home, since a family has several in a space from before cluster version 4.
+func tryKey(c *command.Try) string {
+	return tryPrefix + string(append(binary.BigEndian.AppendUint32(nil, c.Home), c.Signature...))
+}
+
+// LastTry returns the number of the latest Try from c's queue that this shard has run, and its outcomes.
+func (m *Machine) LastTry(c *command.Try) (number uint64, outcomes []command.Outcome) {
 	var record tryRecord
-	if value, ok := m.store.Get(bag.Space, tryPrefix+string(bag.Signature)); ok {
+	if value, ok := m.store.Get(c.Space, tryKey(c)); ok {
 		decode(bytes.Clone(value), &record)
 	}
 	return record.Number, record.Outcomes
@@ -139,7 +159,11 @@ func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []com
 	size := 0
 	for i := 0; i < len(c.Trials) && size < triedBytes; i++ {
 		trial, grows := &c.Trials[i], false
-		if d.DiskFull {
+		var change *ruleChange
+		if trial.Update.Numbers != 0 {
+			change = m.planRule(c, &trial.Update)
+			grows = d.DiskFull && change.grows()
+		} else if d.DiskFull {
 			grows, _ = m.UpdateGrows(c.Space, &trial.Update, d)
 		}
 		var outcome command.Outcome
@@ -148,6 +172,10 @@ func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []com
 			return outcomes
 		case grows:
 			outcome = m.diskFull()
+		case trial.Update.Numbers != 0:
+			if outcome = m.tryRule(change); outcome.Status == command.Missed {
+				return append(outcomes, outcome)
+			}
 		case trial.IsEffect:
 			outcome = m.tryEffect(c.Space, &trial.Update)
 		default:
@@ -169,10 +197,19 @@ func (m *Machine) tryEffect(space uint64, u *wire.Update) command.Outcome {
 	return outcome
 }
 
+// tried sends the rest of a Try again if its shard first needed a part.
 func (m *Machine) tried(c *command.Tried) {
-	outcomes := c.Outcomes
+	outcomes, again := c.Outcomes, uint64(0)
 	m.endPending(store.NewBagKey(c.Space, wire.Waiting, c.Signature), func(p *Pending) bool {
 		if p.Try != c.Number || p.Shard != c.Shard {
+			return false
+		}
+		if len(outcomes) == 1 && c.Unstored() != nil {
+			if again == 0 {
+				m.listForTuple(c.Space, c.Unstored(), c.Shard)
+				again = m.nextPendingNumber()
+			}
+			p.Try = again
 			return false
 		}
 		p.Try, p.Shard = 0, 0
@@ -186,7 +223,7 @@ func (m *Machine) tried(c *command.Tried) {
 			return m.isDecided(p)
 		}
 		if outcome.Tuples = bytes.Clone(outcome.Tuples); p.Request == nil && len(outcome.Tuples) > 0 {
-			target := m.target(c.Space, p.Update.Pattern)
+			target := m.target(c.Space, m.BagOf(c.Space, wire.Waiting, outcome.Tuples).Signature().Pattern())
 			m.parkPartOfSum(target, outcome.Tuples)
 			m.overflow(target, &p.Update, outcome.Tuples, surviveOverflow)
 		}

@@ -66,6 +66,10 @@ func (m *Machine) KnownWideBags(unapplied [][]byte) []command.Bag {
 				bags = append(bags, c.Bag)
 			case *command.Obey:
 				bags = append(bags, c.Bag)
+			case *command.Try:
+				for _, order := range c.Orders {
+					bags = append(bags, order.Bag)
+				}
 			}
 		}
 	}

@@ -167,7 +167,7 @@ func (m *Machine) postMessages(s *settling) []command.Receipt {
 			s.receipts, s.diverted = append(s.receipts, m.post(message)), append(s.diverted, i)
 		}
 	}
-	if m.UpdatesWideBag(s.Settle) {
+	if m.pending.origin = (messageID{}); m.UpdatesWideBag(s.Settle) {
 		s.receipts = append(s.receipts, m.postToSelf(s.Space()))
 	}
 	return s.receipts

@@ -111,6 +111,12 @@ func (m *Machine) unlist(c *command.Unlist) {
 	}
 }
 
+// Order returns the command that tells a listed shard its last order.
+func (m *Machine) Order(bag command.Bag, part command.Listed) *command.Obey {
+	key := m.bag(bag.Space, wire.Waiting, bag.Signature)
+	return &command.Obey{Bag: bag, Home: m.shard, Order: part.Order, Epoch: part.Epoch, Cap: m.Cap(key)}
+}
+
 func findPart(span *command.WideBag, shard uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(span.Parts, shard, func(part command.Listed, shard uint32) int { return cmp.Compare(part.Shard, shard) })
 }

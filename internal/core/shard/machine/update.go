@@ -112,19 +112,20 @@ type unbeaten struct {
 
 // applyEffect is update for a finish, whose outcome nobody sees.
 func (m *Machine) applyEffect(space uint64, u *wire.Update) {
-	if u.Numbers != 0 {
+	switch {
+	case m.followsPending(space, u):
+		m.postponeEffect(space, u)
+	case u.Numbers != 0:
 		m.applyRule(space, u)
-	} else {
-		m.applyTypedEffect(space, u)
+	case !m.IsWide(space, wire.Waiting, u.Pattern):
+		m.runEffect(space, u)
+	case m.update(space, withoutInitial(u), nil, surviveOverflow).Status == command.Undecided:
+		m.postponeEffect(space, u)
 	}
 }
 
-// applyTypedEffect ignores Numbers. Nearly every job's keep-best loses to the same tuple, so that is not looked up again.
-func (m *Machine) applyTypedEffect(space uint64, u *wire.Update) {
-	if m.IsWide(space, wire.Waiting, u.Pattern) {
-		m.applyWideEffect(space, u)
-		return
-	}
+// runEffect ignores Numbers and other shards. Nearly every job's keep-best loses to the same tuple, so that is not looked up again.
+func (m *Machine) runEffect(space uint64, u *wire.Update) {
 	last := &m.unbeaten
 	if u.Kind == last.update.Kind && u.Field == last.update.Field && space == last.space && bytes.Equal(u.Pattern, last.update.Pattern) &&
 		!command.Replaces(u, last.holder) {
@@ -187,6 +188,8 @@ type target struct {
 	space   uint64
 	pattern *tuple.Pattern
 	bag     store.BagKey
+	// family is the key of its pending updates, once that has been needed.
+	family store.BagKey
 	// isNoted says that the ledger has the bag as updated.
 	isNoted bool
 }

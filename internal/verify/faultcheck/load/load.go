@@ -78,6 +78,7 @@ var workloads = map[string]workload{
 	"moves":      startMoves,
 	"stages":     startStages,
 	"steady":     startSteady,
+	"sums":       startSums,
 	"watches":    startWatches,
 	"abandons":   startAbandons,
 	"quotas":     startQuotas,

@@ -86,20 +86,23 @@ func (r *Run) startChangingWidths() {
 	}
 }
 
-// changeWidth is owed no answer, since the catalog may be down.
 func (r *Run) changeWidth() {
 	c, bag := pick(r.plain), r.seen.any()
 	for left := rand.IntN(4); bag != nil && left >= 0; left-- {
-		width := pick([]shardline.Width{shardline.Wide, shardline.Wide, shardline.Ordered, shardline.Auto})
-		ctx, cancel := context.WithTimeout(r.loading, 2*time.Second)
-		began := r.Now()
-		info, err := c.SetBag(ctx, bag, shardline.BagSettings{Width: width})
-		cancel()
-		r.recorder.record(span{began, r.Now()}, c, "set bag "+string(width), bag, info, err)
-		if err == nil {
-			r.Add("widths chosen", 1)
-			r.Add("parts seen draining", len(info.Draining))
-		}
+		r.setWidth(c, bag, pick([]shardline.Width{shardline.Wide, shardline.Wide, shardline.Ordered, shardline.Auto}))
 		pause(r.loading, briefly())
+	}
+}
+
+// setWidth is owed no answer, since the catalog may be down.
+func (r *Run) setWidth(c *client, bag shardline.Pattern, width shardline.Width) {
+	ctx, cancel := context.WithTimeout(r.loading, 2*time.Second)
+	began := r.Now()
+	info, err := c.SetBag(ctx, bag, shardline.BagSettings{Width: width})
+	cancel()
+	r.recorder.record(span{began, r.Now()}, c, "set bag "+string(width), bag, info, err)
+	if err == nil {
+		r.Add("widths chosen", 1)
+		r.Add("parts seen draining", len(info.Draining))
 	}
 }

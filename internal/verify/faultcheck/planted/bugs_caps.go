@@ -14,7 +14,7 @@ var capBugs = []Bug{
 	},
 	{
 		Name:  "orders-carry-no-cap",
-		edits: []edit{{leaderDir + "spans.go", ", Cap: l.machine.Cap(id.bag)}", "}"}},
+		edits: []edit{{machineDir + "spans.go", ", Cap: m.Cap(key)}", "}"}},
 		test:  goTest{leaderTests, "TestPartsGetTheirHomesCap", "Not equal"},
 	},
 	{

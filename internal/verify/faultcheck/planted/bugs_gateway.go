@@ -6,7 +6,7 @@ var gatewayBugs = []Bug{
 	{
 		Name: "one-pass-probe",
 		edits: []edit{
-			{"internal/core/probe/probe.go", "case len(p.Shards) == 1:", "case true:"},
+			{"internal/core/probe/probe.go", "case len(p.Shards) == max(1, p.Own):", "case true:"},
 			{"internal/core/probe/probe.go", "if a.Outcome.Status != command.Dry {", "if a.Outcome.Status != command.Dry && (p.tokens[i] == 0 || p.UntilMatch || p.Watch(i).InProgress) {"},
 			{"internal/core/probe/probe.go", "p.tokens[i] = a.Token", "p.tokens[i] = a.Token | 1"},
 		},
@@ -15,7 +15,7 @@ var gatewayBugs = []Bug{
 	{
 		// The watches stay, so a match is missed only while word of it is on its way.
 		Name:   "probe-without-round-two",
-		edits:  []edit{{"internal/core/probe/probe.go", "case len(p.Shards) == 1:", "case true:"}},
+		edits:  []edit{{"internal/core/probe/probe.go", "case len(p.Shards) == max(1, p.Own):", "case true:"}},
 		faults: "slow-links", breaks: falseNone,
 	},
 	{

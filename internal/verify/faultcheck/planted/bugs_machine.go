@@ -25,7 +25,7 @@ var machineBugs = []Bug{
 	},
 	{
 		Name:  "sum-splits-between-int-and-float",
-		edits: []edit{{"internal/core/shard/machine/update.go", "if u.Numbers != 0 {", "if false {"}},
+		edits: []edit{{"internal/core/shard/machine/update.go", "case u.Numbers != 0:", "case false:"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "tuples of ints and floats should be"},
 	},
 	{

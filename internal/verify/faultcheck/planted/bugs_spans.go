@@ -88,17 +88,27 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "update-asks-the-home-alone",
-		edits: []edit{{leaderDir + "rounds.go", "case len(parts) == 0:", "case true:"}},
+		edits: []edit{{leaderDir + "rounds.go", "range span.Parts {", "range span.Parts[:0] {"}},
 		test:  wideSimulation("an add to the hop"),
 	},
 	{
 		Name:  "update-trusts-a-stale-span",
-		edits: []edit{{machineDir + "resolve.go", " && span.GrewAt <= c.Epoch", ""}},
+		edits: []edit{{machineDir + "resolve.go", "return span.GrewAt > c.Epoch", "return false"}},
 		test:  leaderTest("TestNothingIsCreatedWhileAMatchMovesAbout"),
 	},
 	{
+		Name:  "sum-is-sought-in-one-bag",
+		edits: []edit{{machineDir + "wide_numbers.go", "if s.Numbers == 0 {", "if true {"}},
+		test:  goTest{"./internal/verify/sim", "TestSumsInWideBags", "tuples of ints and floats should be"},
+	},
+	{
+		Name:  "sum-becomes-a-float-outside-the-span",
+		edits: []edit{{machineDir + "wide_numbers.go", "case to != from &&", "case false &&"}},
+		test:  goTest{"./internal/verify/sim", "TestSumsInWideBags", "outside its span"},
+	},
+	{
 		Name:  "none-passes-a-creation",
-		edits: []edit{{leaderDir + "rounds.go", "if r.bag.Space() == c.Space &&", "if false &&"}},
+		edits: []edit{{leaderDir + "rounds.go", "if r.bag.Space() == space &&", "if false &&"}},
 		test:  leaderTest("TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry"),
 	},
 	{
