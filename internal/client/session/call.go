@@ -374,7 +374,7 @@ func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
 // TimedOut returns the error of a call that cause ended before it could change anything.
 func TimedOut(cause error) error {
 	if errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded) {
-		return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, errcode.TimedOutAtClient), cause)
+		return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, errcode.TimedOutAtClient), plainly{cause})
 	}
 	return cause
 }
@@ -385,7 +385,7 @@ func outcomeUnknown(cause error) error {
 		// The cause's own code would promise that nothing changed.
 		return fmt.Errorf("%w: %s", unknown, errcode.OfLaterStep(known).Error())
 	}
-	return fmt.Errorf("%w: %w", unknown, cause)
+	return fmt.Errorf("%w: %w", unknown, plainly{cause})
 }
 
 func notConnected(cause, last error) error {
@@ -395,5 +395,5 @@ func notConnected(cause, last error) error {
 	if last == nil {
 		last = cause
 	}
-	return fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "no node could be reached (%v)", last), cause)
+	return fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "no node could be reached (%v)", plainly{last}), plainly{cause})
 }
