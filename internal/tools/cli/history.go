@@ -70,8 +70,11 @@ func printTries(cmd *cobra.Command, flags *clientFlags, tries []shardline.Try) e
 		job := encodeChecked(t.Job)
 		text := fmt.Sprintf("%s try %d %s on %s: started %s, took %v", notation.Text(job), t.Number, t.Ending, t.Host,
 			t.Started.Format(time.DateTime), t.Wall.Round(time.Millisecond))
+		if t.CPU > 0 || t.PeakBytes > 0 {
+			text += fmt.Sprintf(", used %v of processor time", t.CPU.Round(time.Millisecond))
+		}
 		if t.PeakBytes > 0 {
-			text += fmt.Sprintf(", used %v of processor time and %s", t.CPU.Round(time.Millisecond), humanize.IBytes(uint64(t.PeakBytes)))
+			text += " and " + humanize.IBytes(uint64(t.PeakBytes))
 		}
 		if t.Batch > 1 {
 			text += fmt.Sprintf(", in a batch of %d", t.Batch)

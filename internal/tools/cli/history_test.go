@@ -11,7 +11,7 @@ import (
 )
 
 func TestHistoryGPUsAndIdleExit(t *testing.T) {
-	runAll(t, map[string]func(*shell){"history": eachTryIsRecorded, "GPUs": slotsGetTheirGPUs, "idle": idleWorkerExitsWithZero, "status": statusOfOneSpace})
+	runAll(t, map[string]func(*shell){"history": eachTryIsRecorded, "memory": onlyAJobsOwnMemoryIsRecorded, "GPUs": slotsGetTheirGPUs, "idle": idleWorkerExitsWithZero, "status": statusOfOneSpace})
 }
 
 func eachTryIsRecorded(s *shell) {
@@ -19,7 +19,7 @@ func eachTryIsRecorded(s *shell) {
 	s.start("work", jobs, "--record", "--until-done", "--tries", "2", "--signal-grace", "0", "--delay", "1h", "--", s.script(
 		`echo "$3 speaks" >&2; case $3$SHARDLINE_FAILURES in flaky0|bad?) exit 7;; esac; echo "('result', $2)"`)).exits(5)
 	flaky := s.ok("history", `("job", 1, ?string)`)
-	require.Regexp(s, `^\("job", 1, "flaky"\) try 1 failed on .* of processor time and .*iB\n    exit status 7\n    flaky speaks\n.* try 2 finished on .*\n    flaky speaks$`, flaky)
+	require.Regexp(s, `^\("job", 1, "flaky"\) try 1 failed on .* of processor time.*\n    exit status 7\n    flaky speaks\n.* try 2 finished on .*\n    flaky speaks$`, flaky)
 	require.Contains(s, s.ok("history", `("job", ?int, "bad")`), "try 2 parked")
 	require.Equal(s, 2, strings.Count(s.ok("history", jobs, "--json"), `"ending":"finished"`))
 
@@ -32,6 +32,17 @@ func eachTryIsRecorded(s *shell) {
 	require.NoError(s, json.Unmarshal([]byte(s.ok("history", jobs, "--slowest", "1", "--json")), &try))
 	require.Equal(s, longest, try.Seconds) //nolint:testifylint // It is the same number.
 	s.fails(2, "53 fields", "work", `("job"`+strings.Repeat(", ?int", 53)+")", "--record", "--", "true")
+}
+
+func onlyAJobsOwnMemoryIsRecorded(s *shell) {
+	s.add("1k", "204800k")
+	s.ok("work", jobs, "--record", "--until-done", "--signal-grace", "0", "--", s.script(`dd if=/dev/zero of=/dev/null count=1 bs=$3`))
+	var light struct {
+		PeakBytes int `json:"peak_bytes"`
+	}
+	require.NoError(s, json.Unmarshal([]byte(s.ok("history", `("job", 0, ?string)`, "--json")), &light))
+	require.Less(s, light.PeakBytes, 10<<20, "the worker's own memory must not count")
+	require.Regexp(s, `of processor time and 2\d\d MiB`, s.ok("history", `("job", 1, ?string)`))
 }
 
 func slotsGetTheirGPUs(s *shell) {

@@ -49,8 +49,17 @@ func processIDs() (pids []int) {
 	return pids
 }
 
-// PeakBytes is the most resident memory of a process that has exited.
-func PeakBytes(state *os.ProcessState) int64 { return state.SysUsage().(*syscall.Rusage).Maxrss << 10 }
+// PeakBytes is the most resident memory of a process that has exited, or 0 if that is unknown.
+// Linux starts a child's peak at its parent's, so only a figure above this process's own peak is the child's.
+func PeakBytes(state *os.ProcessState) int64 {
+	// The kernel sums its counts of pages lazily, so two readings of one peak can differ.
+	const slack = 16 << 20
+	peak := state.SysUsage().(*syscall.Rusage).Maxrss << 10
+	if _, inherited := Usage(os.Getpid()); peak <= inherited+slack {
+		return 0
+	}
+	return peak
+}
 
 // Usage returns a running process's processor time, with that of the children which it has waited for, and its most resident memory since ResetPeak.
 func Usage(pid int) (cpu time.Duration, peakBytes int64) {
