@@ -33,3 +33,21 @@ func TestWorkersLengthsAndOverdueJobsAreShown(t *testing.T) {
 	require.Regexp(t, `OVERDUE +WAITING BY PRIORITY\n.*\) +1 +\S+s +\S+s +30 +1 at 7\n`, string(status))
 	require.Regexp(t, fmt.Sprintf(`\("job", 40\) +\S+ +%d `, os.Getpid()), string(status))
 }
+
+func TestABagThatGivesNoJobsSaysWhy(t *testing.T) {
+	p, client, cluster := start(t, 1, 4)
+	run := func(args ...string) { require.NoError(t, command(t, cluster, args...).Run()) }
+	const jobs = `("job", ?int)`
+	writeJobs(t, client, "job", 100)
+	run("pause", jobs)
+	p.showsText("#bags .standing", "paused")
+
+	run("unpause", jobs)
+	finishJobs(t, client, 10)
+	run("pause", jobs)
+	p.showsText(".campaign h2", "paused")
+
+	run("unpause", jobs)
+	run("space", "set", "default", "--max-bytes", "100B")
+	p.showsText(".campaign h2", "held back by its quota")
+}

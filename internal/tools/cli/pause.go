@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -26,11 +27,19 @@ func pauseCommand(name, short string, change func(*shardline.Client, context.Con
 			if err != nil {
 				return err
 			}
-			text := "nothing is paused"
-			if len(paused) > 0 {
-				text = "paused: " + strings.Join(paused, ", ")
+			text := "paused: " + strings.Join(paused, ", ")
+			if name == "unpause" {
+				text = unpauseText(pattern, paused)
 			}
 			return flags.reportChange(cmd, map[string][]string{"paused": append([]string{}, paused...)}, "%s", text)
 		})
 	})
+}
+
+func unpauseText(pattern *tuple.Pattern, stillPaused []string) string {
+	text := "unpaused: " + notation.Text(pattern.Encoded)
+	if len(stillPaused) > 0 {
+		text += "\nstill paused: " + strings.Join(stillPaused, ", ")
+	}
+	return text
 }

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,7 +35,11 @@ func pauseAndGoOn(s *shell) {
 	s.fails(3, "paused", "claim", jobs, "--timeout", "1s")
 	require.Regexp(s, `PAUSED\n`+s.space+` +\("job"`, s.ok("status"))
 	s.counts(jobs, 2, 0, 0)
-	s.prints("nothing is paused", "unpause", jobs)
+	long := `("` + strings.Repeat("é", 80) + `", ?int)`
+	s.ok("pause", long)
+	require.Contains(s, s.ok("status"), `("`+strings.Repeat("é", 67)+"…\n")
+	s.prints("unpaused: "+long+"\nstill paused: "+jobs, "unpause", long)
+	s.prints("unpaused: "+jobs, "unpause", jobs)
 	require.Contains(s, worker.exits(0), "2 jobs finished")
 }
 

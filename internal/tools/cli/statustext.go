@@ -25,14 +25,14 @@ func (r *statusReport) text(since *statusReport) string {
 	}
 	var paused []string
 	for _, p := range r.Paused {
-		paused = append(paused, fmt.Sprintf("%s\t%.70s", p.Space, p.Pattern))
+		paused = append(paused, fmt.Sprintf("%s\t%s", p.Space, tupleCell(p.Pattern)))
 	}
 	if paused != nil {
 		sections = append(sections, table("SPACE\tPAUSED", paused))
 	}
 	var blocked []string
 	for _, b := range r.Blocked {
-		row := fmt.Sprintf("%s\t%.70s\t%d", b.Space, notation.Text(b.Pattern), b.Waiters)
+		row := fmt.Sprintf("%s\t%s\t%d", b.Space, tupleCell(notation.Text(b.Pattern)), b.Waiters)
 		if b.AtLeast {
 			row += " or more"
 		}
@@ -93,7 +93,7 @@ func (r *statusReport) bagsText(bags []bagReport, since *statusReport) string {
 	}
 	var rows []string
 	for _, bag := range bags {
-		row := fmt.Sprintf("%s\t%.70s\t%d\t%d\t%d\t%d", bag.Space, notation.Text(bag.Pattern), bag.Waiting, bag.Claimed-bag.Delayed, bag.Done, bag.Parked)
+		row := fmt.Sprintf("%s\t%s\t%d\t%d\t%d\t%d", bag.Space, tupleCell(notation.Text(bag.Pattern)), bag.Waiting, bag.Claimed-bag.Delayed, bag.Done, bag.Parked)
 		if anyDelayed {
 			row += fmt.Sprintf("\t%d", bag.Delayed)
 		}
@@ -125,4 +125,13 @@ func table(header string, rows []string) string {
 		fmt.Fprintf(&text, "\nand %d more", len(rows)-tableRows)
 	}
 	return text.String()
+}
+
+// tupleCell cuts a long tuple or pattern to fit a table, and shows that it has.
+func tupleCell(text string) string {
+	const width = 70
+	if letters := []rune(text); len(letters) > width {
+		return string(letters[:width-1]) + "…"
+	}
+	return text
 }

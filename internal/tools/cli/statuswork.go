@@ -18,7 +18,7 @@ func workText(bags []bagReport) (sections []string) {
 		if bag.Workers+bag.MedianMillis == 0 && len(bag.Urgent) == 0 {
 			continue
 		}
-		row := fmt.Sprintf("%s\t%.70s\t%s\t%s\t%s\t%s", bag.Space, notation.Text(bag.Pattern),
+		row := fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s", bag.Space, tupleCell(notation.Text(bag.Pattern)),
 			bag.orMore(bag.Workers), lengthText(bag.MedianMillis), lengthText(bag.P95Millis), bag.orMore(bag.Overdue))
 		if anyUrgent {
 			row += "\t" + urgentText(bag.Urgent)
@@ -44,7 +44,7 @@ func overdueText(bags []bagReport) (sections []string) {
 			if job.Tuple != nil {
 				text = notation.Text(job.Tuple)
 			}
-			rows = append(rows, fmt.Sprintf("%s\t%.70s\t%s\t%s\t%d", bag.Space, text, workerCells(job.Host, int(job.Process)), lengthText(job.AgeMillis), job.Tries))
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d", bag.Space, tupleCell(text), workerCells(job.Host, int(job.Process)), lengthText(job.AgeMillis), job.Tries))
 		}
 	}
 	if rows == nil {

@@ -145,6 +145,6 @@ func newValueDeleteCommand() *cobra.Command {
 				deleted++
 			}
 		}
-		return flags.reportChange(cmd, map[string]int{"deleted": deleted}, "deleted %s", plural(deleted, "value"))
+		return flags.reportChange(cmd, map[string]int{"deleted": deleted}, "%d", deleted)
 	})
 }

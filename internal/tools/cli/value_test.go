@@ -25,7 +25,7 @@ func TestValues(t *testing.T) {
 			s.ok("value", "get", ref, "-o", "copy")
 			require.True(s, pose == s.read("copy") && pose == s.ok("value", "get", piped)+"\n")
 			require.ElementsMatch(s, []string{ref, piped}, s.refs())
-			s.prints("deleted 1 value", "value", "delete", ref, ref)
+			s.prints("1", "value", "delete", ref, ref)
 			s.fails(2, "no such value", "value", "get", ref, "-o", "copy")
 			require.True(s, pose == s.read("copy"))
 			s.fails(2, "not a reference", "value", "delete", piped, "pose")

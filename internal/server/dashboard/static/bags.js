@@ -65,6 +65,8 @@ function state(bag) {
     const notDone = states(bag).filter(([kind, amount]) => kind !== "done" && amount > 0).map(([kind]) => kind);
     return notDone.length ? badge("warn", `ended with ${notDone.join(" and ")} jobs`) : badge("good", "finished");
   }
+  if (bag.paused) return badge("warn", "paused");
+  if (bag.over_quota) return badge("warn", "held back by its quota");
   if (isFailing(bag) && !isHung(bag)) return badge("bad", "tries are failing");
   if (stalledSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
   if (isAllOverdue(bag)) return badge("warn", "every claimed job is overdue");
@@ -119,8 +121,8 @@ function asides(bag) {
 }
 
 // A campaign that has no card still shows its state and its error.
-const standing = (bag) => isJobs(bag) &&
-  html("small", { class: "aside standing" }, state(bag), isFailing(bag) && ` ${errorSummary(bag.error)}`);
+const standing = (bag) => (isJobs(bag) || bag.paused) &&
+  html("small", { class: "aside standing" }, isJobs(bag) ? state(bag) : badge("warn", "paused"), isFailing(bag) && ` ${errorSummary(bag.error)}`);
 
 function bagTable(hasCampaigns, bags, whole, space) {
   const title = hasCampaigns ? "Other bags" : "Bags";
