@@ -12,6 +12,8 @@ One author rewrote it, split by the reader's purpose: a tutorial, guides, a refe
 - A number stays only if a user sets it or must plan for it. The others went to [thresholds.md](thresholds.md), and the figures of earlier builds to [earlier-figures.md](earlier-figures.md).
 - The guarantees were rearranged but not cut, since every clause there is a promise or an exception. The protocol, the formats and the limits are specifications, and were only lightly edited.
 
+To find what the cuts had lost, each old sentence was matched with the new paragraph that shared most of its rare words. Of the 125 with the poorest matches, about 30 had a fact that still held, and those were put back.
+
 ## Running the examples
 
 | Option | Verdict |

@@ -296,6 +296,33 @@ In `smi` files and those split by commas, only `--decimal ,` or `--types` makes 
 columns have decimal points and none has decimal commas, and about `1.234` if it is the other way round. A column of numbers like `180.159` counts as having decimal points beside `"1,234"` and `950`.
 One counts as having decimal commas if `--types` makes it a number, or it starts as `-7,5` or `0,5` does. The latter does not hold under the name of a list, such as `atoms`.
 
+## The dashboard's panels
+
+| Panel | Shows |
+|---|---|
+| Notices | What is wrong and what to do: nodes that are down, shards without a leader or a majority, work that is held back, unfinished loads, and workers that wait to take `("job", ?int)` while the stored tuples are `("job", ?float)`. |
+| Campaigns | Up to three bags whose tuples are claimed as jobs, running ones first: done, parked, claimed and waiting, the rate over time, and the time left. Below are its workers and job lengths, the jobs that wait at each priority, and the oldest overdue jobs. Delayed, cancelled and dropped jobs appear once there are some, and so do failed tries, with the last error. That goes once a job has finished and a minute has passed. Click the parked count to see those jobs. |
+| Workers | For up to three patterns that workers claim by: plots of busy and idle slots, lost time, workers that come and go, and job lengths. |
+| Best scores and sums | Plots of up to four values over time. For a bag that keeps its best N tuples, it is the best one's. For a lone tuple that is updated, it is its first float, or else its first int. |
+| Other bags | The same for the next 100, each with its state, where "Given up" is cancelled plus dropped. A bag that is never claimed from shows its writes a second, and a time left while it shrinks. |
+| Hot tuples | Bags of at most 16 tuples that are written or updated at least once a second, such as a counter. |
+| Blocked patterns | The 20 patterns with the most waiting requests. While a node does not answer, or in a cluster that has nodes without clients, the figure for reads and for a keyed or open pattern says "or more". |
+| Nodes | Each node's state, and the shards that it leads and holds. |
+| Shards by leader | A square for each shard, shaded by its load on a logarithmic scale. Point at one for its replicas. |
+| Try a pattern | For a pattern in the text notation: the counts, ten waiting matches, and up to 1,000 parked ones, grouped by error, whatever numbers that has. A tuple is cut after 1,000 characters. |
+
+## Doubtful rows and partitions in `load`
+
+| The row | The answer |
+|---|---|
+| Stands above the table, and could be a title or part of it | `--skip N`, `--header` or `--no-header` |
+| Could be one cell, as `-7,5` or `17 CCO` could, or several | `--delimiter tab` for one; `--delimiter`, `--skip` or `--format smi` for several |
+| Reads as a note, units or a sum such as `Mean`, and has no number or molecule where the other rows do; has neither the id nor the molecule that the others have; ends the file, and has none of the others' molecules and numbers, or is a full row labelled `Total`; repeats an unusual header of one word; or is a full row with `#` in front | `--notes skip` or `--notes load` |
+| Is several full rows of a TSV file that a pair of quotes joins | `--notes load`, or mend the quotes |
+
+For partitions, `load` looks at the folders below the one that all the files share, and at the `key=value` folders in which that one's path ends. A key that a file has as a column is not added again.
+A value is text if pandas has recorded that, and otherwise gets a type as a cell does.
+
 ## Others
 
 - A node makes up to 500,000 small delayed tuples appear a second, and starts or ends about 60,000 timers. The tuples of one request that have the same signature and delay share a timer.
