@@ -1,5 +1,6 @@
 """The rules of worker loops: broken machines, bad jobs, suspects and the end of a campaign."""
 
+import gc
 import json
 import multiprocessing
 import os
@@ -15,7 +16,7 @@ import pytest
 
 import shardline
 from shardline import ANY
-from shardline._jobs import campaign, health, judge, pool_failures, survey
+from shardline._jobs import campaign, health, judge, pool_failures, survey, unended
 from shardline._jobs.process_jobs import neighbours
 from support import assert_all_back, eventually, for_each
 
@@ -377,6 +378,39 @@ def test_a_later_fork_does_not_keep_a_skipped_job_claimed(shardline_space, later
         for job in shardline_space.jobs("job", int, lease=2, tries=1, idle_timeout=4):
             if job.tuple[1] != 1:
                 job.finish()
+        forked.result()
+    eventually(lambda: shardline_space.count("job", int).parked == 1)
+
+
+def test_a_fork_does_not_count_another_forks_references_to_a_job(shardline_space, monkeypatch):
+    def prepare_fork():  # Real forks would take turns here, by a lock of `concurrent.futures`.
+        unended._before_fork()
+        shardline._transport.lifecycle.forks += 1
+
+    search, forks = gc.get_referrers, [threading.Thread(target=prepare_fork) for _ in range(2)]
+
+    def search_while_another_thread_forks(wanted):
+        if threading.current_thread() is forks[0] and type(wanted) is tuple:
+            monkeypatch.undo()
+            forks[1].start()
+            forks[1].join(0.5)  # It should wait for its turn.
+        return search(wanted)
+
+    def fork_once_skipped():
+        left_behind = neighbours.left_behind
+        eventually(lambda: any(is_let_go() for _, is_let_go in left_behind.copy().values()))
+        monkeypatch.setattr(gc, "get_referrers", search_while_another_thread_forks)
+        forks[0].start()
+        for each in forks:
+            each.join()
+
+    shardline_space.out("job", 1)
+    with ThreadPoolExecutor(1) as pool:
+        forked = pool.submit(fork_once_skipped)
+        for _, _job in enumerate(
+            shardline_space.jobs("job", int, lease=2, tries=1, idle_timeout=4)
+        ):
+            pass
         forked.result()
     eventually(lambda: shardline_space.count("job", int).parked == 1)
 

@@ -25,7 +25,9 @@ class Neighbours:
         self.forget_all()
 
     def forget_all(self) -> None:
-        self._lock = threading.RLock()
+        # Whoever looks at a job that was left behind holds this. That counts the job's
+        # references, and would take those of another thread's look for the program's.
+        self.lock = threading.RLock()
         self.loops: set[int] = set()
         # The runner and the loop of each job that has started.
         self._running: dict[int, tuple[int, int]] = {}
@@ -44,7 +46,7 @@ class Neighbours:
         self, job: int, runner: int, loop: int, is_suspect: bool, regardless: bool
     ) -> bool:
         """Start job unless it must wait for a suspect, or is one and must wait for the others."""
-        with self._lock:
+        with self.lock:
             if is_suspect:
                 self._suspects[job] = runner
             if self._suspects and not regardless and any(self._in_the_way(job, runner)):
@@ -54,7 +56,7 @@ class Neighbours:
 
     def move(self, job: int, runner: int) -> None:
         """Note that another thread or task has taken the job over."""
-        with self._lock:
+        with self.lock:
             if job in self._running:
                 self._running[job] = runner, self._running[job][1]
             if job in self._suspects:
@@ -69,16 +71,18 @@ class Neighbours:
 
     def forget_passed_jobs(self) -> None:
         """Such a job ends elsewhere, so it leaves when it is freed, which a `for` can put off."""
-        with self._lock:
+        with self.lock:
             for job, (watched, is_let_go) in self.left_behind.copy().items():
                 if getattr(watched(), "_may_end_elsewhere", False) and is_let_go():
                     self.leave(job)
 
     def inquire_about_obstacles(self, job: int, runner: int) -> None:
         """A job in the way may have ended in another process, whoever still refers to it here."""
-        for other in islice(self._in_the_way(job, runner), _MOST_INQUIRIES):
-            if (watched := self.given.get(other)) and (obstacle := watched()):
-                obstacle._leave_if_ended_elsewhere()
+        with self.lock:
+            for other in islice(self._in_the_way(job, runner), _MOST_INQUIRIES):
+                if (watched := self.given.get(other)) and (obstacle := watched()):
+                    obstacle._leave_if_ended_elsewhere()
+                    del obstacle
 
     def count_running(self, loop: int) -> int:
         return sum(its_loop == loop for _, its_loop in self._running.copy().values())

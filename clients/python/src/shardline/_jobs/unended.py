@@ -25,9 +25,11 @@ def _is_passed_on(job: BaseJob | None) -> bool:
 
 def _before_fork() -> None:
     """A fork passes on every job, except those that only a waiting `for` has at that moment."""
-    for watched, is_let_go in neighbours.left_behind.copy().values():
-        if not _is_passed_on(watched()) and is_let_go() and (job := watched()):
-            job._forks_before += 1
+    with neighbours.lock:
+        for watched, is_let_go in neighbours.left_behind.copy().values():
+            if not _is_passed_on(watched()) and is_let_go() and (job := watched()):
+                job._forks_before += 1
+                del job
 
 
 os.register_at_fork(before=_before_fork)  # it runs before the client's, which counts the fork
@@ -61,8 +63,9 @@ class HandOver:
             return callers.is_only_in_loop_variables(watched, frames.copy())
 
         def fate() -> int | None:
-            # Another thread may have passed it on since the loop came back.
-            return wire.FAIL if is_let_go() and not _is_passed_on(watched()) else None
+            with neighbours.lock:
+                # Another thread may have passed it on since the loop came back.
+                return wire.FAIL if is_let_go() and not _is_passed_on(watched()) else None
 
         neighbours.left_behind[id(job)] = watched, is_let_go
         if not _is_passed_on(job):
