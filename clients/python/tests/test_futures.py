@@ -248,11 +248,18 @@ def test_a_refused_call_raises_in_its_future(space):
 
 @pytest.mark.parametrize("name", [None, "sweep"])
 def test_a_crash_at_the_quota_fails_only_its_future(space, worker, name):
+    probe = tuples.CALL, "probe", 0, b"", b""
     with space.executor(name) as executor:
         crash, other = executor.submit(os._exit, 1), executor.submit(abs, -1)
         eventually(lambda: space.count(*tuples.CALLS).waiting == 2)
-        space.out(bytes(1_000_000))  # The calls, whose size depends on imports, are far smaller.
-        space.set_space(space.name, max_bytes=950_000)  # That still allows claims.
+        # The filler alone is the quota, and the calls stay within the margin that allows claims.
+        calls = space.usage()[space.name].bytes
+        pieces = 1000 + calls // 100
+        space.out_many([(os.urandom(1000),) for _ in range(pieces)])
+        space.set_space(space.name, max_bytes=1000 * pieces)
+        with pytest.raises(shardline.DiskFull):  # The calls' shard hears of the filler shortly.
+            eventually(lambda: space.out(*probe, delay=3600))
+        space.cancel(*probe)
         with worker():
             assert isinstance(crash.exception(30), shardline.Crashed)
             assert other.result(30) == 1

@@ -1,6 +1,7 @@
 """`load` and `table`, and files that other libraries must be able to read."""
 
 import asyncio
+import itertools
 import math
 import multiprocessing
 import os
@@ -8,7 +9,6 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from textwrap import dedent
 
@@ -24,6 +24,7 @@ import pytest
 from rdkit import Chem
 
 import shardline
+from shardline._transport import wire
 from support import eventually
 
 JOB = ("job", int, str)
@@ -327,21 +328,19 @@ def test_the_rows_of_a_killed_program_are_not_taken_for_all(space, spawn):
 
 
 def test_a_cancelled_load_holds_up_wait_until_it_is_run_again(space, proxy, tmp_path):
-    path, total = tmp_path / "jobs.csv", 400_000
-    # The rows must be more than the 8 MiB that a load sends before it needs a reply.
-    path.write_text("".join(f"{n},{'CCO' * 20}\n" for n in range(total)))
-    has_written = threading.Event()
+    path, total = tmp_path / "jobs.csv", wire.MAX_REQUEST_TUPLES + 1
+    path.write_text("".join(f"{n},CCO\n" for n in range(total)))
+    batches = itertools.count()
 
-    def hold_back(_reply):
-        if space.count(*JOB).waiting:
-            has_written.set()
-        return not has_written.is_set()
+    def lose_later_batches(request):
+        is_batch = request.get("op") == wire.OUT and "area" not in request
+        return {} if is_batch and next(batches) else None
 
     async def cancel_partway():
         async with await shardline.aio.connect(proxy.address, space=space.name) as proxied:
-            proxy.on_reply = hold_back
+            proxy.answer = lose_later_batches
             load = asyncio.create_task(proxied.load(path, "job"))
-            assert await asyncio.to_thread(has_written.wait, 60)
+            await proxied.read(*JOB, timeout=60)
             load.cancel()
             with pytest.raises(asyncio.CancelledError):
                 await load

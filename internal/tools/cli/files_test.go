@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -13,6 +14,10 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 func TestFiles(t *testing.T) {
@@ -121,24 +126,46 @@ func concurrentLoadsShareNoNumber(s *shell) {
 	s.sameLines(numbered("%d\n", 0, 18), strings.Join(numbers, "\n"))
 }
 
+// killAfterTwoBatches runs a load through a relay, which keeps all its later batches from the cluster.
+func (s *shell) killAfterTwoBatches(args ...string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(s, err)
+	defer func() { _ = listener.Close() }()
+	p := s.start(append(args, "--addr", listener.Addr().String())...)
+	client, err := listener.Accept()
+	require.NoError(s, err)
+	node, err := net.Dial("tcp", s.cluster.Addrs()[0])
+	require.NoError(s, err)
+	batches := 0
+	clustertest.Relay(client, node, func(r *wire.Request) {
+		if r.Op != wire.OpOut || r.Area != wire.Waiting {
+			return
+		}
+		if batches++; batches > 2 {
+			_ = p.Process.Kill()
+			<-s.Context().Done()
+		}
+	}, func(r *wire.Reply) { r.Addrs = nil }) // Advice would lead around the relay.
+	p.exits(-1)
+}
+
 func interruptedAgain(s *shell) {
-	args := []string{"load", s.write("a.csv", rows(0, 3)), s.write("b.csv", rows(3, manyRows/4)), "--as", "job"}
+	const total = 4 + limits.RequestTuples // No one request can hold the second file.
+	args := []string{"load", s.write("a.csv", rows(0, 3)), s.write("b.csv", rows(3, total)), "--as", "job"}
 	s.ok(args...)
 	s.ok("cancel", jobs)
-	p := s.start(append(args, "--again")...)
-	s.until(func() bool { return len(s.ok("count", jobs)) > 1 })
-	_ = p.Process.Kill()
-	if p.Wait() != nil && strings.Contains(s.ok("status", "--json"), "unfinished_loads") {
-		require.NoError(s, os.Mkdir(filepath.Join(s.dir, "moved"), 0o700))
-		s.ok("load", s.write("moved/b.csv", s.read("b.csv")), s.write("moved/a.csv", s.read("a.csv")), "--as", "job", "--again")
-	}
-	s.sameLines(exported(0, manyRows/4), s.ok("export", jobs))
+	s.killAfterTwoBatches(append(args, "--again")...)
+	s.ok("rd", `("job", 3, "CCO")`)
+	require.Contains(s, s.ok("status", "--json"), "unfinished_loads")
+	require.NoError(s, os.Mkdir(filepath.Join(s.dir, "moved"), 0o700))
+	s.ok("load", s.write("moved/b.csv", s.read("b.csv")), s.write("moved/a.csv", s.read("a.csv")), "--as", "job", "--again")
+	s.sameLines(exported(0, total), s.ok("export", jobs))
 	s.ok("cancel", jobs)
 	s.ok("wait", jobs)
 
 	// The marker of a loader that was killed earlier makes the next one pause after its last row.
 	s.startPipedLoad().kill()
-	p = s.start("load", "--as", "job", "--again").feed(rows(0, 2))
+	p := s.start("load", "--as", "job", "--again").feed(rows(0, 2))
 	require.NoError(s, p.stdin.Close())
 	s.untilPrints(`"waiting":2`, "count", jobs, "--json")
 	p.kill()

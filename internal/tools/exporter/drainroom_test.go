@@ -1,9 +1,7 @@
 package exporter
 
 import (
-	"bufio"
 	"context"
-	"io"
 	"net"
 	"path/filepath"
 	"strings"
@@ -12,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -25,39 +22,11 @@ import (
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
-// relay passes a greeting on as it is, and each later message after change has seen it.
-func relay[T any, P interface {
-	*T
-	msgp.Marshaler
-	msgp.Unmarshaler
-}](to, from net.Conn, preamble int, change func(P)) {
-	defer func() { _ = to.Close() }()
-	reader := bufio.NewReader(from)
-	_, _ = io.CopyN(to, reader, int64(preamble))
-	for greeted := false; ; greeted = true {
-		body, err := wire.ReadFrame(reader, limits.FrameBytes)
-		if err != nil {
-			return
-		}
-		var message msgp.Marshaler = msgp.Raw(body)
-		if decoded := P(new(T)); greeted && wire.Decode(body, decoded) == nil {
-			change(decoded)
-			message = decoded
-		}
-		_, _ = to.Write(wire.AppendFrame(nil, message))
-	}
-}
-
 // dialLastOfDisk connects as to a node that has room for only PagesInFlight takes that are not acknowledged.
 func dialLastOfDisk(refusals *atomic.Int32) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		node, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-		if err != nil {
-			return nil, err
-		}
-		client, near := net.Pipe()
 		open := map[string]bool{}
-		go relay(node, near, len(wire.ClientPreamble), func(r *wire.Request) {
+		return clustertest.DialRelayed(ctx, addr, func(r *wire.Request) {
 			switch {
 			case r.Op == wire.OpAcknowledge:
 				delete(open, r.Name)
@@ -67,14 +36,12 @@ func dialLastOfDisk(refusals *atomic.Int32) func(context.Context, string) (net.C
 			default:
 				r.Pattern = nil // The node refuses this, and takes nothing.
 			}
-		})
-		go relay(near, node, 0, func(r *wire.Reply) {
+		}, func(r *wire.Reply) {
 			if r.Code == string(errcode.Invalid) && !strings.Contains(r.Message, "cursor") {
 				r.Code = string(errcode.DiskFull)
 				refusals.Add(1)
 			}
 		})
-		return client, nil
 	}
 }
 
