@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -17,6 +18,12 @@ import (
 
 // maxWait only keeps a broken test from hanging.
 const maxWait = 2 * time.Minute
+
+// TestMain turns off the cache of values, which would hide a lost one.
+func TestMain(m *testing.M) {
+	_ = os.Setenv("SHARDLINE_CACHE_GIB", "0") // The name is valid.
+	m.Run()
+}
 
 func bounded(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), maxWait)
@@ -38,11 +45,15 @@ func connect(t *testing.T, cluster *localcluster.Cluster) *shardline.Client {
 	return client
 }
 
-func newTaker(t *testing.T, addrs ...string) *backup.Taker {
-	s, err := session.Dial(bounded(t), session.Config{Addrs: addrs})
+func dial(t *testing.T, config session.Config) *session.Session {
+	s, err := session.Dial(bounded(t), config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.Close() })
-	return &backup.Taker{Cluster: s, MaxWait: maxWait, Progress: func(int) {}, StartingOver: func(error) {}}
+	return s
+}
+
+func newTaker(t *testing.T, addrs ...string) *backup.Taker {
+	return &backup.Taker{Cluster: dial(t, session.Config{Addrs: addrs}), MaxWait: maxWait, Progress: func(int) {}, StartingOver: func(error) {}}
 }
 
 func take(t *testing.T, taker *backup.Taker) (dir string) {

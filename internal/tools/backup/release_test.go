@@ -35,6 +35,7 @@ type part struct {
 	sample
 	V2       *sampleV2   `json:",omitempty"`
 	V3       *sampleV3   `json:",omitempty"`
+	V4       *sampleV4   `json:",omitempty"`
 	Campaign cutCampaign `json:",omitempty"`
 	Move     cutMove     `json:",omitempty"`
 }
@@ -47,7 +48,7 @@ func writePart(t *testing.T, client *shardline.Client, name string) part {
 
 // writeNewestPart leaves out the samples that released folders hold, which wait for leases to run out.
 func writeNewestPart(t *testing.T, client *shardline.Client, name string) part {
-	return part{V3: writeSampleV3(t, client, name+"-v3")}
+	return part{V3: writeSampleV3(t, client, name+"-v3"), V4: writeSampleV4(t, client, name+"-v4")}
 }
 
 // cutOff calls cut in the middle of a campaign and of a move.
@@ -65,7 +66,10 @@ func checkParts(t *testing.T, client *shardline.Client, parts ...part) {
 			p.V2.check(t, client)
 		}
 		if p.V3 != nil {
-			p.V3.check(t, client)
+			openSpace(t, client, p.V3.Space).check(t, p.V3.aspects())
+		}
+		if p.V4 != nil {
+			openSpace(t, client, p.V4.Space).check(t, p.V4.aspects())
 		}
 		if p.Move != "" {
 			p.Move.check(t, client)
@@ -102,9 +106,11 @@ func checkFixture(t *testing.T, dir string) {
 	var f fixture
 	require.NoError(t, json.Unmarshal(text, &f))
 	t.Run(filepath.Base(dir)+" data folder", func(t *testing.T) {
+		t.Parallel()
 		checkParts(t, connect(t, openFolder(t, dir)), f.Spilled, f.Saved, f.Logged)
 	})
 	t.Run(filepath.Base(dir)+" backup", func(t *testing.T) {
+		t.Parallel()
 		checkParts(t, connect(t, restore(t, filepath.Join(dir, "backup"), 3)), f.Spilled, f.Saved)
 	})
 }

@@ -122,11 +122,16 @@ func (s sample) libraryOut(t *testing.T, keyed *shardline.Client) {
 
 // sendAs sends a request as it is, on a new connection of the given client.
 func sendAs(t *testing.T, addr string, client uint64, request *wire.Request) *wire.Reply {
+	return sendAfter(t, addr, wire.Hello{Client: client}, request)
+}
+
+func sendAfter(t *testing.T, addr string, hello wire.Hello, request *wire.Request) *wire.Reply {
+	hello.Version = wire.Version
 	conn, err := net.Dial("tcp", addr)
 	require.NoError(t, err)
 	defer func() { _ = conn.Close() }()
 	require.NoError(t, conn.SetDeadline(time.Now().Add(maxWait)))
-	_, err = conn.Write(wire.AppendFrame(wire.AppendFrame([]byte(wire.ClientPreamble), &wire.Hello{Version: wire.Version, Client: client}), request))
+	_, err = conn.Write(wire.AppendFrame(wire.AppendFrame([]byte(wire.ClientPreamble), &hello), request))
 	require.NoError(t, err)
 	for frames := bufio.NewReader(conn); ; {
 		body, err := wire.ReadFrame(frames, limits.FrameBytes)

@@ -2,9 +2,10 @@ package backup_test
 
 import (
 	"context"
-	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/server/auth"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/loader"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 // sampleV2 adds to a sample what cluster version 2 stores, with tokens and a load.
@@ -85,9 +87,7 @@ func (s *sampleV2) raw(t *testing.T, client *shardline.Client) bulk.Space {
 
 // rawSpace reaches a space without the library, which hides some of what is stored.
 func rawSpace(t *testing.T, client *shardline.Client, name string) bulk.Space {
-	conn, err := session.Dial(bounded(t), session.Config{Addrs: []string{client.Addr()}})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = conn.Close() })
+	conn := dial(t, session.Config{Addrs: []string{client.Addr()}})
 	id, err := conn.SpaceID(bounded(t), name)
 	require.NoError(t, err)
 	return bulk.Space{Session: conn, ID: id, MaxWait: maxWait}
@@ -262,35 +262,27 @@ func (s *sampleV2) checkClaims(t *testing.T, client *shardline.Client) {
 	require.ElementsMatch(t, [][3]int{{2}, {3}}, claimAll(t, client, batchJobs, 2))
 }
 
-// stageEnd stands in for a progress bar, and is called when its stage of a load ends.
-type stageEnd func()
-
-func (stageEnd) Write(p []byte) (int, error) { return len(p), nil }
-func (f stageEnd) Close() error              { f(); return nil }
-
-func (s *sampleV2) load(ctx context.Context, t *testing.T, client *shardline.Client, options loader.Options) ([]loader.Result, error) {
+func loadRows(t *testing.T, into bulk.Space, options loader.Options) ([]loader.Result, error) {
 	path := filepath.Join(t.TempDir(), "rows.csv")
 	require.NoError(t, os.WriteFile(path, []byte("smiles\nCCO\nCCN\n"), 0o600))
 	options.As, options.Number, options.Header = "row", true, new(true)
-	return loader.Load(ctx, s.raw(t, client), []string{path}, options)
+	return loader.Load(bounded(t), into, []string{path}, options)
 }
 
 // writeLoad interrupts a load after its rows are stored, and before it has recorded that.
 func (s *sampleV2) writeLoad(t *testing.T, client *shardline.Client) {
-	ctx, interrupt := context.WithCancel(bounded(t))
-	defer interrupt()
-	_, err := s.load(ctx, t, client, loader.Options{
-		Schedule: wire.Schedule{Priority: 1},
-		Progress: func(stage string, _ int64) io.WriteCloser {
-			return stageEnd(func() {
-				if stage == "loading" {
-					_, err := client.Rd(ctx, loadedRows)
-					require.NoError(t, err)
-					interrupt()
-				}
-			})
-		},
-	})
+	hasWritten := false
+	spoilRecord := func(r *wire.Request) {
+		if r.Op == wire.OpOut && hasWritten {
+			r.Area = wire.Timers // The node refuses this.
+		}
+		hasWritten = hasWritten || strings.HasPrefix(r.Name, wire.LoadBatch) && r.Area == wire.Waiting
+	}
+	into := s.raw(t, client)
+	into.Session = dial(t, session.Config{Addrs: []string{client.Addr()}, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		return clustertest.DialRelayed(ctx, addr, spoilRecord, func(*wire.Reply) {})
+	}})
+	_, err := loadRows(t, into, loader.Options{Schedule: wire.Schedule{Priority: 1}})
 	require.ErrorAs(t, err, new(loader.Unfinished))
 }
 
@@ -299,7 +291,7 @@ func (s *sampleV2) checkLoad(t *testing.T, client *shardline.Client) {
 	pending, err := loader.ListPending(ctx, raw)
 	require.NoError(t, err)
 	require.Len(t, pending, 1)
-	results, err := s.load(ctx, t, client, loader.Options{})
+	results, err := loadRows(t, raw, loader.Options{})
 	require.NoError(t, err)
 	require.True(t, results[0].Resumed)
 	require.Equal(t, [][3]int{{0, 1}, {1, 1}}, claimAll(t, client, loadedRows, 2))

@@ -42,7 +42,8 @@ type aspect struct {
 // sampleSpace is one space, through the library and without it.
 type sampleSpace struct {
 	*shardline.Client
-	raw bulk.Space
+	name string
+	raw  bulk.Space
 }
 
 func (s *sampleV3) aspects() []aspect {
@@ -69,23 +70,25 @@ func writeSampleV3(t *testing.T, client *shardline.Client, space string) *sample
 		_, err := client.CreateSpace(bounded(t), space+suffix, nil)
 		require.NoError(t, err)
 	}
-	in := s.open(t, client, "")
-	for _, a := range s.aspects() {
-		a.write(t, in)
-	}
+	openSpace(t, client, space).write(t, s.aspects())
 	return s
 }
 
-// check requires the whole sample, and then works on it. It can be called once.
-func (s *sampleV3) check(t *testing.T, client *shardline.Client) {
-	in := s.open(t, client, "")
-	for _, a := range s.aspects() {
-		t.Run(s.Space+" has "+a.name, func(t *testing.T) { a.check(t, in) })
+func openSpace(t *testing.T, client *shardline.Client, name string) sampleSpace {
+	return sampleSpace{client.Space(name), name, rawSpace(t, client, name)}
+}
+
+func (in sampleSpace) write(t *testing.T, aspects []aspect) {
+	for _, a := range aspects {
+		a.write(t, in)
 	}
 }
 
-func (s *sampleV3) open(t *testing.T, client *shardline.Client, suffix string) sampleSpace {
-	return sampleSpace{client.Space(s.Space + suffix), rawSpace(t, client, s.Space+suffix)}
+// check requires each aspect, and then works on it. It can be called once.
+func (in sampleSpace) check(t *testing.T, aspects []aspect) {
+	for _, a := range aspects {
+		t.Run(in.name+" has "+a.name, func(t *testing.T) { a.check(t, in) })
+	}
 }
 
 func (in sampleSpace) call(t *testing.T, request wire.Request) wire.Reply {
@@ -265,7 +268,7 @@ func checkReplaced(t *testing.T, in sampleSpace) {
 
 // makeNamed makes the requests whose digests version 3 has changed, and returns the claim's ID.
 func (s *sampleV3) makeNamed(t *testing.T, in sampleSpace) string {
-	move := wire.Request{Op: wire.OpMove, Name: "move", Pattern: encode(t, "shipped", shardline.Int), Max: 2, ToSpace: s.open(t, in.Client, movedTo).raw.ID}
+	move := wire.Request{Op: wire.OpMove, Name: "move", Pattern: encode(t, "shipped", shardline.Int), Max: 2, ToSpace: openSpace(t, in.Client, s.Space+movedTo).raw.ID}
 	require.EqualValues(t, 2, in.call(t, move).Count)
 	claim, err := in.Claim(bounded(t), shardline.Pattern{"leased", shardline.Int}, append(longLease, shardline.WithID("claim"))...)
 	require.NoError(t, err)
@@ -318,7 +321,7 @@ func (in sampleSpace) crowding(t *testing.T, count int) (jobs []shardline.Tuple)
 }
 
 func (s *sampleV3) writeLostTallies(t *testing.T, in sampleSpace) {
-	in = s.open(t, in.Client, crowded)
+	in = openSpace(t, in.Client, s.Space+crowded)
 	require.NoError(t, in.OutMany(bounded(t), in.crowding(t, crowdingJobs)))
 	for left := crowdingJobs; left > 0; {
 		claims, err := in.ClaimMany(bounded(t), shardline.Pattern{shardline.String}, 512, longLease...)
@@ -329,7 +332,7 @@ func (s *sampleV3) writeLostTallies(t *testing.T, in sampleSpace) {
 }
 
 func (s *sampleV3) checkLostTallies(t *testing.T, in sampleSpace) {
-	in = s.open(t, in.Client, crowded)
+	in = openSpace(t, in.Client, s.Space+crowded)
 	require.Equal(t, wire.PastUnknown, in.past(t, in.crowding(t, crowdingJobs+1)[crowdingJobs]...))
 }
 
@@ -365,7 +368,7 @@ func (s *sampleV3) writeMovedNumbers(t *testing.T, in sampleSpace) {
 
 // checkMovedNumbers requires that the target knows of the numbers, even once their jobs are gone.
 func (s *sampleV3) checkMovedNumbers(t *testing.T, in sampleSpace) {
-	target := s.open(t, in.Client, movedTo)
+	target := openSpace(t, in.Client, s.Space+movedTo)
 	require.True(t, target.call(t, wire.Request{Op: wire.OpMove, Pattern: encode(t, loadedRows...), ToSpace: in.raw.ID, StopAtLoads: true}).FromLoad)
 	require.Equal(t, []shardline.Tuple{{"row", int64(0), "CCO"}, {"row", int64(1), "CCN"}}, takeAll(t, target.Client, loadedRows))
 	_, err := target.load(bounded(t), t, "more.csv", "smiles\nCCCl\n", numberedRows)
@@ -377,7 +380,7 @@ func (s *sampleV3) checkMovedNumbers(t *testing.T, in sampleSpace) {
 func (s *sampleV3) writeNamelessLoad(t *testing.T, in sampleSpace) {
 	ctx, interrupt := context.WithCancel(bounded(t))
 	defer interrupt()
-	_, err := s.open(t, in.Client, heldBack).load(ctx, t, "ligands.csv", "kind,smiles\nligand,CCO\nligand,CCN\n", loader.Options{
+	_, err := openSpace(t, in.Client, s.Space+heldBack).load(ctx, t, "ligands.csv", "kind,smiles\nligand,CCO\nligand,CCN\n", loader.Options{
 		Progress: func(string, int64) io.WriteCloser {
 			interrupt()
 			return stageEnd(func() {})
@@ -387,7 +390,7 @@ func (s *sampleV3) writeNamelessLoad(t *testing.T, in sampleSpace) {
 }
 
 func (s *sampleV3) checkNamelessLoad(t *testing.T, in sampleSpace) {
-	pending, err := loader.ListPending(bounded(t), s.open(t, in.Client, heldBack).raw)
+	pending, err := loader.ListPending(bounded(t), openSpace(t, in.Client, s.Space+heldBack).raw)
 	require.NoError(t, err)
 	require.Len(t, pending, 1)
 	require.Equal(t, admin.AnyName, pending[0].As)
@@ -410,3 +413,9 @@ func (s *sampleV3) checkRevocation(t *testing.T, in sampleSpace) {
 	require.NoError(t, in.Admin(bounded(t), admin.ListSettings, nil, &settings))
 	require.Contains(t, auth.Records(settings), s.revocation())
 }
+
+// stageEnd stands in for a progress bar, and is called when its stage of a load ends.
+type stageEnd func()
+
+func (stageEnd) Write(p []byte) (int, error) { return len(p), nil }
+func (f stageEnd) Close() error              { f(); return nil }

@@ -13,7 +13,6 @@ import (
 )
 
 func TestARestoreKeepsValuesAndThoseOfRunningJobs(t *testing.T) {
-	t.Setenv("SHARDLINE_CACHE_GIB", "0")
 	cluster := clustertest.Start(t, localcluster.Options{Shards: 4})
 	client, ctx, data := connect(t, cluster), bounded(t), bytes.Repeat([]byte("atom "), 300_000)
 	stored, err := client.Put(ctx, bytes.NewReader(data))
