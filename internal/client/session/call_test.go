@@ -284,11 +284,3 @@ func TestBlockedCallsLeaveSlotsForOthers(t *testing.T) {
 		require.Len(t, n.requests, limits.SpareSlots, "a freed slot is used again")
 	})
 }
-
-func TestRequireAsksWhetherTheVersionHasRisen(t *testing.T) {
-	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
-		requireCode(t, errcode.Version, s.Require(t.Context(), wire.Version4))
-		n.reply(&wire.Request{}, wire.Reply{ClusterVersion: wire.Version4})
-		require.NoError(t, s.Require(t.Context(), wire.Version4))
-	})
-}

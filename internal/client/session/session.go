@@ -162,20 +162,6 @@ func (s *Session) ClusterVersion() uint32 {
 	return wire.OrVersion1(s.version)
 }
 
-// Require refuses unless the cluster has at least this version.
-func (s *Session) Require(ctx context.Context, version uint32) error {
-	if s.ClusterVersion() < version {
-		// Any reply would tell of a rise.
-		if _, err := s.Call(ctx, &wire.Request{Op: wire.OpPing}); err != nil {
-			return err
-		}
-	}
-	if have := s.ClusterVersion(); have < version {
-		return errcode.New(errcode.Version, "this needs cluster version %d, and the cluster has %d; upgrade every node", version, have)
-	}
-	return nil
-}
-
 // SpaceID returns the ID of the named space. It is cached until a request is
 // refused with "no_space".
 func (s *Session) SpaceID(ctx context.Context, name string) (uint64, error) {

@@ -32,9 +32,6 @@ func (c Client) call(ctx context.Context, request wire.Request) (wire.Reply, err
 		ctx, cancel = context.WithTimeout(ctx, c.MaxWait)
 		defer cancel()
 	}
-	if err := c.Session.Require(ctx, wire.Version4); err != nil {
-		return wire.Reply{}, err
-	}
 	for {
 		reply, err := c.Session.Call(ctx, &request)
 		passes := errcode.Is(err, errcode.Overloaded) || request.ForClaim != nil && errcode.Is(err, errcode.DiskFull)

@@ -192,7 +192,7 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 	case admin.IsRecoveryCommand(command) && c.supports() >= wire.Version4:
 		c.recoverer.command(command, body, reply)
 	case command == admin.SetBag && c.version() < wire.Version4:
-		reply(nil, errWidthsTooNew)
+		reply(nil, wire.ErrNeedsUpgrade)
 	default:
 		change, err := c.parseChange(command, body)
 		if err != nil {

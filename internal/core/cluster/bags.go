@@ -10,8 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-var errWidthsTooNew = errcode.New(errcode.Version, "a bag's settings can be changed once every node runs release 0.4 or later")
-
 // ListBag has the catalog list a bag that its home has made wide. It calls done within a few seconds.
 // If there is no error, View has the listing by then. The catalog refuses a bag whose width is admin.Ordered.
 func (c *Cluster) ListBag(space uint64, signature tuple.Signature, done func(error)) {
@@ -20,7 +18,7 @@ func (c *Cluster) ListBag(space uint64, signature tuple.Signature, done func(err
 	case err != nil:
 		done(err)
 	case c.version() < wire.Version4:
-		done(errWidthsTooNew)
+		done(wire.ErrNeedsUpgrade)
 	case len(c.asks.open) >= maxAsks:
 		done(errBusy)
 	default:

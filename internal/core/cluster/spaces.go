@@ -18,7 +18,7 @@ func (c *Cluster) parseSpaceChange(body []byte, change *catalog.Change) *errcode
 	case err != nil:
 		return errcode.New(errcode.Invalid, "the body of %s is malformed: %v", admin.SetSpace, err)
 	case c.version() < wire.Version4:
-		return errcode.New(errcode.Version, "a space can have a quota or share once every node runs release 0.4 or later")
+		return wire.ErrNeedsUpgrade
 	case asked.MaxBytes == nil && asked.Share == nil:
 		return errcode.New(errcode.Invalid, "give the space's quota in bytes, its share, or both")
 	case asked.MaxBytes != nil && (*asked.MaxBytes < 0 || *asked.MaxBytes > limits.QuotaBytes):
@@ -37,7 +37,7 @@ func (c *Cluster) parsePause(body []byte, change *catalog.Change) (refusal *errc
 		return errcode.New(errcode.Invalid, "the body of a pause or unpause is malformed: %v", err)
 	}
 	if c.version() < wire.Version4 {
-		return errcode.New(errcode.Version, "a bag can be paused once every node runs release 0.4 or later")
+		return wire.ErrNeedsUpgrade
 	}
 	change.Space = &catalog.Space{Name: asked.Name}
 	change.Pattern, refusal = catalog.PauseText(asked.Pattern)

@@ -94,7 +94,7 @@ func (o *bagSet) start() {
 	}
 	o.afterSync(func() {
 		if o.gateway.cluster.View().ClusterVersion < wire.Version4 {
-			o.fail(errcode.New(errcode.Version, "a bag can keep only its best tuples once every node runs release 0.4 or later"))
+			o.fail(wire.ErrNeedsUpgrade)
 		} else {
 			o.checkCap(func() { o.record(func() { o.spreadCap(o.awaitHome) }) })
 		}

@@ -49,7 +49,7 @@ func (f *fanIns) close(parcels []command.Parcel, view *topology.View) error {
 		return f.err
 	}
 	if view.ClusterVersion < wire.Version4 {
-		return errcode.New(errcode.Version, "groups need cluster version 4, which comes once every node has been upgraded")
+		return wire.ErrNeedsUpgrade
 	}
 	for _, parcel := range parcels {
 		for i := range parcel.Runs {

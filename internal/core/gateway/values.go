@@ -70,7 +70,7 @@ func (o *valueRequest) start() {
 	}
 	switch request := command.RequestOf(o.command); {
 	case o.gateway.clusterVersion() < wire.Version4:
-		o.fail(errcode.New(errcode.Version, "large values need cluster version %d; upgrade every node", wire.Version4))
+		o.fail(wire.ErrNeedsUpgrade)
 	case o.Op == wire.OpGetPiece && !o.Check && o.Value.Size > limits.UncachedBytes:
 		o.inTurn(valuePiece, o.send)
 	case o.Op == wire.OpValues:

@@ -74,7 +74,7 @@ func (o *watch) check(*preparer) error {
 func (o *watch) start() {
 	g := o.gateway
 	if g.clusterVersion() < wire.Version4 {
-		o.fail(errcode.New(errcode.Version, "watch needs every node to run release 0.4 or later"))
+		o.fail(wire.ErrNeedsUpgrade)
 		return
 	}
 	o.reportAt = g.env.Now() + longestPage

@@ -21,6 +21,10 @@ const (
 	LatestVersion = Version4
 )
 
+// ErrNeedsUpgrade refuses a feature of the latest version while the cluster has an earlier one.
+var ErrNeedsUpgrade = errcode.New(errcode.Version, "this feature needs release 0.4 on every node; "+
+	"upgrade the nodes, and try again once `shardline status` shows cluster version 4")
+
 // OrVersion1 reads a cluster version from a field that release 0.1 leaves out.
 func OrVersion1(version uint32) uint32 { return max(version, Version1) }
 

@@ -16,10 +16,15 @@ func TestARollingUpgradeFromTheLastRelease(t *testing.T) {
 	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	c := startCampaign(t, f.Addrs(), 0, map[string]string{"released": source, "present": absolute(t, checkout)})
+	c.startWorker("released command", source, "sh", "testdata/worker.sh", released)
+	c.startWorker("present command", source, "sh", "testdata/worker.sh", present)
 	c.awaitProgress("on the release")
+	f.requireRefusal(wire.ErrNeedsUpgrade.Message, present, "bag", "show", `("job", ?int)`) // A new node can answer this.
+	f.requireNewFeaturesRefused(present)
 
 	require.NoError(t, f.replace(0, present))
 	c.awaitProgress("with one node upgraded")
+	f.requireNewFeaturesRefused(present)
 	require.NoError(t, f.replace(1, present))
 	c.awaitProgress("with two nodes upgraded")
 

@@ -20,6 +20,7 @@ from . import claim_lists, wire
 from . import undo as _undo
 from .call import Call, ignore
 from .clock import Clock
+from .features import explain_unknown_feature
 from .holdings import Holdings, Then
 from .slot_queue import SlotQueue
 from .stream import Stream
@@ -387,6 +388,8 @@ class Engine:
     # From a final reply to the caller.
 
     def _answered(self, call: Call[Any], reply: Message) -> None:
+        if call.sent_version < wire.LATEST_CLUSTER_VERSION:
+            explain_unknown_feature(call.request, reply)
         request, code = call.request, reply.get("code")
         if request["op"] == wire.UNDO and code == "overloaded":
             self.clock.after(_UNDO_AGAIN_AFTER, partial(self._send_again, call))

@@ -8,11 +8,10 @@ from collections.abc import Callable
 from functools import partial
 
 from .._requests.operations import new_call
-from .._transport import wire
 from .._transport.call import Call, ignore, seconds
 from .._transport.lifecycle import Client
 from .._transport.wire import Message
-from ..errors import Closed, DiskFull, Invalid, Overloaded, VersionMismatch
+from ..errors import Closed, DiskFull, Overloaded
 
 _RETRY_SECONDS = 0.5
 _TICK_SECONDS = 1.0
@@ -60,12 +59,7 @@ class Calls:
                 call = self._retry(call)
 
     def _retry(self, call: Call[Message]) -> Call[Message]:
-        error, version = call.failure(), self._client.link().cluster_version
-        if isinstance(error, Invalid) and version < wire.VALUES_CLUSTER_VERSION:
-            raise VersionMismatch(
-                f"large values need cluster version {wire.VALUES_CLUSTER_VERSION}, and the cluster "
-                f"has {version}; upgrade every node"
-            )
+        error = call.failure()
         passing = (Overloaded, DiskFull) if "for_claim" in call.request else Overloaded
         if not isinstance(error, passing) or self._timeout is not None:
             raise error
