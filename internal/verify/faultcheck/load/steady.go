@@ -21,6 +21,8 @@ type steady struct {
 const (
 	steadyTuples, steadyKeys    = 200, 3
 	steadyNumber, steadyUpdates = 3, 4
+	// Only counts match the ballast, whose last field differs. It makes them last long enough to meet a commit.
+	steadyBallast = 5000
 )
 
 func startSteady(r *Run) (audit func()) {
@@ -28,8 +30,12 @@ func startSteady(r *Run) (audit func()) {
 		s := &steady{layout, r, "steady " + layout.kind}
 		r.running.Go(func() {
 			var tuples []shardline.Tuple
-			for number := range int64(steadyTuples) {
-				tuples = append(tuples, shardline.Tuple{s.first(number % steadyKeys), number % steadyKeys, s.name, number, int64(0), 0.5, 0.5, 0.5})
+			for number := range int64(steadyTuples + steadyBallast) {
+				last := 0.5
+				if number >= steadyTuples {
+					last = 1.5
+				}
+				tuples = append(tuples, shardline.Tuple{s.first(number % steadyKeys), number % steadyKeys, s.name, number, int64(0), 0.5, 0.5, last})
 			}
 			pick(s.clients).outScheduled(tuples, schedule{})
 			paced(r.loading, r.OpsPerSecond/2500, func() { atOnce(s.move, s.update, s.scan, s.count, s.top) })
@@ -85,8 +91,12 @@ func (s *steady) scan() {
 
 func (s *steady) count() {
 	for range 3 {
-		if counts := pick(s.clients).count(s.all()); counts != (shardline.Counts{Waiting: steadyTuples}) {
-			s.run.Violate(verdict.Linearizable, "%s: a count beside steering gave %+v for %d tuples", s.name, counts, steadyTuples)
+		pattern, want := s.all(), int64(steadyTuples)
+		if oneIn(2) {
+			pattern[steadyNumber], pattern[len(pattern)-1], want = shardline.Int, shardline.Float, steadyTuples+steadyBallast
+		}
+		if counts := pick(s.clients).count(pattern); counts != (shardline.Counts{Waiting: want}) {
+			s.run.Violate(verdict.Linearizable, "%s: a count beside steering gave %+v for %d tuples", s.name, counts, want)
 		}
 		s.run.Add("counts beside steering", 1)
 	}

@@ -1,16 +1,9 @@
 package planted
 
-import (
-	"slices"
-
-	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
-)
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
 // Small thresholds make a count or top take many steps.
 var steadyOnly = []string{"--workloads=steady", "--ops=8000", "--shards=16", "--small-thresholds"}
-
-// A count lasts well under a millisecond, so few of them meet a commit.
-var steadyAtLength = slices.Concat(steadyOnly, []string{"--ops=80000", "--duration=10m"})
 
 var (
 	scanMissesReplaced = []edit{{"internal/core/shard/machine/replacements.go", "m.Views.Replacing(bag, span)", ""}}
@@ -24,7 +17,7 @@ var besideSteering = goTest{"./internal/verify/sim", "TestSimulation", "a read b
 // viewBugs are in reads beside steering, and in the steps around a move or a requeue.
 var viewBugs = []Bug{
 	{Name: "scan-misses-replaced-tuples-under-load", edits: scanMissesReplaced, faults: "delay", flags: steadyOnly, breaks: wrongAnswer},
-	{Name: "count-keeps-what-has-left-under-load", edits: countKeepsWhatLeft, faults: "delay", flags: steadyAtLength, breaks: wrongAnswer},
+	{Name: "count-keeps-what-has-left-under-load", edits: countKeepsWhatLeft, faults: "delay", flags: steadyOnly, breaks: wrongAnswer},
 	{Name: "top-misses-replaced-tuples-under-load", edits: topMissesReplaced, faults: "delay", flags: steadyOnly, breaks: wrongAnswer},
 	{
 		Name:  "scan-misses-replaced-tuples",
