@@ -67,6 +67,7 @@ var workloads = map[string]workload{
 	"drops":      startDrops,
 	"exports":    startExports,
 	"scans":      startScans,
+	"columns":    startColumns,
 	"settings":   startSettings,
 	"holdings":   startHoldings,
 	"oldest":     startOldest,

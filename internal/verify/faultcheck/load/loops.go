@@ -50,7 +50,7 @@ func (b *aheadCampaign) runMachine() {
 	b.runSlots(pick([]int{8, 48}), pick([]time.Duration{0, 50 * time.Millisecond, 1500 * time.Millisecond}))
 }
 
-// runSlots works for a few seconds, and is then stopped with whatever it holds.
+// runSlots works for a few seconds, and is then stopped with whatever it holds. Its running jobs may get a grace.
 func (b *aheadCampaign) runSlots(slots int, longest time.Duration) {
 	number := b.loops.Add(1)
 	l := &aheadLoop{
@@ -59,7 +59,7 @@ func (b *aheadCampaign) runSlots(slots int, longest time.Duration) {
 	}
 	ctx, stop := context.WithTimeout(b.working, time.Second+rand.N(4*time.Second))
 	defer stop()
-	err := l.worker.Work(ctx, anyBatchJob, l.handle, withSetting,
+	err := l.worker.Work(ctx, anyBatchJob, l.handle, withSetting, shardline.WithGrace(pick([]time.Duration{0, 0, 30 * time.Millisecond, time.Second})),
 		shardline.WithSlots(slots), shardline.WithLease(lease), shardline.WithTries(claimTries), shardline.WithObserver(l.observe))
 	switch {
 	case b.run.ctx.Err() != nil:

@@ -174,16 +174,25 @@ func (b *scanned) pages(ctx context.Context, c *client, p shardline.Pattern) ite
 
 // smallPages is the library's scan with a size of page that it does not offer. It yields one field.
 func smallPages(ctx context.Context, c *client, p shardline.Pattern, field int) iter.Seq2[[]int64, error] {
+	return pagesOf(ctx, c, p, field, wire.Request{Max: 10 + rand.Uint32N(50)})
+}
+
+// pagesOf scans with the options in request, and yields one field.
+func pagesOf(ctx context.Context, c *client, p shardline.Pattern, field int, request wire.Request) iter.Seq2[[]int64, error] {
 	return func(yield func([]int64, error) bool) {
 		space, pattern, err := c.encode(ctx, p)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
-		request := wire.Request{Space: space, Pattern: pattern, Max: 10 + rand.Uint32N(50)}
+		request.Space, request.Pattern = space, pattern
 		for page, err := range session.Pages(ctx, request, c.run.session.Start) {
 			var ids []int64
-			for rest := page.Tuples; len(rest) > 0; {
+			rest := tuple.Rows(page.Tuples)
+			if len(rest) != len(page.Tuples) {
+				c.run.Add("pages with column blocks", 1)
+			}
+			for len(rest) > 0 {
 				var t []byte
 				t, rest = tuple.Cut(rest)
 				ids = append(ids, int64(tuple.Fields(t, nil)[field].Bits))

@@ -46,6 +46,11 @@ var leaderBugs = []Bug{
 		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Once},
 	},
 	{
+		Name:   "column-scan-drops-a-tuple",
+		edits:  []edit{{"internal/core/shard/leader/scan.go", "CopyMixed(bag, span,", "CopyMixed(bag, command.Span{First: span.First, End: max(span.End-1, span.First+1)},"}},
+		faults: "", flags: []string{"--workloads=columns"}, breaks: []verdict.Promise{verdict.Durable},
+	},
+	{
 		Name:   "scan-parts-leave-a-gap",
 		edits:  []edit{{"internal/core/shard/leader/scan.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+max(stride-1, 1))"}},
 		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Durable},
