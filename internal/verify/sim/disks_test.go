@@ -28,7 +28,7 @@ func TestFailingAndDamagedDisksLoseNothing(t *testing.T) {
 
 func TestRecoveryFromTheLogLosesNothing(t *testing.T) {
 	for _, fault := range logFaults {
-		for seed := range *diskSeeds {
+		for seed := range *diskSeeds * fault.rarity {
 			t.Run(fmt.Sprint(fault.name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				replicas := []int{3, 3, 5}[seed%3]

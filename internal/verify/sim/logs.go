@@ -23,13 +23,15 @@ type logFault struct {
 	spareNodes   int
 	logBytes     int64
 	rebuildAfter time.Duration
+	// rarity multiplies the seeds of a fault whose steps line up in only some runs.
+	rarity uint64
 }
 
 // logFaults each need several steps within one checkpoint, which chance would hardly ever line up.
 var logFaults = []logFault{
-	{mishap{"a log damaged after a move", (*simulation).damageLogAfterAMove}, 1, 16 << 20, 500 * time.Millisecond},
-	{mishap{"a bad bit in every log", (*simulation).flipABitInEveryLog}, 0, 16 << 20, time.Minute},
-	{mishap{"the only sound store lags", (*simulation).damageStoresWhileOneLags}, 0, 256 << 10, time.Minute},
+	{mishap{"a log damaged after a move", (*simulation).damageLogAfterAMove}, 1, 16 << 20, 500 * time.Millisecond, 3},
+	{mishap{"a bad bit in every log", (*simulation).flipABitInEveryLog}, 0, 16 << 20, time.Minute, 1},
+	{mishap{"the only sound store lags", (*simulation).damageStoresWhileOneLags}, 0, 256 << 10, time.Minute, 1},
 }
 
 // damageLogAfterAMove has a server's replicas rebuilt while it is cut off. Another then comes

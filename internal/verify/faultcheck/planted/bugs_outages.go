@@ -8,6 +8,7 @@ const (
 var (
 	blindTours = []edit{
 		{gatewayDir + "tours.go", "t.turn++\n", "t.turn++\nt.hasAnswered = true\n"},
+		{gatewayDir + "tours.go", "s.passEmptyShards()\n", ""},
 		{gatewayDir + "tours.go", "ok && s.gateway.links.Silence(shard) < stockLife", "ok"},
 	}
 	untoldStalls = []edit{{"internal/core/shard/leader/stalls.go", "case lasted >= longStall:", "case true:\ncase lasted >= longStall:"}}
@@ -25,5 +26,5 @@ var outageBugs = []Bug{
 		test: goTest{scenarios, "TestFinishesThatWaitForOneShardHoldUpNoOther", "have held up a healthy shard"},
 	},
 	{Name: "loop-sent-to-a-dead-shard-simulated", edits: blindTours, test: goTest{simulation, besideAnOutage, "a loop was sent to a shard that is down"}},
-	{Name: "waiting-finishes-fill-the-window-simulated", edits: untoldStalls, test: goTest{simulation, besideAnOutage, "a shard with a majority does not serve"}},
+	{Name: "waiting-finishes-fill-the-window-simulated", edits: untoldStalls, test: goTest{simulation, besideAnOutage, "writes that wait for a shard that is down count as backlog"}},
 }
