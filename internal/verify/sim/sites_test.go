@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -76,6 +77,14 @@ func TestASpreadBagSparesASilentWorkersJobUntilAllItsShardsAreEmpty(t *testing.T
 			silent.cutLink(time.Hour)
 			stockOthers(s, task, worker, spared.Shard)
 			task.Sleep(vanishedAfter+limits.DefaultLease, vanishedAfter+limits.DefaultLease)
+			// Claims of an open pattern wait at every shard, also at the one that has only the spared job.
+			open := wire.Request{Op: wire.OpClaim, Space: s.space, Pattern: encode(tuple.String, tuple.Int)}
+			for end := s.Now() + 3*time.Second; s.Now() < end; {
+				open.Name = s.newName()
+				job := worker.must(task, open).Claims[0]
+				s.require(job.Shard != spared.Shard, "the silent worker's job came back while others waited", s.openCalls)
+				worker.must(task, wire.Request{Op: wire.OpRelease, Claim: &job})
+			}
 			for range jobs {
 				job := worker.must(task, claim).Claims[0]
 				s.require(job.Shard != spared.Shard, "the silent worker's job came back while others waited", s.openCalls)
