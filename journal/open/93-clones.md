@@ -84,7 +84,7 @@ And I read a node's own record as a start that it had witnessed, so after a seco
 [A review](../review-of-changed-tests.md#bug-93) found two ways that were open by choice. In the first, the machines are cloned with their memory. No clone takes a new start, so none is in doubt, and none ever asked.
 That was worse than this file had said: such a clone gave its catalog even to originals that had written since, and so emptied their space.
 
-On its way from the rehearsal the clone loses its majority. So a replica that has lost its majority, or whose process is new, now asks the other voters before it heeds them (`consensus/rejoin.go`, `models/rejoin.pml`).
+I guessed that the clone loses its majority on its way from the rehearsal. So a replica that had lost its majority, or whose process was new, asked the other voters before it heeded them. [A new connection](#trust-is-tied-to-connections) has since replaced that guess.
 The ask has its landmarks, and the checksum of its last committed entry. If most voters are in no doubt and yet lack what it has committed, that is a dispute. A clone that has rebooted applies the same test to its vouchers.
 
 | Option | Why not, or why |
@@ -95,6 +95,7 @@ The ask has its landmarks, and the checksum of its last committed entry. If most
 | **The side that was cut off asks** | Chosen. A majority that has a leader never waits for it. |
 
 It costs a node that returns one round trip and up to one sync before it votes or follows. If its only peer lags, it also waits up to a second for the third, while that seems reachable. Every entry now gets a CRC-32C.
+In one profile each of `BenchmarkCommit`, which runs consensus alone, that took 0.4% of the processor time with entries of 64 bytes, 1.7% with 4 KiB and 4.3% with 128 KiB. The packets' checksums took more. The machine was busy, and each profile had about 500 samples.
 The tests are `consensus/rejoin_test.go` and `cluster/rejoin_test.go`.
 
 **Wrong guesses.** I thought that the second of those covered the dispute, but it passed with that rule removed, since its originals held an election. Without that election another hole showed.
@@ -119,6 +120,7 @@ All of these need clones that look like their originals, or a rehearsal that fou
 | A rehearsal left a node out, and one history has had thousands of elections more than the other | Their landmarks do not overlap, so the disks that meet are again those of one old disk. Only a record that grows with every election could tell. |
 | A running clone was killed before it had saved any of the rehearsal's entries as committed | Its log is that of a replica with entries that were never confirmed, which Raft may yet commit. |
 | A running clone meets one idle original while the other is silent | That is one machine which went back in time, beside a dead one. |
+| A node has not heard the catalog's leader for 2 s, or longer in a cluster of over 250 nodes, and meets a running clone that shares no group with it | To that node the catalog is down and the clone is a member that is ahead. It must take such news, or it could not find a catalog that has moved. |
 | The clones were of running machines, and the idle originals have rebooted since | The disks are those of `TestTwoOldDisksFromBeforeWholeRestartsCatchUp`: two that lost writes in one power cut. No promise covers that, but the manual says that they catch up, as in release 0.3. Closing this way would stop those clusters instead. |
 
 ## Ideas that were not built
@@ -146,11 +148,56 @@ B would link its store and copy its log to `other-branch-*` before it is vouched
 
 ## A second try: a clone that was suspended
 
-"On its way from the rehearsal the clone loses its majority" is false for one that is suspended, and resumed beside the originals. Silence counts only while a node is awake, and its peers have the boot IDs that it knows. So it never asks.
-
-To see that, replace `r.Net.Isolate(clone.Machine)` with `clone.Life().Freeze()` in `cluster/rejoin_test.go`. In "it runs on", the originals take the clone's catalog and lose their space, even after 20 writes of their own.
-Real sockets would be reset, so the clone would ask if it found both peers down at one moment. That is a race, and was not run.
-
-This way is open, and the argument does not cover it, since the histories differ in committed entries. A node could hold its news back and ask anew whenever one peer's connection breaks, or that peer's heartbeat says that it has missed the node.
+A clone that is suspended, and resumed beside the originals, does not notice that it has lost its majority. Silence counts only while a node is awake, and its peers have the boot IDs that it knows.
+So it never asked. The originals took its catalog and lost their space, even after 20 writes of their own. The next section closes this way.
 
 **Rejoining could also leave a sound majority without a leader.** That is fixed, as [bug 762](../bugs/762-rejoiner-trusts-a-leader-that-has-moved.md).
+
+## Trust is tied to connections
+
+A machine that is moved cannot keep a connection. So no Raft message passes over a new one until most voters have confirmed the replica since it was made (`consensus/rejoin.go`, `models/rejoin.pml`).
+A voter on an old connection confirms by answering a ping, and one on a new connection by holding what the replica has committed. A replica without a leader also heeds single voters, as before, so a bare majority still elects.
+
+| Way | What closes it | Test |
+|---|---|---|
+| The clone led a group, or won its election | The rule above | `cluster.TestTheOriginalsGoOnBesideASuspendedClone` |
+| It led the catalog, and told a gateway before it had resigned | A leader has its group confirm it before it tells a member that has reported an earlier version. | The same |
+| It passed on its copy, or was itself a gateway | A node takes the catalog from others only while its leader is down. | The same |
+| Its later term kept a gateway from finding the real leader | A node that is out of touch believes whoever says that it leads the catalog itself. | The same |
+| It told a running original that the rehearsal had removed it | That too waits for a majority. | `consensus.TestASuspendedCloneThatLed…` |
+| It asked for a replica that the rehearsal had moved away and back, which deleted the original's | A replica that has a leader gives way only to a leader. | The same |
+| It reached one leaderless original a moment before the other | An answer says whether its sender reaches a majority without the asker, who then waits up to 1 s for those. And a dispute ends the heeding. | `consensus.TestACloneThatMeetsOneOriginalFirst…` |
+
+Each of these tests fails without its rule.
+
+| Option | Why not, or why |
+|---|---|
+| A random code in heartbeats, which each side echoes | Clones with one memory may draw the same numbers, and other messages can come before the first heartbeat. |
+| The receiver refuses a catalog that does not descend from its own | The clone's does descend from an idle original's. |
+| Ask every voter after each break | A follower takes an ask from its leader for a restart, and release 0.3 cannot be taught otherwise. It does answer pings, which also wait for no disk. |
+| Compare when the connection breaks | The clone may be confirmed in the rehearsal, and connect only after its move. So it compares when it next hears the node. |
+
+**Cost.** These are simulated milliseconds, as the median and the worst of 60 seeds, on three nodes with four shards.
+
+| Until | Before | After |
+|---|---|---|
+| A new leader, after a kill | 3.2, 4.2 | 3.3, 4.2 |
+| A new leader, after a freeze | 281, 298 | 288, 298 |
+| A restarted node has caught up | 88, 114 | 79, 113 |
+| A new leader, if the leader dies as the third node restarts | 28, 74 | 26, 59 |
+
+A node that cannot find the catalog's leader from its old copy now gets a newer one after 2 s, and not at once. A peer that replaces its connection now counts as down for one round trip.
+
+**Wrong guesses.**
+
+- I thought that the transport reported every break. It kept quiet about an incoming connection that a newer one replaced.
+- I ignored a member by its node. A laggard then waited for ever for a replica that the node had since replaced, in 3 of 300 seeds.
+- The first model assumed, like the one before it, that a clone finds both leaderless originals reachable at once. The cluster's test passed with its one seed, but where all wake together it lost data in 5 of 120 others, and in 1 of 300 after half of the last row above. It now passes 2,400.
+- A follower that ignored its leader never heard that this one had gone, in 5 of 3,000 seeds of `TestABareMajorityGetsALeaderAfterConnectionsBroke`. It now gives that leader up.
+
+**Not proved, and not run.**
+
+- No clone was run on real sockets. The simulated network now breaks a connection when another machine takes its address, but suspended clones are not among the random faults, since the checker follows only one history.
+- A message that waits for a dial leaves without a second check. That matters only if the clone is suspended during that dial, which lasts 1.5 s at most, and the dial then succeeds. Nor is a break of the Bulk lane reported, so a snapshot that is being offered may be offered once more before the Fast lane breaks.
+- Requests that the clone's gateway or outboxes still hold are not screened. If the clone is suspended in the midst of one, such as a `space empty`, it may complete that on the originals.
+- A gateway may take the clone's later term for a shard's leader, and then not find the real one.

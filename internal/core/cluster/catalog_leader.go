@@ -85,6 +85,9 @@ type reportingMember struct {
 	// version and cursor are as far as it has been told.
 	version uint64
 	cursor  cursor
+	// awaitsRead is set from a report of an earlier version until the group has confirmed its leader.
+	// Otherwise a clone that led the catalog in a rehearsal would pass that on to the originals.
+	awaitsRead bool
 }
 
 type groupReport struct {
@@ -161,7 +164,14 @@ func (c *Cluster) onAsk(from NodeID, m *ask) {
 		if !slices.ContainsFunc(o.queued, same) && !slices.ContainsFunc(o.proposed, same) {
 			o.enqueue(pendingChange{*m.Change, from, m})
 		}
-	case len(o.reads) < maxQueued:
+	default:
+		o.startRead(from, m)
+	}
+}
+
+// startRead takes nil for a member that is only to be told the news.
+func (o *catalogLeadership) startRead(from NodeID, m *ask) {
+	if m == nil || len(o.reads) < maxQueued {
 		o.reads, o.unconfirmed = append(o.reads, read{from, m, o.ticket + 1}), true
 	}
 }
@@ -177,6 +187,10 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 		a.steadySince = c.awake
 	}
 	a.boot, a.heard, a.diskFull, a.version, a.cursor = m.Boot, c.awake, m.DiskFull, m.Version, m.Cursor
+	if m.Version < c.state.Version && !a.awaitsRead {
+		a.awaitsRead = true
+		o.startRead(from, nil)
+	}
 	a.supports, a.marked, a.sound = m.Supports, m.Marked, (!m.Unsteady || m.OnlySlow) && !m.Damaged
 	if a.newSince = cmp.Or(a.newSince, c.awake); !m.Newcomer {
 		a.newSince = 0
@@ -243,6 +257,9 @@ func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup, isSpread bool)
 
 // tell sends a member what it has not been told.
 func (o *catalogLeadership) tell(id NodeID, a *reportingMember) {
+	if a.awaitsRead {
+		return
+	}
 	m := o.c.newsSince(a.version)
 	m.Mark, m.Silent, m.Whole = o.agreed, o.silentShards(), a.newSince != 0 && o.isWholeSince(a.newSince)
 	m.Cursor = (cursor{o.term, o.serial})
@@ -332,6 +349,11 @@ func (o *catalogLeadership) confirmed(ticket uint64) {
 	for len(o.reads) > 0 && o.reads[0].ticket <= ticket {
 		r := o.reads[0]
 		o.reads = o.reads[1:]
-		o.c.post(r.from, envelope.Answer, &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)})
+		if r.ask != nil {
+			o.c.post(r.from, envelope.Answer, &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)})
+		} else if a := o.members[r.from]; a != nil {
+			a.awaitsRead = false
+			o.tell(r.from, a)
+		}
 	}
 }

@@ -142,6 +142,7 @@ func (c *Cluster) dispatch(e envelope.Header, body []byte) {
 		c.host.Receive(from, body)
 	case envelope.Heartbeat:
 		envelope.Decode(c.log, body, func(m *liveness.Heartbeat) {
+			c.host.Heard(from)
 			c.peers.OnHeartbeat(from, m)
 			c.notePeerVersion(from, m.Version)
 		})
@@ -159,7 +160,7 @@ func (c *Cluster) dispatch(e envelope.Header, body []byte) {
 			}
 		})
 	case envelope.News:
-		envelope.Decode(c.log, body, c.onNews)
+		envelope.Decode(c.log, body, c.screenNews)
 	case envelope.Ask:
 		envelope.Decode(c.log, body, func(m *ask) { c.onAsk(from, m) })
 	case envelope.Answer:

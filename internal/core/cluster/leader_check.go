@@ -76,8 +76,12 @@ func (c *Cluster) mayAskLeaders() bool { return !c.View().Redirects(c.me.ID) }
 func (c *Cluster) onLeaders(from NodeID, m *leaders) {
 	c.learnLeaders(m.Leaders)
 	for _, l := range m.Leaders {
-		if NodeID(l.Node) == from {
-			delete(c.leaders.check.gaps, l.Group)
+		if NodeID(l.Node) != from {
+			continue
+		}
+		delete(c.leaders.check.gaps, l.Group)
+		if l.Group == c.state.OwnGroup() && c.outOfTouch() && c.catalogLeader() != c.me.ID {
+			c.setLeader(l.Group, from, l.Term) // A guess with a later term may be a used clone's.
 		}
 	}
 }

@@ -32,7 +32,7 @@ const (
 var ErrRemoved = errors.New("this node was removed from its cluster; to add it again, start it from an empty folder")
 
 // catalogCopy keeps Cluster.state current, in memory and on disk. News comes from the
-// catalog's leader, or from any member that is ahead.
+// catalog's leader, or while that is down, from any member that is ahead.
 type catalogCopy struct {
 	// history holds the entries that led to the latest version, oldest first.
 	history      [][]byte
@@ -53,8 +53,8 @@ type catalogCopy struct {
 	leaveAt time.Duration
 
 	cursor cursor
-	// freshAt is when the catalog's leader was last heard.
-	freshAt time.Duration
+	// toldAt is when the catalog's leader was last heard, and freshAt when it last had this version.
+	toldAt, freshAt time.Duration
 	// urgent brings the next report forward.
 	urgent               bool
 	lastReport, nextPull time.Duration
@@ -137,6 +137,18 @@ func (c *Cluster) mayPassOn() bool {
 func (c *Cluster) offerNews(to NodeID, version uint64) {
 	if version < c.state.Version && c.mayPassOn() && !c.host.MayDispute(to) {
 		c.post(to, envelope.News, c.newsSince(version))
+	}
+}
+
+// screenNews takes the catalog from another member than its leader only while that leader is down. Any
+// member may be a used clone, and only the leader has its group confirm that it is none (catalogLeadership.hear).
+func (c *Cluster) screenNews(m *news) {
+	if m.Cursor.Term != 0 {
+		c.copy.toldAt = c.awake
+	}
+	isHearsay := m.Cursor.Term == 0 && m.Version > c.state.Version && catalog.Base(m.Version) <= c.state.Version
+	if !isHearsay || c.awake-c.copy.toldAt >= missedReports*c.reportGap() {
+		c.onNews(m)
 	}
 }
 
@@ -253,11 +265,16 @@ func (c *Cluster) onReport(from NodeID, m *report) {
 	if c.missedRebuild(from, m.Version) {
 		return
 	}
-	if c.state.Member(uint64(from)) == nil {
+	listed := c.state.Member(uint64(from)) != nil
+	if !listed {
 		c.recoverer.unlisted = c.addrOf(from)
-	} else if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
-		catalogLeadership.hear(from, m)
+	}
+	switch o := c.catalogLeadership(); {
+	case o != nil && listed:
+		o.hear(from, m)
 		return
+	case o != nil:
+		o.startRead(from, &ask{Version: m.Version}) // The answer tells it of its removal.
 	}
 	c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})
 }

@@ -51,7 +51,11 @@ func (w watcher) Partners() []NodeID   { return w.host.Peers() }
 
 func (w watcher) SetReachable(id NodeID, reachable bool) { w.host.SetReachable(id, reachable) }
 func (w watcher) Restarted(id NodeID)                    { w.host.Restarted(id) }
-func (w watcher) Disconnected(id NodeID)                 { w.doubtLeader(id) }
+
+func (w watcher) Disconnected(id NodeID) {
+	w.host.Disconnected(id)
+	w.doubtLeader(id)
+}
 
 func (w watcher) SendHeartbeat(to NodeID, m *liveness.Heartbeat) {
 	m.Boot, m.Version, m.Resigning, m.DiskFull = w.boot, w.state.Version, w.replicas.resigning, w.disk.full

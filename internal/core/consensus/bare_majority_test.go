@@ -9,6 +9,19 @@ import (
 
 // TestChaos brings every node back before it expects a leader. Here one stays dead, and every disk is sound.
 func TestABareMajorityGetsALeaderAfterChaos(t *testing.T) {
+	strikeDownToABareMajority(t, (*chaos).strikeNoDisk)
+}
+
+func TestABareMajorityGetsALeaderAfterConnectionsBroke(t *testing.T) {
+	strikeDownToABareMajority(t, func(c *chaos) {
+		c.strikeNoDisk()
+		for range 4 {
+			c.after(c.upTo(2*time.Second), func() { c.pick().breakConnection(c.pick()) })
+		}
+	})
+}
+
+func strikeDownToABareMajority(t *testing.T, strike func(*chaos)) {
 	for seed := *firstSeed; seed < *firstSeed+*chaosSeeds; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -17,7 +30,7 @@ func TestABareMajorityGetsALeaderAfterChaos(t *testing.T) {
 			c.targets = [][]*node{c.nodes[:voters]}
 			c.startLoad(0, 10*ms, 600)
 			for range 2 + c.random.IntN(12) {
-				c.strikeNoDisk()
+				strike(c)
 				for range c.random.IntN(20) {
 					c.run(c.upTo(100 * ms))
 					c.move()
@@ -70,6 +83,24 @@ func TestARejoinerNeedsALaggardWhoseLeaderHasMovedAway(t *testing.T) {
 	w.run(time.Second)
 	w.drop = nil
 	rejoiner.start()
+	w.until("a leader", 10*time.Second, func() bool { return w.leader(0) != nil })
+	w.write(0, 1, 100)
+}
+
+// No majority that the laggard knows is left to confirm its new connection with its old leader's node.
+func TestALaggardGivesUpALeaderThatItIgnores(t *testing.T) {
+	w := newWorld(t, 1, 4, 3, 1)
+	old, third, laggard, added := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]
+	w.makeLeader(0, old)
+	w.write(0, 5, 100)
+	w.run(time.Second)
+	w.drop = func(from, to *node, _ *message) bool { return from == laggard || to == laggard }
+	w.until("the move", 10*time.Second, func() bool { return w.swap(0, third, laggard, added) })
+	w.makeLeader(0, third)
+	third.kill()
+	w.run(time.Second)
+	laggard.breakConnection(old)
+	w.drop = nil
 	w.until("a leader", 10*time.Second, func() bool { return w.leader(0) != nil })
 	w.write(0, 1, 100)
 }

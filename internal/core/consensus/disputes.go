@@ -114,21 +114,23 @@ func findDispute(voters Membership, accounts []answer) *Dispute {
 	return found
 }
 
-// outruns reports whether a sound replica lacks an entry that this one had committed before it asked.
-func (r *replica) outruns(a answer) bool {
-	return a.sound && a.last.index < r.state.Commit && !r.predatesLoss(a.term)
+// outruns reports whether a sound replica lacks the entry at commit, which this one had committed before it asked.
+func (r *replica) outruns(a answer, commit uint64) bool {
+	return a.sound && a.last.index < commit && !r.predatesLoss(a.term)
 }
 
 // lackedByMost returns a dispute if the replica outruns most of these voters.
-func (r *replica) lackedByMost(voters Membership, answers []answer) *Dispute {
-	return disputeAmong(voters, answers, r.host.config.Self, r.outruns)
+func (r *replica) lackedByMost(voters Membership, answers []answer, commit uint64) *Dispute {
+	return disputeAmong(voters, answers, r.host.config.Self, func(a answer) bool { return r.outruns(a, commit) })
 }
 
 // Dispute returns one among the nodes that are reachable now, or nil.
 func (h *Host) Dispute() *Dispute {
 	for _, r := range h.inOrder() {
-		if j := r.rejoining; j != nil && j.dispute() != nil {
-			return j.dispute()
+		if j := r.rejoining; j != nil {
+			if d := j.dispute(); d != nil {
+				return d
+			}
 		}
 		if v := r.vouching; v != nil && v.disputed {
 			if d := v.dispute(slices.DeleteFunc(v.accounts(), func(a answer) bool { return h.unreachable[a.node] })); d != nil {
@@ -141,7 +143,7 @@ func (h *Host) Dispute() *Dispute {
 
 func (v *vouching) dispute(accounts []answer) *Dispute {
 	for _, voters := range v.memberships {
-		if d := cmp.Or(findDispute(voters, accounts), v.r.lackedByMost(voters, accounts)); d != nil {
+		if d := cmp.Or(findDispute(voters, accounts), v.r.lackedByMost(voters, accounts, v.r.state.Commit)); d != nil {
 			return d
 		}
 	}
@@ -150,10 +152,12 @@ func (v *vouching) dispute(accounts []answer) *Dispute {
 
 // MayDispute reports whether a node may yet turn out to be behind this one in a dispute. Its disk
 // is not known to descend from what was witnessed here, and most voters of one of the groups here are like that, or silent.
-// Or a replica that is rejoining does not heed it yet.
+// Or a replica does not heed it yet (rejoin.go).
 func (h *Host) MayDispute(node NodeID) bool {
-	if slices.ContainsFunc(h.inOrder(), func(r *replica) bool { return r.rejoining != nil && r.rejoining.suspects(node) }) {
-		return true
+	for _, r := range h.inOrder() {
+		if m, _ := r.members.On(node); r.ignores(m.ID) {
+			return true
+		}
 	}
 	return h.unwitnessed(node) && slices.ContainsFunc(h.inOrder(), func(r *replica) bool {
 		return r.members.majority(func(m Member) bool {

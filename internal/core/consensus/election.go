@@ -95,8 +95,8 @@ func (r *replica) tellOthers(m message) {
 
 // roleChanged follows a change of Raft's role, term or leader.
 func (r *replica) roleChanged() {
-	if r.leader != 0 {
-		r.rejoining = nil
+	if r.leader != 0 && r.rejoining != nil {
+		r.rejoining.foundLeader()
 	}
 	if l := r.leadership; l != nil && (r.role != raft.StateLeader || l.term != r.state.Term) {
 		r.endLeadership()
@@ -196,10 +196,9 @@ func (r *replica) peerChanged(node NodeID, id uint64, lost bool) {
 		r.election.tries = 0
 		r.backOff(preVoteTicks)
 	}
-	if lost && !r.majorityReachable() {
-		r.rejoin()
-	} else if r.rejoining != nil {
-		r.rejoining.askAnew()
+	if j := r.rejoining; j != nil {
+		j.since = r.host.ticks
+		j.askAnew()
 	}
 }
 

@@ -149,9 +149,9 @@ func (r *replica) sumAt(index uint64) uint32 {
 // provesFork reports whether an ask or an answer is of another history. Clones of running machines may
 // write one within a term, where there is no landmark, so an ask also has the checksum of its last committed entry.
 // An answer adds to that if only the asker's landmarks reach back to the other's.
-func (r *replica) provesFork(m *message) bool {
+func (r *replica) provesFork(m *message, p past) bool {
 	if m.kind == msgAnswer {
-		return r.forkedFrom(decodePast(m.past).lineage)
+		return r.forkedFrom(p.lineage)
 	}
 	sum := uint64(r.sumAt(m.index))
 	differs := sum != m.commit && min(sum, m.commit) != 0 && m.index <= r.state.Commit && r.log.term(m.index) == m.logTerm
@@ -170,8 +170,8 @@ func (r *replica) forkedFrom(other lineage) bool {
 }
 
 // checkLineage shuns the sender of an ask or an answer that proves a fork.
-func (h *Host) checkLineage(from NodeID, m *message) {
-	if r := h.replicas[m.group]; r == nil || !r.provesFork(m) {
+func (h *Host) checkLineage(from NodeID, m *message, p past) {
+	if r := h.replicas[m.group]; r == nil || !r.provesFork(m, p) {
 		return
 	}
 	if !h.Shuns(from) {

@@ -38,6 +38,8 @@ type Host struct {
 	ordered     []*replica
 	peers       []NodeID
 	unreachable map[NodeID]bool
+	// disconnected holds the nodes that have not been heard since a connection with them broke.
+	disconnected map[NodeID]bool
 	// newborn is set if this NodeID had no past before Open. It then has forgotten nothing.
 	newborn bool
 	// storeBusy holds the groups whose saved state is being installed or destroyed.

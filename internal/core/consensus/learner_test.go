@@ -141,3 +141,22 @@ func TestHalfOfFourVotersCannotVouch(t *testing.T) {
 	silent.start()
 	w.until("a leader", 2*time.Second, w.settled)
 }
+
+// Its last word that it lacks its replicas comes after the news of its death.
+func TestADeadLearnerKeepsNoSnapshotWaiting(t *testing.T) {
+	w := newWorld(t, 1, 3, 1, maxSending)
+	leader, dead, next := w.nodes[0], w.nodes[1], w.nodes[2]
+	dead.kill()
+	for group := range uint32(maxSending) {
+		require.NoError(t, leader.host.AddLearner(group, dead.id))
+	}
+	w.run(time.Second)
+	w.checkpoint()
+	for _, r := range leader.host.inOrder() {
+		learner, _ := r.members.On(dead.id)
+		leader.host.Heard(dead.id)
+		leader.host.receive(dead.id, &message{kind: msgMissing, group: r.group, from: learner.ID, to: r.id, term: r.state.Term})
+		require.NoError(t, leader.host.AddLearner(r.group, next.id))
+	}
+	w.until("the next learner's snapshots", 5*time.Second, func() bool { return len(next.host.replicas) == maxSending })
+}

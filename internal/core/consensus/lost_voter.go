@@ -99,6 +99,6 @@ func (h *Host) answerIfLost(to NodeID, ask *message) {
 // receiveLostAnswer counts it only if this log is as up to date, since nobody may have the entries that it lacks.
 func (r *replica) receiveLostAnswer(from NodeID, m *message) {
 	if v := cmp.Or(r.vouching, r.recheck); v != nil && r.log.last().compare(entryID{m.logTerm, m.index}) >= 0 {
-		v.receive(from, m)
+		v.receive(from, m, past{})
 	}
 }

@@ -33,14 +33,14 @@ const (
 	msgRemoved
 	// msgLost: the sender no longer has entries that it acknowledged in term.
 	msgLost
-	// msgAsk and msgAnswer are vouch.go's. token pairs them.
+	// msgAsk and msgAnswer are poll.go's. token pairs them.
 	msgAsk
 	msgAnswer
 	// msgOffer, msgChunk and msgChunkAck carry a snapshot. token names the stream.
 	msgOffer
 	msgChunk
 	msgChunkAck
-	// msgPing and msgPong pace catchup.go. They belong to no group.
+	// msgPing and msgPong pace catchup.go, and need no replica. Those with a token are rejoin.go's.
 	msgPing
 	msgPong
 	// msgStarts belongs to no group either. It goes before a message that brings starts; see starts.go.
@@ -68,7 +68,7 @@ const (
 //	           and token is inDoubt if a restart would find it in doubt, or lacksState if it is stateless.
 //	           logTerm is the applied entry's, if that is from before an accepted loss
 //	ask:       index and logTerm are the last committed entry, and commit is its checksum
-//	answer:    commit is the ID of the sender's leader
+//	answer:    commit is the ID of the sender's leader, or leaderToCome
 //	offer:     index and logTerm are the base of a partial snapshot, which a refusal repeats in commit if its log lacks that
 //
 // token is the reject hint in an append's response, and the index up to which every
@@ -242,6 +242,9 @@ type outbox struct {
 }
 
 func (h *Host) send(to NodeID, m message) {
+	if h.withholds(&m) {
+		return
+	}
 	h.attachStarts(&m)
 	box := h.outboxes[to]
 	if box == nil {

@@ -9,6 +9,7 @@ import (
 // caller has checked that it is from this cluster and for this NodeID, and from the sender's
 // latest start.
 func (h *Host) Receive(from NodeID, msg []byte) {
+	h.Heard(from)
 	d := openPacket(msg)
 	for m := d.next(); m != nil && h.err == nil; m = d.next() {
 		h.receive(from, m)
@@ -22,21 +23,28 @@ func (h *Host) Receive(from NodeID, msg []byte) {
 }
 
 func (h *Host) receive(from NodeID, m *message) {
-	if m.kind == msgAsk || m.kind == msgAnswer {
-		h.checkLineage(from, m)
+	var p past
+	tellsPast := m.kind == msgAsk || m.kind == msgAnswer
+	if tellsPast {
+		p = decodePast(m.past)
+		h.checkLineage(from, m, p)
 	}
 	if h.Shuns(from) {
 		return
 	}
-	if m.kind == msgAsk || m.kind == msgAnswer {
-		h.witnessIfDescended(from, decodePast(m.past).ancestry)
+	if tellsPast {
+		h.witnessIfDescended(from, p.ancestry)
 	}
 	switch m.kind {
 	case msgPing:
 		h.send(from, m.reply(msgPong))
 		return
 	case msgPong:
-		h.ponged(from)
+		if m.token == 0 {
+			h.ponged(from)
+		} else {
+			h.receivePong(from, m)
+		}
 		return
 	case msgStarts:
 		h.receiveStarts(m)
@@ -52,8 +60,8 @@ func (h *Host) receive(from NodeID, m *message) {
 	}
 	r := h.awake(m.group)
 	switch {
-	case r != nil && r.id < m.to && r.vouching != nil && !m.isFromLeader():
-		// The sender may be a used clone, so the replica stays until the group shows a leader.
+	case r != nil && r.id < m.to && (r.vouching != nil || r.leader != 0) && !m.isFromLeader():
+		// The sender may be a used clone, so the replica stays until a leader says the same.
 		if m.kind == msgAsk {
 			h.answerEmpty(from, m)
 		}
@@ -66,7 +74,7 @@ func (h *Host) receive(from NodeID, m *message) {
 		h.config.Log.Warn("a replica is of the time that an accepted loss gave up; it is replaced", "group", r.group)
 		r.remove()
 	case r != nil && r.id == m.to:
-		r.receive(from, m)
+		r.receive(from, m, p)
 	case r == nil && m.kind == msgOffer:
 		h.receiveOffer(from, m)
 	case h.storeBusy[m.group]:
@@ -81,7 +89,8 @@ func (h *Host) receive(from NodeID, m *message) {
 	}
 }
 
-func (r *replica) receive(from NodeID, m *message) {
+// receive takes a message for this replica. p is the past that came with it, if any.
+func (r *replica) receive(from NodeID, m *message, p past) {
 	if m.kind == msgRemoved {
 		if m.logTerm == 0 || !LossBetween(m.logTerm, r.state.Term) {
 			r.remove()
@@ -95,7 +104,7 @@ func (r *replica) receive(from NodeID, m *message) {
 		if m.from <= r.applied.index && !LossBetween(r.applied.term, m.term) {
 			// The entry that added it has been applied here, and so has its removal.
 			if r.mayTellRemoved(from) {
-				r.tellRemoved(from, m.from)
+				r.tellRemovedOnceConfirmed(from, m.from)
 			}
 			return
 		}
@@ -108,12 +117,12 @@ func (r *replica) receive(from NodeID, m *message) {
 	switch {
 	case m.kind == msgAsk:
 		r.answer(from, m)
-	case m.kind == msgAnswer && r.rejoining != nil && m.token == r.rejoining.token:
-		r.rejoining.receive(from, m)
+	case m.kind == msgAnswer && r.rejoining != nil && r.rejoining.asked(m):
+		r.rejoining.receive(from, m, p)
 	case m.kind == msgAnswer && r.vouching != nil && r.vouching.heeds(m):
-		r.vouching.receive(from, m)
+		r.vouching.receive(from, m, p)
 	case m.kind == msgAnswer && r.recheck != nil && r.recheck.heeds(m):
-		r.recheck.receive(from, m)
+		r.recheck.receive(from, m, p)
 	case m.kind == msgLostAnswer:
 		r.receiveLostAnswer(from, m)
 	case r.raft != nil && !r.ignores(m.from):

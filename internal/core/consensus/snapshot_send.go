@@ -107,6 +107,9 @@ func (l *leadership) checkSnapshotNeed(f *follower) {
 
 func (l *leadership) wantSnapshot(f *follower) {
 	r, h := l.r, l.r.host
+	if h.unreachable[f.Node] || r.ignores(f.ID) {
+		return // The offer would keep others waiting for abandonTicks.
+	}
 	if _, isKept := r.keptFor(f); r.stateless() && !isKept {
 		r.shortLog.found = r.shortLog.found || !f.stateless && f.missing == 0
 		return

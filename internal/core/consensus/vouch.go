@@ -52,8 +52,6 @@ const (
 )
 
 const (
-	// askTicks doubles with each repeat, up to maxBackoff times.
-	askTicks = 4
 	// fenceTicks is how long to wait for a silent voter on a reachable node, since a
 	// fence costs an election.
 	fenceTicks = 50
@@ -62,28 +60,14 @@ const (
 )
 
 type vouching struct {
-	r *replica
-	// token tells this round's answers from earlier ones. fence is zero in the first round.
-	token, fence uint64
-	answers      map[uint64]answer
+	// Each round has a token of its own. fence is zero in the first.
+	poll
+	fence uint64
 	// memberships are the newest one committed, and then those in some log after it.
-	memberships        []Membership
-	ticks, wait, tries int
+	memberships []Membership
+	ticks       int
 	// disputed is set if the answers were enough, but showed a dispute.
 	disputed bool
-}
-
-type answer struct {
-	node NodeID
-	term uint64
-	// sound is set if the sender has its replica and is not in doubt.
-	sound bool
-	// led is set if it has a leader.
-	led bool
-	// last is a voter's last entry, or a learner's last committed one.
-	last        entryID
-	memberships []Membership
-	past
 }
 
 // Unvouched counts the replicas that hold back because the disk may be older. It
@@ -129,7 +113,7 @@ func (r *replica) takesOperatorsWord() bool {
 }
 
 func (r *replica) seekVouchers() {
-	v := &vouching{r: r, memberships: r.knownMemberships()}
+	v := &vouching{poll: poll{r: r}, memberships: r.knownMemberships()}
 	r.vouching = v
 	r.keepTicking()
 	v.startRound(0)
@@ -143,7 +127,7 @@ func (r *replica) recheckFloor() {
 		return
 	}
 	if r.recheck == nil {
-		r.recheck = &vouching{r: r, memberships: r.knownMemberships()}
+		r.recheck = &vouching{poll: poll{r: r}, memberships: r.knownMemberships()}
 		r.recheck.startRound(0)
 	} else {
 		r.recheck.ask()
@@ -172,8 +156,7 @@ func (v *vouching) startRound(fence uint64) {
 // learnt of a newer membership. So may a learner, or a leader that is in none of the known ones.
 func (v *vouching) ask() {
 	r := v.r
-	v.wait = askTicks << min(v.tries, maxBackoff)
-	v.tries++
+	v.backOff()
 	members := []Member{r.stranger}
 	for _, membership := range v.memberships {
 		members = append(members, membership.Members...)
@@ -184,23 +167,14 @@ func (v *vouching) ask() {
 		committed := !m.Learner || m.ID <= v.memberships[0].Index
 		if committed && !slices.Contains(asked, m.ID) {
 			asked = append(asked, m.ID)
-			r.ask(m, v.token, v.fence)
+			v.sendAsk(m, v.fence)
 		}
 	}
 }
 
-func (r *replica) ask(m Member, token, fence uint64) {
-	r.host.send(m.Node, message{
-		kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: fence, token: token,
-		index: r.state.Commit, logTerm: r.log.term(r.state.Commit), commit: uint64(r.sumAt(r.state.Commit)),
-		body: r.committedLineage().encode(), past: r.host.barePast(),
-	})
-}
-
 func (v *vouching) tick() {
 	v.ticks++
-	v.wait--
-	if v.wait <= 0 {
+	if v.due() {
 		v.ask()
 		v.decide()
 	}
@@ -226,6 +200,9 @@ func (r *replica) answer(to NodeID, ask *message) {
 	}
 	reply, known := ask.reply(msgAnswer), r.knownMemberships()
 	reply.term, reply.flag, reply.commit = r.state.Term, r.state.Doubt == trusted, r.leader
+	if r.leader == 0 && r.members.majority(func(m Member) bool { return m.Node != to && !r.host.unreachable[m.Node] }) {
+		reply.commit = leaderToCome
+	}
 	last := r.log.last()
 	if !r.members.votes(r.id) && !known[0].votes(r.id) {
 		// A learner cannot run for leader, so nobody might ever reach its uncommitted entries. No
@@ -245,15 +222,11 @@ func (h *Host) answerEmpty(to NodeID, ask *message) {
 	h.send(to, reply)
 }
 
-func readAnswer(from NodeID, m *message) answer {
-	return answer{node: from, term: m.term, sound: m.flag, led: m.commit != 0, last: entryID{m.logTerm, m.index}, past: decodePast(m.past)}
-}
-
-func (v *vouching) receive(from NodeID, m *message) {
+func (v *vouching) receive(from NodeID, m *message, p past) {
 	if m.token != v.token {
 		return
 	}
-	a := readAnswer(from, m)
+	a := readAnswer(from, m, p)
 	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
 		return
 	}

@@ -366,9 +366,14 @@ func (n *node) detectFailures() {
 			p.silent += env.TickInterval
 		default:
 			if p.boot != 0 && p.boot != other.boot {
+				n.host.Disconnected(id)
 				n.host.Restarted(id)
 			}
 			p.boot, p.silent = other.boot, 0
+			n.host.Heard(id)
+		}
+		if p.silent >= silenceLimit && id != n.id {
+			n.host.Disconnected(id)
 		}
 		n.host.SetReachable(id, p.silent < silenceLimit)
 	}

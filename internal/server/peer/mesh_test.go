@@ -157,7 +157,9 @@ func TestOnlyAConnectionToTheSameAddressReplacesAnother(t *testing.T) {
 	a.sendAndAwait(b, env.Fast, []byte("two"))
 	require.Empty(t, a.closed)
 
+	require.Empty(t, b.closed)
 	arrive(restarted, b.addr)
+	require.Equal(t, []string{a.addr}, b.closed)
 	a.runUntil(func() bool { return len(a.closed) > 0 })
 	require.Equal(t, []string{b.addr}, a.closed)
 }

@@ -48,6 +48,8 @@ type Life struct {
 	began        time.Duration
 	disk, memory *mount
 	inbox        []func(Process)
+	// peers has the machine at the other end of the connection with each address.
+	peers map[string]*Machine
 	// outbox holds what leaves once the turn has ended well.
 	outbox             []func()
 	scheduled, tickDue bool
@@ -83,7 +85,7 @@ func (m *Machine) Start() {
 	if m.life != nil {
 		return
 	}
-	l := &Life{machine: m, began: m.world.now, disk: m.Disk.mount(), memory: m.memory.mount()}
+	l := &Life{machine: m, began: m.world.now, disk: m.Disk.mount(), memory: m.memory.mount(), peers: map[string]*Machine{}}
 	l.disk.onCut = func() { l.memory.dead = true }
 	m.off = false
 	process, err := m.Open(l)

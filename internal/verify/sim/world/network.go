@@ -113,6 +113,10 @@ func (n *Network) send(from *Machine, addr string, lane env.Lane, given []byte) 
 	if l.cuts > 0 || w.Chance(n.Loss) {
 		return
 	}
+	if life := from.life; addr != Anyone && life.meetsAnother(addr, to) {
+		life.post(func(Process) { life.reconnect(addr, to) })
+		return
+	}
 	if w.Chance(n.Duplication) {
 		n.deliver(from, to, l, w.Between(0, n.MaxStraggle), slices.Clone(msg))
 	}
@@ -130,12 +134,32 @@ func (n *Network) deliver(from, to *Machine, l *link, delay time.Duration, msg [
 		switch {
 		case to.addr != toAddr:
 		case to.life != nil:
-			to.life.post(func(p Process) { p.Receive(fromAddr, msg) })
+			life := to.life
+			life.post(func(p Process) {
+				life.reconnect(fromAddr, from)
+				p.Receive(fromAddr, msg)
+			})
 		case !to.off && n.world.now >= l.nextRefusal:
 			l.nextRefusal = n.world.now + refusalGap
 			n.Reset(to, from)
 		}
 	})
+}
+
+// meetsAnother reports whether the process's connection with addr was made with another machine than m.
+func (l *Life) meetsAnother(addr string, m *Machine) bool {
+	if l.peers[addr] == nil {
+		l.peers[addr] = m
+	}
+	return l.peers[addr] != m
+}
+
+// reconnect breaks such a connection, since m cannot carry it on.
+func (l *Life) reconnect(addr string, m *Machine) {
+	if l.meetsAnother(addr, m) {
+		l.peers[addr] = m
+		l.Process.PeerClosed(addr)
+	}
 }
 
 // Reset tells to that its connection with from has broken.
