@@ -67,15 +67,21 @@ func (c *chaos) strikeNoDisk() {
 	}
 }
 
-// The laggard never finds its old leader's node unreachable, as when it was only paused.
-func TestARejoinerNeedsALaggardWhoseLeaderHasMovedAway(t *testing.T) {
+// moveLeaderUnseen moves the leader's replica from the first node to the fourth, while all messages of the third, the laggard, are dropped.
+func moveLeaderUnseen(t *testing.T) *world {
 	w := newWorld(t, 1, 4, 3, 1)
-	old, rejoiner, laggard, added := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]
-	w.makeLeader(0, old)
+	w.makeLeader(0, w.nodes[0])
 	w.write(0, 5, 100)
 	w.run(time.Second)
-	w.drop = func(from, to *node, _ *message) bool { return from == laggard || to == laggard }
-	w.until("the move", 10*time.Second, func() bool { return w.swap(0, rejoiner, laggard, added) })
+	w.drop = func(from, to *node, _ *message) bool { return from == w.nodes[2] || to == w.nodes[2] }
+	w.until("the move", 10*time.Second, func() bool { return w.swap(0, w.nodes[1:]...) })
+	return w
+}
+
+// The laggard never finds its old leader's node unreachable, as when it was only paused.
+func TestARejoinerNeedsALaggardWhoseLeaderHasMovedAway(t *testing.T) {
+	w := moveLeaderUnseen(t)
+	rejoiner, added := w.nodes[1], w.nodes[3]
 	w.write(0, 5, 100)
 	w.run(time.Second)
 	added.kill()
@@ -89,13 +95,8 @@ func TestARejoinerNeedsALaggardWhoseLeaderHasMovedAway(t *testing.T) {
 
 // No majority that the laggard knows is left to confirm its new connection with its old leader's node.
 func TestALaggardGivesUpALeaderThatItIgnores(t *testing.T) {
-	w := newWorld(t, 1, 4, 3, 1)
-	old, third, laggard, added := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]
-	w.makeLeader(0, old)
-	w.write(0, 5, 100)
-	w.run(time.Second)
-	w.drop = func(from, to *node, _ *message) bool { return from == laggard || to == laggard }
-	w.until("the move", 10*time.Second, func() bool { return w.swap(0, third, laggard, added) })
+	w := moveLeaderUnseen(t)
+	old, third, laggard := w.nodes[0], w.nodes[1], w.nodes[2]
 	w.makeLeader(0, third)
 	third.kill()
 	w.run(time.Second)
