@@ -14,12 +14,9 @@ import (
 // Seek is a Watch for an update's match. It does not wait for shipments, whose messages may be behind that update's own.
 type Seek struct{ Watch }
 
-// Resolve runs a family's pending updates at its home or sends them to parts, as far as the one numbered Through.
+// Resolve runs a family's pending updates at its home or sends them to parts.
 type Resolve struct {
 	Bag
-	Through uint64
-	// Epoch is the one at which the span was searched.
-	Epoch    uint64
 	Findings []Finding
 }
 
@@ -42,9 +39,12 @@ func (s Sought) Update() *wire.Update {
 	return &wire.Update{Pattern: []byte(s.Pattern), Numbers: s.Numbers}
 }
 
-// Finding is where a match of some pending updates was.
+// Finding is where a match of some pending updates was, as far as the one numbered Through.
 type Finding struct {
 	Sought
+	Through uint64
+	// Epoch is the one at which the span was searched.
+	Epoch uint64
 	Shard uint32
 	// IsNone says that the whole span had no match at one instant. Shard is then the home.
 	IsNone bool

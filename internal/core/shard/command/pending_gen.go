@@ -9,12 +9,14 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Sought.Pattern)
 	o = msgp.AppendUint64(o, z.Sought.Numbers)
+	o = msgp.AppendUint64(o, z.Through)
+	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint32(o, z.Shard)
 	o = msgp.AppendBool(o, z.IsNone)
 	return
@@ -28,8 +30,8 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -52,6 +54,16 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sought", "Numbers")
 		return
 	}
+	z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
 	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -68,22 +80,20 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Finding) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Sought.Pattern) + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Sought.Pattern) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Resolve) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Bag.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bag")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Through)
-	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
 		o, err = z.Findings[za0001].MarshalMsg(o)
@@ -103,23 +113,13 @@ func (z *Resolve) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	bts, err = z.Bag.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bag")
-		return
-	}
-	z.Through, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Through")
-		return
-	}
-	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
 		return
 	}
 	var zb0002 uint32
@@ -146,7 +146,7 @@ func (z *Resolve) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Resolve) Msgsize() (s int) {
-	s = 1 + z.Bag.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Bag.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Findings {
 		s += z.Findings[za0001].Msgsize()
 	}

@@ -12,13 +12,13 @@ import (
 )
 
 // Pending updates with one pattern go to one shard, which runs them in order. Those with different patterns
-// are searched for and run side by side, so one round takes them only if neither can see what the other does.
-// A round has only typed updates, or only ones with Numbers.
+// are searched for and run side by side, so they have rounds at once only if neither can see what the other does.
+// Typed updates and ones with Numbers never do.
 
-// These bound a round's probes, and the size of its commands.
+// These bound a family's probes, and the size of its commands.
 var batchPatterns, batchUpdates, batchBytes = threshold.Of(128, 2), threshold.Of(4096, 4), threshold.Of(512<<10, 256)
 
-// batch is the updates of one round: all those of a queue up to the number `through`.
+// batch is the updates that may have rounds now: all those of a queue up to the number `through`.
 type batch struct {
 	through uint64
 	sought  []command.Sought
@@ -99,15 +99,4 @@ func cover(footprint *tuple.Pattern, u *wire.Update) (hasGrown bool) {
 		}
 	}
 	return hasGrown
-}
-
-func soughtThrough(queue []*machine.Pending, through uint64) map[command.Sought]bool {
-	sought := map[command.Sought]bool{}
-	for _, p := range queue {
-		if p.Number > through {
-			break
-		}
-		sought[p.Sought] = true
-	}
-	return sought
 }

@@ -93,7 +93,7 @@ func (l *leader) tellOfOverdue(c *call, source uint32) {
 
 // expectsMatch reports whether a shipment or a round of updates may bring a match.
 func (l *leader) expectsMatch(space uint64, pattern []byte) bool {
-	if len(l.updates.rounds) > 0 && l.creator(space, tuple.MustParsePattern(pattern)) != nil {
+	if len(l.updates.families) > 0 && l.mayCreate(space, tuple.MustParsePattern(pattern), l.updates.instants) {
 		return true
 	}
 	return slices.ContainsFunc(l.machine.ExpectedShipments(), func(e machine.Expected) bool {

@@ -10,7 +10,8 @@ import (
 
 // updates is what waits for the pending updates of wide bags (machine/pending.go).
 type updates struct {
-	rounds map[store.BagKey]*round
+	families map[store.BagKey]*family
+	creations
 	// requests are the calls whose request is pending, and deliveries those whose messages have an update that is.
 	requests   []*call
 	deliveries []heldDelivery
@@ -91,16 +92,4 @@ func (l *leader) tryApplied(c *call, r result) {
 		_, answer.Others = l.machine.LastTry(c.Command.(*command.Try))
 	}
 	c.reply(&answer)
-}
-
-func (l *leader) resolveApplied(c *call, _ result) { l.roundApplied(c.Command.(*command.Resolve).Bag) }
-
-// triedApplied also sends the orders that have waited for the Try.
-func (l *leader) triedApplied(c *call, r result) {
-	tried := c.Command.(*command.Tried)
-	if l.roundApplied(tried.Bag); tried.Unstored() != nil {
-		l.widened(c, r)
-	} else {
-		l.sendOrders(tried.Space)
-	}
 }

@@ -156,7 +156,7 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 		// They must not wait behind thousands of blocked takers, so the next free match is theirs.
 		for _, c := range slices.Backward(g.undecided) {
 			if c.place != nil {
-				c.arrival = 0
+				c.arrival, c.lastInstant = 0, 0
 				g.takers.MoveToFront(c.place)
 			}
 		}

@@ -7,69 +7,81 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/probe"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// The home's leader sees a wide bag's pending updates through (machine/pending.go), one round at a time. A round either
-// searches the span for the patterns of the oldest updates and logs what it found, or takes the updates that have been sent
-// to their parts and logs the answers. Each begins from the replicated state alone.
-//
-// A tuple is created only after a probe has found an instant with no match. It counts as existing from that instant, but is
-// stored later. So from then on a round holds back the last answer to other probes that could see what it creates. Once it has been applied,
-// the new tuple has ended their watches. If it never commits, it has created nothing. models/wide_update.pml checks this.
+// The home's leader sees a wide bag's pending updates through (machine/pending.go) in rounds, one at a time for each pattern.
+// A round searches the span and logs what it found. If that sends updates to a part, the leader takes them there and logs the
+// answer. Each step begins from the replicated state alone. models/wide_update.pml checks this.
 
-type round struct {
-	bag store.BagKey
-	// resolve is what a round of searches will log, and searches are those that have not ended.
-	resolve  *command.Resolve
-	searches []*spanSearch
-	// creations match every tuple that it may create and whose instant has come, and rechecks wait for those.
-	creations []*tuple.Pattern
-	rechecks  []*call
-	// isAwaited is set once a call that has no second round waits for them too.
-	isAwaited bool
-	// tries are the calls to parts. unanswered counts those that still wait, and logged the round's commands in the log.
-	tries              []*link.Call
-	unanswered, logged int
-	// isStuck has the next round wait for a tick, since it would probably end as this one did.
+// family is what is under way for one queue of pending updates.
+type family struct {
+	bag    store.BagKey
+	rounds []*round
+	// tries has the call to each part, until its answer has been applied.
+	tries map[uint32]*link.Call
+	// mayOweTries is set if the log may have sent updates to other parts.
+	mayOweTries bool
+	// isStuck has further calls wait for a tick, since they would probably end as the last did.
 	isStuck bool
 }
 
-// spanSearch looks for the match of some updates.
-type spanSearch struct {
-	sought command.Sought
-	probe.Probe
+// round looks for the match of some updates, and lasts until its finding has been applied.
+type round struct {
+	command.Finding
+	probe probe.Probe
+	// hasFound is set once the probe has ended, and resolve once the finding is in the log.
+	hasFound bool
+	resolve  *command.Resolve
+	// creation matches every tuple that it may create, or is nil. instant is zero until that may have come (creations.go).
+	creation *tuple.Pattern
+	instant  uint64
 }
 
-// startRounds is called at the end of each turn.
-func (l *leader) startRounds() {
+// advanceRounds is called at the end of each turn.
+func (l *leader) advanceRounds() {
 	for _, bag := range l.machine.PendingBags() {
-		if l.updates.rounds[bag] != nil {
-			continue
+		f := l.updates.families[bag]
+		if f == nil {
+			f = &family{bag: bag, tries: map[uint32]*link.Call{}, mayOweTries: true}
+			l.updates.families[bag] = f
 		}
-		r := &round{bag: bag}
-		l.updates.rounds[bag] = r
-		if tries := l.machine.Tries(bag); len(tries) > 0 {
-			l.sendTries(r, tries)
-		} else {
-			l.searchSpan(r)
+		if l.logFindings(f); !f.isStuck {
+			l.sendTries(f)
+			l.startRounds(f)
 		}
 	}
 }
 
-func (l *leader) searchSpan(r *round) {
-	batch := nextBatch(l.machine.Pending(r.bag))
-	r.resolve = &command.Resolve{Bag: bagOf(r.bag), Through: batch.through, Epoch: l.machine.Epoch(r.bag.Space())}
+func (l *leader) startRounds(f *family) {
+	queue, isBusy := l.machine.Pending(f.bag), map[command.Sought]bool{}
+	for _, r := range f.rounds {
+		isBusy[r.Sought] = true
+	}
+	hasIdle := false
+	for _, p := range queue[:min(len(queue), batchUpdates)] { // Those of a pattern that have been sent come first.
+		if !isBusy[p.Sought] {
+			isBusy[p.Sought], hasIdle = p.IsSent(), hasIdle || !p.IsSent()
+		}
+	}
+	if !hasIdle {
+		return
+	}
+	batch := nextBatch(queue)
 	for place, sought := range batch.sought {
-		r.searches = append(r.searches, l.startSearch(r, sought, batch.creation(place)))
+		if !isBusy[sought] {
+			finding := command.Finding{Sought: sought, Through: batch.through, Epoch: l.machine.Epoch(f.bag.Space())}
+			l.startRound(f, &round{Finding: finding, creation: batch.creation(place)})
+		}
 	}
 }
 
-// startSearch has a watch for each bag that may hold a match, on the home and on each of that bag's parts.
-func (l *leader) startSearch(r *round, sought command.Sought, creation *tuple.Pattern) *spanSearch {
-	space := r.bag.Space()
-	own := l.machine.SoughtPatterns(space, sought)
+// startRound has a watch for each bag that may hold a match, on the home and on each of that bag's parts.
+func (l *leader) startRound(f *family, r *round) {
+	space := f.bag.Space()
+	own := l.machine.SoughtPatterns(space, r.Sought)
 	shards, patterns := slices.Repeat([]uint32{l.shard}, len(own)), slices.Clone(own)
 	for _, pattern := range own {
 		if span := l.machine.Span(space, l.machine.OnlyBag(space, []byte(pattern)).Signature()); span != nil {
@@ -78,161 +90,151 @@ func (l *leader) startSearch(r *round, sought command.Sought, creation *tuple.Pa
 			}
 		}
 	}
-	s := &spanSearch{sought, probe.Probe{Links: l.host.links, Shards: shards, Own: len(own), IsForUpdate: true}}
-	s.Watch = func(i int) *command.Watch {
+	r.probe = probe.Probe{Links: l.host.links, Shards: shards, Own: len(own), IsForUpdate: true}
+	r.probe.Watch = func(i int) *command.Watch {
 		return &command.Watch{Query: command.Query{Space: space, Pattern: []byte(patterns[i])}}
 	}
 	// The home needs no barrier, since only this leader can commit what it finds.
-	s.ConfirmOwn = func(tokens []uint64) bool {
-		if creation != nil && !slices.Contains(r.creations, creation) {
-			r.creations = append(r.creations, creation)
-		}
+	r.probe.ConfirmOwn = func(tokens []uint64) bool {
+		l.noteInstant(r)
 		hasEnded := func(token uint64) bool { return l.standingWatch(token) == nil }
 		isUnwatched := func(pattern string) bool { return !slices.Contains(own, pattern) }
-		return !slices.ContainsFunc(tokens, hasEnded) && !slices.ContainsFunc(l.machine.SoughtPatterns(space, sought), isUnwatched)
+		return !slices.ContainsFunc(tokens, hasEnded) && !slices.ContainsFunc(l.machine.SoughtPatterns(space, r.Sought), isUnwatched) &&
+			!l.machine.HasOutgrown(space, &r.Finding)
 	}
-	s.Done = func(i int, a *command.Answer) {
-		switch status := a.Outcome.Status; status {
-		case command.Done:
-			l.endSpanSearch(r, s, &command.Finding{Sought: sought, Shard: shards[i]})
-		case command.None, command.Missed:
-			l.endSpanSearch(r, s, &command.Finding{Sought: sought, Shard: l.shard, IsNone: status == command.None})
+	r.probe.Done = func(i int, a *command.Answer) {
+		switch status := a.Outcome.Status; {
+		case status == command.Done:
+			r.hasFound, r.Shard = true, shards[i]
+		case status == command.None && !l.machine.HasOutgrown(space, &r.Finding):
+			r.hasFound, r.Shard, r.IsNone = true, l.shard, true
 		default:
-			r.isStuck = true
-			l.endSpanSearch(r, s, nil)
+			f.isStuck = f.isStuck || status != command.None && status != command.Missed
+			l.endRounds(f, func(other *round) bool { return other == r })
+		}
+		l.markDirty()
+	}
+	f.rounds = append(f.rounds, r)
+	r.probe.Start()
+}
+
+// logFindings holds back those for a part that is busy, since it remembers only its last Try.
+func (l *leader) logFindings(f *family) {
+	resolve := &command.Resolve{Bag: bagOf(f.bag)}
+	for _, r := range f.rounds {
+		isAhead := func(other *round) bool { return other.resolve != nil && other.resolve != resolve && other.Shard == r.Shard }
+		if r.hasFound && r.resolve == nil && (r.Shard == l.shard || f.tries[r.Shard] == nil && !slices.ContainsFunc(f.rounds, isAhead)) {
+			r.resolve, resolve.Findings = resolve, append(resolve.Findings, r.Finding)
 		}
 	}
-	s.Start()
-	return s
-}
-
-// endSpanSearch is given nil if the search has found out nothing.
-func (l *leader) endSpanSearch(r *round, s *spanSearch, finding *command.Finding) {
-	s.Stop()
-	r.searches = slices.DeleteFunc(r.searches, func(other *spanSearch) bool { return other == s })
-	if finding != nil {
-		r.resolve.Findings = append(r.resolve.Findings, *finding)
-	}
-	if len(r.searches) == 0 && len(r.resolve.Findings) > 0 {
-		r.logged++
-		l.proposeEffects(l.newCall(r.resolve))
-	}
-	l.endRoundIfIdle(r)
-}
-
-func (l *leader) sendTries(r *round, tries map[uint32]*command.Try) {
-	r.unanswered = len(tries)
-	for _, shard := range slices.Sorted(maps.Keys(tries)) {
-		try := tries[shard]
-		r.tries = append(r.tries, l.host.links.Call(shard, try, func(a *command.Answer) {
-			r.unanswered--
-			r.isStuck = r.isStuck || len(a.Others) == 0
-			if status := a.Outcome.Status; status == command.Done || status == command.Missed {
-				r.logged++
-				l.proposeOwn(&command.Tried{Bag: try.Bag, Number: try.Number, Shard: shard, Outcomes: a.Others, IsForgotten: status == command.Missed})
-			}
-			l.endRoundIfIdle(r)
-		}))
+	if len(resolve.Findings) > 0 {
+		l.proposeEffects(l.newCall(resolve))
 	}
 }
 
-// roundApplied follows a Resolve or Tried.
-func (l *leader) roundApplied(bag command.Bag) {
-	r := l.updates.rounds[keyOf(bag)]
-	r.logged--
-	l.endRoundIfIdle(r)
+func (l *leader) resolveApplied(c *call, _ result) {
+	resolve := c.Command.(*command.Resolve)
+	f := l.updates.families[keyOf(resolve.Bag)]
+	f.mayOweTries = true
+	l.endRounds(f, func(r *round) bool { return r.resolve == resolve })
 	l.followPending()
 }
 
-func (r *round) isIdle() bool { return len(r.searches)+r.unanswered+r.logged == 0 }
+func (l *leader) endRounds(f *family, ends func(*round) bool) {
+	f.rounds = slices.DeleteFunc(f.rounds, func(r *round) bool {
+		if !ends(r) {
+			return false
+		}
+		r.probe.Stop()
+		return true
+	})
+	l.followCreations()
+	l.markDirty()
+}
 
-func (l *leader) endRoundIfIdle(r *round) {
-	if !r.isIdle() {
+func (l *leader) sendTries(f *family) {
+	if !f.mayOweTries {
 		return
 	}
-	for _, c := range r.rechecks {
-		l.answerRecheck(c)
-	}
-	if r.creations, r.rechecks = nil, nil; r.isAwaited {
-		l.wakeExpecting()
-	}
-	if !r.isStuck {
-		delete(l.updates.rounds, r.bag)
-		l.markDirty()
-	}
-}
-
-// creator returns a round that may be about to create a match, or nil.
-func (l *leader) creator(space uint64, pattern *tuple.Pattern) *round {
-	for _, r := range l.rounds() {
-		if r.bag.Space() == space && slices.ContainsFunc(r.creations, pattern.MayOverlap) {
-			return r
+	f.mayOweTries = false
+	tries := l.machine.Tries(f.bag)
+	for _, shard := range slices.Sorted(maps.Keys(tries)) {
+		if f.tries[shard] == nil {
+			l.sendTry(f, shard, tries[shard])
 		}
 	}
-	return nil
 }
 
-// defersRecheck reports whether a probe's second round must wait for a tuple that may be about to be created.
-func (l *leader) defersRecheck(c *call, pattern *tuple.Pattern) bool {
-	r := l.creator(c.Space, pattern)
-	if r != nil {
-		r.rechecks = append(r.rechecks, c)
-	}
-	return r != nil
+func (l *leader) sendTry(f *family, shard uint32, try *command.Try) {
+	f.tries[shard] = l.host.links.Call(shard, try, func(a *command.Answer) {
+		f.isStuck = f.isStuck || len(a.Others) == 0
+		if status := a.Outcome.Status; status == command.Done || status == command.Missed {
+			l.proposeOwn(&command.Tried{Bag: try.Bag, Number: try.Number, Shard: shard, Outcomes: a.Others, IsForgotten: status == command.Missed})
+		} else {
+			f.endTry(shard)
+		}
+	})
 }
 
-// awaitsCreation is defersRecheck for a call without a match whose bags have no parts, so that no second round follows.
-// An update with Numbers may create its tuple in such a bag. The call waits for one round at most.
-func (l *leader) awaitsCreation(c *call) bool {
-	if len(l.updates.rounds) == 0 || !c.mayAwaitMatch() {
-		return false
-	}
-	pattern := c.group.pattern
-	hasParts := func(span command.WideBag) bool { return len(span.Parts) > 0 && pattern.Admits(span.Signature) }
-	r := l.creator(c.Space, pattern)
-	if r == nil || c.awaitedRound != nil && c.awaitedRound != r || slices.ContainsFunc(l.machine.WideBags(c.Space), hasParts) {
-		return false
-	}
-	c.awaitedRound, r.isAwaited = r, true
-	l.listExpecting(c.group)
-	return true
+func (f *family) endTry(shard uint32) {
+	delete(f.tries, shard)
+	f.mayOweTries = true
 }
 
-func (l *leader) rounds() (rounds []*round) {
-	if len(l.updates.rounds) == 0 {
+// triedApplied also sends the orders that have waited for the Try.
+func (l *leader) triedApplied(c *call, r result) {
+	tried := c.Command.(*command.Tried)
+	if f := l.updates.families[keyOf(tried.Bag)]; f != nil { // Otherwise its space has been dropped.
+		f.endTry(tried.Shard)
+		l.markDirty()
+	}
+	if l.followPending(); tried.Unstored() != nil {
+		l.widened(c, r)
+	} else {
+		l.sendOrders(tried.Space)
+	}
+}
+
+func (l *leader) families() (families []*family) {
+	if len(l.updates.families) == 0 {
 		return nil
 	}
-	for _, bag := range slices.Sorted(maps.Keys(l.updates.rounds)) {
-		rounds = append(rounds, l.updates.rounds[bag])
+	for _, bag := range slices.Sorted(maps.Keys(l.updates.families)) {
+		families = append(families, l.updates.families[bag])
 	}
-	return rounds
+	return families
 }
 
 // tickRounds gives up what cancelled or dropped updates have left, and lets the stuck try again.
 func (l *leader) tickRounds() {
-	for _, r := range l.rounds() {
-		queue := l.machine.Pending(r.bag)
-		if len(r.searches) > 0 {
-			wanted := soughtThrough(queue, r.resolve.Through)
-			for _, s := range slices.Clone(r.searches) {
-				if !wanted[s.sought] {
-					l.endSpanSearch(r, s, nil)
-				}
-			}
-		} else if len(queue) == 0 {
-			l.stopRound(r)
+	for _, f := range l.families() {
+		queue := l.machine.Pending(f.bag)
+		oldest := oldestOfEach(queue)
+		l.endRounds(f, func(r *round) bool {
+			number, isWanted := oldest[r.Sought]
+			return r.resolve == nil && (!isWanted || number > r.Through)
+		})
+		if f.isStuck = false; len(queue)+len(f.rounds) == 0 {
+			l.stopFamily(f)
+			delete(l.updates.families, f.bag)
 		}
-		r.isStuck = r.isStuck && !r.isIdle()
-		l.endRoundIfIdle(r)
 	}
 }
 
-func (l *leader) stopRound(r *round) {
-	for _, s := range r.searches {
-		s.Stop()
+// oldestOfEach has the number of each pattern's first update, for those that a batch could hold.
+func oldestOfEach(queue []*machine.Pending) map[command.Sought]uint64 {
+	oldest := map[command.Sought]uint64{}
+	for _, p := range slices.Backward(queue[:min(len(queue), batchUpdates)]) {
+		oldest[p.Sought] = p.Number
 	}
-	for _, try := range r.tries {
-		l.host.links.Withdraw(try, nil)
+	return oldest
+}
+
+func (l *leader) stopFamily(f *family) {
+	for _, r := range f.rounds {
+		r.probe.Stop()
 	}
-	r.searches, r.tries, r.unanswered = nil, nil, 0
+	for _, shard := range slices.Sorted(maps.Keys(f.tries)) {
+		l.host.links.Withdraw(f.tries[shard], nil)
+	}
 }

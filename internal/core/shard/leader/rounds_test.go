@@ -452,3 +452,37 @@ func TestAnUpdateThatCameDuringARoundRunsOnWhatThatRoundCreates(t *testing.T) {
 	}
 	require.Equal(t, []item{{"a", 1, 6}}, itemsOf(later))
 }
+
+func TestAnUpdateDoesNotWaitForTheRoundOfAnotherPattern(t *testing.T) {
+	w := newWideRig(t, 1, 3)
+	w.put(1, item{"a", 1, 10})
+	w.put(2, item{"a", 2, 20})
+	w.put(2, item{"a", 3, 30})
+	w.shards[2].slow = true
+	sent, behind := w.at(0, w.updating(adding(2, 1, 0))), w.at(0, w.updating(adding(3, 1, 0)))
+	require.Equal(t, []item{{"a", 1, 11}}, itemsOf(w.at(0, w.updating(adding(1, 1, 0)))))
+	require.Equal(t, []item{{"a", 4, 1}}, itemsOf(w.at(0, w.updating(adding(4, 1, 0)))))
+	w.shards[2].slow = false
+	w.settle()
+	require.Equal(t, []item{{"a", 2, 21}, {"a", 3, 31}}, slices.Concat(itemsOf(sent), itemsOf(behind)))
+}
+
+func TestAProbeWaitsForEachCreationWhoseInstantHasCome(t *testing.T) {
+	w := newWideRig(t, 1, 2)
+	token := w.at(0, &command.Watch{Query: queryOf(encode("a", tuple.Int, 7))}).Token
+	w.shards[1].frozen = true
+	first := w.updating(adding(1, 1, 0))
+	w.at(0, first)
+	w.at(0, w.updating(adding(2, 7, 0)))
+	w.shards[1].frozen = false
+	w.turn()
+	w.shards[1].frozen = true
+	w.settle()
+	recheck := w.at(0, &command.Recheck{Space: space, Token: token})
+	w.at(0, cancelOf(first))
+	w.pass(100 * time.Millisecond)
+	require.Equal(t, command.Undecided, recheck.Outcome.Status)
+	w.shards[1].frozen = false
+	w.settle()
+	require.Equal(t, command.Missed, recheck.Outcome.Status)
+}

@@ -20,15 +20,16 @@ const triedBytes = limits.TupleBytes
 
 func (m *Machine) resolve(c *command.Resolve) {
 	bag := store.NewBagKey(c.Space, wire.Waiting, c.Signature)
-	if slices.ContainsFunc(m.Pending(bag), (*Pending).IsSent) {
-		return
-	}
-	// A shard that has left a span does no harm, but one that has joined may have had a match.
-	hasGrown := func(span command.WideBag) bool { return span.GrewAt > c.Epoch }
-	findings := map[command.Sought]*command.Finding{}
+	findings, isBusy := map[command.Sought]*command.Finding{}, map[uint32]bool{}
 	for _, finding := range c.Findings {
-		finding.IsNone = finding.IsNone && !slices.ContainsFunc(m.spansOf(c.Space, finding.Update()), hasGrown)
+		finding.IsNone = finding.IsNone && !m.HasOutgrown(c.Space, &finding)
 		findings[finding.Sought] = &finding
+	}
+	for _, p := range m.Pending(bag) {
+		if p.IsSent() {
+			isBusy[p.Shard] = true
+			delete(findings, p.Sought)
+		}
 	}
 	try := m.nextPendingNumber()
 	var left messageID // the message of the last update that stays pending
@@ -39,11 +40,11 @@ func (m *Machine) resolve(c *command.Resolve) {
 			}
 		}()
 		switch finding := findings[p.Sought]; {
-		case finding == nil:
+		case finding == nil || isBusy[finding.Shard]:
 			return false
 		case m.isDecided(p):
 			return true
-		case p.Number > c.Through:
+		case p.Number > finding.Through:
 			// It came during the round. If the home has its match now, it runs as it would have on arrival.
 			if isBehind := p.Request == nil && p.Message == left; isBehind || finding.Shard != m.shard {
 				return false
@@ -59,6 +60,11 @@ func (m *Machine) resolve(c *command.Resolve) {
 			return false
 		}
 	})
+}
+
+// HasOutgrown reports whether a shard has joined a span since it was searched, and so may have had a match. One that has left does no harm.
+func (m *Machine) HasOutgrown(space uint64, finding *command.Finding) bool {
+	return slices.ContainsFunc(m.spansOf(space, finding.Update()), func(span command.WideBag) bool { return span.GrewAt > finding.Epoch })
 }
 
 // runPending reports whether the update has ended. One that has no match and cannot create one ends without an outcome.

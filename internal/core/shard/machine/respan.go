@@ -36,7 +36,7 @@ func (m *Machine) respan(c *command.Respan) {
 					parts = append(parts, command.Listed{Shard: shard, Order: command.Drain, Epoch: epoch})
 				}
 			}
-			span.Parts = parts
+			span.Parts, span.GrewAt = parts, epoch // A gateway may know a smaller span that has been lost.
 		})
 	}
 }

@@ -93,7 +93,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "update-trusts-a-stale-span",
-		edits: []edit{{machineDir + "resolve.go", "return span.GrewAt > c.Epoch", "return false"}},
+		edits: []edit{{machineDir + "resolve.go", "return span.GrewAt > finding.Epoch", "return false"}},
 		test:  leaderTest("TestNothingIsCreatedWhileAMatchMovesAbout"),
 	},
 	{
@@ -108,7 +108,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "none-passes-a-creation",
-		edits: []edit{{leaderDir + "rounds.go", "if r.bag.Space() == space &&", "if false &&"}},
+		edits: []edit{{leaderDir + "creations.go", "if bag.Space() == space &&", "if false && bag.Space() == space &&"}},
 		test:  leaderTest("TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry"),
 	},
 	{
