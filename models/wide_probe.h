@@ -2,7 +2,7 @@
  *
  * A cell is one bag on one shard, and bag b has its home on shard b. This keeps only what wide_span.pml shows: a
  * listed shard may or may not accept a tuple, and it is unlisted only when it may close. Spans change any number
- * of times. Epochs never repeat, so one bit says whether a prober's is old. Probers begin with any earlier span.
+ * of times. Epochs never repeat, so one bit says whether a shard has joined since a prober's. Probers begin with any earlier span.
  *
  * The model defines NB bags, NS shards, NP probers, SCOPE(p) as a set of bags, IS_DRY(p, c) and MAY_CLOSE(c).
  * Broken variants of all three models:
@@ -21,7 +21,7 @@
 
 byte listed = HOMES;
 
-/* Each prober's cached spans, the bags whose epoch it has wrong, and its probe. */
+/* Each prober's cached spans, the bags that have grown since, and its probe. */
 byte cached[NP] = HOMES, stale[NP];
 bool probing[NP];
 byte dry[NP], clean[NP], confirmed[NP];
@@ -57,7 +57,7 @@ active [CELLS] proctype span() {
   do
   :: d_step { !HAS(HOMES, c) && (!HAS(listed, c) || MAY_CLOSE(c)) ->
        listed = listed ^ BIT(c); ON_LISTING(c);
-       for (p : 0 .. NP - 1) { stale[p] = stale[p] | BIT(BAG(c)) & SCOPE(p) };
+       for (p : 0 .. NP - 1) { stale[p] = stale[p] | HAS(listed, c) << BAG(c) & SCOPE(p) };
        p = 0 }
   od
 }

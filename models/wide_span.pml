@@ -15,6 +15,7 @@
  * Broken variants (define one):
  *   NO_EPOCH        the epoch in the home's answer to round two is not compared
  *   TRUST_CACHE     no answer's is
+ *   SAME_SHARDS     the probe goes on if a shard has joined and left again
  *   OPEN_FIRST      a part opens before the home has listed it
  *   STORE_CLOSED    a shard without a part stores what a stale gateway sends
  *   CLOSE_CLAIMED   a part closes with a claimed, delayed or parked tuple
@@ -46,6 +47,7 @@
 
 /* In the home's log. */
 byte epoch, span = 1;
+byte grew_at;                     /* only the probe looks at this */
 byte wanted[NS], ordered_at[NS];  /* the last order to each shard, and its epoch */
 
 /* In each shard's log. */
@@ -82,7 +84,14 @@ inline next_epoch() {
 #endif
 }
 
+#if defined(SCAN) || defined(WAITER)
+#define NOTE_GROWTH skip
+#else
+#define NOTE_GROWTH grew_at = epoch
+#endif
+
 inline order(to, state) {
+  if :: !HAS(span, to) -> NOTE_GROWTH :: else fi;
   wanted[to] = state; ordered_at[to] = epoch; span = span | BIT(to);
   if
   :: state == OPEN -> opens[to] = opens[to] | BIT(epoch)
@@ -154,7 +163,7 @@ active [NS] proctype shard() {
 /* The home lists every shard. Those without a part then close one, like any other. */
 inline respan() {
 #ifndef NO_RESPAN
-  next_epoch();
+  next_epoch(); NOTE_GROWTH;
   for (i : 1 .. NS - 1) { next = (wanted[i] == OPEN -> OPEN : DRAINING); order(i, next) };
 #endif
   recovered = true; i = 0; next = 0
@@ -187,8 +196,12 @@ active proctype operator() {
 
 #ifdef TRUST_CACHE
 #define IS_CURRENT true
-#else
+#elif defined(SCAN) || defined(WAITER)
 #define IS_CURRENT (known_epoch == epoch)
+#elif defined(SAME_SHARDS)
+#define IS_CURRENT ((span & ~asked) == 0)
+#else
+#define IS_CURRENT (grew_at <= known_epoch && known_epoch <= epoch)
 #endif
 #ifdef NO_EPOCH
 #define STILL_CURRENT true

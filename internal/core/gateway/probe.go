@@ -68,6 +68,9 @@ type sharedProbe struct {
 	rounds   *probe.Probe
 	follower *span.Follower
 	started  bool
+	// unchecked counts the answers whose change of epoch has yet to be explained. none waits for that.
+	unchecked int
+	none      *command.Outcome
 	// It starts only once it has a place.
 	place place
 }
@@ -207,8 +210,13 @@ func (p *sharedProbe) startRounds() {
 		return &command.Watch{Query: key.query(), InProgress: key.mode == probeWork}
 	}
 	if p.follower == nil {
-		p.rounds.IsStale = func(i int, a *command.Answer) bool { return stages[i].span.IsStale(shards[i], a.Epoch) }
+		p.rounds.Heard = func(i int, a *command.Answer) {
+			if stages[i].span.IsStale(shards[i], a.Epoch) {
+				p.checkSpans(stages, shards[i], a.Epoch)
+			}
+		}
 	}
+	p.unchecked, p.none = 0, nil
 	p.rounds.Start()
 }
 
@@ -253,22 +261,41 @@ func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
 	}
 }
 
-func (p *sharedProbe) answered(index int, a *command.Answer) {
-	rounds := p.rounds
-	if a.Outcome.Status != command.Missed {
-		p.queue.workAt, p.queue.foundWork = index, p.key.mode == probeWork && a.Outcome.Status == command.Done
-		p.finish(&a.Outcome)
-		return
+// checkSpans asks a home what has changed, while the probe goes on. That starts again only if a shard has
+// joined its span, or if it waits for one that has left. stages has one for each of its shards.
+func (p *sharedProbe) checkSpans(stages []*stage, home uint32, epoch uint64) {
+	rounds, spans := p.rounds, p.gateway.spans
+	awaitsLeaver := func() bool {
+		for i, shard := range rounds.Shards {
+			if !rounds.IsDryAt(i) && !spans.Current(stages[i].span).Has(shard) {
+				return true
+			}
+		}
+		return false
 	}
-	p.gateway.spans.Catch(p.key.space, rounds.Shards[index], a.Epoch, func(refusal *command.Outcome) {
-		switch {
-		case p.rounds != rounds:
+	p.unchecked++
+	spans.Catch(p.key.space, home, epoch, func(refusal *command.Outcome) {
+		if p.rounds != rounds {
+			return
+		}
+		switch p.unchecked--; {
 		case refusal != nil:
 			p.finish(refusal)
-		default:
+		case slices.ContainsFunc(p.stages, func(each stage) bool { return spans.HasGrown(each.span) }) || awaitsLeaver():
 			p.startRounds()
+		case p.unchecked == 0 && p.none != nil:
+			p.finish(p.none)
 		}
 	})
+}
+
+func (p *sharedProbe) answered(index int, a *command.Answer) {
+	p.queue.workAt, p.queue.foundWork = index, p.key.mode == probeWork && a.Outcome.Status == command.Done
+	if a.Outcome.Status == command.None && p.unchecked > 0 {
+		p.none = new(a.Outcome)
+	} else {
+		p.finish(&a.Outcome)
+	}
 }
 
 func (p *sharedProbe) finish(outcome *command.Outcome) {

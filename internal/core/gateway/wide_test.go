@@ -24,6 +24,7 @@ type spanRig struct {
 	home      uint32
 	signature tuple.Signature
 	epoch     uint64
+	grewAt    uint64
 	parts     []uint32
 }
 
@@ -55,10 +56,15 @@ func (r *spanRig) part(n uint32) uint32 {
 }
 
 // respan changes the span, which the gateway is not told.
-func (r *spanRig) respan(parts ...uint32) { r.epoch, r.parts = r.epoch+1, parts }
+func (r *spanRig) respan(parts ...uint32) {
+	if r.epoch++; slices.ContainsFunc(parts, func(shard uint32) bool { return !slices.Contains(r.parts, shard) }) {
+		r.grewAt = r.epoch
+	}
+	r.parts = parts
+}
 
 func (r *spanRig) answerSpans(call *leaderCall) {
-	bag := command.WideBag{Signature: r.signature}
+	bag := command.WideBag{Signature: r.signature, GrewAt: r.grewAt}
 	for _, shard := range r.parts {
 		bag.Parts = append(bag.Parts, command.Listed{Shard: shard, Order: command.Open})
 	}
@@ -354,4 +360,27 @@ func TestAMoveAwaitsArrivalsFromTheWholeSpan(t *testing.T) {
 	})
 	require.ElementsMatch(t, []uint32{r.home, r.part(1)}, asked[command.KindArrivals])
 	require.Empty(t, w.expectReply().Code)
+}
+
+func TestAProbeStartsAgainOnlyIfAShardHasJoined(t *testing.T) {
+	for hasJoined, watches := range map[bool]int{false: 3, true: 5} {
+		r := newSpanRig(t).list()
+		r.respan(r.part(1), r.part(2))
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpRdp, Pattern: anyJob})
+		r.play(nil)
+		w.expectReply()
+
+		w.send(wire.Request{Op: wire.OpRdp, Pattern: anyJob})
+		asked := r.play(func(call *leaderCall, _ *command.Answer) {
+			if call.command.Kind() == command.KindRecheck && len(r.parts) == 2 {
+				if hasJoined {
+					r.respan(r.part(1), r.part(3))
+				}
+				r.respan(r.part(1))
+			}
+		})
+		require.Len(t, asked[command.KindWatch], watches)
+		require.Empty(t, w.expectReply().Code)
+	}
 }

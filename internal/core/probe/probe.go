@@ -10,8 +10,8 @@
 // A watch ends with its leader, and while leaders keep moving, some shard's would end in
 // every try. So then round one logs a mark with each watch, which any leader can confirm.
 //
-// The shards of a wide bag are the right ones only if its home has the same epoch in both
-// rounds as when they were chosen. models/wide_span.pml checks that.
+// The shards of a wide bag are the right ones only if none has joined its span from when they
+// were chosen until its home's last answer. That is for the owner to check. models/wide_span.pml checks that.
 package probe
 
 import (
@@ -56,12 +56,12 @@ type Probe struct {
 	// with ConfirmOwn, if that is set. Unless it reports true for their tokens, the probe ends with Missed.
 	Own        int
 	ConfirmOwn func(tokens []uint64) bool
-	// IsStale, if set, sees each answer that has no match, and reports whether it shows that Shards may be the wrong ones.
-	IsStale func(index int, a *command.Answer) bool
+	// Heard, if set, sees each answer that has no match. It may stop the probe.
+	Heard func(index int, a *command.Answer)
 	// Pace, if set, must call ask once with each index, unless it is stopped. Otherwise all shards are asked at once.
 	Pace func(round Round, ask func(index int)) Pacer
 	// Done is called once, unless the probe is stopped first, and never before Start returns. The answer is a match,
-	// a refusal, None, or one that IsStale has rejected, whose status is then Missed. It is from the shard at index.
+	// a refusal, None or Missed. It is from the shard at index.
 	Done func(index int, a *command.Answer)
 
 	space   uint64
@@ -103,6 +103,9 @@ func (p *Probe) Stop() {
 // IsDry reports whether every shard has said in round one that it has no match.
 func (p *Probe) IsDry() bool { return p.tokens != nil && p.pending == 0 }
 
+// IsDryAt reports whether the shard at an index has.
+func (p *Probe) IsDryAt(index int) bool { return p.tokens[index] != 0 }
+
 func (p *Probe) watched(i int, a *command.Answer) {
 	if a.Outcome.Status != command.Dry {
 		p.end(i, a)
@@ -112,7 +115,7 @@ func (p *Probe) watched(i int, a *command.Answer) {
 	// it started with, so a later one cannot confirm it.
 	isFirst := p.tokens[i] == 0
 	p.tokens[i] = a.Token
-	if !isFirst || p.endIfStale(i, a) {
+	if !isFirst || p.isStoppedBy(i, a) {
 		return
 	}
 	p.advance()
@@ -134,7 +137,7 @@ func (p *Probe) confirm() {
 		switch pending--; {
 		case a.Outcome.Status != command.None:
 			p.Start()
-		case p.endIfStale(i, a):
+		case p.isStoppedBy(i, a):
 		case pending == 0:
 			p.end(i, a)
 		}
@@ -166,14 +169,11 @@ func (p *Probe) call(i int, c command.Command, answered func(int, *command.Answe
 	p.calls = append(p.calls, p.Links.Call(p.Shards[i], c, func(a *command.Answer) { answered(i, a) }))
 }
 
-func (p *Probe) endIfStale(i int, a *command.Answer) (ended bool) {
-	if p.IsStale == nil || !p.IsStale(i, a) {
-		return false
+func (p *Probe) isStoppedBy(i int, a *command.Answer) bool {
+	if p.Heard != nil {
+		p.Heard(i, a)
 	}
-	stale := *a
-	stale.Outcome = command.Outcome{Status: command.Missed}
-	p.end(i, &stale)
-	return true
+	return p.calls == nil
 }
 
 func (p *Probe) end(i int, a *command.Answer) {

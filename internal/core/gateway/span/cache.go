@@ -1,6 +1,7 @@
 package span
 
 import (
+	"cmp"
 	"container/list"
 	"iter"
 	"slices"
@@ -45,7 +46,10 @@ type home struct {
 }
 
 // wideBag has a bag's shards, and those that take new tuples. Both include the home, and are in rising order.
-type wideBag struct{ shards, open []uint32 }
+type wideBag struct {
+	shards, open []uint32
+	grewAt       uint64
+}
 
 // NewCache returns a cache that knows of no wide bag.
 func NewCache(links *link.Links) *Cache { return &Cache{links: links, homes: map[homeKey]*home{}} }
@@ -83,6 +87,26 @@ func (c *Cache) Current(s Span) Span {
 		}
 	}
 	return now
+}
+
+// HasGrown reports whether a shard may have joined a span since Current gave it, even if that has left again.
+func (c *Cache) HasGrown(s Span) bool {
+	for i, shard := range s.Homes() {
+		var epoch uint64
+		if s.epochs != nil {
+			epoch = s.epochs[i]
+		}
+		h := cmp.Or(c.homes[homeKey{s.bags.space, shard}], &home{})
+		if h.epoch < epoch {
+			return true
+		}
+		for wide := range h.admitted(s.bags) {
+			if wide.grewAt > epoch {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // admitted yields the home's wide bags that are among b, in no order.
@@ -194,7 +218,7 @@ func (h *home) learn(a *command.Answer) {
 		return
 	}
 	for _, bag := range a.Wide.Bags {
-		wide := &wideBag{shards: []uint32{h.shard}, open: []uint32{h.shard}}
+		wide := &wideBag{shards: []uint32{h.shard}, open: []uint32{h.shard}, grewAt: bag.GrewAt}
 		for _, part := range bag.Parts {
 			wide.shards = append(wide.shards, part.Shard)
 			if part.Order == command.Open {
