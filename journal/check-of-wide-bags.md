@@ -8,7 +8,7 @@ Every run had eight cores of a machine that others were using.
 
 | Promise | Checked by |
 |---|---|
-| The five promises of the brief, also while a bag gains or loses shards | The second checker, in plain, keyed and wide spaces |
+| The five main promises, also while a bag gains or loses shards | The second checker, in plain, keyed and wide spaces |
 | A job counts once, and a finish's results and updates are all stored | The recorder: 22 results for each job, a count, a sum of the jobs' numbers, and a keep-best |
 | A tuple comes back as it was written | The recorder: every bit of every result, with constant, regular, random and extreme columns |
 | A claim's reads see all that was written before the job, and are at most 2 s old when it starts | The recorder: four parameters of up to 400 KB, of which one changes every 0.4 s |
@@ -24,11 +24,11 @@ Every run had eight cores of a machine that others were using.
 
 | Change | Was it asked for? |
 |---|---|
-| A silent worker's jobs may stay away for five minutes, where they came back after 20 s. | Yes, by issue 46, with the exceptions that it names. |
-| Finishes wait for company for up to 0.9 s, and unstarted jobs are held for longer. | Yes: issue 46 asks for waits that follow from job lengths and round trips. |
-| A large or busy bag gives up its one order, and a count of one instant. | Yes, by issue 47, and above its limits. |
+| A silent worker's jobs may stay away for five minutes, where they came back after 20 s. | Yes, with the exceptions that were planned. |
+| Finishes wait for company for up to 0.9 s, and unstarted jobs are held for longer. | Yes: the plan asks for waits that follow from job lengths and round trips. |
+| A large or busy bag gives up its one order, and a count of one instant. | Yes, above the planned limits. |
 | A take of a wide bag has the two exceptions of an open take. | Yes. The first is stretched a little: a take that was sent before its node knew that the bag is wide counts as in flight at the home. |
-| An update of a wide bag is slower, and may need all its shards. | Yes. Issue 47 does not mention that later finishes with effects on the same home wait with it, which reaches other bags. |
+| An update of a wide bag is slower, and may need all its shards. | Yes. The plan does not mention that later finishes with effects on the same home wait with it, which reaches other bags. |
 | A probe without a match, a `count`, a `top` and a `wait` need all the bag's shards. | Not in words, but the fifth promise requires it. |
 | A blocked `rd` of a directed pattern may miss a tuple that is taken again at once. | Not mentioned. It breaks none of the five promises, but a program can meet it only at scale. |
 | Putting back a take that nobody received may need the home. | Not mentioned. It delays a tuple, and loses none. |

@@ -24,7 +24,7 @@ The kernel gives its error to only one caller, and a reader then sees a plain en
 A standing call from each starving pool would double the parked calls of an idle fleet. So a leader that spares a match sends that `Reserve` a notice five times a second, and the gateway answers if it starves. With no spared claim, that costs nothing.
 
 **What it costs.** A spared claim is logged once and then left alone. A sweep looks at each bag that has some, and at single claims only if a taker waits there.
-One waiting worker brings back all its matches, as the issue asks. Bringing back only enough for it would make a tail of short jobs wait 200 ms for each batch.
+One waiting worker brings back all its matches. Bringing back only enough for it would make a tail of short jobs wait 200 ms for each batch.
 
 **The clock.** My first version logged the end by the cluster's clock. In seed 56 of `sim.TestSites` one node's calendar was two hours ahead, and the next leader ended every spared claim. A clock that stands still would have broken the five minutes instead.
 The shard now logs a clock of its own twice a second while it spares any claim. The time is 220 s, so that 10 s of silence, six leases for a gateway that dies just then, and a few elections stay under five minutes.

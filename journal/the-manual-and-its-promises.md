@@ -1,6 +1,6 @@
 # The manual and its promises
 
-**Problem.** A reader who wrote none of release 0.2 listed its 262 promises. That list also had 21 places where two pages disagreed, and 35 where the manual promises less than the customer's brief.
+**Problem.** A reader who wrote none of release 0.2 listed its 262 promises. That list also had 21 places where two pages disagreed, and 35 where the manual promises less than the five main promises.
 The manual of 0.3 was read against it page by page. This is a reading, so it finds a promise that was reworded, and not one that the code breaks.
 
 ## Where two pages disagreed
@@ -26,7 +26,7 @@ The manual of 0.3 was read against it page by page. This is a reading, so it fin
 | 19 | Named takes on a full disk | The code, in part ([a full disk](a-full-disk.md)). A named take frees no room, so its records have a bound. |
 | 20, 21 | Local clusters on macOS; sizes of frames; default leases | The words. |
 
-## Where the manual promises less than the brief
+## Where the manual promises less than the five main promises
 
 These are gone, or have shrunk.
 
