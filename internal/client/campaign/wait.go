@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Call runs a request, and leaves the ID of its space in it.
+// Call runs a request, and leaves the ID of its space in it. Several may run at once.
 type Call func(*wire.Request) (wire.Reply, error)
 
 // Wait runs a wait, and returns the jobs that are parked at its end, or nil if none is.
@@ -28,16 +30,16 @@ func Wait(wait wire.Request, call Call) (*Parked, error) {
 		if _, err := call(&wait); err != nil {
 			return nil, err
 		}
+		all, err := countAll(wait.Space, stages, call)
+		if err != nil {
+			return nil, err
+		}
 		var parked Parked
 		var work uint64
-		for _, stage := range stages {
-			counts, err := call(&wire.Request{Op: wire.OpCount, Space: wait.Space, Pattern: stage})
-			if err != nil {
-				return nil, err
-			}
+		for i, counts := range all {
 			if work += counts.Count + counts.Claimed; counts.Parked > 0 {
 				parked.Jobs += counts.Parked
-				parked.stages = append(parked.stages, fmt.Sprintf("%d of %s", counts.Parked, notation.Text(stage)))
+				parked.stages = append(parked.stages, fmt.Sprintf("%d of %s", counts.Parked, notation.Text(stages[i])))
 			}
 		}
 		switch {
@@ -47,6 +49,18 @@ func Wait(wait wire.Request, call Call) (*Parked, error) {
 			return nil, nil
 		}
 	}
+}
+
+func countAll(space uint64, stages [][]byte, call Call) ([]wire.Reply, error) {
+	var counting errgroup.Group
+	all := make([]wire.Reply, len(stages))
+	for i, stage := range stages {
+		counting.Go(func() (err error) {
+			all[i], err = call(&wire.Request{Op: wire.OpCount, Space: space, Pattern: stage})
+			return err
+		})
+	}
+	return all, counting.Wait()
 }
 
 // ErrParked is what a [Parked] is for [errors.Is].

@@ -151,13 +151,14 @@ func (g *Gateway) Sync(done func(error)) { g.cluster.Sync(done) }
 // any goroutine.
 func (g *Gateway) HeardFromPeer() { g.heardAt.Store(int64(g.env.Now())) }
 
-// Flush ends the gateway's turn.
-func (g *Gateway) Flush() {
+// Flush ends the gateway's turn. If it reports more, the next should not wait for an event.
+func (g *Gateway) Flush() (more bool) {
 	g.reads.flush()
 	g.flushSettles()
 	g.flushShares()
 	g.flushWatches()
 	g.places.flush(g.env.Now())
+	return len(g.topMerges) > 0
 }
 
 // Tick runs the gateway's timers.

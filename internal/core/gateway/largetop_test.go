@@ -44,7 +44,7 @@ func TestALargeTopIsMergedALittleInEachTurn(t *testing.T) {
 	turns := 0
 	for r.links.Flush(); len(w.replies) == 0; turns++ {
 		require.Less(t, turns, 1000)
-		r.gateway.Flush()
+		require.True(t, r.gateway.Flush() || len(w.replies) > 0, "the rest would wait for a tick")
 	}
 	require.Greater(t, turns, 10)
 	require.Equal(t, batch, w.expectReply().Tuples)

@@ -30,12 +30,12 @@ type front struct {
 	mailbox
 }
 
-// flush reports whether it has mailed the back.
-func (f *front) flush() bool {
+// flush reports whether it has more to do, and whether it has mailed the back.
+func (f *front) flush() (more, mailed bool) {
 	f.open()
-	f.gateway.Flush()
+	more = f.gateway.Flush()
 	f.links.Flush()
-	return f.passTo(&f.back.mailbox)
+	return more, f.passTo(&f.back.mailbox)
 }
 
 func (f *front) tick() {

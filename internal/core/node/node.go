@@ -84,7 +84,8 @@ func (n *Node) Tick() {
 func (n *Node) Flush() (more bool) {
 	n.front.flush()
 	more, _ = n.FlushBack()
-	return n.front.flush() || more
+	frontHasMore, mailed := n.front.flush()
+	return more || frontHasMore || mailed
 }
 
 // FlushBack and FlushFront are Flush in two halves, for a node that needs two cores.
@@ -96,7 +97,7 @@ func (n *Node) FlushBack() (more, mailed bool) {
 }
 
 // FlushFront is described with FlushBack.
-func (n *Node) FlushFront() (mailed bool) { return n.front.flush() }
+func (n *Node) FlushFront() (more, mailed bool) { return n.front.flush() }
 
 // NoteTurn says how long the last turn of the back took. Gateways send less to a node whose turns are long.
 func (n *Node) NoteTurn(took time.Duration) { n.back.host.NoteTurn(took) }

@@ -29,6 +29,8 @@ type Reader struct {
 	// scanning is set while a search goes through the blocks in order, and run is what it last had read by itself.
 	scanning bool
 	run      ownRun
+	// readsAll is set during FindInOrder.
+	readsAll bool
 }
 
 type amount struct{ tuples, bytes int }
@@ -56,13 +58,21 @@ func (r *Reader) Find(s *Shard, k BagKey, p *tuple.Pattern, from uint64, budget 
 		return from, false
 	}
 	defer r.endCall()
-	if b := s.liveBag(k); b != nil && p.Selective() {
+	if b := s.liveBag(k); b != nil && (p.Selective() || r.readsAll) {
 		// A scan uses its blocks at once, so it gets its whole window however many bags share the cache.
 		r.lacking = amount{math.MaxInt, b.ahead.window * s.engine.tuning.blockBytes}
 	}
 	next, done = s.find(r, k, p, from, budget, visit)
 	r.lacking = amount{}
 	return next, done
+}
+
+// FindInOrder is Find for a caller that wants much of a bag. It reads ahead through all the blocks,
+// since passing over a few would cost a wait for each of the others.
+func (r *Reader) FindInOrder(s *Shard, k BagKey, p *tuple.Pattern, from uint64, budget *int, visit visitor) (next uint64, done bool) {
+	r.readsAll = true
+	defer func() { r.readsAll = false }()
+	return r.Find(s, k, p, from, budget, visit)
 }
 
 // Span is Shard.Span. If it has to wait, the tuples are fewer, and none says nothing. A large span

@@ -177,7 +177,7 @@ func (f *search) sift(s *sifting) {
 	e, pieces := b.shard().engine, b.planRound(f.pattern, f.next, s)
 	r.pause(b.key, 0)
 	began := e.env.Now()
-	e.siftRound(pieces, func() {
+	e.siftRound(pieces, s.width, func() {
 		s.endRound(found, pieces, e.env.Now()-began)
 		r.resume()
 	})
@@ -246,12 +246,22 @@ func (b *bag) learnFrom(p *siftPiece) {
 // sifts are the shares of rounds that run, and those that wait for a core.
 type sifts struct {
 	running int
-	queue   []func()
+	queue   []siftShare
 }
+
+// siftShare is one core's part of a round. It reads up to about so many sequence numbers.
+type siftShare struct {
+	work    func(*view) error
+	done    func()
+	numbers uint64
+}
+
+// siftedTogether sequence numbers take a core a few milliseconds.
+const siftedTogether = 1 << 17
 
 // siftRound reads pieces in order on several cores, which go from one to the next without waiting for the loop.
 // Once a piece has stopped short no other begins, since its matches would be thrown away.
-func (e *Engine) siftRound(pieces []*siftPiece, done func()) {
+func (e *Engine) siftRound(pieces []*siftPiece, width uint64, done func()) {
 	var begun atomic.Int64
 	work := func(v *view) error {
 		for i := begun.Add(1); i <= int64(len(pieces)); i = begun.Add(1) {
@@ -266,31 +276,38 @@ func (e *Engine) siftRound(pieces []*siftPiece, done func()) {
 		return nil
 	}
 	running := min(len(pieces), e.tuning.indexCores)
+	share := siftShare{work: work, numbers: width * uint64(len(pieces)/running), done: func() {
+		if running--; running == 0 {
+			done()
+		}
+	}}
 	for range running {
-		e.queueSift(work, func() {
-			if running--; running == 0 {
-				done()
-			}
-		})
+		e.sifts.queue = append(e.sifts.queue, share)
+		e.startSifts()
 	}
 }
 
-func (e *Engine) queueSift(work func(*view) error, done func()) {
-	start := func() {
-		e.sifts.running++
-		e.readOffLoop(work, func() {
-			e.sifts.running--
-			if len(e.sifts.queue) > 0 {
-				next := e.sifts.queue[0]
-				e.sifts.queue[0], e.sifts.queue = nil, e.sifts.queue[1:]
-				next()
+// startSifts gives each free core the next share, and further ones while they are small. A core is free again only
+// in the loop's next turn, so with one share at a time, a busy node would sift a few of its shards in each turn.
+func (e *Engine) startSifts() {
+	for q := &e.sifts; q.running < e.tuning.indexCores && len(q.queue) > 0; {
+		var shares []siftShare
+		for numbers := uint64(0); numbers < siftedTogether && len(q.queue) > 0; q.queue = q.queue[1:] {
+			shares, numbers = append(shares, q.queue[0]), numbers+q.queue[0].numbers
+			q.queue[0] = siftShare{}
+		}
+		q.running++
+		e.readOffLoop(func(v *view) (err error) {
+			for i := 0; i < len(shares) && err == nil; i++ {
+				err = shares[i].work(v)
 			}
-			done()
+			return err
+		}, func() {
+			q.running--
+			e.startSifts()
+			for _, share := range shares {
+				share.done()
+			}
 		})
-	}
-	if e.sifts.running < e.tuning.indexCores {
-		start()
-	} else {
-		e.sifts.queue = append(e.sifts.queue, start)
 	}
 }

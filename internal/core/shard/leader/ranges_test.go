@@ -177,3 +177,45 @@ func TestReplicasDoNotSearchADeepBagForARangeWhosePickHasGone(t *testing.T) {
 	require.Equal(t, []item{{"a", -1, 0}}, itemsOf(r.do(r.request(&command.Take{Pattern: negativeOrFirst, Token: offer.Token}))))
 	require.Less(t, r.loopReads.Load(), int64(3))
 }
+
+func (r *rig) diskWaitsOf(commands ...command.Command) int {
+	var answers []*command.Answer
+	for _, c := range commands {
+		answers = append(answers, r.send(c))
+	}
+	r.diskWaits = 0
+	r.settle()
+	for _, a := range answers {
+		require.Equal(r.t, command.Done, a.Outcome.Status)
+	}
+	return r.diskWaits
+}
+
+// newColdScores stores random scores, and leaves `kept` of each batch of them.
+func newColdScores(t *testing.T, batches, batch, kept int) *rig {
+	r := newRig(t, 1)
+	for range batches {
+		run := command.Run{Count: uint32(batch)}
+		for i := range batch {
+			run.Tuples = append(run.Tuples, encode("a", r.random.Int64(), i)...)
+		}
+		r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
+		r.do(r.request(&command.Take{Pattern: encode("a", tuple.Int, ints.Ge(kept)), IfNone: command.Probe, Max: run.Count}))
+	}
+	r.checkpoint()
+	r.restart()
+	return r
+}
+
+func TestATopOfAWholeColdBagReadsItOnce(t *testing.T) {
+	const batches, kept = 100, 200
+	require.Less(t, newColdScores(t, batches, 1000, kept).diskWaitsOf(topOfA(batches*kept)), 8)
+}
+
+func TestManySmallSearchesOfColdBlocksShareTheirTurns(t *testing.T) {
+	var searches []command.Command
+	for i := range 64 {
+		searches = append(searches, &command.Count{Query: queryOf(encode("a", ints.Gt(1<<62).Lt(1<<62+2+i), tuple.Int))})
+	}
+	require.Less(t, newColdScores(t, 1, 40_000, 40_000).diskWaitsOf(searches...), 50)
+}

@@ -28,6 +28,9 @@ const space = 1
 
 // rig is one node that leads shard 0, over a log that commits when the rig settles.
 type rig struct {
+	// diskWaits counts the rounds of work off the loop, each of which costs a real node a turn.
+	diskWaits int
+
 	t      testing.TB
 	random *rand.Rand
 	fs     vfs.FS
@@ -186,11 +189,14 @@ func (r *rig) turn() (busy bool) {
 }
 
 func (r *rig) runWork() {
-	for ; len(r.work) > 0; r.work = r.work[1:] {
-		r.offLoop.Store(true)
-		r.work[0].work()
-		r.offLoop.Store(false)
-		r.work[0].done()
+	for ; len(r.work) > 0; r.diskWaits++ {
+		for range len(r.work) {
+			r.offLoop.Store(true)
+			r.work[0].work()
+			r.offLoop.Store(false)
+			r.work[0].done()
+			r.work = r.work[1:]
+		}
 	}
 }
 

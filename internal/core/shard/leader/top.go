@@ -22,6 +22,10 @@ const offerCost = 16
 // grow with time. Each further band touches bandGrowth times more blocks.
 const bestPerBlock, bandGrowth = 64, 4
 
+// A bag of up to readWholeFactor times the tuples that are asked for, as a capped one usually is, has some of the best
+// in nearly every block. So it is read once, in order.
+const readWholeFactor = 4
+
 type topSearch struct {
 	*pager
 	leader *leader
@@ -32,6 +36,7 @@ type topSearch struct {
 	bag        store.BagKey
 	band, rest tuple.Interval
 	blocks     int
+	readsWhole bool
 	// inBand is the pattern of what is wanted of band, which is narrowed. The pager's is that of wanted.
 	inBand           *tuple.Pattern
 	narrowed, wanted tuple.Interval
@@ -87,7 +92,11 @@ func (t *topSearch) search() {
 			t.beginBag(isLarge)
 		}
 		t.narrow()
-		t.at.from, t.passed = t.reader.Find(t.shard, t.bag, t.inBand, t.at.from, &t.budget, t.offer)
+		find := t.reader.Find
+		if t.readsWhole {
+			find = t.reader.FindInOrder
+		}
+		t.at.from, t.passed = find(t.shard, t.bag, t.inBand, t.at.from, &t.budget, t.offer)
 		t.passed = t.passed || t.at.from >= t.tails.Of(t.bag)
 		if t.passed && !t.rest.Intersect(t.best.Wanted()).IsEmpty() {
 			t.nextBand()
@@ -113,7 +122,8 @@ func (t *topSearch) beginBag(isLarge bool) {
 			t.rest = t.rest.Intersect(r.Interval)
 		}
 	}
-	if !isLarge {
+	t.readsWhole = t.shard.Bag(t.bag).Live <= uint64(readWholeFactor*t.best.Most)
+	if !isLarge || t.readsWhole {
 		t.band, t.rest = t.rest, tuple.NoNumber
 	}
 }
