@@ -52,10 +52,13 @@ func (r *Request) heldBytes() int {
 	return requestBytes + patternCopies*len(r.text) + otherCopies*size + 4*r.span.Len()
 }
 
-// admit charges a request and starts it, or refuses it.
+// admit charges a request and starts it, or refuses it. One that comes cancelled waits for no match, and cannot be refused.
+// So it counts in the backlog, which holds up its own client, and not here, where others would be refused for it.
 func (c *Client) admit(r *Request) {
-	c.charge(r)
-	if r.charge > 0 && !r.Cancel {
+	if !r.Cancel {
+		c.charge(r)
+	}
+	if r.charge > 0 {
 		r.unwelcome = r.lackOfRoom()
 	}
 	switch {

@@ -230,6 +230,17 @@ func TestIdleClientsDoNotShrinkThePartOfOneBesideAFlood(t *testing.T) {
 	require.Zero(t, modest.refusals())
 }
 
+func TestTakesThatAreSentAgainCancelledGetNoOtherClientRefused(t *testing.T) {
+	r := smallRig(t)
+	large := encode("other", strings.Repeat("x", 1000))
+	r.connect(1).sendMany(0, limits.Slots, func(int) wire.Request { return wire.Request{Op: wire.OpIn, Pattern: large, Cancel: true} })
+	r.endTurn()
+	require.Greater(t, r.gateway.Backlog(), r.gateway.BacklogLimit())
+	modest := r.connect(2)
+	modest.sendMany(0, 200, func(i int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: encode("reply", i)} })
+	require.Zero(t, modest.refusals())
+}
+
 // Equal probes share their calls, so those of a wide bag hold no more than those of a narrow one.
 func TestAFullShareRefusesNoProbeOfABagBecauseItIsWide(t *testing.T) {
 	r := newSpanRig(t).list()
