@@ -12,11 +12,14 @@ import (
 // A client leaves a node that has been silent for about 0.6 s, and sends all its requests again to the next. If the
 // node was only holding it back, that adds to the overload. So a client that has been left waiting gets receipts.
 // They come from outside the loop, however long its turns are, and end when it is stuck.
+// The node then hangs up, since a client that only waits for a match would not ping again for seconds.
 
 const (
 	reassureSweep = 100 * time.Millisecond
 	// A client gets a receipt at the waitingSweeps'th sweep in a row that finds it waiting.
 	waitingSweeps = 3
+	// A process that was paused seems stuck until its next tick, so only stuckSweeps in a row count.
+	stuckSweeps = 5
 )
 
 var receiptFrame = wire.AppendFrame(nil, &wire.Reply{Receipt: true})
@@ -26,8 +29,9 @@ type reassurer struct {
 	isStuck func() bool
 	pollers []*socket.Poller
 
-	mu      sync.Mutex
-	waiters []waiter
+	mu       sync.Mutex
+	waiters  []waiter
+	stuckFor int
 }
 
 type waiter struct {
@@ -57,8 +61,14 @@ func (r *reassurer) sweep() {
 
 func (r *reassurer) checkAll() {
 	if r.isStuck() {
+		if r.stuckFor++; r.stuckFor == stuckSweeps {
+			for _, w := range r.waiters {
+				w.conn.Close()
+			}
+		}
 		return
 	}
+	r.stuckFor = 0
 	for _, p := range r.pollers {
 		p.NoteUnread()
 	}

@@ -74,7 +74,19 @@ func TestAClientThatIsHeldBackGetsReceiptsUntilTheLoopIsStuck(t *testing.T) {
 	require.Zero(t, c.answerAfter(waitingSweeps-1))
 	require.Equal(t, 5, c.answerAfter(5*waitingSweeps))
 	c.isStuck = func() bool { return true }
-	require.Zero(t, c.answerAfter(5*waitingSweeps))
+	for range 5 * waitingSweeps {
+		c.checkAll()
+	}
+	require.True(t, c.near.IsClosed(), "its client would stay until its next ping")
+	rest, err := io.ReadAll(c.far)
+	require.NoError(t, err)
+	require.Empty(t, rest)
+}
+
+func TestANodeThatWasOnlyPausedKeepsItsClients(t *testing.T) {
+	c, sweeps := newWaitingClient(t), 0
+	c.isStuck = func() bool { sweeps++; return sweeps%stuckSweeps != 0 }
+	require.Zero(t, c.answerAfter(5*stuckSweeps))
 }
 
 func TestAClientWhoseInputLiesUnreadGetsReceipts(t *testing.T) {

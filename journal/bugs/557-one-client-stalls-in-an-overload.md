@@ -17,7 +17,8 @@
   | New | New | 2.2 | Passed |
 
 - **A test that changed.** Python's `test_a_node_that_slows_down_is_kept` kept a node through 6 s of silence, which the bound forbids. That now takes two silent nodes first, and has its own test.
-- **What is left, by reading.** A node whose back half is stuck answers pings for 2.5 s, so a client that only waits for a match may stay for 6.7 s. And a client tries one address at a time, each for longer, so two slow handshakes can give a dead address 4.5 s.
+- **Found by reading.** A node whose back half is stuck answers pings for 2.5 s, so a client that only waited for a match could stay for 6.7 s. Such a node now hangs up after 3 s (`server/reassure.go`).
+- **What is left, by reading.** A client tries one address at a time, each for longer, so two slow handshakes can give a dead address 4.5 s.
 - **Tests.** In `session`: `TestALateTimerAddsLittleToTheWaitForASilentNode`, `TestASlowNodeThatFreezesIsLeftInTimeForTheNextToAnswer` and `TestANodeThatIsStuckIsLeftSoonAfterItsLastReceipt`. Python's `test_engine.py` has the last two.
 
 To run the flood, apply [its patch](../check-of-0.4.patch), and give the checker four cores and these flags:
