@@ -34,12 +34,13 @@ func TestAFullNodeHasRoomForOtherTokensAndThenStillForAnOperator(t *testing.T) {
 }
 
 func TestTheDefaultMemoryFitsACgroup(t *testing.T) {
-	for limit, want := range map[uint64]int64{1 << 30: 768 << 20, 64 << 20: MinMemoryBytes, 1<<64 - 1: DefaultMemoryBytes} {
+	for limit, want := range map[uint64]int64{1 << 30: 768 << 20, 64 << 20: MinMemoryBytes, 4 << 30: DefaultMemoryBytes, 1<<64 - 1: 5461 << 20} {
 		require.Equal(t, want, memoryWithin(16<<30, limit, 1))
 	}
 	require.EqualValues(t, 256<<20, memoryWithin(16<<30, 1<<30, 3), "the nodes of a local cluster share it")
+	require.EqualValues(t, 6<<30, memoryWithin(32<<30, 1<<40, 1))
 	require.EqualValues(t, 4<<30, memoryWithin(96<<30, 1<<40, 3), "a large machine gives more")
-	require.EqualValues(t, 2<<30, memoryWithin(96<<30, 8<<30, 1), "but not to a small container")
+	require.EqualValues(t, 3<<30, memoryWithin(96<<30, 9<<30, 1), "but not to a small container")
 }
 
 func TestConnectionsAndTablesTogetherFitTheLimitOfOpenFiles(t *testing.T) {

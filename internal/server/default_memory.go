@@ -6,8 +6,9 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// machineShare is the divisor of a machine's memory for its nodes. It leaves most to other programs and the file cache.
-const machineShare = 8
+// A machine's nodes get 1/machineShare of its memory, which leaves most to other programs and the file cache.
+// Up to fleetBytes, which hold the claims of a million slots, they get 1/smallMachineShare.
+const machineShare, smallMachineShare, fleetBytes = 8, 3, 6 << 30
 
 // DefaultMemory is the memory for each of so many nodes on this machine.
 func DefaultMemory(nodes int) int64 {
@@ -22,6 +23,7 @@ func DefaultMemory(nodes int) int64 {
 // memoryWithin leaves a quarter of a cgroup's limit for overshoot and for the kernel's buffers.
 func memoryWithin(machine, limit uint64, nodes int) int64 {
 	const mebibyte = 1 << 20
-	wanted := max(min(machine, limit)/machineShare/uint64(nodes), DefaultMemoryBytes)
+	all := min(machine, limit)
+	wanted := max(max(all/machineShare, min(all/smallMachineShare, fleetBytes))/uint64(nodes), DefaultMemoryBytes)
 	return int64(max(min(limit/4*3/uint64(nodes), wanted), MinMemoryBytes)) / mebibyte * mebibyte
 }

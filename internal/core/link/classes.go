@@ -10,7 +10,7 @@ type Class uint8
 
 // The classes, in the order in which they go.
 const (
-	// Ending ends or collects work that has begun.
+	// Ending ends, renews or collects work that has begun.
 	Ending Class = iota
 	// Plain is new claims, and every other small request.
 	Plain
@@ -73,7 +73,9 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Plain}
 	case *command.Take:
 		return demandOfTake(c)
-	case *command.Update, *command.Renew, *command.Read, *command.Home:
+	case *command.Renew: // Its lease is running.
+		return demand{cost: cost, class: Ending, mayPark: true}
+	case *command.Update, *command.Read, *command.Home:
 		return demand{cost: cost, class: Plain, mayPark: true}
 	case *command.Ship, *command.Requeue:
 		return demand{cost: cost, class: Bulk, mayPark: true}

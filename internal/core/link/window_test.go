@@ -256,3 +256,7 @@ func TestAWindowStopsGrowingOnceThatOnlyAddsDelay(t *testing.T) {
 func TestACancelGoesBeforeNewCalls(t *testing.T) {
 	require.False(t, newFullNetwork(t).a.send(&command.Close{}).HeldBack())
 }
+
+func TestARenewalGoesBeforeNewCalls(t *testing.T) {
+	require.False(t, newFullNetwork(t).a.send(&command.Renew{}).HeldBack())
+}

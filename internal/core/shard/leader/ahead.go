@@ -35,6 +35,9 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 	if !c.isAhead() {
 		return c.want
 	}
+	if !l.host.hasRoomForStock() {
+		return 0
+	}
 	bag, claimed := g.bag, l.machine.ClaimCount()
 	if bag != "" {
 		claimed = l.machine.Claimed(bag)

@@ -59,6 +59,13 @@ func (h *Host) RecordBytes() int { return h.memory.recordBytes }
 // ClaimBytes is the memory that claims take.
 func (h *Host) ClaimBytes() int { return h.memory.claimBytes }
 
+// hasRoomForStock keeps the last eighth of the claims' share for jobs that can start at once. Otherwise
+// some workers would hold jobs in stock while the idle slots of others are refused.
+func (h *Host) hasRoomForStock() bool {
+	share := h.memoryBytes() / claimsShare
+	return h.memory.claimBytes < share-share/8
+}
+
 func (h *Host) watchMemory() {
 	claims, records := 0, 0
 	for _, r := range h.memory.replicas {

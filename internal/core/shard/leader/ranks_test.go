@@ -96,6 +96,18 @@ func TestAFailedJobDoesNotSendEveryTakeToTheDisk(t *testing.T) {
 	require.Equal(t, []wire.Note{{Failures: 1}}, r.claim(1).Outcome.Notes)
 }
 
+func TestTheLastRoomForClaimsIsKeptForSlotsThatAreIdle(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(1000, 100)
+	r.pass(env.TickInterval, env.TickInterval)
+	r.host.MemoryBytes = int64(r.host.ClaimBytes()) * 33 / 10 // Claims get a third.
+	for isAhead, granted := range map[bool]uint64{true: 0, false: 1} {
+		ask := pack(anyJob.pattern(), r.batch(1))
+		ask.Lease.Ahead = isAhead
+		require.Equal(t, granted, r.do(ask).Outcome.Count)
+	}
+}
+
 func TestTheStockCountsFreeJobsOfBothRanksEvenIfNoneIsGrantedAhead(t *testing.T) {
 	r := newRig(t, 1)
 	claims := r.startCampaign(8, 6)
