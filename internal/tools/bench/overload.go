@@ -29,7 +29,7 @@ type Overload struct {
 	Program string
 }
 
-var overloadForms = []string{"calls", "timeouts", "plain", "work", "python", "http", "large"}
+var overloadForms = []string{"calls", "timeouts", "plain", "work", "python", "http", "large", "shares"}
 
 const (
 	// The capacity is measured with busyJobs open at once, or busyCallers over HTTP.
@@ -72,8 +72,11 @@ type overloadRun struct {
 }
 
 func (o Overload) run(ctx context.Context, b *bench) error {
-	if o.Form == "large" {
+	switch o.Form {
+	case "large":
 		return o.besideLargeWriters(ctx, b)
+	case "shares":
+		return o.betweenShares(ctx, b)
 	}
 	const helpers = 2 // a loader and a collector
 	all, err := b.connectMany(ctx, b.Workers+helpers)

@@ -128,7 +128,7 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 
 	var overload bench.Overload
 	set = f.add(parent, "overload", "Ask for more than the cluster can do, and time light users beside that", 200, &overload).Flags()
-	set.StringVar(&overload.Form, "form", "calls", "calls, timeouts (claims give up after 1s), plain (in and out), work, python, http, or large (a writer of 1 MiB tuples)")
+	set.StringVar(&overload.Form, "form", "calls", "calls, timeouts (claims give up after 1s), plain (in and out), work, python, http, large (a writer of 1 MiB tuples), or shares (two spaces with the shares 3 and 1)")
 	set.StringVar(&overload.Python, "python", "python3", "for --form python, an interpreter that can import shardline")
 	set.Float64Var(&overload.Factor, "factor", 2, "the load, as a multiple of the capacity; with --form large, the outs in flight")
 	parent.AddCommand(&cobra.Command{
