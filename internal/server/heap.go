@@ -22,6 +22,8 @@ const (
 	usualHeapPercent              = 38
 	// The room is a percentage of the live heap, so it must be set anew before a grown heap has used it.
 	weighHeapEvery, weighBusyHeapEvery = 500 * time.Millisecond, 100 * time.Millisecond
+	// The limit that Go is given takes limitRiseTime to rise by the node's whole memory.
+	limitRiseTime = 16 * time.Second
 	// These are of the limit that Go is given.
 	crowdedHeapPercent, fullHeapPercent = 70, 80
 	// Below smallestHeap, Go ignores the live heap and scales this size instead.
@@ -75,6 +77,7 @@ func sizeHeap(ctx context.Context, memoryBytes int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated int64
 	limit := runtimeLimit(memoryBytes)
+	earned := limit
 	for percent, pause := 100, weighHeapEvery; ; {
 		metrics.Read(samples)
 		live, total := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
@@ -89,8 +92,10 @@ func sizeHeap(ctx context.Context, memoryBytes int64) {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
-		if wanted := limitFor(memoryBytes, live+overheadBytes()); max(wanted-limit, limit-wanted) > overshootBytes/8 {
-			limit = wanted
+		// The limit rises slowly, since a live heap includes all that was allocated during its collection.
+		earned = min(limitFor(memoryBytes, live+overheadBytes()), earned+memoryBytes/int64(limitRiseTime/pause))
+		if max(earned-limit, limit-earned) > overshootBytes/8 {
+			limit = earned
 			debug.SetMemoryLimit(limit)
 		}
 		if !pace.Sleep(ctx, pause) {
@@ -99,7 +104,7 @@ func sizeHeap(ctx context.Context, memoryBytes int64) {
 	}
 }
 
-// heapAccount is the node's one account of memory: what the last collection found in use. It belongs to the front.
+// heapAccount is the node's one account of memory: what the last collection found in use. Each half keeps a copy.
 type heapAccount struct {
 	limit, live int64
 }
@@ -118,6 +123,21 @@ func (a *heapAccount) free() int { return int(a.limit/100*fullHeapPercent - a.li
 
 // isCrowded reports whether the live heap leaves the collector too little room for the garbage of large requests.
 func (a *heapAccount) isCrowded() bool { return a.live > a.limit/100*crowdedHeapPercent }
+
+// fitBuffers halves the back's buffers while the heap is crowded. Each has a bound of its own, but a node
+// that is short of processors fills them all at once. A follower needs this too, since other nodes' gateways fill it.
+func (l *loop) fitBuffers() {
+	wasCrowded := l.heap.isCrowded()
+	if l.heap.measure(); l.heap.isCrowded() == wasCrowded {
+		return
+	}
+	var times uint
+	if !wasCrowded {
+		times = 1
+	}
+	l.node.Cluster().HalveBuffers(times)
+	l.peers.HalveBuffers(times)
+}
 
 // collectorPercent returns the GOGC that leaves room for garbage bytes.
 func collectorPercent(memoryBytes, live, garbage int64) int {

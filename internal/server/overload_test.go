@@ -204,10 +204,7 @@ func TestReplicasKeepNoLargeEntryInMemory(t *testing.T) {
 }
 
 func TestLargeWritesOverHTTPKeepASmallNodeNearItsMemory(t *testing.T) {
-	mostMiB := 192 // The README promises this much while bug 670 is open.
-	if os.Getenv("SHARDLINE_OPEN_BUGS") != "" {
-		mostMiB = 160
-	}
+	const mostMiB = 160
 	f := newFixture(t)
 	f.Cluster = clustertest.Start(t, localcluster.Options{Nodes: 3, Shards: 64, Args: []string{"--memory", "128MiB"}})
 	var writers sync.WaitGroup

@@ -62,6 +62,13 @@ func (c *Config) complete() error {
 	return nil
 }
 
+// HalveBuffers is consensus.Host's method of that name.
+func (c *Cluster) HalveBuffers(times uint) {
+	if c.err == nil {
+		c.host.HalveBuffers(times)
+	}
+}
+
 // checkpointBytes returns how much log calls for a small checkpoint and for a large one, and how much
 // unsaved state does. The last is well before a small store would stop for one. The others are larger, because
 // a campaign's results are mostly collected before they need saving.

@@ -9,14 +9,22 @@ import pb "go.etcd.io/raft/v3/raftpb"
 // UsualCacheBytes is the default of Config.CacheBytes.
 const UsualCacheBytes = 64 << 20
 
+// HalveBuffers sets how many times that bound and the store's are halved, for a node that is short of memory.
+func (h *Host) HalveBuffers(times uint) {
+	h.retention.halvings, h.retention.cacheGrew = times, true
+	h.engine.HalveBuffers(times)
+}
+
+func (h *Host) cacheLimit() int64 { return h.config.CacheBytes >> h.retention.halvings }
+
 // unwrittenLimit bounds what waits in memory for the disk. Past it, proposals are refused and appends dropped.
-func (h *Host) unwrittenLimit() int64 { return max(h.config.CacheBytes, MaxEntryBytes) }
+func (h *Host) unwrittenLimit() int64 { return max(h.cacheLimit(), MaxEntryBytes) }
 
 func (h *Host) diskIsBehind() bool { return h.log.PendingBytes() >= h.unwrittenLimit() }
 
 // boundCache evicts what is applied and then what is merely durable, until the cache fits.
 func (h *Host) boundCache() (fits bool) {
-	excess := -h.config.CacheBytes
+	excess := -h.cacheLimit()
 	for _, r := range h.inOrder() {
 		excess += r.log.cacheBytes
 	}
@@ -70,7 +78,7 @@ func (h *Host) startLoads() {
 	if len(h.unloaded) == 0 {
 		return
 	}
-	room := h.config.CacheBytes
+	room := h.cacheLimit()
 	for _, r := range h.inOrder() {
 		if len(r.toApply) > 0 && (r.isApplying || r.loading) {
 			room -= r.toApply[0].loadedBytes

@@ -28,6 +28,7 @@ type retention struct {
 	freeBytes, savedBytes int64
 	freeKnown, measuring  bool
 	cacheGrew             bool
+	halvings              uint // see HalveBuffers
 	// openedBytes is the size of the log at Open.
 	openedBytes int64
 	// relocatingBytes are being read, to be copied forward.

@@ -110,6 +110,8 @@ func (d *disk) openPebble(dir string) (err error) {
 	if !d.options.ReadOnly {
 		d.removeBallast()
 	}
+	d.options.Cache = pebble.NewCache(d.options.CacheSize)
+	defer d.options.Cache.Unref() // Pebble keeps a reference of its own.
 	d.db, err = pebble.Open(dir, d.options)
 	return err
 }

@@ -67,6 +67,9 @@ type Engine struct {
 	checkpointFailed bool
 	// overfull says that the last eviction left the cache over its budget.
 	overfull bool
+	// HalveBuffers sets these.
+	halvings     uint
+	restoreCache func()
 
 	indexes       []*index
 	coarseIndexes []*coarseIndex
