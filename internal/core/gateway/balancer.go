@@ -60,23 +60,28 @@ func (b *Balancer) eachListener(visit func(*Client)) {
 
 // Relocate replaces the moves that have yet to be asked for.
 func (b *Balancer) Relocate(relocations []topology.Relocation) {
+	// Clients that connected together do the same kind of work, and a node that got only loaders and collectors would run no job.
 	crowds := map[topology.Machine][]*Client{}
 	b.eachListener(func(c *Client) {
 		if !c.roamer.asked {
-			crowds[c.roamer.machine] = append(crowds[c.roamer.machine], c)
+			crowds[c.roamer.machine] = shuffleIn(crowds[c.roamer.machine], c, b.gateway.env.Random())
 		}
 	})
 	b.moves = nil
 	for _, r := range relocations {
 		for _, c := range takeSome(crowds, r.Crowd) {
-			b.moves = append(b.moves, move{c, r.To})
+			// In order, all gateways would send their first clients to the same one.
+			b.moves = shuffleIn(b.moves, move{c, r.To}, b.gateway.env.Random())
 		}
 	}
-	// Otherwise all gateways would send their first clients to the same one.
-	for i := range b.moves {
-		j := b.gateway.env.Random() % uint64(i+1)
-		b.moves[i], b.moves[j] = b.moves[j], b.moves[i]
-	}
+}
+
+// shuffleIn adds an item to a list, and keeps that in random order.
+func shuffleIn[T any](list []T, item T, random uint64) []T {
+	list = append(list, item)
+	at := random % uint64(len(list))
+	list[len(list)-1], list[at] = list[at], item
+	return list
 }
 
 func takeSome(crowds map[topology.Machine][]*Client, wanted topology.Crowd) []*Client {
