@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/shardline/shardline/internal/tools/localcluster"
 )
@@ -21,13 +22,14 @@ type node struct {
 	addr, direct string
 	zone         int
 	process      *exec.Cmd
+	logPath      string
 	// The node ends when its input does.
 	input io.Closer
 }
 
-// startNodes returns the nodes that it has started, also after a failure.
-func startNodes(c *config, dir string) (started []*node, err error) {
-	nodes := make([]*node, c.nodes)
+// planNodes starts only the relays. The joiners come last.
+func planNodes(c *config, dir string) ([]*node, error) {
+	nodes := make([]*node, c.nodes+c.joiners)
 	for i := range nodes {
 		listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
 		direct, portErr := localcluster.FreeAddr()
@@ -39,9 +41,10 @@ func startNodes(c *config, dir string) (started []*node, err error) {
 	}
 	for i, n := range nodes {
 		data := filepath.Join(dir, fmt.Sprint("node", i))
+		others := slices.DeleteFunc(addrsOf(nodes[:c.nodes]), func(addr string) bool { return addr == n.addr })
 		command := []string{
 			c.binary, "serve", "--exit-with-stdin", "--data", data, "--listen", n.direct, "--advertise", n.addr, "--zone", fmt.Sprint("zone", n.zone),
-			"--rebuild-after", c.rebuildAfter.String(), "--join", strings.Join(slices.Delete(addrsOf(nodes), i, i+1), ","),
+			"--rebuild-after", c.rebuildAfter.String(), "--join", strings.Join(others, ","),
 		}
 		if i == 0 {
 			command = append(command, "--found")
@@ -49,20 +52,36 @@ func startNodes(c *config, dir string) (started []*node, err error) {
 		if c.cores > 0 {
 			command = append([]string{"taskset", "-c", fmt.Sprintf("%d-%d", i*c.cores, (i+1)*c.cores-1)}, command...)
 		}
-		if err := n.start(command, data+".log"); err != nil {
-			return nodes[:i], err
-		}
+		n.process, n.logPath = exec.Command(command[0], command[1:]...), data+".log"
 	}
 	return nodes, nil
 }
 
-func (n *node) start(command []string, logPath string) (err error) {
-	log, err := os.Create(logPath)
+func start(nodes []*node) error {
+	for _, n := range nodes {
+		if err := n.start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func freezeZone(nodes []*node) (lost []string) {
+	for _, n := range nodes {
+		if n.zone == 0 {
+			_ = n.process.Process.Signal(syscall.SIGSTOP)
+			lost = append(lost, n.addr)
+		}
+	}
+	return lost
+}
+
+func (n *node) start() error {
+	log, err := os.Create(n.logPath)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = log.Close() }() // The node has its own handle.
-	n.process = exec.Command(command[0], command[1:]...)
 	n.process.Stderr = log
 	if n.input, err = n.process.StdinPipe(); err != nil {
 		return err
@@ -71,8 +90,10 @@ func (n *node) start(command []string, logPath string) (err error) {
 }
 
 func (n *node) kill() {
-	_ = n.process.Process.Kill()
-	_ = n.process.Wait()
+	if n.process.Process != nil {
+		_ = n.process.Process.Kill()
+		_ = n.process.Wait()
+	}
 }
 
 func addrsOf(nodes []*node) (addrs []string) {

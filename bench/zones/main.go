@@ -1,4 +1,5 @@
 // Command zones measures a saturated campaign while one of three zones is lost, and while the others rebuild its replicas.
+// With -joiners, the zones grow instead.
 //
 // The lost nodes are frozen, so nothing tells the others. Every connection has the round trip between zones.
 package main
@@ -7,6 +8,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"log"
@@ -14,33 +16,29 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/tools/bench/screen"
 )
 
 type config struct {
 	binary                            string
-	nodes, cores, storedMiB           int
+	nodes, joiners, cores, storedMiB  int
 	roundTrip, rebuildAfter, duration time.Duration
 	campaignFlags                     []string
 }
 
-const (
-	// The zone is lost lossAt after the first job has been done.
-	lossAt = 15 * time.Second
-	// window is the number of samples, a second apart, over which a rate is taken.
-	window = 5
-)
+// The zone is lost, or the nodes join, strikeAt after the first job has been done.
+const strikeAt = 15 * time.Second
 
 func main() {
 	var c config
 	flag.StringVar(&c.binary, "binary", "shardline", "the program of the nodes and the campaign")
 	flag.IntVar(&c.nodes, "nodes", 9, "nodes, which are dealt out to the zones")
+	flag.IntVar(&c.joiners, "joiners", 0, "nodes that join, in place of the loss")
 	flag.IntVar(&c.cores, "node-cores", 2, "CPUs of its own for each node, from CPU 0 on; 0 shares them all")
 	flag.IntVar(&c.storedMiB, "stored-mib", 6000, "other data, which makes the rebuilding last")
 	flag.DurationVar(&c.roundTrip, "rtt", 2*time.Millisecond, "round trip between zones")
@@ -59,11 +57,15 @@ func run(ctx context.Context, c *config) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	nodes, err := startNodes(c, dir)
-	for _, n := range nodes {
+	all, err := planNodes(c, dir)
+	if err != nil {
+		return err
+	}
+	for _, n := range all {
 		defer n.kill()
 	}
-	if err != nil {
+	nodes, joiners := all[:c.nodes], all[c.nodes:]
+	if err := start(nodes); err != nil {
 		return err
 	}
 	survivors := addrsOf(slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.zone == 0 }))
@@ -73,19 +75,35 @@ func run(ctx context.Context, c *config) error {
 	}
 	defer func() { _ = client.Close() }()
 
-	var report bytes.Buffer
+	var output, problems bytes.Buffer
 	campaign := exec.Command(c.binary, slices.Concat([]string{
 		"bench", "campaign", "--json", "--form", "work", "--addr", strings.Join(addrsOf(nodes), ","), "--duration", c.duration.String(),
 	}, c.campaignFlags)...)
-	campaign.Stdout, campaign.Stderr = &report, &report
+	campaign.Stdout, campaign.Stderr = &output, &problems
 	if err := campaign.Start(); err != nil {
 		return err
 	}
-	samples := follow(ctx, client, c.duration, nodes)
-	if err := campaign.Wait(); err != nil {
-		return fmt.Errorf("the campaign failed: %w: %s", err, &report)
+	defer func() { _ = campaign.Process.Kill() }() // It has usually ended.
+	events, err := follow(ctx, client, c.duration, func() ([]string, error) {
+		if len(joiners) > 0 {
+			return nil, start(joiners)
+		}
+		return freezeZone(nodes), nil
+	})
+	if err != nil {
+		return err
 	}
-	return summarize(samples)
+	if err := campaign.Wait(); err != nil {
+		return fmt.Errorf("the campaign failed: %w: %s", err, &problems)
+	}
+	var r report
+	if err := json.Unmarshal(output.Bytes(), &r); err != nil {
+		return err
+	}
+	if r.printTimeline(events); len(joiners) > 0 {
+		return r.summarizeJoin(events)
+	}
+	return r.summarizeLoss(events)
 }
 
 // prepare waits until the replicas are spread evenly, and stores the other data.
@@ -141,55 +159,29 @@ func isCopying(status shardline.Status, lost []string) bool {
 	})
 }
 
-// sample is how many jobs were done at some time after the first.
-type sample struct {
-	at   time.Duration
-	done uint64
-	// isLost is set from the loss on, hasBegun from the first copy after it, and isRebuilt once the last has ended.
-	isLost, hasBegun, isRebuilt bool
-}
+// events are seconds from the first job: the loss or join, the first copy after it, and the end of the last.
+type events struct{ struck, copying, settled int }
 
-// follow samples the campaign each second, and freezes a zone on the way.
-func follow(ctx context.Context, client *shardline.Client, duration time.Duration, nodes []*node) (samples []sample) {
-	var lost []string
-	var s sample
+// follow strikes at strikeAt, and watches the copies that follow.
+func follow(ctx context.Context, client *shardline.Client, duration time.Duration, strike func() (lost []string, err error)) (e events, err error) {
+	started, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	if _, err := client.Rd(started, screen.BestPattern); err != nil {
+		return e, fmt.Errorf("waiting for the first job: %w", err)
+	}
 	began := time.Now()
-	for ticks := time.Tick(time.Second); time.Since(began) < duration-2*time.Second; <-ticks {
-		if len(samples) > 0 && !s.isLost && time.Since(began) >= lossAt {
-			for _, n := range nodes {
-				if n.zone == 0 {
-					_ = n.process.Process.Signal(syscall.SIGSTOP)
-					lost = append(lost, n.addr)
-				}
+	time.Sleep(strikeAt)
+	e.struck = int(strikeAt / time.Second)
+	lost, err := strike()
+	for ticks := time.Tick(time.Second); err == nil && time.Since(began) < duration; <-ticks {
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		if status, err := client.Status(brief); err == nil && isCopying(status, lost) {
+			second := int(time.Since(began) / time.Second)
+			if e.settled = second + 1; e.copying == 0 && isCopying(status, nil) {
+				e.copying = second - 1
 			}
-			s.isLost = true
-		}
-		done, ok := jobsDone(ctx, client)
-		if s.at, s.done = time.Since(began), done; !ok || done == 0 {
-			continue
-		}
-		if len(samples) == 0 {
-			began, s.at = time.Now(), 0
-		}
-		brief, cancel := context.WithTimeout(ctx, time.Second/2)
-		if status, err := client.Status(brief); err == nil && s.isLost {
-			s.hasBegun, s.isRebuilt = s.hasBegun || isCopying(status, nil), s.isRebuilt || !isCopying(status, lost)
 		}
 		cancel()
-		samples = append(samples, s)
 	}
-	return samples
-}
-
-// jobsDone reports false unless every shard has answered.
-func jobsDone(ctx context.Context, client *shardline.Client) (done uint64, ok bool) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	bags, err := client.Bags(ctx)
-	for _, bag := range bags.Bags {
-		if strings.HasPrefix(notation.Text(bag.Pattern), `("job"`) {
-			done += bag.Done
-		}
-	}
-	return done, err == nil && len(bags.Missing) == 0
+	return e, err
 }

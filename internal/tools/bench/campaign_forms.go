@@ -37,11 +37,12 @@ type campaignWorker struct {
 	restingSince   time.Duration
 	busy, idle     time.Duration
 	jobs, requests int64
+	jobsBySecond   []int64
 }
 
 // work runs one worker until the phase is over. The worker holds no job afterwards.
 func (r *campaignRun) work(ctx context.Context, base *worker) error {
-	w := &campaignWorker{worker: base, run: r}
+	w := &campaignWorker{worker: base, run: r, jobsBySecond: make([]int64, r.Duration/time.Second)}
 	time.Sleep(rand.N(r.JobLength + 1)) // real workers are not in step
 	loop := w.claimAndFinish
 	if r.Form == Work {
@@ -51,6 +52,7 @@ func (r *campaignRun) work(ctx context.Context, base *worker) error {
 		return err
 	}
 	r.finished.Add(w.jobs)
+	r.timeline.add(w.jobsBySecond)
 	r.tupleOps.Add(w.jobs * tupleOpsPerJob)
 	r.requests.Add(w.requests)
 	r.busy.Add(int64(w.busy))
@@ -72,6 +74,9 @@ func (w *campaignWorker) compute(job, param shardline.Tuple) shardline.Effects {
 	w.restingSince = time.Since(w.phase.start)
 	w.since = w.restingSince
 	w.busy += w.restingSince - began
+	if second := int(w.since / time.Second); second < len(w.jobsBySecond) {
+		w.jobsBySecond[second]++
+	}
 	return effects
 }
 

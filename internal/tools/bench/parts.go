@@ -32,6 +32,7 @@ type share struct {
 	Workers                            int
 	Finished, Lost, TupleOps, Requests int64
 	Busy, Idle                         int64
+	JobsBySecond                       []int64
 	Elapsed                            time.Duration
 	Take, Read, Finish, Wait           *hdrhistogram.Snapshot
 }
@@ -64,7 +65,7 @@ func (r *campaignRun) handIn(ctx context.Context) error {
 		Marks: r.audit.Export(), Workers: r.Workers, Elapsed: r.elapsed,
 		Finished: r.finished.Load(), Lost: r.lost.Load(), TupleOps: r.tupleOps.Load(), Requests: r.requests.Load(),
 		Take: r.take.merged().Export(), Read: r.read.merged().Export(), Finish: r.finish.merged().Export(),
-		Wait: r.wait.merged().Export(), Busy: r.busy.Load(), Idle: r.idle.Load(),
+		Wait: r.wait.merged().Export(), Busy: r.busy.Load(), Idle: r.idle.Load(), JobsBySecond: r.timeline.counts,
 	})
 	for chunk, last := 0, false; err == nil && !last; chunk++ {
 		data := encoded.Next(shareChunkBytes)
@@ -127,6 +128,7 @@ func (r *campaignRun) gather(ctx context.Context) error {
 		r.wait.add(s.Wait)
 		r.busy.Add(s.Busy)
 		r.idle.Add(s.Idle)
+		r.timeline.add(s.JobsBySecond)
 	}
 	r.report["workers"] = workers
 	return nil

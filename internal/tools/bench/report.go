@@ -54,6 +54,23 @@ func (r Report) setLatency(name string, l *latency) {
 	}
 }
 
+// timeline sums what the workers have counted in each second.
+type timeline struct {
+	mu     sync.Mutex
+	counts []int64
+}
+
+func (t *timeline) add(counts []int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for second, count := range counts {
+		if second == len(t.counts) {
+			t.counts = append(t.counts, 0)
+		}
+		t.counts[second] += count
+	}
+}
+
 // latency is a histogram in microseconds, exact to 1%. It is striped so that workers
 // seldom meet at a lock, yet 60,000 of them need not have one each.
 type latency [64]struct {
