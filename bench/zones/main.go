@@ -34,6 +34,8 @@ type config struct {
 // The zone is lost, or the nodes join, strikeAt after the first job has been done.
 const strikeAt = 15 * time.Second
 
+const campaignSpace = "bench-zones"
+
 func main() {
 	var c config
 	flag.StringVar(&c.binary, "binary", "shardline", "the program of the nodes and the campaign")
@@ -77,7 +79,8 @@ func run(ctx context.Context, c *config) error {
 
 	var output, problems bytes.Buffer
 	campaign := exec.Command(c.binary, slices.Concat([]string{
-		"bench", "campaign", "--json", "--form", "work", "--addr", strings.Join(addrsOf(nodes), ","), "--duration", c.duration.String(),
+		"bench", "campaign", "--json", "--form", "work", "--space", campaignSpace,
+		"--addr", strings.Join(addrsOf(nodes), ","), "--duration", c.duration.String(),
 	}, c.campaignFlags)...)
 	campaign.Stdout, campaign.Stderr = &output, &problems
 	if err := campaign.Start(); err != nil {
@@ -106,7 +109,7 @@ func run(ctx context.Context, c *config) error {
 	return r.summarizeLoss(events)
 }
 
-// prepare waits until the replicas are spread evenly, and stores the other data.
+// prepare waits until the replicas are spread evenly, and stores the other data. It returns a client of the campaign's space.
 func prepare(ctx context.Context, c *config, addrs []string) (*shardline.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
@@ -125,9 +128,13 @@ func prepare(ctx context.Context, c *config, addrs []string) (*shardline.Client,
 	if err == nil {
 		_, err = client.CreateSpace(ctx, "stored", map[string]int{"blob": 1})
 	}
+	if err == nil {
+		_, err = client.CreateSpace(ctx, campaignSpace, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
+	defer func() { _ = client.Close() }()
 	const writers, blobsInMiB = 12, 256
 	var group errgroup.Group
 	for writer := range writers {
@@ -149,7 +156,10 @@ func prepare(ctx context.Context, c *config, addrs []string) (*shardline.Client,
 			return err
 		})
 	}
-	return client, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return connect(campaignSpace)
 }
 
 // isCopying reports whether a replica is being made, or is still on one of the lost nodes.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/sys/durable"
@@ -54,6 +55,8 @@ type checkpoints struct {
 	// wanted asks for one soon. unsaved is set since tick unsavedSince.
 	wanted, unsaved bool
 	unsavedSince    int
+	// forSnapshots are the replicas whose followers wait for one.
+	forSnapshots []*replica
 	// ended is the tick at which the last one ended, and logBytes the log written when it began.
 	ended    int
 	logBytes uint64
@@ -67,6 +70,8 @@ func (c *checkpoints) noteApplied(tick int) {
 		c.unsaved, c.unsavedSince = true, tick
 	}
 }
+
+func (c *checkpoints) hasRested(tick int) bool { return c.ended == 0 || tick-c.ended >= wantedGapTicks }
 
 // RefusedRoom reports that checkpoints or the log fail because the disk or a quota is full.
 func (h *Host) RefusedRoom() bool { return h.checkpoints.noRoom || h.log.RefusedRoom() }
@@ -107,7 +112,7 @@ func (h *Host) checkpointDue() bool {
 		return h.cut.stage == capturing
 	case c.failing:
 		return h.ticks-c.ended >= checkpointRetryTicks
-	case c.wanted && (c.ended == 0 || h.ticks-c.ended >= wantedGapTicks):
+	case c.wanted && c.hasRested(h.ticks):
 		return true
 	default:
 		nears := func(amount, limit int64) bool { return amount >= limit*int64(100-c.early)/100 }
@@ -116,19 +121,35 @@ func (h *Host) checkpointDue() bool {
 	}
 }
 
-// checkpointIfDue saves every replica that has applied something since its last checkpoint.
-func (h *Host) checkpointIfDue() {
-	if !h.checkpointDue() {
-		return
+// checkpointForSnapshot asks for a checkpoint of this replica alone. One of all would also write the tuples
+// that the others hold only for a moment, and a join needs one for each replica that it moves.
+func (r *replica) checkpointForSnapshot() {
+	if c := &r.host.checkpoints; !slices.Contains(c.forSnapshots, r) {
+		c.forSnapshots = append(c.forSnapshots, r)
 	}
+}
+
+func (h *Host) checkpointIfDue() {
+	switch c := &h.checkpoints; {
+	case h.checkpointDue():
+		c.wanted, c.unsaved, c.logBytes = false, false, h.log.Stats().SyncedBytes
+		c.early = int(h.env.Random() % 40)
+		h.checkpoint(h.inOrder(), h.engine.Checkpoint)
+	case len(c.forSnapshots) > 0 && !c.running && !c.failing && !h.cut.timesCheckpoints() && c.hasRested(h.ticks):
+		h.checkpoint(c.forSnapshots, h.engine.CheckpointSome)
+	}
+}
+
+// checkpoint saves those of the replicas that have applied something since their last checkpoint.
+func (h *Host) checkpoint(candidates []*replica, save func([]*store.Shard, [][]byte, func(error))) {
 	var (
 		replicas []*replica
 		shards   []*store.Shard
 		headers  []header
 		encoded  [][]byte
 	)
-	for _, r := range h.inOrder() {
-		if r.applied.index == r.saved.Applied && !r.foundsNext() || r.installing || r.removed {
+	for _, r := range candidates {
+		if r.applied.index == r.saved.Applied && !r.foundsNext() || r.installing || r.removed || r.retired {
 			continue
 		}
 		r.machine.Save()
@@ -143,14 +164,13 @@ func (h *Host) checkpointIfDue() {
 		headers, encoded = append(headers, next), append(encoded, b)
 	}
 	c := &h.checkpoints
-	c.wanted, c.unsaved, c.logBytes = false, false, h.log.Stats().SyncedBytes
-	c.early = int(h.env.Random() % 40)
+	c.forSnapshots = nil
 	if len(replicas) == 0 {
 		c.failing, c.noRoom = false, false
 		return
 	}
 	c.running = true
-	h.engine.Checkpoint(shards, encoded, func(err error) {
+	save(shards, encoded, func(err error) {
 		if err != nil && !c.failing {
 			h.config.Log.Error("cannot write a checkpoint; trying again until it works", "error", err.Error())
 		}

@@ -35,6 +35,20 @@ func TestALearnersMembershipComesWithItsFloor(t *testing.T) {
 	})
 }
 
+func TestANewLearnerCostsACheckpointOfItsGroupAlone(t *testing.T) {
+	const groups = 4
+	w := newWorld(t, 1, 4, 3, groups)
+	for group := range uint32(groups) {
+		w.write(group, 3, 100)
+	}
+	leader, learner := w.leader(0), w.nodes[3]
+	require.NoError(t, leader.host.AddLearner(0, learner.id))
+	w.until("the learner", 2*time.Second, func() bool { return learner.machines[0] != nil && w.settled() })
+	other := leader.host.replicas[1]
+	require.Less(t, other.saved.Applied, other.applied.index)
+	w.until("the usual checkpoint", time.Minute, func() bool { return other.saved.Applied == other.applied.index })
+}
+
 // addLearner gives the group a learner that has caught up, and lets all checkpoint.
 func (w *world) addLearner(learner *node) {
 	require.NoError(w.t, w.leader(0).host.AddLearner(0, learner.id))

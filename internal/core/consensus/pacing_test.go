@@ -38,10 +38,10 @@ func (c copyCase) timeCopy(t *testing.T) time.Duration {
 }
 
 // All times are simulated.
-func TestOnlyARebuildBesideOtherWorkIsPaced(t *testing.T) {
+func TestOnlyACopyBesideOtherWorkIsPaced(t *testing.T) {
 	paced := copyCase{isLost: true, isBusy: true, syncTime: 10 * ms}.timeCopy(t)
 	require.Less(t, 3*copyCase{isLost: true, syncTime: 10 * ms}.timeCopy(t), paced)
-	require.Less(t, 3*copyCase{isBusy: true, syncTime: 10 * ms}.timeCopy(t), paced)
+	require.Less(t, 3*copyCase{syncTime: 10 * ms}.timeCopy(t), 2*copyCase{isBusy: true, syncTime: 10 * ms}.timeCopy(t))
 	require.Less(t, 2*copyCase{isLost: true, isBusy: true, syncTime: ms}.timeCopy(t), paced)
 }
 

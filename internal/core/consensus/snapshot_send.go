@@ -116,7 +116,7 @@ func (l *leadership) wantSnapshot(f *follower) {
 	}
 	// A stateless follower has no log from before its own checkpoint.
 	if _, ok := r.saved.byID(f.ID); !ok || f.stateless && r.saved.Applied < f.applied {
-		h.checkpoints.wanted = true
+		r.checkpointForSnapshot()
 	} else if f.snapshot == nil {
 		f.snapshot = &snapshotSend{r: r, to: f}
 		h.waitingSend = append(h.waitingSend, f.snapshot)
@@ -148,13 +148,13 @@ func (s *snapshotSend) urgent() bool {
 	})
 }
 
-// nextSend returns the index of the waiting snapshot that should start, or -1. Rebuilds beside other work go one after another.
+// nextSend returns the index of the waiting snapshot that should start, or -1. Copies beside other work go one after another.
 func (h *Host) nextSend() int {
 	if i := slices.IndexFunc(h.waitingSend, (*snapshotSend).urgent); i >= 0 {
 		return i
 	}
-	isRebuilding := slices.ContainsFunc(h.sending, (*snapshotSend).isBesideWork)
-	return slices.IndexFunc(h.waitingSend, func(s *snapshotSend) bool { return !isRebuilding || !s.isBesideWork() })
+	isCopying := slices.ContainsFunc(h.sending, (*snapshotSend).isBesideWork)
+	return slices.IndexFunc(h.waitingSend, func(s *snapshotSend) bool { return !isCopying || !s.isBesideWork() })
 }
 
 func (h *Host) startSends() {

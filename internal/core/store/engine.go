@@ -163,7 +163,10 @@ func (e *Engine) Destroy(group uint32, done func(error)) {
 		edits = append(edits, deletePrefix(groupKey(k, group)))
 	}
 	e.destroying[group]++
-	e.enqueueEdits(append([]edit{{key: groupKey(kindShard, group)}}, edits...), func(err error) {
+	work := func() error {
+		return e.disk.applyByGroup(append([]edit{{key: groupKey(kindShard, group)}}, edits...), &e.tuning)
+	}
+	e.enqueueWork(work, func(err error) {
 		e.sweepLater(edits, soon)
 		e.freeRoomIfShort()
 		e.destroying[group]--
@@ -285,7 +288,10 @@ func (e *Engine) enqueue(w write) {
 }
 
 func (e *Engine) enqueueEdits(edits []edit, done func(error)) {
-	work := func() error { return e.disk.apply(edits, &e.tuning) }
+	e.enqueueWork(func() error { return e.disk.apply(edits, &e.tuning) }, done)
+}
+
+func (e *Engine) enqueueWork(work func() error, done func(error)) {
 	e.enqueue(write{start: func() func() error { return work }, done: done})
 }
 

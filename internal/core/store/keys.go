@@ -100,7 +100,7 @@ type home struct {
 	generation uint64
 }
 
-const homeBytes = 1 + 4 + 8
+const groupKeyBytes, homeBytes = 1 + 4, 1 + 4 + 8
 
 func groupKey(k kind, group uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 48), byte(k)), group)

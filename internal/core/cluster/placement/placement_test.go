@@ -81,6 +81,13 @@ func TestOnlyWhatMustMoveMoves(t *testing.T) {
 	}
 }
 
+func TestAWideBagsShardFirstLeavesItsLeader(t *testing.T) {
+	all := members(9, 9)
+	s := catalog.New(1, all, Initial(all[:3], 64, 3))
+	shards := slices.Repeat([]Shard{{Leader: 3, Load: 10, Spread: true}}, len(s.Groups))
+	assert.NotContains(t, MoveReplicas(s, healthy, shards)[0].Voters, uint64(3))
+}
+
 func TestFullDiskIsGivenNothing(t *testing.T) {
 	all := members(4, 4)
 	_, moves := converge(t, catalog.New(1, all, Initial(all[:3], 8, 3)), func(id uint64) Health { return Health{Up: true, DiskFull: id == 4} })

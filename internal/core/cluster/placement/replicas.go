@@ -243,6 +243,9 @@ func (l *layout) improve(group *catalog.Group, shard Shard, voters []*node) (pla
 			continue
 		}
 		relief, gap := from.crowding(others)-crowding, from.replicas-candidate.replicas
+		if gap > 1 && from.id == shard.Leader && shard.Spread {
+			gap *= 2 // The shard's work and its further copies then go with this move.
+		}
 		if relief > bestRelief || relief == bestRelief && gap > bestGap {
 			place, to, bestRelief, bestGap = i, candidate, relief, gap
 		}
