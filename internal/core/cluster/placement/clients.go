@@ -57,9 +57,9 @@ type seating struct {
 	// Those that stay come first, and seated has a count for each of them.
 	gateways []Gateway
 	seated   []int
-	// spare is what is left of the overfill.
-	share, spare int
-	machines     []*machine
+	// share is rounded down, so oddSeats gateways have yet to get one more. spare is what is left of the overfill.
+	share, oddSeats, spare int
+	machines               []*machine
 }
 
 type machine struct {
@@ -88,7 +88,7 @@ func newSeating(gateways []Gateway) *seating {
 			m.parts, m.unseated, total = append(m.parts, part{i, crowd.Clients}), m.unseated+crowd.Clients, total+crowd.Clients
 		}
 	}
-	s.share = (total + len(s.seated) - 1) / len(s.seated)
+	s.share, s.oddSeats = total/len(s.seated), total%len(s.seated)
 	s.spare = s.share / overfill
 	for _, m := range s.machines {
 		slices.SortStableFunc(m.parts, func(a, b part) int { return cmp.Compare(b.clients, a.clients) })
@@ -121,6 +121,9 @@ func (s *seating) seat(m *machine, gateway int) {
 		return
 	}
 	clients := min(m.unseated, max(s.share-s.seated[gateway], 0))
+	if clients < m.unseated && s.oddSeats > 0 && s.seated[gateway] <= s.share {
+		clients, s.oddSeats = clients+1, s.oddSeats-1
+	}
 	if rest := m.unseated - clients; rest <= s.spare {
 		clients, s.spare = m.unseated, s.spare-rest
 	}

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -98,4 +99,12 @@ func TestClientsKeepToTheirZone(t *testing.T) {
 	h := scatter(4, 1, 10, 100)
 	h.move(func(i int, g *placement.Gateway) { g.Zone = strconv.Itoa(i / 2) })
 	assert.Equal(t, []int{500, 500}, []int{h.clients(0), h.clients(1)})
+}
+
+func TestRoundingLeavesNoGatewayEmpty(t *testing.T) {
+	gateways := []placement.Gateway{{Addr: "empty"}}
+	for i := range 23 {
+		gateways = append(gateways, placement.Gateway{Addr: fmt.Sprint(i), Crowds: []topology.Crowd{{Clients: 23}}})
+	}
+	require.GreaterOrEqual(t, len(placement.MoveClients(gateways)), 20)
 }
