@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,13 +10,16 @@ import (
 )
 
 // A lost zone or a few new servers have a large part of all replicas copied, by nodes that may have no time to spare. So a busy
-// node sends such copies one chunk at a time, and rests between chunks in proportion to what they cost. That cost is the time until
-// the chunk is acknowledged, and one sync of the log, so it grows with the wait for processors, network and disk alike.
+// node spaces the chunks of such copies by a multiple of what they cost. That cost is the time until a chunk
+// is acknowledged, and one sync of the log, so it grows with the wait for processors, network and disk alike.
 // A snapshot for a voter may bring a majority, and is not paced. See journal/zones.md and journal/joins.md.
 
 const (
-	// A rest lasts as long as the cost of its chunk, up to longestRest. A rebuild relieves nobody, and rests rebuildRest times as long.
-	rebuildRest, longestRest = 3, time.Second
+	// Chunks are moveGap times their cost apart. Beyond mostCost, a chunk has only travelled far or stood in the queue of an
+	// overloaded node, which needs the move most. So a node moves at least 32 MiB a second.
+	moveGap, mostCost = 2, time.Second / 64
+	// mostLag is how much unused time the copies may make up for.
+	mostLag = 250 * time.Millisecond
 	// A node is busy while it syncs busyLogRate bytes a second, as sampled every paceTicks.
 	busyLogRate, paceTicks = 2 << 20, 25
 	// While it copies, it stays so for busyMemory, or copies that slowed the work would end their own pacing.
@@ -29,8 +33,8 @@ type pacing struct {
 	busyUntil time.Duration
 	// syncTime is the mean time from one sync to the next.
 	syncTime time.Duration
-	// restUntil is when the next paced chunk is due.
-	restUntil time.Duration
+	// cost is that of the last chunk, and dueAt is when the next paced one is due.
+	cost, dueAt time.Duration
 }
 
 func (h *Host) tickPacing() {
@@ -46,7 +50,6 @@ func (h *Host) tickPacing() {
 	}
 	p.isBusy = now < p.busyUntil
 	p.sample, p.sampledAt = stats, now
-	h.startSends()
 }
 
 // isBesideWork reports whether s makes a new replica while this node is busy.
@@ -63,22 +66,36 @@ func (s *snapshotSend) isPaced() bool {
 	return !isLogged || segment >= s.r.host.retention.safeFrom
 }
 
-// rests reports whether s must not read its next chunk yet. A rest may end within a tick, since the next one starts from its end.
+// rests reports whether s must not read its next chunk yet. One may go up to a tick early, since the next is counted from when it was due.
 func (s *snapshotSend) rests() bool {
 	h := s.r.host
-	return s.isPaced() && (len(s.window) > 0 || h.pacing.restUntil > h.env.Now()+env.TickInterval)
+	return s.isPaced() && h.pacing.dueAt > h.env.Now()+env.TickInterval
 }
 
-// noteCost follows the acknowledgement of a chunk.
-func (s *snapshotSend) noteCost() {
-	if p, now := &s.r.host.pacing, s.r.host.env.Now(); s.isPaced() {
-		cost := now - s.readAt + p.syncTime
-		rest := cost
-		if s.isRebuild() {
-			rest *= rebuildRest
-		}
-		p.restUntil = max(p.restUntil, s.readAt) + cost + min(rest, longestRest)
+// noteRead is called as s begins to read a chunk.
+func (s *snapshotSend) noteRead() {
+	p, now := &s.r.host.pacing, s.r.host.env.Now()
+	if s.readAt = append(s.readAt, now); !s.isPaced() {
+		return
 	}
+	gap := cmp.Or(p.cost, mostCost) * moveGap
+	if s.isRebuild() {
+		gap *= 2 // It relieves nobody.
+	}
+	p.dueAt = max(p.dueAt, now-mostLag) + gap
+}
+
+// noteCost follows the acknowledgement of so many chunks.
+func (s *snapshotSend) noteCost(chunks int) {
+	p := &s.r.host.pacing
+	p.cost = min(s.r.host.env.Now()-s.readAt[chunks-1]+p.syncTime, mostCost)
+	s.readAt = s.readAt[chunks:]
+}
+
+// hasRoomForCopy reports whether the copies under way leave some of the pace unused, as they do if round trips are long.
+// Otherwise they go one after another, so that the first brings relief soon.
+func (h *Host) hasRoomForCopy() bool {
+	return h.env.Now()-h.pacing.dueAt > mostLag/2 || !slices.ContainsFunc(h.sending, (*snapshotSend).isBesideWork)
 }
 
 func (s *snapshotSend) isRebuild() bool {

@@ -52,8 +52,8 @@ type snapshotSend struct {
 	// window holds the chunks from number acked on.
 	window []message
 	acked  uint64
-	// readAt is when the reading of the last chunk began.
-	readAt time.Duration
+	// readAt is when the reading of each began.
+	readAt []time.Duration
 	// silent counts ticks since any answer, stalled since one that acknowledged more.
 	silent, stalled           int
 	reading, exhausted, ended bool
@@ -148,13 +148,13 @@ func (s *snapshotSend) urgent() bool {
 	})
 }
 
-// nextSend returns the index of the waiting snapshot that should start, or -1. Copies beside other work go one after another.
+// nextSend returns the index of the waiting snapshot that should start, or -1.
 func (h *Host) nextSend() int {
 	if i := slices.IndexFunc(h.waitingSend, (*snapshotSend).urgent); i >= 0 {
 		return i
 	}
-	isCopying := slices.ContainsFunc(h.sending, (*snapshotSend).isBesideWork)
-	return slices.IndexFunc(h.waitingSend, func(s *snapshotSend) bool { return !isCopying || !s.isBesideWork() })
+	hasRoom := h.hasRoomForCopy()
+	return slices.IndexFunc(h.waitingSend, func(s *snapshotSend) bool { return hasRoom || !s.isBesideWork() })
 }
 
 func (h *Host) startSends() {
@@ -179,7 +179,7 @@ func (h *Host) startSends() {
 		}
 		s.exporter, s.base, s.token = exporter, base, h.env.Random()
 		s.to.snapshotIndex = index
-		h.sending = append(h.sending, s)
+		h.sending, h.pacing.dueAt = append(h.sending, s), max(h.pacing.dueAt, h.env.Now())
 		s.resend()
 	}
 }
@@ -216,7 +216,7 @@ func (h *Host) receiveChunkAck(m *message) {
 	s.accepted, s.silent = true, 0
 	if n := m.index - s.acked; m.index > s.acked && n <= uint64(len(s.window)) {
 		s.window, s.acked, s.stalled = slices.Delete(s.window, 0, int(n)), m.index, 0
-		s.noteCost()
+		s.noteCost(int(n))
 	}
 	if s.exhausted && len(s.window) == 0 {
 		h.stats.SnapshotsSent++
@@ -234,7 +234,8 @@ func (s *snapshotSend) readChunk() {
 	chunk := s.message(msgChunk)
 	chunk.index = s.acked + uint64(len(s.window))
 	var err error
-	s.reading, s.readAt = true, h.env.Now()
+	s.reading = true
+	s.noteRead()
 	h.env.Go(func() { chunk.body, chunk.flag, err = s.exporter.Next(chunkBytes) }, func() {
 		s.reading = false
 		switch {
@@ -272,6 +273,7 @@ func (h *Host) closeSend(s *snapshotSend) {
 
 func (h *Host) tickSnapshots() {
 	h.tickPacing()
+	h.startSends()
 	for _, s := range slices.Clone(h.sending) {
 		s.silent++
 		s.stalled++
