@@ -123,7 +123,7 @@ func (ps *Peers) Rewatch() {
 		p := ps.Get(id)
 		ps.watched[i] = p
 		if !p.Watched {
-			p.Watched, p.echoed = true, ps.node.Awake()
+			p.Watched, p.watchedAt, p.echoed = true, ps.node.Awake(), ps.node.Awake()
 			ps.sendHeartbeat(p, false)
 		}
 	}

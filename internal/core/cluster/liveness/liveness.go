@@ -112,6 +112,7 @@ type Peer struct {
 	Watched, Down       bool
 	Resigning, DiskFull bool
 
+	watchedAt    time.Duration
 	boot         uint64
 	serial, echo uint64
 	// missesUs is set while its heartbeats say that it finds this node down.

@@ -58,7 +58,9 @@ func (ps *Peers) hasFallenSilent(p *Peer) bool {
 	if !isTimed || ps.node.Awake() < w.distrustedUntil || len(ps.state.Members) > topology.SmallCluster || p.Heard == 0 {
 		return false
 	}
-	return ps.isSilentFor(p, silentGaps*p.slowest+silentTrips*w.peak)
+	// A node that shared no group with this one had no reason to send anything.
+	limit := silentGaps*p.slowest + silentTrips*w.peak
+	return ps.node.Awake()-p.watchedAt > limit && ps.isSilentFor(p, limit)
 }
 
 func (ps *Peers) isSilentFor(p *Peer, d time.Duration) bool {
