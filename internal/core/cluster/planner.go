@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -120,6 +121,8 @@ func (o *catalogLeadership) shards() []placement.Shard {
 			shards[i].Leader = uint64(group.heir)
 		}
 	}
+	// The quietest groups move first, and a new leader of the catalog would need seconds before it could plan again.
+	shards[o.c.state.OwnGroup()].Load = math.Inf(1)
 	return shards
 }
 

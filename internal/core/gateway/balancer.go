@@ -3,9 +3,11 @@ package gateway
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -13,16 +15,19 @@ import (
 const (
 	// censusTicks is how often the clients are counted.
 	censusTicks = 20
-	// movesPerTick spreads out the handshakes that moving clients make. newsPerTick does the same for other advice.
-	movesPerTick, newsPerTick = 10, 100
+	// moveGap spreads out the handshakes that moving clients make. It goes by the clock, since an overloaded node seldom ticks.
+	moveGap = 2 * time.Millisecond
+	// newsPerTick spreads out other advice.
+	newsPerTick = 100
 )
 
 // Balancer is a gateway's part in spreading clients over the cluster. It counts those that follow
 // advice, tells them of new nodes, and asks some to move. It closes no connection: a client moves
 // by itself, and brings its claims along. Its methods are called on the gateway's loop.
 type Balancer struct {
-	gateway *Gateway
-	ticks   int
+	gateway  *Gateway
+	ticks    int
+	tickedAt time.Duration
 	// addrs are the gateways that the clients know of, once the news has gone out.
 	addrs []string
 	news  []*Client
@@ -97,7 +102,9 @@ func (b *Balancer) Tick(report func(topology.Census)) {
 	if view == nil {
 		return
 	}
-	for range min(len(b.moves), movesPerTick) {
+	elapsed := max(b.gateway.env.Now()-b.tickedAt, env.TickInterval)
+	b.tickedAt = b.gateway.env.Now()
+	for range min(len(b.moves), int(elapsed/moveGap)) {
 		m := b.moves[0]
 		b.moves, b.moved, m.client.roamer.asked = b.moves[1:], true, true
 		m.client.mayLeaveUntil = b.gateway.env.Now() + followsAdviceWithin

@@ -234,7 +234,9 @@ func (l *layout) improve(group *catalog.Group, shard Shard, voters []*node) (pla
 	}
 	bestRelief, bestGap := 0, 1
 	for i, from := range voters {
-		if from.leaving >= maxLeaving || shard.Load >= workingLoad && from.givenUp*workingShare >= from.replicas {
+		// If a wide bag's leader goes first, the shard's work and its further copies go with it. That is worth waiting for.
+		goesFirst := from.id == shard.Leader && shard.Spread
+		if !from.mayGiveUp(shard) && !goesFirst {
 			continue
 		}
 		others := without(voters, i)
@@ -243,12 +245,19 @@ func (l *layout) improve(group *catalog.Group, shard Shard, voters []*node) (pla
 			continue
 		}
 		relief, gap := from.crowding(others)-crowding, from.replicas-candidate.replicas
-		if gap > 1 && from.id == shard.Leader && shard.Spread {
-			gap *= 2 // The shard's work and its further copies then go with this move.
+		if gap > 1 && goesFirst {
+			gap *= 2
 		}
 		if relief > bestRelief || relief == bestRelief && gap > bestGap {
 			place, to, bestRelief, bestGap = i, candidate, relief, gap
 		}
 	}
+	if !voters[place].mayGiveUp(shard) {
+		return 0, nil
+	}
 	return place, to
+}
+
+func (n *node) mayGiveUp(shard Shard) bool {
+	return n.leaving < maxLeaving && (shard.Load < workingLoad || n.givenUp*workingShare < n.replicas)
 }
