@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/core/cluster/liveness"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -53,6 +54,28 @@ func (r *rig) electionsAfterHiccup() uint64 {
 	r.After(hiccup, n.Life().Freeze())
 	r.work(time.Second)
 	return r.elections() - before
+}
+
+func TestANewPartnersEarlierSilenceIsNotHeldAgainstIt(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	for range 6 {
+		r.add(nil)
+	}
+	r.work(30 * time.Second)
+	down := 0
+	var look func()
+	look = func() {
+		for _, n := range r.nodes {
+			down += n.Peers().CountDown()
+		}
+		r.After(200*time.Microsecond, look)
+	}
+	look()
+	for _, n := range r.nodes[:4] {
+		require.NoError(t, r.admin(n, admin.DrainNode, admin.NodeRef{Addr: n.Addr()}, nil))
+		r.work(3 * time.Second)
+	}
+	require.Zero(t, down)
 }
 
 func TestABusyClusterReplacesASilentLeaderWithinAThirdOfASecond(t *testing.T) {
