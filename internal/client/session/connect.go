@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/connfile"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/dial"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
@@ -40,7 +41,7 @@ var (
 func (s *Session) connect(ctx context.Context) (*connection, error) {
 	handshake, pause := minHandshake, time.Duration(0)
 	var last error
-	mayRedirect := !s.config.FixedAddrs
+	mayRedirect, hasScouted := !s.config.FixedAddrs, false
 	for hopeless := 0; ctx.Err() == nil; {
 		s.mu.Lock()
 		nodes, first := len(s.addrs), s.stop == nil && s.config.cluster == 0 // a given cluster has been reached before
@@ -63,6 +64,10 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				tokenRefused = tokenRefused || errors.Is(err, &errcode.Error{Code: errcode.Unauthorized}) && !errors.Is(err, errUntrusted)
 			case errors.Is(err, context.DeadlineExceeded):
 				handshake = min(2*handshake+rand.N(handshake), maxHandshake)
+				if !hasScouted && nodes > 2 && !errors.Is(err, errNoGreeting) {
+					hasScouted = true
+					s.scout(ctx)
+				}
 			}
 			if last == nil || ctx.Err() == nil {
 				last = err
@@ -79,6 +84,24 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 		s.rereadAddrs()
 	}
 	return nil, notConnected(ctx.Err(), last)
+}
+
+// scout follows a node whose port was out of reach. Its whole zone may be gone, and waiting for each of
+// those in turn could take many seconds. So this finds a port that answers, and makes its node the next to try.
+func (s *Session) scout(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, connectWait)
+	defer cancel()
+	s.mu.Lock()
+	addrs := slices.Clone(s.addrs)
+	s.mu.Unlock()
+	if found := dial.Race(ctx, addrs, s.dial); found.Err == nil {
+		_ = found.Conn.Close() // Nothing was sent on it.
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if at := slices.Index(s.addrs, found.Addr); at > 0 {
+			s.addrs = slices.Concat(s.addrs[at:], s.addrs[:at])
+		}
+	}
 }
 
 // rereadAddrs follows a cluster that has come back on other hosts, and said so in its connection file.

@@ -2,6 +2,8 @@ package session
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -47,6 +49,36 @@ func TestFrozenNodeCostsUnderASecond(t *testing.T) {
 		require.NotEqual(t, n.addr, next.addr)
 		require.Equal(t, n.expect(wire.OpOut), next.expect(wire.OpOut))
 		require.InDelta(t, 700, time.Since(start).Milliseconds(), 100)
+	})
+}
+
+func TestALostZoneCostsUnderThreeSecondsInTheWorstOrder(t *testing.T) {
+	inBubble(t, func(t *testing.T, all *nodes) {
+		var lost sync.Map
+		config := Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if _, isLost := lost.Load(addr); isLost {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return all.dial(ctx, addr)
+		}}
+		for i := range 24 {
+			config.Addrs = append(config.Addrs, fmt.Sprintf("node%d:1", i))
+		}
+		s, err := Dial(t.Context(), config)
+		require.NoError(t, err)
+		defer func() { _ = s.Close() }()
+		n := <-all.accepted
+		s.mu.Lock()
+		for _, addr := range append(s.addrs[:7:7], n.addr) {
+			lost.Store(addr, true)
+		}
+		s.mu.Unlock()
+		n.change(func() { n.frozen = true })
+		start := time.Now()
+		begin(t.Context(), s, out)
+		(<-all.accepted).expect(wire.OpOut)
+		require.Less(t, time.Since(start), 3*time.Second)
 	})
 }
 

@@ -25,6 +25,8 @@ const welcomeWait = 2 * time.Second
 // one would be late to find that a cut link is back.
 const connectWait = 2500 * time.Millisecond
 
+var errNoGreeting = errors.New("no greeting")
+
 // hello is a greeting that commits the node to nothing.
 func (s *Session) hello() wire.Hello {
 	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id}
@@ -44,12 +46,8 @@ func (s *Session) hello() wire.Hello {
 func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait time.Duration) (*connection, *wire.Welcome, error) {
 	attempt, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	dial := s.config.Dial
-	if dial == nil {
-		dial = s.dialTCP
-	}
 	began := now()
-	raw, err := dial(attempt, addr)
+	raw, err := s.dial(attempt, addr)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -67,7 +65,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait
 	keep := context.AfterFunc(attempt, func() { _ = raw.Close() })
 	welcome, err := conn.greet(hello)
 	if !keep() {
-		err = fmt.Errorf("no greeting: %w", attempt.Err())
+		err = fmt.Errorf("%w: %w", errNoGreeting, attempt.Err())
 	} else if err == nil {
 		err = s.checkVersion(welcome)
 	}
@@ -79,8 +77,11 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait
 	return conn, welcome, nil
 }
 
-// dialTCP refuses another user's program, unless a certificate is going to show whether it is a node.
-func (s *Session) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+// dial refuses another user's program, unless a certificate is going to show whether it is a node.
+func (s *Session) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if s.config.Dial != nil {
+		return s.config.Dial(ctx, addr)
+	}
 	dialer := net.Dialer{Timeout: connectWait, KeepAlive: -1} // The watchdog does the job of keep-alives.
 	conn, err := s.dialer.Dial(ctx, dialer.DialContext, addr)
 	if err != nil || s.config.TLS != nil || s.config.trustsLocalUsers {
@@ -104,7 +105,7 @@ func secure(ctx context.Context, raw net.Conn, addr string, config *tls.Config) 
 	conn := tls.Client(raw, config)
 	err := conn.HandshakeContext(ctx)
 	if err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("no greeting: %w", ctx.Err())
+		return nil, fmt.Errorf("%w: %w", errNoGreeting, ctx.Err())
 	}
 	return conn, explainBadCertificate(err)
 }

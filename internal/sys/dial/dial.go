@@ -41,36 +41,39 @@ func (d *Dialer) Dial(ctx context.Context, connect Connect, addr string) (net.Co
 	d.mu.Lock()
 	first := slices.Index(ips, d.last[addr]) + 1
 	d.mu.Unlock()
-	last := race(ctx, connect, slices.Concat(ips[first:], ips[:first]), port)
+	last := Race(ctx, slices.Concat(ips[first:], ips[:first]), func(ctx context.Context, ip netip.Addr) (net.Conn, error) {
+		return connect(ctx, "tcp", net.JoinHostPort(ip.String(), port))
+	})
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.last == nil {
 		d.last = map[string]netip.Addr{}
 	}
-	d.last[addr] = last.ip
-	return last.conn, last.err
+	d.last[addr] = last.Addr
+	return last.Conn, last.Err
 }
 
-type outcome struct {
-	ip   netip.Addr
-	conn net.Conn
-	err  error
+// Outcome is what came of a try at one address.
+type Outcome[A any] struct {
+	Addr A
+	Conn net.Conn
+	Err  error
 }
 
-// race returns the first connection. Without one, it returns the last address that it tried, and the last error.
-func race(ctx context.Context, connect Connect, ips []netip.Addr, port string) (result outcome) {
+// Race tries ever more of the addresses, and returns the first connection. Without one, it returns the last address that it tried, and the last error.
+func Race[A any](ctx context.Context, addrs []A, connect func(context.Context, A) (net.Conn, error)) (result Outcome[A]) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan outcome)
+	outcomes := make(chan Outcome[A])
 	for begun, ended := 0, 0; ; {
 		var next <-chan time.Time
-		if begun == 0 || begun < len(ips) && ctx.Err() == nil {
-			ip := ips[begun]
+		if begun == 0 || begun < len(addrs) && ctx.Err() == nil {
+			addr := addrs[begun]
 			go func() {
-				conn, err := connect(ctx, "tcp", net.JoinHostPort(ip.String(), port))
-				outcomes <- outcome{ip, conn, err}
+				conn, err := connect(ctx, addr)
+				outcomes <- Outcome[A]{addr, conn, err}
 			}()
-			begun, result.ip, next = begun+1, ip, time.After(headStart)
+			begun, result.Addr, next = begun+1, addr, time.After(headStart)
 		}
 		if ended == begun {
 			return result
@@ -80,13 +83,13 @@ func race(ctx context.Context, connect Connect, ips []netip.Addr, port string) (
 		case o := <-outcomes:
 			ended++
 			switch {
-			case o.err == nil && result.conn == nil:
+			case o.Err == nil && result.Conn == nil:
 				result = o
 				cancel()
-			case o.err == nil:
-				_ = o.conn.Close() // Nothing was sent on it.
-			case result.conn == nil:
-				result.err = o.err
+			case o.Err == nil:
+				_ = o.Conn.Close() // Nothing was sent on it.
+			case result.Conn == nil:
+				result.Err = o.Err
 			}
 		}
 	}
