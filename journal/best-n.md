@@ -63,6 +63,6 @@ At first every part trimmed 16,384 tuples at a time, and all at once. With ten m
 
 ## What is left
 
-- A screen that puts a pose for each result keeps the losers' poses.
+- A screen that puts a pose for each result keeps the losers' poses. That is meant: a drop counts as a take, and no take deletes a value. A reference is a string that any number of tuples may hold, so deleting with a loser could destroy the model or receptor that the winners name too.
 - A bag with a key has no home, and so no cap. Ints and floats are two bags with a cap each.
 - A checkpoint copies every heap that has changed, which is 100 MB for 64 parts of 100,000. A drop may read a cold block on the loop. Neither was timed.

@@ -38,8 +38,29 @@ One Go worker on three local nodes. The first space is running when the second g
 | 1 | 50 ms and 10 ms | 1 : 1 | 50.5% and 47.5% | 23 ms |
 | 8 | 2 ms | 1 : 1 | 49.6% and 49.7%, against 99.1% for one space | 3 ms |
 
+## Batches
+
+A batch takes the turn of one job, and has jobs of one space (`loop/batch_sharing.go`). The question was when it gets its slot. Only the last option was kept.
+
+| Option | Verdict |
+|---|---|
+| Once it is full, or has waited long enough | Its slot would be lent after 25 ms. Behind another space's long batches, it would go back every time. Not built. |
+| With its first job, and it waits as usual | A trickle would keep half of one GPU idle beside a full bag. Not built. |
+| The same, but it does not wait if another space wants a slot just then | Built first. A space that got jobs a moment later sat out the whole wait. |
+| It waits until another space wants a slot | Chosen. It still takes all the jobs that are in the bag. |
+
+These are single runs with batches of 100 and equal shares. Every batch was full, but for the one of three jobs.
+
+| Slots | Batches take | Slot time |
+|--:|---|---|
+| 1 | 50 ms | 48.5% and 48.2% |
+| 1 | 100 ms and 20 ms | 49.2% and 46.0% |
+| 8 | 200 ms and 50 ms | 49.5% and 48.1% |
+| 1 | 1.5 s | 47.3% and 52.6% |
+| 4 | 1.5 s | 49.9% and 49.9% |
+| 1 | 50 ms, and the first space has three jobs | 1.6% and 94.1% |
+
 ## Left
 
-- A worker with batches serves one space. Its slots gather their own jobs, and would need a turn for each batch.
 - The servers' shares have a test of the queue, and have not been measured on an overloaded cluster.
 - A job that was lost too often runs apart only from its own space's jobs.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	sl "github.com/shardline/shardline"
 )
@@ -69,4 +70,54 @@ func TestAWorkerIsIdleOnlyIfAllItsSpacesAre(t *testing.T) {
 	err := a.Work(a.ctx, anyJob, feed, sl.WithSpaces(a.name, b.name), sl.WithSlots(2), sl.WithIdleLimit(50*time.Millisecond))
 	require.ErrorContains(t, err, "no job came")
 	a.requireCounts(anyJob, sl.Counts{})
+}
+
+func writeSpaceOfEach(ctx context.Context, jobs []*sl.BatchJob) error {
+	for _, job := range jobs {
+		job.Effects.Outs = []sl.Tuple{{"result", job.Tuple[1], sl.SpaceOf(ctx)}}
+	}
+	return nil
+}
+
+func TestOneWorkerRunsFullBatchesOfSeveralSpacesInSlotsOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	for name, slots := range map[string]int{"one slot": 1, "four": 4} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoSpaces(t, 60)
+			var busy [4]atomic.Bool
+			var calls atomic.Int64
+			require.NoError(t, a.WorkBatches(a.ctx, anyJob, 10, func(ctx context.Context, jobs []*sl.BatchJob) error {
+				assert.False(t, busy[sl.SlotOf(ctx)].Swap(true))
+				defer busy[sl.SlotOf(ctx)].Store(false)
+				if calls.Add(1) == 1 {
+					assert.Len(t, jobs, 10)
+				}
+				time.Sleep(time.Millisecond)
+				return writeSpaceOfEach(ctx, jobs)
+			}, sl.WithSpaces(a.name, b.name), sl.WithSlots(slots), sl.UntilDone()))
+			for _, s := range []*space{a, b} {
+				s.requireCounts(sl.Pattern{"result", sl.Int, s.name}, sl.Counts{Waiting: 60})
+			}
+		})
+	}
+}
+
+func TestABatchDoesNotWaitInASlotThatAnotherSpaceCouldUse(t *testing.T) {
+	a, b := twoSpaces(t, 0)
+	worker := new(errgroup.Group)
+	ctx, stop := context.WithCancel(a.ctx)
+	worker.Go(func() error {
+		return a.WorkBatches(ctx, anyJob, 2, writeSpaceOfEach, sl.WithSpaces(a.name, b.name), sl.WithBatchWait(time.Hour))
+	})
+	for id := range 3 { // The first may come before the other space has been found empty.
+		a.out(job(id)...)
+		require.Eventually(t, func() bool { counts, _ := a.Count(a.ctx, anyJob); return counts.Waiting == 0 }, time.Minute, time.Millisecond)
+		for counts := (sl.Counts{}); int(counts.Waiting) <= id; counts, _ = a.Count(a.ctx, sl.Pattern{"result", sl.Int, a.name}) {
+			b.out(job(id)...)
+		}
+		_, err := b.Cancel(b.ctx, anyJob)
+		require.NoError(t, err)
+	}
+	stop()
+	require.NoError(t, worker.Wait())
 }

@@ -56,3 +56,19 @@ def test_one_worker_serves_two_spaces(either_api, space):
     assert [each.count("result", each.name).waiting for each in both] == [300, 300]
     with pytest.raises(shardline.Invalid, match="must list names"):
         either_api.work(print, "job", int, spaces="a")
+
+
+def test_one_worker_runs_the_batches_of_two_spaces(space):
+    both = space, space.create_space(f"{space.name}-other")
+    for each in both:
+        each.out_many(("job", n) for n in range(300))
+
+    def run(jobs):
+        jobs.out_columns("result", [job.space for job in jobs])
+        jobs[0].out("value", jobs[0].put(b"a pose"))
+
+    names = [each.name for each in both]
+    space.work(run, "job", int, spaces=names, batch=50, processes=2, until_done=True)
+    for each in both:
+        assert each.count("result", each.name).waiting == 300
+        assert len(list(each.values())) == each.count("value", str).waiting

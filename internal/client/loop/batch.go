@@ -60,26 +60,43 @@ func (b *Batches) maxAge(run time.Duration) time.Duration {
 
 // serveBatches is serve for a loop with batches.
 func (l *loop) serveBatches(slot *Slot) {
-	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) && l.ahead.awaitBacklog() {
-		if jobs := l.gatherBatch(); len(jobs) > 0 {
-			b := batch{loop: l, slot: slot, seat: seat{room: &l.room}}
-			verdict, err := b.run(jobs)
-			if err == nil {
-				err = l.obey(verdict)
-			}
-			l.stopOn(err)
+	if l.portion != nil {
+		l.serveSharedBatches()
+		return
+	}
+	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) && l.awaitRoomForBatch() {
+		if jobs := l.gatherBatch(l.claiming, func() bool { return true }); len(jobs) > 0 {
+			l.concludeBatch(l.runBatch(slot, jobs))
 		}
 	}
 }
 
-// awaitBacklog waits while so many results are unstored that no job may start. It reports false once the loop has stopped claiming.
-func (p *pipeline) awaitBacklog() bool {
-	for isFull := false; ; {
-		p.update(func(time.Duration) { isFull = p.backlog >= backlogBytes })
-		if !isFull || !pace.Sleep(p.loop.claiming, time.Millisecond) {
-			return !isFull
+func (l *loop) runBatch(slot *Slot, jobs []*claimed.Job) (health.Verdict, error) {
+	b := batch{loop: l, slot: slot, seat: seat{room: &l.room}}
+	return b.run(jobs)
+}
+
+func (l *loop) concludeBatch(verdict health.Verdict, err error) {
+	if err == nil {
+		err = l.obey(verdict)
+	}
+	l.stopOn(err)
+}
+
+// hasRoomForBatch is false while too many results are unstored, or while running jobs may use up the limit of a worker of several spaces.
+func (l *loop) hasRoomForBatch() (hasRoom bool) {
+	l.ahead.update(func(time.Duration) { hasRoom = l.ahead.backlog < backlogBytes })
+	return hasRoom && (l.portion == nil || !l.portion.isAtLimit())
+}
+
+// awaitRoomForBatch reports false if the loop stops claiming first.
+func (l *loop) awaitRoomForBatch() bool {
+	for !l.hasRoomForBatch() {
+		if !pace.Sleep(l.claiming, time.Millisecond) {
+			return false
 		}
 	}
+	return true
 }
 
 // batch is the jobs that a slot has gathered.
@@ -100,6 +117,9 @@ func (b *batch) run(jobs []*claimed.Job) (verdict health.Verdict, err error) {
 		b.ahead.handBack(slices.Concat(b.parts...)...)
 		b.seat.leave()
 		b.countTowardsLimit(int64(b.judged), int64(len(jobs)-b.judged))
+		if b.portion != nil {
+			b.portion.endBatch(b.judged, len(jobs)-b.judged)
+		}
 	}()
 	lost := slices.MaxFunc(jobs, func(a, b *claimed.Job) int { return a.Losses - b.Losses }).Losses
 	if !b.spread.Enter(lost) {

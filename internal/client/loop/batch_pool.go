@@ -29,7 +29,8 @@ type batchPool struct {
 }
 
 // gatherBatch waits for a slot's next jobs. It returns none if the loop may start no more.
-func (l *loop) gatherBatch() (jobs []*claimed.Job) {
+// Once the first job has come, begin says whether it may run. It waits for others only until patient ends.
+func (l *loop) gatherBatch(patient context.Context, begin func() bool) (jobs []*claimed.Job) {
 	pool := &l.pool
 	pool.waiting.Add(1)
 	pool.turn.Lock()
@@ -48,24 +49,20 @@ func (l *loop) gatherBatch() (jobs []*claimed.Job) {
 		}
 		return len(jobs) >= size
 	}
-	for goesOn := true; !isFull() && goesOn && l.claiming.Err() == nil; {
-		wanted := min(min(size*int(pool.waiting.Load()), allowed)-len(jobs), limits.BatchClaims)
+	wanted := func() int { return min(min(size*int(pool.waiting.Load()), allowed)-len(jobs), limits.BatchClaims) }
+	for !isFull() && len(jobs) == 0 && l.claiming.Err() == nil {
+		pool.add(l.claimUpTo(l.claiming, wanted()))
+	}
+	mayRun := len(jobs) > 0 && begin()
+	for goesOn := mayRun; goesOn && !isFull() && l.claiming.Err() == nil; {
 		var claims []claimed.Job
-		if len(jobs) == 0 {
-			claims = l.claimUpTo(l.claiming, wanted)
-		} else {
-			claims, goesOn = l.claimMore(wanted, l.Batches.Wait-(clock()-jobs[0].Arrived))
-		}
-		pool.mu.Lock()
-		for i := range claims {
-			pool.jobs = append(pool.jobs, &claims[i])
-		}
-		pool.mu.Unlock()
+		claims, goesOn = l.claimMore(patient, wanted(), l.Batches.Wait-(clock()-jobs[0].Arrived))
+		pool.add(claims)
 	}
 	if pool.waiting.Add(-1) == 0 {
 		l.returnPool()
 	}
-	if l.claiming.Err() != nil {
+	if !mayRun || l.claiming.Err() != nil {
 		l.ahead.handBack(jobs...)
 		return nil
 	}
@@ -75,13 +72,21 @@ func (l *loop) gatherBatch() (jobs []*claimed.Job) {
 	return jobs
 }
 
-// claimMore adds to a batch that may wait this much longer. After that it takes only jobs that are in the bag, and reports whether it got any.
-func (l *loop) claimMore(wanted int, patience time.Duration) (claims []claimed.Job, goesOn bool) {
-	isLate := patience <= 0
-	if isLate {
-		patience = lateClaimWait
+func (p *batchPool) add(claims []claimed.Job) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range claims {
+		p.jobs = append(p.jobs, &claims[i])
 	}
-	ctx, cancel := context.WithTimeout(l.claiming, patience)
+}
+
+// claimMore adds to a batch that may wait this much longer. After that it takes only jobs that are in the bag, and reports whether it got any.
+func (l *loop) claimMore(patient context.Context, wanted int, patience time.Duration) (claims []claimed.Job, goesOn bool) {
+	isLate := patience <= 0 || patient.Err() != nil
+	if isLate {
+		patient, patience = l.claiming, lateClaimWait
+	}
+	ctx, cancel := context.WithTimeout(patient, patience)
 	defer cancel()
 	if isLate {
 		if seen, _ := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded}); seen.Count == 0 { // the next batch meets any error

@@ -84,7 +84,7 @@ func (c *chain) restart() bool {
 	}
 	c.stopOn(c.fault)
 	c.verdict, c.fault = health.Verdict{}, nil
-	if c.turn == nil && !c.prepare(c.slot) || c.turn != nil && !c.awaitTurn() || !c.crew.awaitOpen(c.claiming) {
+	if c.turn == nil && !c.prepare(c.slot) || c.turn != nil && !c.awaitTurn(c.turn.Turn) || !c.crew.awaitOpen(c.claiming) {
 		return false
 	}
 	if c.ahead != nil {

@@ -27,9 +27,9 @@ type sharing struct {
 	// stopped ends when no loop may start further jobs.
 	stopped context.Context
 	stop    context.CancelCauseFunc
-	// limit is the worker's Limit, of which begun jobs are used up.
-	limit int64
-	begun atomic.Int64
+	// limit is the worker's Limit, of which begun jobs are used up. With batches, ran counts those of them that have run.
+	limit      int64
+	begun, ran atomic.Int64
 }
 
 // portion is one loop's part in that.
@@ -43,11 +43,8 @@ type portion struct {
 
 // CheckSpaces refuses Spaces that a worker could not serve.
 func (c *Config) CheckSpaces() error {
-	switch names := slices.Compact(slices.Sorted(slices.Values(c.Spaces))); {
-	case len(names) < len(c.Spaces) || slices.Contains(names, "") || len(names) > limits.WorkerSpaces:
+	if names := slices.Compact(slices.Sorted(slices.Values(c.Spaces))); len(names) < len(c.Spaces) || slices.Contains(names, "") || len(names) > limits.WorkerSpaces {
 		return errcode.New(errcode.Invalid, "a worker serves at most %d spaces, and each needs a name of its own", limits.WorkerSpaces)
-	case len(names) > 1 && c.Batches.Size > 0:
-		return errcode.New(errcode.Invalid, "a worker with batches serves only one space")
 	}
 	return nil
 }
@@ -175,15 +172,15 @@ type turn struct {
 	own *Slot
 }
 
-// awaitTurn is prepare for a chain that shares its slots.
-func (c *chain) awaitTurn() bool {
-	if c.crew.closed() {
-		c.turn.Leave()
-		c.crew.awaitOpen(c.claiming)
+// awaitTurn is prepare for a loop that shares its slots.
+func (l *loop) awaitTurn(turn *shares.Turn) bool {
+	if l.crew.closed() {
+		turn.Leave()
+		l.crew.awaitOpen(l.claiming)
 	}
-	index, ok := c.turn.Await(c.claiming)
-	if ok = ok && c.prepare(c.portion.slots[index]); ok {
-		c.turn.Ask()
+	index, ok := turn.Await(l.claiming)
+	if ok = ok && l.prepare(l.portion.slots[index]); ok {
+		turn.Ask()
 	}
 	return ok
 }

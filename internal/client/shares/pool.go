@@ -47,6 +47,7 @@ type Space struct {
 	counts [states]int
 	// waiting want to ask for a job, and ready have one.
 	waiting, ready []*Turn
+	whenWanted     func()
 }
 
 type state int
@@ -90,6 +91,9 @@ func (s *Space) SetShare(share int) { s.pool.update(func() { s.share = float64(m
 
 // Close is for a space that has ended, perhaps before all its turns had come.
 func (s *Space) Close() { s.pool.update(func() { s.pool.absent = 0 }) }
+
+// WhenAnotherWants calls f once another space would use a further slot. It replaces the last such request, and f must not use the pool.
+func (s *Space) WhenAnotherWants(f func()) { s.pool.update(func() { s.whenWanted = f }) }
 
 // NewTurn is called once for each of the pool's slots.
 func (s *Space) NewTurn() *Turn {
@@ -242,6 +246,12 @@ func (p *Pool) update(event func()) {
 	}
 	for hasGiven := p.absent == 0; hasGiven; {
 		hasGiven = p.giveSlot()
+	}
+	for _, s := range p.spaces {
+		if s.whenWanted != nil && slices.ContainsFunc(p.spaces, func(other *Space) bool { return other != s && other.wantsSlot() }) {
+			s.whenWanted()
+			s.whenWanted = nil
+		}
 	}
 }
 

@@ -1,13 +1,14 @@
 package cli_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestWorkInBatches(t *testing.T) {
-	runAll(t, map[string]func(*shell){"a whole exchange": batchExchange, "slips": batchSlips})
+	runAll(t, map[string]func(*shell){"a whole exchange": batchExchange, "slips": batchSlips, "two spaces": batchesOfTwoSpaces})
 }
 
 // batchChild starts a worker whose child reads a batch of two, and then says these lines.
@@ -45,4 +46,16 @@ func batchSlips(s *shell) {
 		require.Contains(s, worker.stderr.String(), says)
 	}
 	s.isUntouched(2)
+}
+
+func batchesOfTwoSpaces(s *shell) {
+	other := s.space + "-other"
+	s.ok("space", "create", other)
+	for _, space := range []string{s.space, other} {
+		s.start("out", "-", "--space", space).feed(strings.Repeat(`("job", 1, "a")`+"\n", 4)).exits(0)
+	}
+	s.ok("work", jobs, "--space", s.space+","+other, "--persistent", "--batch", "2", "--jobs", "2", "--limit", "7", "--", s.script(`exec <&3 >&3
+echo '{"type":"ready","version":1,"batch":true}'
+sed -un 's/.*"type":"batch","n":\([0-9]*\).*/{"type":"done","n":\1}/p'`))
+	require.ElementsMatch(s, []string{"0", "1"}, strings.Fields(s.ok("count", jobs)+" "+s.ok("count", jobs, "--space", other)))
 }

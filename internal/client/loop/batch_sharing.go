@@ -1,0 +1,63 @@
+package loop
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/client/shares"
+)
+
+// In a worker of several spaces, a batch takes the turn that one job otherwise would (sharing.go), and has jobs of one space only.
+// It gets its slot with its first job, and waits for others only while no other space could use that slot. See journal/fair-shares.md.
+
+func (l *loop) serveSharedBatches() {
+	turn := l.portion.NewTurn()
+	defer turn.Leave()
+	for l.awaitRoomForBatch() && l.awaitTurn(turn) && l.crew.awaitOpen(l.claiming) {
+		if slot, jobs := l.gatherInTurn(turn); len(jobs) > 0 {
+			began := clock()
+			verdict, err := l.runBatch(slot, jobs)
+			if turn.EndJob(clock() - began); verdict.Pause > 0 || verdict.Broken { // Only this space must wait.
+				turn.Leave()
+			}
+			l.concludeBatch(verdict, err)
+		}
+		if !l.hasRoomForBatch() {
+			turn.Leave()
+		}
+	}
+}
+
+func (l *loop) gatherInTurn(turn *shares.Turn) (slot *Slot, jobs []*claimed.Job) {
+	patient, hurry := context.WithCancel(l.claiming)
+	defer hurry()
+	jobs = l.gatherBatch(patient, func() bool {
+		index, ok := turn.Begin(l.starting)
+		slot = l.portion.slots[index]
+		l.portion.WhenAnotherWants(hurry)
+		return ok
+	})
+	return slot, l.withinSharedLimit(jobs)
+}
+
+// withinSharedLimit counts jobs as begun, and hands back those that would pass the worker's limit.
+func (l *loop) withinSharedLimit(jobs []*claimed.Job) []*claimed.Job {
+	s, count := l.portion, int64(len(jobs))
+	if s.limit == 0 {
+		return jobs
+	}
+	over := min(max(s.begun.Add(count)-s.limit, 0), count)
+	s.begun.Add(-over)
+	l.ahead.handBack(jobs[count-over:]...)
+	return jobs[:count-over]
+}
+
+func (s *sharing) isAtLimit() bool { return s.limit > 0 && s.begun.Load() >= s.limit }
+
+// endBatch is countTowardsLimit for the whole worker.
+func (s *sharing) endBatch(ran, unstarted int) {
+	s.begun.Add(-int64(unstarted))
+	if ran > 0 && s.ran.Add(int64(ran)) == s.limit {
+		s.stop(ErrLimit)
+	}
+}
