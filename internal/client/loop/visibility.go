@@ -183,7 +183,7 @@ type head struct {
 func (s *settlement) couldMatch(pattern []tuple.Field) bool {
 	summary := &s.summary
 	for i := summary.endings; i < len(s.endings); i++ {
-		e := &s.endings[i] // A copy would read its run, which settle changes without the lock.
+		e := &s.endings[i]                                                       // A copy would read its run, which settle changes without the lock.
 		for rest := e.effects.Tuples; len(rest) > 0; rest, _ = msgp.Skip(rest) { // the library has encoded them
 			if !wire.StartsWithSchedule(rest) {
 				summary.note(rest)

@@ -122,7 +122,9 @@ func (l *leader) startRound(f *family, r *round) {
 func (l *leader) logFindings(f *family) {
 	resolve := &command.Resolve{Bag: bagOf(f.bag)}
 	for _, r := range f.rounds {
-		isAhead := func(other *round) bool { return other.resolve != nil && other.resolve != resolve && other.Shard == r.Shard }
+		isAhead := func(other *round) bool {
+			return other.resolve != nil && other.resolve != resolve && other.Shard == r.Shard
+		}
 		if r.hasFound && r.resolve == nil && (r.Shard == l.shard || f.tries[r.Shard] == nil && !slices.ContainsFunc(f.rounds, isAhead)) {
 			r.resolve, resolve.Findings = resolve, append(resolve.Findings, r.Finding)
 		}

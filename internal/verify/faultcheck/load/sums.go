@@ -137,7 +137,8 @@ func (m *mixedRound) checkScan() {
 	c := pick(m.run.plain)
 	during := c.insist("scan", m.pattern(), c.inSteps("scan", m.pattern(), func(ctx context.Context, step func()) (_ any, err error) {
 		found = nil
-		for page, cursor := []shardline.Tuple(nil), []byte(nil); ; step() {
+		for cursor := []byte(nil); ; step() {
+			var page []shardline.Tuple
 			page, cursor, err = c.ScanPage(ctx, m.pattern(), cursor, 100)
 			if found = append(found, page...); err != nil || len(cursor) == 0 {
 				return found, err
