@@ -80,6 +80,8 @@ type reportingMember struct {
 	// sound is set if all its replicas vote and have their data.
 	sound, diskFull bool
 	crowds          []topology.Crowd
+	// leads is set if it leads some group and means to go on.
+	leads bool
 	// supports and marked are cluster versions, from its last report.
 	supports, marked uint32
 	// version and cursor are as far as it has been told.

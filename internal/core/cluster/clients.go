@@ -33,7 +33,7 @@ func (m crowd) decoded() topology.Crowd {
 }
 
 func (o *catalogLeadership) hearClients(a *reportingMember, m *report) {
-	a.crowds = nil
+	a.crowds, a.leads = nil, len(m.LedGroups) > 0 && !m.Unsteady
 	for _, reported := range m.Crowds {
 		a.crowds = append(a.crowds, reported.decoded())
 	}
@@ -54,12 +54,13 @@ func (o *catalogLeadership) gateways(health map[uint64]placement.Health) (gatewa
 	if c.awake < o.planner.nextForClients {
 		return nil
 	}
-	o.awaitCensus()
+	o.planner.nextForClients = c.awake + c.reportGap()
 	for _, member := range c.state.Members {
-		h, crowds := health[member.ID], o.members[NodeID(member.ID)].crowds
+		h, a := health[member.ID], o.members[NodeID(member.ID)]
 		leaving := member.State != catalog.Active || c.View().Redirects(NodeID(member.ID))
-		if leaving && h.Up && len(crowds) > 0 || !leaving && h.Steady && !member.GatewayOnly {
-			gateways = append(gateways, placement.Gateway{Addr: member.Addr, Zone: member.Zone, Leaving: leaving, Crowds: crowds})
+		// A node that has joined relieves the others only once it has clients for the shards that it leads.
+		if leaving && h.Up && len(a.crowds) > 0 || !leaving && (h.Steady || h.Up && a.leads) && !member.GatewayOnly {
+			gateways = append(gateways, placement.Gateway{Addr: member.Addr, Zone: member.Zone, Leaving: leaving, Crowds: a.crowds})
 		}
 	}
 	return gateways
@@ -75,6 +76,7 @@ func (o *catalogLeadership) orderRelocations(plan map[string][]topology.Relocati
 			m.Relocations = append(m.Relocations, relocation{crowd{uint16(r.Machine), r.Clients}, r.To})
 		}
 		o.c.post(NodeID(member.ID), envelope.News, m)
+		o.awaitCensus()
 	}
 }
 
