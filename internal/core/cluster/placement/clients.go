@@ -174,5 +174,5 @@ func (s *seating) isWorthwhile(sent, received []int, joinedParts int) bool {
 		evens = evens || max(sent[i]-received[i], received[i]-sent[i]) > least
 	}
 	gathers := joinedParts >= len(s.seated) && slices.Max(sent) > least
-	return s.share >= leastShare && (evens || gathers)
+	return slices.Max(s.seated) >= leastShare && (evens || gathers)
 }
