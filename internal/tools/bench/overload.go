@@ -68,6 +68,7 @@ type overloadRun struct {
 	// running has the open jobs. Each ends as done, or as shed if it timed out before it had changed anything.
 	running           *errgroup.Group
 	begun, done, shed atomic.Int64
+	callers           int
 	lightStages       []lightStage
 }
 
@@ -177,16 +178,33 @@ func (r *overloadRun) saturate(ctx context.Context, d time.Duration, factor floa
 }
 
 // offer begins jobs at a rate while fewer than most are open, and returns how many a second were done.
+// A caller that ends a job begins the next that is due. In a busy process, this goroutine alone
+// would get a turn only every few seconds, and the load would come in bursts.
 func (r *overloadRun) offer(ctx context.Context, d time.Duration, rate float64, most int64) float64 {
-	start, first, owed := time.Now(), r.done.Load(), 0.0
-	logged, loggedAt := first, start
-	for last := start; time.Since(start) < d && pace.Sleep(ctx, offerEvery); {
-		now := time.Now()
-		owed, last = min(owed+rate*now.Sub(last).Seconds(), float64(max(most-r.open(), 0))), now
-		for ; owed >= 1; owed-- {
-			client := r.workers[r.begun.Add(1)%int64(len(r.workers))]
-			r.running.Go(func() error { return r.doJob(ctx, client) })
+	start, first := time.Now(), r.done.Load()
+	var offered atomic.Int64
+	due := func() float64 { return rate*time.Since(start).Seconds() - float64(offered.Load()) }
+	begin := func() bool {
+		isDue := due() >= 1 && r.open() < most && time.Since(start) < d
+		if isDue {
+			offered.Add(1)
+			r.begun.Add(1)
 		}
+		return isDue
+	}
+	logged, loggedAt := first, start
+	for time.Since(start) < d && pace.Sleep(ctx, offerEvery) {
+		for ; begin(); r.callers++ {
+			client := r.workers[r.callers%len(r.workers)]
+			r.running.Go(func() error {
+				err := r.doJob(ctx, client)
+				for err == nil && begin() {
+					err = r.doJob(ctx, client)
+				}
+				return err
+			})
+		}
+		now := time.Now()
 		if done, elapsed := r.done.Load(), now.Sub(loggedAt); elapsed >= 2*time.Second {
 			r.logf("%.0f jobs/s, %d open", float64(done-logged)/elapsed.Seconds(), r.open())
 			logged, loggedAt = done, now
