@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline"
 )
@@ -41,14 +42,16 @@ func (o Overload) betweenShares(ctx context.Context, b *bench) error {
 		if err != nil {
 			return fmt.Errorf("in: %w", err)
 		}
-		done[w.index%len(names)].Add(1)
+		if time.Since(p.start) < p.duration { // Afterwards, the space that is left has the cluster to itself.
+			done[w.index%len(names)].Add(1)
+		}
 		return bag.record(taken.Int(1), taken.Text(2))
 	})
 	if err != nil {
 		return err
 	}
 	for i, name := range names {
-		b.report.setRate(name+"_share_pairs", done[i].Load(), p.elapsed)
+		b.report.setRate(name+"_share_pairs", done[i].Load(), p.duration)
 	}
 	b.report.setRatio("larger_to_smaller_share", float64(done[0].Load()), float64(done[1].Load()))
 	return bag.taken.CheckEach(bag.written.Load())
