@@ -139,14 +139,19 @@ func (b *bag) adopt(found []*block, saves uint64) {
 		return
 	}
 	for _, blk := range found {
-		i := b.position(blk.end - 1)
-		if blk.end <= b.head || i < len(b.blocks) && b.blocks[i].lo < blk.end {
+		if blk.end <= b.head {
 			continue
 		}
+		i := b.position(blk.end - 1)
 		if i > 0 {
 			blk.lo = max(blk.lo, b.blocks[i-1].end)
 		}
-		blk.used = true
-		b.insert(i, blk)
+		switch {
+		case i == len(b.blocks) || b.blocks[i].lo >= blk.end:
+			blk.used = true
+			b.insert(i, blk)
+		case b.blocks[i].lo <= blk.first: // Memory has the block, but may not know of the empty stretch before it.
+			b.blocks[i].lo = min(b.blocks[i].lo, blk.lo)
+		}
 	}
 }

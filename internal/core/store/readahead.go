@@ -85,12 +85,15 @@ func (b *bag) fetchBlock(r *Reader, i int, seq uint64) {
 		r.pause(b.key, seq+1)
 		a.waiting = append(a.waiting, r)
 		if !a.busy {
-			b.readWindow(seq, limit, r.lacking)
+			b.readWindow(seq, r.lacking)
 		}
 		return
 	}
 	run := ownRun{bag: b.key, blocks: r.nextRun(b, seq)}
 	room := run.blocks
+	if r.scanning {
+		limit = b.durableEnd
+	}
 	read := b.readBlocks(seq, limit, func(blk *block) bool {
 		run.end, room = blk.end, room-max(len(blk.data)/blockBytes, 1)
 		return room > 0
@@ -115,19 +118,20 @@ func (b *bag) readOn(i int, lacking amount) {
 			return
 		}
 	}
-	if from, limit := b.blocks[next-1].end, b.holeEnd(next); from < limit {
-		b.readWindow(from, limit, lacking)
+	if from := b.blocks[next-1].end; from < b.holeEnd(next) {
+		b.readWindow(from, lacking)
 	}
 }
 
-// readWindow reads a window, or what a reader lacks if that is more.
-func (b *bag) readWindow(from, limit uint64, lacking amount) {
+// readWindow reads a window, or what a reader lacks if that is more. It reads past the blocks that are in memory,
+// since a bag that is changed here and there, as a capped one is, would cost a wait for each hole between them.
+func (b *bag) readWindow(from uint64, lacking amount) {
 	a, e := &b.ahead, b.shard().engine
 	a.busy, a.from = true, from
 	blockBytes := e.tuning.blockBytes
 	room := b.window() * blockBytes
 	e.fetch(fetch{
-		read: b.readBlocks(from, limit, func(blk *block) bool {
+		read: b.readBlocks(from, b.durableEnd, func(blk *block) bool {
 			blk.ahead = true
 			room -= max(len(blk.data), blockBytes)
 			lacking.subtract(blk.live, blk.rowBytes())

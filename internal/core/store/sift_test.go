@@ -103,3 +103,24 @@ func TestBlocksThatAreLargerThanAPieceAreSiftedInFewRounds(t *testing.T) {
 		from, done = reader.Find(r.shard, k, pattern("r", tuple.Int, tuple.Where(tuple.Float).Gt(1)), from, new(8192), nil)
 	}
 }
+
+func TestAScanWaitsSeldomWhereMemoryHasEveryOtherBlock(t *testing.T) {
+	r, k := newSiftRig(t)
+	const period = 8000 // Whole blocks go in its first half, and the one after them stays in memory.
+	for seq := uint64(1); seq < siftedTuples; seq += period {
+		r.shard.Remove(k, seq, seq+period/2, nil)
+	}
+	r.checkpoint()
+	r.reopen()
+	for seq := uint64(1 + period/2); seq < siftedTuples; seq += period {
+		r.shard.Remove(k, seq, seq+1, nil)
+	}
+	var reader Reader
+	found, waits := 0, 0
+	for from, done := uint64(0), false; !done; r.settle() {
+		waits++
+		from, done = reader.FindInOrder(r.shard, k, pattern("r", tuple.Int, tuple.Float), from, new(math.MaxInt), func(uint64, []byte) bool { found++; return true })
+	}
+	require.EqualValues(t, r.shard.Bag(k).Live, found)
+	require.Less(t, waits, 15)
+}
