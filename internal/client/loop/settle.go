@@ -176,6 +176,7 @@ func (p *pipeline) Send(ask supply.Ask) {
 		}
 	}
 	for _, s := range p.open {
+		s.ask.MayLinger = ask.MayLinger
 		p.send(s)
 	}
 	p.open = p.open[:0]

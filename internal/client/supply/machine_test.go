@@ -18,6 +18,7 @@ type machine struct {
 	// free counts the jobs in the bag, and isRationed makes the cluster grant none ahead.
 	free       int
 	isRationed bool
+	isStopped  bool
 	sending    int
 
 	now, due time.Duration
@@ -33,8 +34,8 @@ type event struct {
 }
 
 type totals struct {
-	jobs, requests, returned, blocked     int
-	idle, longestUnstarted, longestUnsent time.Duration
+	jobs, requests, hurried, returned, blocked int
+	idle, longestUnstarted, longestUnsent      time.Duration
 }
 
 func newMachine(slots int, length, roundTrip time.Duration) *machine {
@@ -74,7 +75,9 @@ func (m *machine) wait() {
 	m.planner.Wait(m.now)
 }
 
-func (m *machine) Conditions() supply.Conditions { return supply.Conditions{IsSending: m.sending > 0} }
+func (m *machine) Conditions() supply.Conditions {
+	return supply.Conditions{IsSending: m.sending > 0, IsStopped: m.isStopped}
+}
 
 func (m *machine) Start(arrived time.Duration) {
 	m.idle, m.idleSince = m.idle+m.now-m.idleSince[0], m.idleSince[1:]
@@ -83,8 +86,9 @@ func (m *machine) Start(arrived time.Duration) {
 	m.after(took, func() {
 		m.jobs, m.gathered = m.jobs+1, append(m.gathered, m.now)
 		m.planner.Succeeded(took, 500)
-		m.planner.Gather(m.now)
-		m.wait()
+		if m.planner.Gather(m.now); !m.isStopped {
+			m.wait()
+		}
 	})
 }
 
@@ -100,7 +104,9 @@ func (m *machine) Send(ask supply.Ask) {
 
 func (m *machine) Ask(ask supply.Ask) {
 	m.requests++
-	m.sending++
+	if m.sending++; !ask.MayLinger {
+		m.hurried++
+	}
 	granted := min(ask.Jobs, m.free)
 	if ask.IsAhead() && m.isRationed {
 		granted = 0

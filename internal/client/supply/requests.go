@@ -162,8 +162,10 @@ func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duratio
 	switch {
 	case p.isUrgent || p.gathered >= min(max(amounts.Batch, depth.FullBatch), 2*depth.FullBatch):
 		return 0
-	case c.IsStopped:
+	case c.IsStopped && (p.hasReturns || c.IsFull):
 		return p.gatheredAt + stopLinger
+	case c.IsStopped: // its last finish does not wait, since the loop's end hurries it
+		return p.gatheredAt + max(stopLinger, p.gauge.Linger())
 	case p.hasReturns || c.IsFull:
 		return 0
 	case p.ask.Jobs > 0 || c.IsSending && p.Slots > 1:
@@ -196,6 +198,8 @@ func (p *Planner[J]) expect(ask Ask, now time.Duration) Ask {
 		p.asks++
 		ask.number, ask.MayLinger = p.asks, !p.isUrgent && p.gauge.MayLingerAtNode(ask.Needed > 0)
 		p.ask, p.askedAt = ask, now
+	} else {
+		ask.MayLinger = !p.isUrgent && !p.hasReturns && p.gauge.MayLingerAtNode(false)
 	}
 	return ask
 }

@@ -99,3 +99,16 @@ func TestALoopThatOutrunsItsClusterEndsAndReplacesItsJobsInOneRequest(t *testing
 	m.run(5 * time.Second)
 	require.InDelta(t, 17, m.run(time.Minute).jobsPerRequest(), 1)
 }
+
+func TestAStoppedMachineAsksNoMoreOfItsNodeThanABusyOne(t *testing.T) {
+	m := newMachine(100, 10*time.Second, 10*ms)
+	m.run(time.Minute)
+	busy := m.run(10 * time.Second)
+	m.isStopped = true
+	m.run(time.Second) // Its unstarted jobs go back.
+	stopped := m.run(10 * time.Second)
+	require.Greater(t, stopped.jobs, 50)
+	require.LessOrEqual(t, stopped.requests, busy.requests)
+	require.Zero(t, stopped.hurried)
+	require.LessOrEqual(t, stopped.longestUnsent, 875*ms)
+}
