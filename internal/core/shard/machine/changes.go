@@ -18,6 +18,8 @@ type changes struct {
 	// slots are the new records, among them those that have been forgotten again.
 	slots []*slotRecord
 	ended endedRecords
+	// savedClaims is how many claims were in force at the last Save.
+	savedClaims int
 
 	// singles is set while the store may hold records in the layout of version 1.
 	singles bool
@@ -129,7 +131,10 @@ func (m *Machine) collectBatch(whole bool) *batch {
 	if whole {
 		b.slots = slices.AppendSeq(make([]*slotRecord, 0, m.slots.count), m.slots.values())
 		b.claims = make([]capturedClaim, 0, m.claims.count)
+	} else {
+		b.claims = make([]capturedClaim, 0, max(m.claims.count-c.savedClaims+len(c.ended.Claims), 0))
 	}
+	c.savedClaims = m.claims.count
 	for claim := range m.claims.values() {
 		if whole || !claim.saved {
 			claim.saved = true
@@ -151,12 +156,11 @@ func (m *Machine) collectBatch(whole bool) *batch {
 
 type putFunc = func(key string, value []byte)
 
-// sort makes the stored bytes independent of the order of hash tables, so that a simulation repeats.
+// sort makes the stored bytes independent of the order of hash tables, so that a simulation repeats. The claims are in order already.
 func (b *batch) sort() {
 	slices.SortFunc(b.slots, func(x, y *slotRecord) int {
 		return cmp.Or(cmp.Compare(x.Client, y.Client), cmp.Compare(x.Slot, y.Slot))
 	})
-	slices.SortFunc(b.claims, func(x, y capturedClaim) int { return cmp.Compare(x.claim.Secret(), y.claim.Secret()) })
 	slices.SortFunc(b.messages, func(x, y numberedMessage) int {
 		return cmp.Or(cmp.Compare(x.Message.Shard, y.Message.Shard), cmp.Compare(x.position, y.position))
 	})

@@ -273,25 +273,29 @@ func (t *claimTable) unlink(run *claimRun) {
 // all yields the claims in force, in no fixed order. They must not end meanwhile.
 func (b *claimedBag) all(yield func(*Claim) bool) {
 	for _, run := range b.runs {
-		for i := range run.claims {
-			if claim := &run.claims[i]; !claim.ended && !yield(claim) {
-				return
-			}
+		if !run.each(yield) {
+			return
 		}
 	}
 }
 
-// values yields all the claims in force, in no fixed order. They must not end meanwhile.
+// values yields all the claims in force, run by run from the newest. They must not end meanwhile.
 func (t *claimTable) values() iter.Seq[*Claim] {
 	return func(yield func(*Claim) bool) {
-		for _, bag := range t.bags {
-			for claim := range bag.all {
-				if !yield(claim) {
-					return
-				}
-			}
+		for run := t.newest; run != nil && run.each(yield); {
+			run = run.older
 		}
 	}
+}
+
+// each reports false if yield has.
+func (r *claimRun) each(yield func(*Claim) bool) bool {
+	for i := range r.claims {
+		if claim := &r.claims[i]; !claim.ended && !yield(claim) {
+			return false
+		}
+	}
+	return true
 }
 
 // AddClaimedBytes adds each space's part of ClaimedBytes to its sum.
