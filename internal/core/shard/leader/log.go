@@ -190,7 +190,7 @@ func (l *leader) apply(data []byte) {
 	l.host.Stats.Commands += uint64(len(calls))
 	l.waiters.applying, l.lastRead = true, lastRead{}
 	l.machine.Enter(data)
-	l.prefetchSettles(calls)
+	l.prefetch(calls)
 	for _, c := range calls {
 		notice, insertedBefore := l.takeNotice(c), l.delays.insertedBytes
 		l.widening.applying = c
@@ -211,11 +211,11 @@ func (l *leader) apply(data []byte) {
 	l.markDirty()
 }
 
-// prefetchSettles is for the batches of many workers, each of which is a command. A merged command prefetches for itself.
-func (l *leader) prefetchSettles(calls []*call) {
+// prefetch leaves out a Settle of several claims, which prefetches for itself.
+func (l *leader) prefetch(calls []*call) {
 	for _, c := range calls {
-		if settle, ok := c.Command.(*command.Settle); ok && len(settle.Requests) == 1 {
-			l.machine.Expect(settle)
+		if settle, ok := c.Command.(*command.Settle); !ok || len(settle.Claims) <= 1 {
+			l.machine.Expect(c.Command)
 		}
 	}
 	l.machine.Prefetch()

@@ -68,7 +68,7 @@ type Machine struct {
 	stamp uint64
 	// lastBag saves making the same key again, and prefetched keeps Prefetch's reads alive.
 	lastBag     store.BagKey
-	expected    []expectation
+	expected    expected
 	prefetched  uint64
 	unbeaten    unbeaten
 	searchHints searchHints
@@ -165,7 +165,7 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 	}
 	m.searchHints = indexHints(logged.SearchHints)
 	if settle, ok := logged.Command.(*command.Settle); ok {
-		if len(settle.Requests) > 1 {
+		if len(settle.Claims) > 1 {
 			m.Expect(settle)
 			m.Prefetch()
 		}

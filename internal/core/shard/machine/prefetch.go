@@ -6,52 +6,85 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
-// prefetchAtOnce is the most requests whose records are fetched together.
-const prefetchAtOnce = 32
+// With thousands of clients, each slot's record and each claim is a cache miss, and so is the way to it.
+// The processor overlaps misses only if they come close together, and no branch between them waits for one.
+// So each step of the way has a short loop of its own.
 
-// expectation is a request's record, and a claim that the request probably ends.
-type expectation struct{ slotHash, secret uint64 }
+// prefetchAtOnce is the most records or claims that are fetched together.
+const prefetchAtOnce = 64
 
-// Expect notes a Settle that is about to be executed, for the next Prefetch.
-func (m *Machine) Expect(c *command.Settle) {
-	for i := range min(len(c.Requests), len(c.Claims)) {
-		m.expected = append(m.expected, expectation{slotOf(&c.Requests[i].Request).hash(), c.Claims[i]})
+// expected is what the next commands will probably look up.
+type expected struct {
+	slots   []slotID
+	secrets []uint64
+}
+
+// Expect notes a command that is about to be executed, for the next Prefetch.
+func (m *Machine) Expect(c command.Command) {
+	e := &m.expected
+	settle, isSettle := c.(*command.Settle)
+	if !isSettle {
+		if r := command.RequestOf(c); r != nil {
+			e.slots = append(e.slots, slotOf(r))
+		}
+		return
 	}
-	if last := len(c.Claims) - 1; last >= len(c.Requests) && len(c.Requests) > 0 { // a batch's jobs may come from two runs
-		m.expected = append(m.expected, expectation{m.expected[len(m.expected)-1].slotHash, c.Claims[last]})
+	for i := range settle.Requests {
+		e.slots = append(e.slots, slotOf(&settle.Requests[i].Request))
+	}
+	for i, secret := range settle.Claims {
+		if i < 2 || secret != settle.Claims[i-2]+2 { // The processor follows a row of claims by itself.
+			e.secrets = append(e.secrets, secret)
+		}
 	}
 }
 
-// Prefetch reads the records, claims and jobs of the expected requests. With thousands of clients each is a
-// cache miss, and the processor overlaps misses only if they come close together.
+// Prefetch reads the records and claims of the expected commands.
 func (m *Machine) Prefetch() {
-	var (
-		records [prefetchAtOnce]*slotRecord
-		runs    [prefetchAtOnce]*claimRun
-		jobs    [prefetchAtOnce][]byte
-	)
-	for some := range slices.Chunk(m.expected, prefetchAtOnce) {
-		for i, e := range some {
-			records[i], runs[i] = m.slots.peek(e.slotHash), m.claims.runs.peek(scramble(e.secret>>runBits))
-		}
-		for i := range some {
-			if record := records[i]; record != nil {
-				m.prefetched += record.Seq + record.Outcome.Secret + uint64(len(record.Outcome.Message)) + uint64(record.Outcome.Shard)
-			}
-			if run := runs[i]; run != nil {
-				m.prefetched += run.first
-			}
-		}
-		for i, e := range some {
-			if run := runs[i]; run != nil && e.secret-run.first < uint64(len(run.claims)) {
-				jobs[i] = run.claims[e.secret-run.first].Tuple
-			}
-		}
-		for _, job := range jobs[:len(some)] {
-			if len(job) > 0 {
-				m.prefetched += uint64(job[0] + job[len(job)-1])
-			}
+	e := &m.expected
+	for slots := range slices.Chunk(e.slots, prefetchAtOnce) {
+		m.prefetched += m.touchRecords(slots)
+	}
+	for secrets := range slices.Chunk(e.secrets, prefetchAtOnce) {
+		m.prefetched += m.claims.touch(secrets)
+	}
+	e.slots, e.secrets = e.slots[:0], e.secrets[:0]
+}
+
+func (m *Machine) touchRecords(slots []slotID) (sum uint64) {
+	var records [prefetchAtOnce]*slotRecord
+	m.slots.getAll(slots, records[:])
+	for _, record := range records[:len(slots)] {
+		if record != nil {
+			sum += record.Seq + record.Outcome.Secret + uint64(len(record.Outcome.Message)+len(record.Outcome.LostGroups)) + uint64(record.Outcome.Shard)
 		}
 	}
-	m.expected = m.expected[:0]
+	return sum
+}
+
+func (t *claimTable) touch(secrets []uint64) (sum uint64) {
+	var (
+		keys   [prefetchAtOnce]uint64
+		runs   [prefetchAtOnce]*claimRun
+		claims [prefetchAtOnce]*Claim
+	)
+	for i, secret := range secrets {
+		keys[i] = secret >> runBits
+	}
+	t.runs.getAll(keys[:len(secrets)], runs[:])
+	for _, run := range runs[:len(secrets)] {
+		if run != nil {
+			sum += run.first + uint64(len(run.claims)) + uint64(run.inForce)
+		}
+	}
+	found := claims[:0]
+	for i, secret := range secrets {
+		if run := runs[i]; run != nil && secret-run.first < uint64(len(run.claims)) {
+			found = append(found, &run.claims[secret-run.first])
+		}
+	}
+	for _, claim := range found {
+		sum += uint64(len(claim.Tuple)) + uint64(claim.index)
+	}
+	return sum
 }

@@ -7,7 +7,7 @@ import (
 
 // table is a hash table with linear probing. With thousands of clients, every look-up
 // misses the cache twice. A Go map takes those misses one after another, but here the place
-// of a key follows from its hash alone, so the misses of a batch can overlap: see peek.
+// of a key follows from its hash alone, so the misses of a batch can overlap: see getAll.
 type table[K comparable, V any] struct {
 	cells []cell[K, V] // a power of two, at most half of them in use
 	count int
@@ -36,8 +36,17 @@ func newTable[K comparable, V any](hash func(K) uint64) table[K, V] {
 
 func (t *table[K, V]) wrap(i uint64) uint64 { return i & uint64(len(t.cells)-1) }
 
-// peek returns, without a branch, what is probably the value of the key with this hash.
-func (t *table[K, V]) peek(hash uint64) *V { return t.cells[t.wrap(hash)].value }
+// getAll is get for several keys. It first reads their places without a branch.
+func (t *table[K, V]) getAll(keys []K, values []*V) {
+	for i, key := range keys {
+		values[i] = t.cells[t.wrap(t.hash(key))].value
+	}
+	for i, key := range keys {
+		if values[i] != nil {
+			values[i] = t.get(key)
+		}
+	}
+}
 
 // find returns the place of a key, or the free one where it belongs.
 func (t *table[K, V]) find(key K) uint64 {
