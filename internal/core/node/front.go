@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/core/cluster"
@@ -71,14 +72,15 @@ func (f *front) Refresh(shard uint32) {
 }
 
 func (f *front) Send(to cluster.NodeID, head, tail []byte) {
+	if to == f.Self() { // The leader keeps these bytes, so a packet's memory would never be recycled.
+		batch := bytes.Join([][]byte{head, tail}, nil)
+		f.post(func() { f.back.links.Receive(to, batch) })
+		return
+	}
 	packet := cluster.NewPacket(head, tail)
 	f.post(func() {
-		if batch := packet.Payload(); to == f.Self() {
-			f.back.links.Receive(to, batch)
-		} else {
-			link.AddAttestation(batch, f.cluster.AttestTerm)
-			f.cluster.SendPacket(to, packet)
-		}
+		link.AddAttestation(packet.Payload(), f.cluster.AttestTerm)
+		f.cluster.SendPacket(to, packet)
 	})
 }
 
