@@ -44,6 +44,24 @@ func TestACopyIsServedOnlyOnceALaterCheckConfirmsIt(t *testing.T) {
 	require.Equal(t, newParam, late.expectReply().Tuples)
 }
 
+func TestALoneChangeOfABagCostsEachPatternOneFetch(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	r.keepCopy(param7, oldParam)
+	w := r.connect(1)
+	for version := uint64(2); version <= 3; version++ {
+		w.send(wire.Request{Op: wire.OpRdp, Pattern: param7})
+		_, call := expectCall[*command.BagVersions](r)
+		call.answer(versions(version))
+		_, call = expectCall[*command.Read](r)
+		call.answer(found(newParam, version))
+		require.Equal(t, newParam, w.expectReply().Tuples)
+	}
+
+	// After two changes in a row, a check would only delay the fetch.
+	w.send(wire.Request{Op: wire.OpRdp, Pattern: param7})
+	expectCall[*command.Read](r)
+}
+
 func TestABlockingReadWhoseMatchHasGoneWaits(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	r.keepCopy(param7, oldParam)
