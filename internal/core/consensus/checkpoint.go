@@ -11,9 +11,11 @@ import (
 
 const (
 	headerVersion = 1
-	// checkpointTicks is the longest that applied entries go without a checkpoint.
-	checkpointTicks  = 750
-	shortOfRoomTicks = 100
+	// checkpointTicks is the longest that applied entries go without a checkpoint. It grows up to
+	// mostCheckpointTicks, so that the claims which each one writes anew come to at most rewrittenPerTick bytes.
+	checkpointTicks, mostCheckpointTicks = 750, 3000
+	rewrittenPerTick                     = 16 << 10
+	shortOfRoomTicks                     = 100
 	// wantedGapTicks lets checkpoints that are asked for, as for snapshots, gather.
 	wantedGapTicks       = 2
 	checkpointRetryTicks = 25
@@ -77,13 +79,13 @@ func (c *checkpoints) hasRested(tick int) bool { return c.ended == 0 || tick-c.e
 func (h *Host) RefusedRoom() bool { return h.checkpoints.noRoom || h.log.RefusedRoom() }
 
 // logPerUnsavedByte makes large checkpoints rarer. A deep queue that turns over quickly is written
-// whole by each of them, however soon it follows the last.
+// whole by each of them, however soon it follows the last. So are the claims of a large fleet.
 const logPerUnsavedByte = 12
 
 // logLimit is how much log calls for a checkpoint. Until then the log cannot be released, so it must fit on the disk.
 func (h *Host) logLimit() int64 {
 	const least = 8 << 20
-	limit := min(max(logPerUnsavedByte*h.engine.Unsaved(), h.config.CheckpointBytes), h.config.MostCheckpointBytes)
+	limit := min(max(logPerUnsavedByte*(h.engine.Unsaved()+h.engine.Rewritten()), h.config.CheckpointBytes), h.config.MostCheckpointBytes)
 	if t := &h.retention; t.freeKnown {
 		return min(limit, max(t.freeBytes/retainedShare, least))
 	}
@@ -100,7 +102,7 @@ func (h *Host) tickLimit() int {
 	if h.engine.ShortOfRoom() {
 		return shortOfRoomTicks
 	}
-	return checkpointTicks
+	return min(max(checkpointTicks, int(h.engine.Rewritten()/rewrittenPerTick)), mostCheckpointTicks)
 }
 
 func (h *Host) checkpointDue() bool {

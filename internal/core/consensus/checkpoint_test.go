@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -38,4 +40,25 @@ func TestADeepQueueThatTurnsOverPutsOffACheckpointWithinBounds(t *testing.T) {
 
 	add(1200)
 	require.True(t, h.checkpointDue(), "unless there are too many")
+}
+
+func TestManyClaimsPutOffACheckpointWithinBounds(t *testing.T) {
+	const least, most = 1 << 20, 4 << 20
+	w := newWorld(t, 1, 1, 1, 1, func(c *Config) { c.CheckpointBytes, c.MostCheckpointBytes = least, most })
+	n := w.leader(0)
+	checkpointsAfter := func(ticks time.Duration) uint64 {
+		before := n.host.stats.Checkpoints
+		w.write(0, 1, 8)
+		w.run(ticks * env.TickInterval)
+		return n.host.stats.Checkpoints - before
+	}
+	w.checkpoint()
+	n.machines[0].shard.PutLater(0, func(put func(string, []byte)) { put("claims", make([]byte, 2*checkpointTicks*rewrittenPerTick)) })
+	require.EqualValues(t, 1, checkpointsAfter(checkpointTicks+releaseTicks))
+	require.EqualValues(t, most, n.host.logLimit())
+	require.Zero(t, checkpointsAfter(checkpointTicks+releaseTicks))
+	require.EqualValues(t, 1, checkpointsAfter(checkpointTicks))
+
+	require.EqualValues(t, least, n.host.logLimit(), "that one had no claims")
+	require.EqualValues(t, 1, checkpointsAfter(checkpointTicks+releaseTicks))
 }

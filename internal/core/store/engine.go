@@ -61,6 +61,7 @@ type Engine struct {
 	unsavedBytes     int64
 	savingBytes      int64
 	drainedBytes     int64
+	rewrittenBytes   int64
 	drainedBefore    int64 // drainedBytes when the running checkpoint began
 	dirtyBags        int64
 	admitted         int // bags that came into memory since the last eviction
