@@ -131,13 +131,17 @@ func (r *replica) checkpointForSnapshot() {
 	}
 }
 
+func (h *Host) mayCheckpointForSnapshots() bool {
+	return !h.checkpoints.failing && !h.cut.timesCheckpoints()
+}
+
 func (h *Host) checkpointIfDue() {
 	switch c := &h.checkpoints; {
 	case h.checkpointDue():
 		c.wanted, c.unsaved, c.logBytes = false, false, h.log.Stats().SyncedBytes
 		c.early = int(h.env.Random() % 40)
 		h.checkpoint(h.inOrder(), h.engine.Checkpoint)
-	case len(c.forSnapshots) > 0 && !c.running && !c.failing && !h.cut.timesCheckpoints() && c.hasRested(h.ticks):
+	case len(c.forSnapshots) > 0 && !c.running && h.mayCheckpointForSnapshots() && c.hasRested(h.ticks):
 		h.checkpoint(c.forSnapshots, h.engine.CheckpointSome)
 	}
 }
@@ -190,7 +194,7 @@ func (h *Host) checkpoint(candidates []*replica, save func([]*store.Shard, [][]b
 
 func (r *replica) checkpointed(saved header) {
 	first := r.saved.Applied == 0
-	r.saved, r.host.headerCopies.outdated = saved, true
+	r.saved, r.savedTick, r.host.headerCopies.outdated = saved, r.host.ticks, true
 	switch {
 	case r.retired:
 	case r.founding && saved.Applied > r.applied.index:

@@ -20,6 +20,8 @@ const (
 	moveGap, mostCost = 2, time.Second / 64
 	// mostLag is how much unused time the copies may make up for.
 	mostLag = 250 * time.Millisecond
+	// A checkpoint is fresh for freshTicks.
+	freshTicks = 25
 	// A node is busy while it syncs busyLogRate bytes a second, as sampled every paceTicks.
 	busyLogRate, paceTicks = 2 << 20, 25
 	// While it copies, it stays so for busyMemory, or copies that slowed the work would end their own pacing.
@@ -55,6 +57,14 @@ func (h *Host) tickPacing() {
 // isBesideWork reports whether s makes a new replica while this node is busy.
 func (s *snapshotSend) isBesideWork() bool {
 	return s.r.host.pacing.isBusy && !s.ended && s.to.Learner
+}
+
+// needsFreshCheckpoint reports whether s should wait for one. The log since the last would follow it unpaced,
+// and a few seconds of a busy shard's log cost both nodes more than its snapshot does.
+func (s *snapshotSend) needsFreshCheckpoint() bool {
+	r, h := s.r, s.r.host
+	isStale := r.applied.index > r.saved.Applied && h.ticks-r.savedTick > freshTicks
+	return s.isBesideWork() && isStale && h.mayCheckpointForSnapshots()
 }
 
 // isPaced turns false once the log that must follow the snapshot is in danger of being released, which would make the snapshot useless.

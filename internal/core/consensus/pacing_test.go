@@ -45,6 +45,20 @@ func TestOnlyACopyBesideOtherWorkIsPaced(t *testing.T) {
 	require.Less(t, 2*copyCase{isLost: true, isBusy: true, syncTime: ms}.timeCopy(t), paced)
 }
 
+func TestACopyThatHasWaitedForItsTurnStartsFromANewCheckpoint(t *testing.T) {
+	w := newWorld(t, 1, 5, 3, 1, func(config *Config) { config.RetainBytes, config.CheckpointBytes = 1<<30, 1<<30 })
+	leader, first, second := w.leader(0), w.nodes[3], w.nodes[4]
+	w.startLoad(0, 4*ms, 12000)
+	w.run(2 * time.Second)
+	w.drop = func(_, _ *node, m *message) bool { return m.kind == msgChunk }
+	require.NoError(t, leader.host.AddLearner(0, first.id))
+	w.until("the first offer", time.Second, func() bool { return len(first.host.receiving) > 0 })
+	leader.host.pacing.dueAt += 2 * time.Second // as if that copy were large
+	require.NoError(t, leader.host.AddLearner(0, second.id))
+	w.until("the second offer", 5*time.Second, func() bool { return len(second.host.receiving) > 0 })
+	require.InDelta(t, leader.host.replicas[0].applied.index, second.host.receiving[0].header.Applied, 100)
+}
+
 // At its pace, the copy would take longer than the log lasts.
 func TestARebuildHurriesBeforeItsLogIsReleased(t *testing.T) {
 	copyCase{isLost: true, isBusy: true, syncTime: 300 * ms, retainEntries: 1200}.timeCopy(t)

@@ -164,6 +164,10 @@ func (h *Host) startSends() {
 			return
 		}
 		s := h.waitingSend[next]
+		if s.needsFreshCheckpoint() {
+			s.r.checkpointForSnapshot()
+			return
+		}
 		h.waitingSend = slices.Delete(h.waitingSend, next, next+1)
 		if s.ended || s.r.leadership == nil {
 			continue
