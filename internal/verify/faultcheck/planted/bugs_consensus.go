@@ -8,11 +8,11 @@ var consensusBugs = []Bug{
 	{
 		Name:   "older-disk-trusted",
 		edits:  olderDiskTrusted,
-		faults: "older-folder", breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
+		faults: "older-folder", flags: []string{"--workloads=bags,counters,deep"}, breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
 	},
 	{
 		Name:   "second-older-disk-vouches",
 		edits:  []edit{{"internal/core/consensus/vouch.go", "return v.answers[m.ID].sound })", "return v.answers[m.ID].term > 0 })"}},
-		faults: "two-disks", flags: []string{"--replicas=5", "--shards=16"}, breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
+		faults: "two-disks", flags: []string{"--workloads=bags,counters,deep", "--replicas=5", "--shards=16"}, breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
 	},
 }

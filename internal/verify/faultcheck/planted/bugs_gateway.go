@@ -10,13 +10,13 @@ var gatewayBugs = []Bug{
 			{"internal/core/probe/probe.go", "if a.Outcome.Status != command.Dry {", "if a.Outcome.Status != command.Dry && (p.tokens[i] == 0 || p.UntilMatch || p.Watch(i).InProgress) {"},
 			{"internal/core/probe/probe.go", "p.tokens[i] = a.Token", "p.tokens[i] = a.Token | 1"},
 		},
-		faults: "delay,slow-links", breaks: falseNone,
+		faults: "delay,slow-links", flags: []string{"--workloads=relay"}, breaks: falseNone,
 	},
 	{
 		// The watches stay, so a match is missed only while word of it is on its way.
 		Name:   "probe-without-round-two",
 		edits:  []edit{{"internal/core/probe/probe.go", "case len(p.Shards) == max(1, p.Own):", "case true:"}},
-		faults: "slow-links", breaks: falseNone,
+		faults: "slow-links", flags: []string{"--workloads=relay"}, breaks: falseNone,
 	},
 	{
 		Name: "new-attempt-after-time-out",
@@ -28,12 +28,12 @@ var gatewayBugs = []Bug{
 				}
 			})
 			t.callWrite(attempt.Shard, asked, `}},
-		faults: "failovers,late-requests,slow-disk", breaks: lost,
+		faults: "failovers,late-requests,slow-disk", flags: []string{"--workloads=bags,histories,wake"}, breaks: lost,
 	},
 	{
 		Name:   "unlogged-cancel",
 		edits:  []edit{{"internal/core/gateway/take.go", "o.callWrite(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)", "o.timeOut()"}},
-		faults: "delay,late-requests", breaks: lost,
+		faults: "delay,late-requests", flags: []string{"--workloads=bags,histories,wake"}, breaks: lost,
 	},
 	{
 		Name:  "retry-given-up-without-the-log",
@@ -46,16 +46,16 @@ var gatewayBugs = []Bug{
 			{"internal/core/gateway/reads.go", "if f == nil {", "if f == nil || f.waiting == 0 {"},
 			{"internal/core/gateway/reads.go", "f.lookup.unsent[f.command.IfNone] = nil", ""},
 		},
-		faults: "delay,slow-links", breaks: falseNone,
+		faults: "delay,slow-links", flags: []string{"--workloads=parameters,counters"}, breaks: falseNone,
 	},
 	{
 		Name: "gateway-remembers-the-best",
 		edits: []edit{
-			{"internal/core/gateway/copies.go", "type lookup struct {", "type lookup struct {\nremembered *command.Outcome"},
+			{"internal/core/gateway/copies.go", "type lookup struct {", "type lookup struct {\nremembered *readOutcome"},
 			{"internal/core/gateway/precheck.go", "rs.start(r)", "if r.lookup.remembered == nil {\nrs.start(r)\n} else {\ndefer r.end(r.lookup.remembered)\n}"},
 			{"internal/core/gateway/precheck.go", "heard(*read) {", "heard(r *read) {\nif len(r.match()) > 0 {\nr.lookup.remembered = r.outcome\n}"},
 		},
-		faults: "", breaks: falseNone,
+		faults: "", flags: []string{"--workloads=contests"}, breaks: falseNone,
 	},
 	{
 		Name: "finish-joins-an-earlier-read",
@@ -69,7 +69,7 @@ var gatewayBugs = []Bug{
 				r.lookup.last = r.call
 			}`},
 		},
-		faults: "delay,slow-links", breaks: falseNone,
+		faults: "delay,slow-links", flags: []string{"--workloads=contests,parameters"}, breaks: falseNone,
 	},
 	{
 		Name:   "winning-finish-loses-its-score",

@@ -4,6 +4,6 @@ var httpapiBugs = []Bug{
 	{
 		Name:   "http-ignores-ids",
 		edits:  []edit{{"internal/server/httpapi/requests.go", `if r.Name == "" {`, `if r.Name = ""; false {`}},
-		faults: "drop-replies", breaks: repeated,
+		faults: "drop-replies", flags: []string{"--workloads=bags,histories,wake"}, breaks: repeated,
 	},
 }

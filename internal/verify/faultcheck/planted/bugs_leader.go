@@ -6,22 +6,22 @@ var leaderBugs = []Bug{
 	{
 		Name:   "stale-leader-reads",
 		edits:  []edit{{"internal/core/shard/leader/log.go", "l.barrier.unsent = append(l.barrier.unsent, c)", "if c.Kind == command.KindRead {\nl.serveConfirmed(c)\nreturn\n}\nl.barrier.unsent = append(l.barrier.unsent, c)"}},
-		faults: "thaw-alone,isolate", breaks: falseNone,
+		faults: "thaw-alone,isolate", flags: []string{"--workloads=parameters,counters"}, breaks: falseNone,
 	},
 	{
 		Name:   "lost-wake-up",
 		edits:  []edit{{"internal/core/shard/leader/waiters.go", "if g.takers.Len() > 0 {\n\t\t\tl.wake(g)", "if g.takers.Len() > 1 {\n\t\t\tl.wake(g)"}},
-		faults: "", breaks: []verdict.Promise{verdict.Live},
+		faults: "", flags: []string{"--workloads=wake"}, breaks: []verdict.Promise{verdict.Live},
 	},
 	{
 		Name:   "stranded-reservation",
 		edits:  []edit{{"internal/core/shard/leader/reservations.go", "l.decline(held.token)", ""}},
-		faults: "cut-gateway,drop-replies", breaks: []verdict.Promise{verdict.Live, verdict.NoLeftovers},
+		faults: "cut-gateway,drop-replies", flags: []string{"--workloads=bags,wake"}, breaks: []verdict.Promise{verdict.Live, verdict.NoLeftovers},
 	},
 	{
 		Name:   "finish-acknowledged-before-delivery",
 		edits:  []edit{{"internal/core/shard/leader/senders.go", "c.arrived < finish.receipts[0].Position {", "false {"}},
-		faults: "", breaks: []verdict.Promise{verdict.Linearizable, verdict.OneResult},
+		faults: "", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.Linearizable, verdict.OneResult},
 	},
 	{
 		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
@@ -33,12 +33,12 @@ var leaderBugs = []Bug{
 				l.host.links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) {})
 				c.encoded, s.Shares = nil, nil
 			}`}},
-		faults: "", breaks: []verdict.Promise{verdict.OneResult},
+		faults: "", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{
 		Name:   "renewal-ignored",
 		edits:  []edit{{"internal/core/shard/leader/leases.go", "\tl.restartTimer(t, l.now())\n\tt.noted", "\tt.noted"}},
-		faults: "", breaks: []verdict.Promise{verdict.FullLease, verdict.Linearizable},
+		faults: "", flags: []string{"--workloads=campaign,histories"}, breaks: []verdict.Promise{verdict.FullLease, verdict.Linearizable},
 	},
 	{
 		Name:   "scan-parts-overlap",

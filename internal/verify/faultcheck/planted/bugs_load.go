@@ -8,7 +8,9 @@ var loadBugs = []Bug{
 		Name: "list-of-bags-holds-the-loop",
 		edits: []edit{
 			{"internal/core/shard/leader/inspect.go", "import (", "import (\nplanted \"time\""},
-			{"internal/core/shard/leader/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.shard == 0 {\nplanted.Sleep(2 * planted.Second)\n}"},
+			{"internal/core/shard/leader/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.shard == 0 {\nif inspected++; inspected == 3 {\nplanted.Sleep(2 * planted.Second)\n}\n}"},
+			// It stalls only once, since the metrics that count the elections list the bags too.
+			{"internal/core/shard/leader/inspect.go", "var lookUpCost,", "var inspected int\nvar lookUpCost,"},
 		},
 		faults: "greedy-clients", flags: []string{"--workloads=relay", "--shards=16"}, breaks: []verdict.Promise{verdict.NoElection},
 	},
@@ -19,7 +21,7 @@ var loadBugs = []Bug{
 			if _, isBrief := ctx.Deadline(); moved >= 60 && !isBrief {
 				time.Sleep(8 * time.Second)
 			}
-			return moved, err`}},
+			return moved, err`}, {"ops.go", "import (", "import (\n\"time\""}},
 		faults: "stay-dead", flags: []string{"--workloads=moves", "--shards=16"}, breaks: []verdict.Promise{verdict.Live},
 	},
 }

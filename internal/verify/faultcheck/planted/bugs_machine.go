@@ -6,7 +6,7 @@ var machineBugs = []Bug{
 	{
 		Name:   "library-ids-left-out-of-snapshots",
 		edits:  []edit{{"internal/core/shard/machine/packs.go", "w.add(slotEntry, record, record.weight())", "_ = record"}},
-		faults: "late-retries", breaks: repeated,
+		faults: "late-retries", flags: []string{"--workloads=bags,histories,wake"}, breaks: repeated,
 	},
 	{
 		Name: "named-ids-left-out-of-snapshots",
@@ -16,12 +16,12 @@ var machineBugs = []Bug{
 			{"internal/core/shard/machine/requests.go", "m.store.Get(c.Space, prefix+c.Name)", "m.names[prefix+c.Name]"},
 			{"internal/core/shard/machine/requests.go", "m.store.Put(c.Space, prefix+c.Name, m.encode(&namedRecord{c.Digest, *outcome}))", "m.names[prefix+c.Name] = m.encode(&namedRecord{c.Digest, *outcome})"},
 		},
-		faults: "rolling-restart", breaks: repeated,
+		faults: "rolling-restart", flags: []string{"--workloads=bags,histories,wake"}, breaks: repeated,
 	},
 	{
 		Name:   "late-finish-accepted",
 		edits:  []edit{{"internal/core/shard/machine/settle.go", "(accepted, parked bool) {\n", "(accepted, parked bool) {\nif group.Ending == wire.EndFinish && m.claims.get(secrets[0]) == nil {\nm.claims.add(secrets[0], claimOrigin{}, store.NewBagKey(s.Space(), 0, tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.Int}})), &wire.Lease{}, 1, nil)\n}\n"}},
-		faults: "", breaks: repeated,
+		faults: "", flags: []string{"--workloads=campaign,histories"}, breaks: repeated,
 	},
 	{
 		Name:  "sum-splits-between-int-and-float",
@@ -31,16 +31,16 @@ var machineBugs = []Bug{
 	{
 		Name:   "outbox-delivers-twice",
 		edits:  []edit{{"internal/core/shard/machine/outbox.go", "if c.First+uint64(i) != received+1 {", "if received = min(received, c.First+uint64(i)-1); c.First+uint64(i) != received+1 {"}},
-		faults: "failovers", breaks: repeated,
+		faults: "failovers", flags: []string{"--workloads=campaign,contests"}, breaks: repeated,
 	},
 	{
 		Name:   "wait-ignores-deliveries",
 		edits:  []edit{{"internal/core/shard/machine/outboxsearch.go", "posted.Message.Space == space && ", "false && "}},
-		faults: "delay,slow-links", breaks: []verdict.Promise{verdict.OneResult},
+		faults: "delay,slow-links", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{
 		Name:   "acknowledged-take-runs-again",
 		edits:  []edit{{"internal/core/shard/machine/requests.go", "m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))", "_ = refusal\nm.store.Delete(c.Space, namePrefix+c.Name)"}},
-		faults: "", breaks: []verdict.Promise{verdict.OneAnswer},
+		faults: "", flags: []string{"--workloads=drains"}, breaks: []verdict.Promise{verdict.OneAnswer},
 	},
 }

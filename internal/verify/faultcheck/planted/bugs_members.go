@@ -8,7 +8,7 @@ var memberBugs = []Bug{
 	{
 		Name:   "drain-believes-the-plan",
 		edits:  []edit{{"internal/core/cluster/status.go", "range c.state.Groups[i].Holders() {", "range c.state.Groups[i].Voters {"}},
-		faults: "hasty-operators", breaks: copySpent,
+		faults: "hasty-operators", flags: []string{"--workloads=bags,counters,deep"}, breaks: copySpent,
 	},
 	{
 		Name: "half-drained-node-removed",
@@ -16,12 +16,12 @@ var memberBugs = []Bug{
 			{"internal/tools/operator/operator.go", " || member.Replicas > 0):", "):"},
 			{"internal/tools/operator/operator.go", "member.State != admin.Active && member.Replicas == 0 {", "command == admin.RemoveNode {"},
 		},
-		faults: "hasty-operators", breaks: copySpent,
+		faults: "hasty-operators", flags: []string{"--workloads=bags,counters,deep"}, breaks: copySpent,
 	},
 	{
 		// With a node to spare, the replicas would be rebuilt there.
 		Name:   "moved-voter-dropped-before-the-copy",
 		edits:  []edit{{"internal/core/cluster/steer.go", "	case abandoned: //", "	case abandoned:\n		return true //"}},
-		faults: "usurp", flags: []string{"--nodes=3"}, breaks: copySpent,
+		faults: "usurp", flags: []string{"--workloads=bags,counters,deep", "--nodes=3"}, breaks: copySpent,
 	},
 }

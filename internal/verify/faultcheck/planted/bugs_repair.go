@@ -16,9 +16,9 @@ var (
 const diskSimulation = "TestFailingAndDamagedDisksLoseNothing"
 
 var repairBugs = []Bug{
-	{Name: "failed-store-deletes-its-tables", edits: unguardedStore, faults: "failed-manifests", flags: []string{"--nodes=3"}, breaks: stopped},
+	{Name: "failed-store-deletes-its-tables", edits: unguardedStore, faults: "failed-manifests", flags: []string{"--workloads=bags,counters,deep", "--nodes=3"}, breaks: stopped},
 	{Name: "failed-store-deletes-its-tables-simulated", edits: unguardedStore, test: goTest{"./internal/verify/sim", diskSimulation, "did not mend"}},
-	{Name: "damage-discards-the-node", edits: noRepair, faults: "damaged-stores", breaks: stopped},
+	{Name: "damage-discards-the-node", edits: noRepair, faults: "damaged-stores", flags: []string{"--workloads=bags,counters,deep"}, breaks: stopped},
 	{Name: "damage-discards-the-node-simulated", edits: noRepair, test: goTest{"./internal/verify/sim", diskSimulation, "gave up its data"}},
 	{
 		Name:  "repair-drops-the-log",

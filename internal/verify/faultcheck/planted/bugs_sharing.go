@@ -11,7 +11,7 @@ var sharingBugs = []Bug{
 	{
 		Name:   "new-job-wakes-a-paused-claim",
 		edits:  []edit{{leaderDir + "waiters.go", " && !class.paused.hides(bag)", ""}},
-		faults: "", breaks: []verdict.Promise{verdict.StaysPaused},
+		faults: "", flags: []string{"--workloads=pauses"}, breaks: []verdict.Promise{verdict.StaysPaused},
 	},
 	{
 		Name:  "pause-is-answered-before-the-shards-have-it",
@@ -31,7 +31,7 @@ var sharingBugs = []Bug{
 	{
 		Name:   "full-space-takes-more",
 		edits:  []edit{{leaderDir + "quotas.go", "size < q.limit && ", ""}},
-		faults: "", breaks: []verdict.Promise{verdict.WithinQuota},
+		faults: "", flags: []string{"--workloads=quotas"}, breaks: []verdict.Promise{verdict.WithinQuota},
 	},
 	{
 		Name:  "outs-are-not-booked",

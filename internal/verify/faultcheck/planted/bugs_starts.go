@@ -13,17 +13,17 @@ var startBugs = []Bug{
 	{
 		Name:   "starts-not-remembered",
 		edits:  []edit{{"internal/core/consensus/starts.go", "h.recordStart(node, start, trusted)", ""}},
-		faults: "moved-folder", breaks: splitBrain,
+		faults: "moved-folder", flags: []string{"--workloads=bags,counters,deep"}, breaks: splitBrain,
 	},
 	{
 		Name:   "starts-forgotten-at-restart",
 		edits:  []edit{{"internal/core/consensus/starts.go", "} else if state.Commit != h.config.StartsSince {", "} else {"}},
-		faults: "running-copy", breaks: splitBrain,
+		faults: "running-copy", flags: []string{"--workloads=bags,counters,deep"}, breaks: splitBrain,
 	},
 	{
 		Name:   "copied-mirror-trusted",
 		edits:  []edit{{"internal/core/wal/mirror.go", "copied := n == mirrorBytes &&", "copied := false &&"}},
-		faults: "running-copy", breaks: splitBrain,
+		faults: "running-copy", flags: []string{"--workloads=bags,counters,deep"}, breaks: splitBrain,
 	},
 	{
 		Name:  "older-majority-is-vouched-for",
