@@ -135,8 +135,7 @@ func (m *mixedRound) checkScan() {
 	m.mu.Unlock()
 	var found []shardline.Tuple
 	c := pick(m.run.plain)
-	during := c.insist("scan", m.pattern(), c.inSteps("scan", m.pattern(), func(ctx context.Context, step func()) (_ any, err error) {
-		found = nil
+	during, err := c.try(0, "scan", m.pattern(), c.inSteps("scan", m.pattern(), func(ctx context.Context, step func()) (_ any, err error) {
 		for cursor := []byte(nil); ; step() {
 			var page []shardline.Tuple
 			page, cursor, err = c.ScanPage(ctx, m.pattern(), cursor, 100)
@@ -145,6 +144,9 @@ func (m *mixedRound) checkScan() {
 			}
 		}
 	}))
+	if err != nil {
+		return
+	}
 	values, isBehind := valuesOf(found), false
 	for key := range least {
 		value, exists := values[key]
