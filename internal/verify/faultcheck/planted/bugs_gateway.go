@@ -28,7 +28,7 @@ var gatewayBugs = []Bug{
 				}
 			})
 			t.callWrite(attempt.Shard, asked, `}},
-		faults: "failovers,late-requests,slow-disk", flags: []string{"--workloads=bags,histories,wake"}, breaks: lost,
+		faults: "failovers,late-requests,slow-disk", flags: []string{"--workloads=bags,histories"}, breaks: lost,
 	},
 	{
 		Name:   "unlogged-cancel",
