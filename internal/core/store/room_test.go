@@ -60,6 +60,42 @@ func TestIndexesLeaveTheReserveAloneAndGoOnWhenThereIsRoom(t *testing.T) {
 	require.Positive(t, r.storedKeys(kindPosting))
 }
 
+func TestAnIndexIsNotWrittenIfItsRoomHasGoneByItsTurn(t *testing.T) {
+	fs := &fillingFS{FS: vfs.NewMem()}
+	fs.freeMiB.Store(300)
+	r := newRig(t, fs, "store", newTuning(2<<20))
+	r.fillResults(10_000, resultsPerJob)
+	r.engine.NoteDiskUsage(usageWith(400))
+	r.buildIndex()
+	require.Zero(t, r.storedKeys(kindPosting))
+
+	fs.freeMiB.Store(400)
+	r.pass(11 * upkeepTicks)
+	require.Positive(t, r.storedKeys(kindPosting))
+}
+
+func TestTheSweepOfAWideBagFreesEachPartAsItGoes(t *testing.T) {
+	const parts, partMiB = 24, 3
+	r, fs := fillingRig(t)
+	fs.freeMiB.Store(200)
+	var shards []*Shard
+	for group := range uint32(parts) {
+		if group > 0 {
+			r.shard, _ = r.engine.Shard(group + 1)
+		}
+		r.fillBlobs(partMiB)
+		r.takeHead(blobKey, 1200, nil)
+		shards = append(shards, r.shard)
+	}
+	r.engine.NoteDiskUsage(usageWith(200))
+	r.engine.Checkpoint(shards, make([][]byte, parts), func(err error) { require.NoError(t, err) })
+	for len(r.pending) > 0 {
+		r.step(0)
+		require.Less(t, r.engine.disk.db.Metrics().Table.ZombieSize, uint64(4*partMiB<<20), "tables that were replaced and cannot be deleted yet")
+	}
+	require.Less(t, r.tableBytes(), uint64(parts*partMiB<<20)*2/3)
+}
+
 func TestACheckpointComesWhileItStillFitsOnTheDisk(t *testing.T) {
 	r := memoryRig(t, DefaultMemoryBytes)
 	r.shard.Put(1, "a named take", make([]byte, 30<<20))

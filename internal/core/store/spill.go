@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"syscall"
 )
 
 // spillTuplesPerPosting makes an index with few postings reach the disk too, so
@@ -56,6 +57,9 @@ func (c *coarseIndex) spill() {
 // writePostings runs off the loop. An index's first write deletes whatever an
 // earlier one with its name has left.
 func (e *Engine) writePostings(record edit, prefix []byte, s *segment, first bool) error {
+	if e.disk.measureRoom().short() { // The indexes of a wide bag's parts may all have been queued while there was room for one.
+		return syscall.ENOSPC
+	}
 	w := e.disk.newTables(&e.tuning)
 	w.add(record)
 	w.cut(prefix)
