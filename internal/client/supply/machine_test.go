@@ -20,6 +20,8 @@ type machine struct {
 	isRationed bool
 	isStopped  bool
 	sending    int
+	// reconnects makes each reply come on a new connection, so that its jobs are as old as its request.
+	reconnects bool
 
 	now, due time.Duration
 	events   []event
@@ -34,8 +36,8 @@ type event struct {
 }
 
 type totals struct {
-	jobs, requests, hurried, returned, blocked int
-	idle, longestUnstarted, longestUnsent      time.Duration
+	jobs, requests, hurried, returned, blocked, checked int
+	idle, longestUnstarted, longestUnsent               time.Duration
 }
 
 func newMachine(slots int, length, roundTrip time.Duration) *machine {
@@ -82,6 +84,9 @@ func (m *machine) Conditions() supply.Conditions {
 func (m *machine) Start(arrived time.Duration) {
 	m.idle, m.idleSince = m.idle+m.now-m.idleSince[0], m.idleSince[1:]
 	m.longestUnstarted = max(m.longestUnstarted, m.now-arrived)
+	if m.now-arrived >= m.planner.StartLimit {
+		m.checked++
+	}
 	took := time.Duration(float64(m.length) * math.Exp(0.6*m.random.NormFloat64()-0.18))
 	m.after(took, func() {
 		m.jobs, m.gathered = m.jobs+1, append(m.gathered, m.now)
@@ -128,10 +133,14 @@ func (m *machine) Claim(jobs int) {
 
 func (m *machine) grant(jobs int, reply func()) {
 	m.free -= jobs
+	sentAt := supply.Never
+	if m.reconnects {
+		sentAt = m.now
+	}
 	m.after(m.roundTrip, func() {
 		reply()
 		for range jobs {
-			m.planner.Receive(m.now, m.now, m.now)
+			m.planner.Receive(min(m.now, sentAt), min(m.now, sentAt), m.now)
 		}
 	})
 }

@@ -80,6 +80,8 @@ type Planner[J any] struct {
 	lastStart, haltedUntil time.Duration
 	// bootEnd is when the first claim is made.
 	bootEnd time.Duration
+	// swappedAt is when the loop began to swap old jobs, or Never once a fresh one has come.
+	swappedAt time.Duration
 }
 
 type stocked[J any] struct {
@@ -89,7 +91,7 @@ type stocked[J any] struct {
 
 // New returns the planner of a loop.
 func New[J any](loop Loop[J], config Config) *Planner[J] {
-	return &Planner[J]{Config: config, loop: loop, gauge: depth.New(config.Slots, config.Limit), bootEnd: Never}
+	return &Planner[J]{Config: config, loop: loop, gauge: depth.New(config.Slots, config.Limit), bootEnd: Never, swappedAt: Never}
 }
 
 // Stock is how many unstarted jobs there are.
@@ -152,13 +154,32 @@ func (p *Planner[J]) SkipBoot() { p.bootEnd = 0 }
 // Dismiss forgets the idle slots of a loop that has stopped.
 func (p *Planner[J]) Dismiss() { p.idle = 0 }
 
-// Receive takes in a job, whose age counts from arrived. An idle slot gets it however old it is, and must then check its claim.
+// Receive takes in a job, whose age counts from arrived. Unless it is swapped, an idle slot gets it however old it is, and must then check its claim.
 func (p *Planner[J]) Receive(job J, arrived, now time.Duration) {
+	if p.swaps(arrived, now) {
+		p.Return(job, now)
+		return
+	}
 	p.stock = append(p.stock, stocked[J]{job, arrived})
 	if c := p.loop.Conditions(); p.idle > 0 && len(p.stock) == 1 && !c.IsFull && !c.IsStopped {
 		p.idle--
 		p.loop.Start(p.Take(now))
 	}
+}
+
+// swaps reports whether a job should go back for a fresh one. Those that were asked for on an earlier connection are old when they
+// come, and checking their claims and reads would take two requests each, just when a whole site or server's machines do the same.
+// Scarce jobs are kept, lest they go from one idle machine to the next. So are replacements, or a bad link would let none start.
+func (p *Planner[J]) swaps(arrived, now time.Duration) bool {
+	if now-arrived < p.StartLimit {
+		p.swappedAt = Never
+		return false
+	}
+	if p.Slots == 1 || !p.hasPlenty || arrived >= p.swappedAt {
+		return false
+	}
+	p.swappedAt = min(p.swappedAt, now)
+	return true
 }
 
 // Advance does what is due, and returns when something next will be.

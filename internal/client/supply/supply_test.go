@@ -112,3 +112,32 @@ func TestAStoppedMachineAsksNoMoreOfItsNodeThanABusyOne(t *testing.T) {
 	require.Zero(t, stopped.hurried)
 	require.LessOrEqual(t, stopped.longestUnsent, 875*ms)
 }
+
+func TestAfterACutOldJobsAreSwappedTogetherUnlessTheyAreScarce(t *testing.T) {
+	for _, isScarce := range []bool{false, true} {
+		m := newMachine(64, 10*time.Second, 240*ms)
+		m.isRationed = isScarce
+		m.run(time.Minute)
+		m.reconnects = true
+		for m.roundTrip = time.Minute; m.roundTrip > 240*ms; m.roundTrip -= 10 * ms {
+			m.run(10 * ms)
+		}
+		require.Greater(t, len(m.idleSince), 60)
+		m.reconnects = false
+		checked := m.run(4 * m.roundTrip).checked
+		require.Less(t, len(m.idleSince), 4)
+		if isScarce {
+			require.Greater(t, checked, 32)
+		} else {
+			require.Zero(t, checked)
+		}
+	}
+}
+
+func TestALinkThatBreaksDuringEveryRequestStillLetsJobsStart(t *testing.T) {
+	m := newMachine(64, 10*time.Second, 10*ms)
+	m.run(time.Minute)
+	m.reconnects, m.roundTrip = true, 2*time.Second
+	m.run(time.Minute)
+	require.Greater(t, m.run(100*time.Second).jobs, 640/2)
+}
