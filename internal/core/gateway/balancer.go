@@ -79,6 +79,7 @@ func (b *Balancer) Relocate(relocations []topology.Relocation) {
 			b.moves = shuffleIn(b.moves, move{c, r.To}, b.gateway.env.Random())
 		}
 	}
+	b.gateway.noteRush(b.moves)
 }
 
 // shuffleIn adds an item to a list, and keeps that in random order.

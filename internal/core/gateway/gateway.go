@@ -80,6 +80,7 @@ type Gateway struct {
 	// topMerges are the answers to large tops that are yet to be merged.
 	topMerges    []topMerge
 	directory    directory
+	rush         rush
 	fleets       fleets
 	surveys      map[uint64]*survey
 	undos        adoptedUndos

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestANodeWithFarTooManyClientsPassesNewOnesOnForAWhile(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	for i := range rushMoves {
+		r.connect(uint64(i + 1)).client.roamer = roamer{listens: true}
+	}
+	order := func(clients int) {
+		NewBalancer(r.gateway).Relocate([]topology.Relocation{{Crowd: topology.Crowd{Clients: clients}, To: "other:7400"}})
+	}
+	greet := func(hello wire.Hello) wire.Welcome {
+		hello.Version, hello.Client = wire.Version, uint64(r.gateway.clients.Len()+1)
+		_, welcome := r.gateway.Connect(nil, &hello)
+		require.Empty(t, welcome.Code)
+		return welcome
+	}
+	booting := wire.Hello{Machine: "new"}
+
+	order(rushMoves - 1)
+	require.False(t, greet(booting).Redirect)
+
+	order(rushMoves)
+	require.True(t, greet(booting).Redirect)
+	require.Equal(t, "other:7400", greet(booting).Addrs[0])
+	require.False(t, greet(wire.Hello{Machine: "old", ClusterVersion: wire.Version4}).Redirect)
+	require.False(t, greet(wire.Hello{}).Redirect, "it follows no advice")
+
+	r.now += rushLength
+	require.False(t, greet(booting).Redirect)
+}
