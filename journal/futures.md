@@ -16,7 +16,7 @@ so it has that loop's supervision, batching and tries. A call that is parked bec
 
 ## Speed
 
-Ray 2.61 and one node took turns on three cores of a busy machine, with three workers. The benchmarks are in `clients/python/bench`.
+Ray 2.61 and one node took turns on three cores of a busy machine, with three workers. The benchmarks are in `clients/python/bench`. They now start Ray only where loopback is the one interface, since its source shows that it asks cloud metadata addresses even with its usage reports off.
 
 | | Shardline | Ray |
 |---|--:|--:|
