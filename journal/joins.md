@@ -50,9 +50,55 @@ The runs below have both changes, with 42 million jobs and 1,150 workers on real
 
 All were verified. **The gain is 2.8 times after 21 s, and the dip misses its bound of 90%.** The variants were not adopted: they miss too, single runs on such machines prove little, and they would slow copies between distant zones.
 
+## The dip, traced
+
+Three local nodes shared one core, and six that joined shared two, under 150 workers with 12 million jobs. Such small nodes magnify the dip. The kernel has no netem, so only `bench/zones` has a round trip.
+A build that logged every checkpoint, compaction and change of members showed five causes.
+
+1. **Each learner forced a checkpoint of all shards.** They ran back to back, and wrote results that a collector would have taken a moment later.
+2. **Each small write lay over the whole store.** Keys are ordered by kind and then by shard, so one table with a shard's records and blocks spans all others. Twelve such tables make Pebble compact its top level, about 100 MB.
+   The sweep after each deleted replica did the same. Compactions were an eighth to a fifth of an old node's time.
+3. **Relief came last.** A new node helps only once it leads a shard and has clients. Two first moves in three replaced a follower, and the old leader then sent the next copy too.
+   Clients waited 3 s for a steady node. The catalog was the quietest group and moved first, and its new leader began that wait again.
+4. **Twelve copies ran at once.**
+5. **The loops' windows magnify all of it.** Once replies take over 100 ms for any reason, windows shrink to 16 jobs, and each request carries a tenth as much.
+
+Each row adds to the one before, and is one run on a busy machine. Rates are thousands of jobs/s.
+
+| Build | Before | The seconds after the join | Worst |
+|---|--:|---|--:|
+| As it was | 110 | 100, 44, 16, 9, 9, 8, 6, 4, 50, 38, 68, 89, 105 | 4% |
+| A checkpoint of one shard | 150 | 102, 33, 15, 10, 11, 10, 24, 19, 13, 26, 30, 94, 188 | 7% |
+| Paced as a rebuild is | 120 | 121, 38, 20, 13, 8, 4, 2, 3, 7, 11, 16, 14, 17 | 2% |
+| Narrow tables, sweeps put off, a pace that lasts, and some leaders first | 120 | 114, 86, 42, 29, 36, 81, 95, 122, 132, 131 | 24% |
+| The pace by time, all leaders first, and the catalog last | 145 | 74, 33, 29, 22, 66, 194, 211, 222, 221, 267 | 15% |
+| **Clients go to a node as soon as it leads** | 200 | 150, 77, 255, 358, 399, 326, 362, 374 | 39% |
+
+So the first suspect was guilty, but curing it alone gained nothing. Pacing alone switched itself off, since the slowed node no longer counted as busy.
+
+| Also tried | Outcome |
+|---|---|
+| Clients move at once, before their nodes lead | 18%, and six slow seconds. Every job then crosses a link in a small batch. |
+| [A small window tolerates slower replies](joins-patient-windows.patch), by the square root of its size | 80% in the run above, but on a quiet machine its worst 2 s had 65% against 70% without. It lengthens the queues of an overload, and was not adopted. |
+| One chunk for each round trip | Replaced before it ran on real machines. A million slots had made three real servers' turns so long that a shard of 25 MB would have taken half a minute. |
+
+The pace now goes by time, and is never under 32 MiB/s for each sending node. **Its cost:** a busy cluster with 100 GB on each server may need most of an hour for what took minutes. That includes drains.
+Real overloaded servers also sent away only 100 clients a second, because that went by the tick. It now goes by the clock.
+
+## Uneven nodes among 24
+
+| Seen | Cause | Done |
+|---|---|---|
+| A local node stored nothing | Its share of the clients was the oldest connections, which were all idle loaders. | Those that move are drawn at random. |
+| Another had 2 clients against 25 | Shares were rounded up, and the last node paid for all. | The remainder is spread. |
+| A real node had no clients for 40 s | Its peers judged it slow, with round trips of 19 to 36 ms against 3. | Nothing: that is the design. The earlier runs kept no logs, but this is their likeliest cause. |
+| One node had 43% of the finishes, in a bag of 2.5 million | Workers go by stock, and the home keeps its first million. It also gets the batches under way while the bag widens, which made 1.7 million with 48 loaders. For a second or two, the results' home stores everything too. | Nothing. |
+
+The home's million follows from the promise that a modest bag keeps its order. Bounding the home's share of the workers was rejected on paper. The oldest jobs would wait longest, and at the end the home would have all the workers and not two fifths.
+`bag set --wide` before the load avoids it, and at 100 million jobs it is 1%.
+
 ## Left
 
-- The dip begins before any client moves, and the log's syncs fall by up to two thirds. Each new learner forces a checkpoint of all its leader's shards, which is the first suspect.
-- The waits of over 5 s were not traced. One join of local nodes had no request over 1.5 s.
-- In each run of 24 servers with parameters, some node stored almost nothing, and some node's replies took 250 to 590 ms. Neither was traced.
-- The leaders of the parameters and the best score could be spared their share of the jobs.
+- Nothing here reproduced the waits of 7 s as such. The first local run had eight seconds in which almost no job ended.
+- The node whose replies took 250 to 590 ms was not identified. The leaders of the parameters and the best score could be spared their share of the jobs.
+- A saturated cluster's rate swings by a third with no join at all. The swings recur about as often as checkpoints do, but were not profiled.

@@ -46,6 +46,23 @@ With the cores swapped it was the same: no move against 31,100, and no peer down
 
 Asking another node before leaving was rejected on paper: it needs a handshake too, and handshakes are most of what a needless move costs.
 
+## Clients: a witness, built and not adopted
+
+A build that logged each client's steps showed where a frozen leader's wait goes. Its own clients drop it 0.67 s after their next request, and reconnect within 0.1 s. Nobody else waits as long.
+
+In [this patch](silent-nodes-witness.patch), a client pings after 120 ms. If no pong comes within 60 ms, it asks the next node over plain TCP whether that finds its node down, and leaves at once if so.
+A false alarm then costs a connection, but no handshake and no move. Figures are the longest wait in `bench fleet --freeze-leader`, with workers of one slot and jobs of 0.1 s.
+
+| Workers | Without, ms | With, ms |
+|---|---|---|
+| 900, on six cores of a busy machine | 723, 681 | 443, 399, 408 |
+| 6,000, on 32 cores of a badly contended host | 1,732, 950 | 822, 550 |
+
+No run had an election beyond the frozen node's shards. It was not adopted, since it still misses 0.4 s and has three costs. The port would answer a question without TLS.
+Every reply slower than 120 ms would cost a ping, and saturated loops aim at 100. And at the onset of an overload, every client would open a connection. That last was not measured, and the patch fails the session's tests as it stands.
+
+One false alarm was found on the way. A node that got its first shard in common with another was found down at once, for its silence from before. That node's next verdicts were then slow for ten minutes. Silence now counts from the start of the watch.
+
 ## Measured
 
 Any worker's longest wait, in ms, in each trial. The first three rows are `bench/failover`, with the first version of the clients.

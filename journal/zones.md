@@ -37,16 +37,24 @@ Each node sent four snapshots at once, as fast as they were taken. Now a busy no
 | Raise the rate until the log's syncs slow down | Not built. Under a saturating load, syncs vary too much to give a baseline. |
 | **Rest in proportion to a chunk's round trip and one sync** | Chosen. It slows down by itself, whichever of processors, network and disk is short. Only the factor 3 was tried. |
 
-Only the replacement of an unreachable voter is paced. Servers that join bring capacity, and a voter's snapshot may bring a majority.
+At first only the replacement of an unreachable voter was paced. [Joins now are too](joins.md#the-dip-traced), and a rebuild's pace is never under 16 MiB/s. A voter's snapshot may bring a majority, and is not paced.
 
 **The cost** is that shards have two copies for longer, two to three times at the least. A node that logs under 2 MiB a second is not paced.
 
 A snapshot is useless once the log that follows it has been released, so a paced one goes at full speed when it has used a quarter of the log's reach. My first version watched only the limit in bytes.
 A test then needed two snapshots, because the limit of two million entries gives no warning until it trims.
 
+## After the work on joins
+
+A rebuild shared two causes with [a join's dip](joins.md#the-dip-traced): a checkpoint of all shards for each learner, and the compactions that those brought on. With both mended, one run kept 61% in its worst 5 s.
+Its copies had waited their turn for up to 20 s, and then began from an old checkpoint. In a local run, the log that followed tripled a receiver's writes for a second. A paced copy now starts from a fresh checkpoint.
+
+On 24 real servers that lost a zone of eight, a million slots lost 0.12% of their time for 20 s, but some had no job for 9.4 s. A client tried the dead addresses in turn, and waited longer for each.
+After one dial has timed out, it now races the other ports 150 ms apart (`session/connect.go`). The worst order takes under 3 s in a test. Frozen processes accept connections, so a zone of many frozen nodes is still tried one by one.
+
 ## What is left
 
 - One run with a stock that cannot run dry (`-stored-mib 0 -duration 110s -- --workers 1024 --jobs 80000000`) ended 69 s into its rebuilding, on a contended host. Between the loss and the rebuilding it did 546,000 jobs/s, and 76% of that in its worst 5 s.
   While rebuilding it kept 92%, and **49% in the worst 5 s.** So a dry bag does not explain the miss. The swings were not profiled. Real machines and release 0.3 were not measured.
 - A shard that takes over about a minute at this pace finishes unpaced, though alone. Keeping the log longer for it would mend that.
-- Drains, and moves that even out the nodes, are not paced. Leaders are placed without regard to zones.
+- Leaders are placed without regard to zones.
