@@ -60,13 +60,16 @@ func (l *leader) startRounds(f *family) {
 	for _, r := range f.rounds {
 		isBusy[r.Sought] = true
 	}
-	hasIdle := false
+	isIdle := map[command.Sought]bool{}
 	for _, p := range queue[:min(len(queue), batchUpdates)] { // Those of a pattern that have been sent come first.
-		if !isBusy[p.Sought] {
-			isBusy[p.Sought], hasIdle = p.IsSent(), hasIdle || !p.IsSent()
+		if p.IsSent() {
+			isBusy[p.Sought] = true
+		} else if !isBusy[p.Sought] {
+			isIdle[p.Sought] = true
 		}
 	}
-	if !hasIdle {
+	// If some must wait anyway, they start many at a time, and so share their messages and entries.
+	if len(isIdle) == 0 || len(isBusy)+len(isIdle) > batchPatterns && len(isBusy) > batchPatterns/2 {
 		return
 	}
 	batch := nextBatch(queue)

@@ -14,7 +14,7 @@ var capBugs = []Bug{
 	},
 	{
 		Name:  "orders-carry-no-cap",
-		edits: []edit{{machineDir + "spans.go", ", Cap: m.Cap(key)}", "}"}},
+		edits: []edit{{machineDir + "spans.go", "Cap: m.Cap(key)}", "Cap: m.Cap(key + \"?\")}"}},
 		test:  goTest{leaderTests, "TestPartsGetTheirHomesCap", "Not equal"},
 	},
 	{
