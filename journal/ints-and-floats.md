@@ -59,4 +59,4 @@ Only a tuple that was written, and not created by an update, can be on a part. S
 - An update that has a match leaves a second one on another shard alone, as a typed update does. On a narrow bag's home it would merge the two.
 - Step 3 also widens a bag that its owner has made ordered. That part takes no other tuples, and closes once it is empty.
 
-The model holds with 141,085 states on two shards. `leader/wide_numbers_test.go` scripts each rule, `sim.TestSumsInWideBags` has scans and probes beside the conversions, and the fault check has the workload `sums`.
+The model holds with 141,085 states on two shards, and 15,732,644 on three. `leader/wide_numbers_test.go` scripts each rule, `sim.TestSumsInWideBags` has scans and probes beside the conversions, and the fault check has the workload `sums`.

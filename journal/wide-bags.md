@@ -115,7 +115,7 @@ After "none", `Arrivals` goes to the source's whole span, and the home's answer 
 
 | Operation | On a wide bag |
 |---|---|
-| `inp`, `rdp`, and the end of a `cancel` or `move` | The two-round probe over the span. It starts again if the home's answer to either round has another epoch [`NO_EPOCH`, `TRUST_CACHE`]. A span of one shard needs one round. |
+| `inp`, `rdp`, and the end of a `cancel` or `move` | The two-round probe over the span. If the home's answer to either round has another epoch [`NO_EPOCH`, `TRUST_CACHE`], it asks what has changed. It starts again if a shard has joined, even one that has left again [`SAME_SHARDS`]. A span of one shard needs one round. |
 | `rd` | As with an open pattern. A claim's read that gets `Wide` is left to the client. |
 | `count`, `top`, `held` | They ask the span. If the home's epoch differs, they also ask the shards that are new. The home's `Past` is at least "unknown" once a part has closed. |
 | `scan`, `requeue`, pages of `held` | They visit the homes first, and then the parts by rising number. **A cursor names a shard,** which need not be in the span any more [`INDEX_CURSOR`]. Before it goes on to a part or ends, the gateway confirms the span, unless the home has just answered. An empty cursor always means the first home, since a `requeue` is recorded on its cursor's shard. |
@@ -208,11 +208,11 @@ One bug was found in review: a leader followed an owner's choice by its applied 
 
 | Model | What holds | States of each search |
 |---|---|--:|
-| `wide_span` | The span lists every shard that holds anything, and a probe's "none" is true; the same after `recover`; a scan; a blocked take | 2,793,234; 6,841,304; 184,849; 80,002 |
+| `wide_span` | The span lists every shard that holds anything, and a probe's "none" is true; the same after `recover`; a scan; a blocked take | 2,800,688; 6,988,688; 184,849; 80,002 |
 | `wide_take` | An unnamed take runs once and has only the first exception, through three gateways; an `out` | 1,137,157; 1,259 |
 | `wide_named` | A named take has one answer and only the two exceptions; an `out` | 192,561; 12,028 |
-| `wide_wait` | A `wait` over a circle of two stages: two shards and jobs; three shards and one job | 276,480; 2,523,948 |
-| `wide_move` | A probe of the target misses no batch; a move ends only when all has arrived | 463,916; 650,270 |
+| `wide_wait` | A `wait` over a circle of two stages: two shards and jobs; three shards and one job | 381,017; 4,647,465 |
+| `wide_move` | A probe of the target misses no batch; a move ends only when all has arrived | 610,750; 822,958 |
 
 Each model also has `REACH` searches, which show that a good ending is reached after the span has changed or an attempt has missed. `models/checks.txt` lists all the searches.
 

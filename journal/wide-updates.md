@@ -6,18 +6,19 @@ no gateway to look after it. Refusing updates was no option, since a program wou
 ## The design
 
 Every update goes to the home, as before. If the home has a match it runs at once, so a narrow bag pays one lookup in an empty map. Otherwise its entry makes it **pending** (`machine/pending.go`),
-and the home's leader sees it through in **rounds,** one at a time for each [family of bags](ints-and-floats.md#wide-bags) (`leader/rounds.go`).
+and the home's leader sees it through in **rounds,** one at a time for each pattern (`leader/rounds.go`).
 
-1. The leader takes the oldest pending updates, up to 128 patterns that cannot see each other's writes (`leader/batches.go`).
+1. The leader takes the oldest pending updates of a [family of bags](ints-and-floats.md#wide-bags), up to 128 patterns that cannot see each other's writes (`leader/batches.go`).
 2. For each pattern it probes the home and the parts [`HOME_ALONE`, `ONE_PASS`, `PARTS_ONLY`].
 3. It logs `Resolve`, which runs updates at the home or marks them as sent to a part. A tuple is created only after a "none", and only if the span has gained no shard since the round began [`ANY_EPOCH`].
 4. It calls each part with `Try`, whose answer the part records under the call's number. It logs that answer as `Tried`. An update that missed is pending again [`RESEND`].
 
 | Case | Rule |
 |---|---|
-| A created tuple counts from the probe's instant, but is stored later | From that instant on, the home holds back the second round of the probes that could see what it creates [`NONE_PASSES`]. Each waits for one round at most. |
+| A created tuple counts from the probe's instant, but is stored later | From that instant on, the home holds back the second round of the probes that could see what it creates [`NONE_PASSES`]. Each waits for all the rounds whose instant has come, and for no later one (`leader/creations.go`, `models/wide_creations.pml`). |
 | A finish's update | The home stores the message, and all that follow it, but answers their `Deliver` only once the update has run. A finish on the home posts an empty message to its own shard. |
 | An update that came during a round | `Resolve` runs it too if the home then has its match, as it would have on arrival. |
+| Two patterns have matches on one part | The second `Resolve` waits for the first `Tried`, since a part remembers only its last `Try`. |
 | A cancel | It ends an update that has not been sent, and otherwise waits for `Tried` [`CANCEL_SENT`]. |
 | No match, and no initial tuple | The update leaves the queue, and its gateway gets `Wide`. That waits as a blocked `rd` does, and then sends it again. |
 | A finish's add overflows on a part | The sum comes back in `Tried`, and the home parks it, where the next add looks. |
@@ -40,7 +41,7 @@ Both rules were first coarser. Any change of the home's epoch voided a "none", a
 | Other option | Why not |
 |---|---|
 | Fetch the match to the home, and update it there | A tuple in flight needs shipments, and a scan would miss or repeat it. |
-| Schedule each update by itself, behind those that it conflicts with | It is quadratic in the queue, and two hot counters in turn would never share a round. Rounds cost availability instead: while one search waits for a shard that is down, so do the bag's other pending updates. |
+| One round at a time for a whole bag | Built first. An update waited for two rounds, and each for its slowest pattern ([bug 641](open/641-wide-updates-stall.md)). |
 | One probe for all of a round's patterns | Any match ends it, so a table's updates would start it again for each. |
 | Blocked updates wait in the leader | The gateway already has probes that follow a span and share their memory fairly. |
 
@@ -56,6 +57,9 @@ Both rules were first coarser. Any change of the home's epoch voided a "none", a
 
 An update that misses the home asks every shard, so its cost grows with the span. A table that is updated by key belongs in a keyed space. Sending a round's patterns to a part in one call would save most of the messages, and was not tried.
 
+Those figures are from one round at a time. On four busy cores, any row of the wide table had 3,060 and 3,570 with 256 callers. A round for each pattern made that 2,120 and 2,050, since the leader
+compared all patterns again whenever one ended. Refilling the 128 only once half are free gives 3,110 and 3,320.
+
 ## Moves
 
 Routing a move as an open take was nearly all that it needed. A batch for another space stays on its shard if the target has an open part there, and is otherwise shipped to the target's home (`machine/move.go`).
@@ -63,7 +67,7 @@ The source asks for no part. A large target widens by its size, and the batches 
 
 ## Checks
 
-The model holds with 522,935 states on two shards and 19,117,070 on three, and each broken variant fails. It has two updates of one pattern, and no numbers. So the test for conflicts, late copies of a `Try`, and overflows are left to `leader/rounds_test.go`.
+The model holds with 599,193 states on two shards and 24,324,830 on three, and each broken variant fails. It has two updates of one pattern, and no numbers. So the test for conflicts, late copies of a `Try`, and overflows are left to `leader/rounds_test.go`.
 
 Of nine bugs that I planted there, seven are caught. The other two drop guards against races that I could not script: the leader's last look at its watch on the home, which matters only if its stream to itself has restarted, and the end of a "none" once one update of its pattern has run.
 

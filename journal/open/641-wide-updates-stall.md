@@ -5,9 +5,9 @@ No other workload does, and no answer is wrong. With `-kinds wide` alone, the lo
 
 ## The cause
 
-I logged each [round](../wide-updates.md). On those cores any hop takes about 0.3 s, and a round has five in a row: the home's watch, the parts' watches, their marks, the second pass and `Resolve`.
-So a round took 1.2 to 1.9 s, with one pattern as with twenty. An update waits for the round under way, and then for its own. It needs another if the span has grown meanwhile, or if its match was taken before `Resolve`.
-A finish also waits for the updates of earlier finishes from its shard. A probe waits for a round that may create its match, and starts again whenever any span of that home changes.
+I logged each [round](../wide-updates.md). On those cores any hop takes about 0.3 s, and a round had five in a row: the home's watch, the parts' watches, their marks, the second pass and `Resolve`.
+So a round took 1.2 to 1.9 s, with one pattern as with twenty. An update waited for the round under way, and then for its own. It needed another if the span had grown meanwhile, or if its match was taken before `Resolve`.
+A finish also waits for the updates of earlier finishes from its shard. A probe waited for a round that might create its match, and started again whenever any span of that home changed.
 
 | Change | Longest stall with a majority |
 |---|--:|
@@ -19,8 +19,26 @@ These are single runs on a shared machine. The last two changes were measured on
 
 **A wrong guess.** I took the finishes that ended together for a sender with one delivery in flight. It has 64.
 
+## Shorter rounds
+
+`-strict -short` now passes on four cores. The case, with its three outages, still fails in some runs. Each row adds to the one above it, and has every run's longest stall. Those in bold failed.
+
+| Change | `-strict -short`, s | The case, s |
+|---|--:|--:|
+| The home's watch is set beside the parts', and probes wait only from a round's second pass on | **6.37** | **5.77** |
+| Each pattern has its own rounds, and a probe starts again only if a shard has joined its span | 4.12, 2.95 | 4.96, 3.50 |
+| A long queue starts its rounds many at a time. This is the product. | 3.36 | **5.16** |
+| An owner's new parts wait for the rounds under way, and later rounds ask every shard ([the patch](641-widening-waits-for-rounds.patch)) | Not run | **7.47**, **5.82**, 4.65 |
+
+The changes of one row were measured only together, and the machine's other load varied. The second row also passed 35 s without a fault, at 1.87 s. The checker's queues are too short for the third row's change to act, so it shows the noise.
+
+In the run of 5.16 s, 40 finishes ended together, and I guessed that a widening had voided their rounds. The last change prevents that. It showed no gain, so it was not kept.
+
+**What is left is the cost of a hop.** In the failed runs, a plain `out` took up to a second, and the first came through up to 2 s after the outage. An `inp` that loses its match to another needs about eight hops, and so does a finish whose match is taken.
+Open takes in the plain space were nearly as slow. One node's profile had about a fifth of its time in watches, reservations and their withdrawals, and no single large item.
+
 ## What is left to try
 
-- A gateway's probe should start again only if its own bag's span has grown, as a round does. The answer would have to carry `GrewAt`, and `models/wide_span.pml` must check it. The slowest requests are now such probes.
-- Set the home's watch beside the parts' first pass, which saves a hop.
-- Let patterns that do not conflict have rounds of their own, so that an update need not wait for the one under way.
+- Send all of a node's watches for one pattern as one call, and decode that pattern once. Each of its leaders now builds a group of waiters for itself, which took 8% of that profile.
+- Start an `inp`'s probe beside its reservations, and a round beside the entry that makes its update pending. Each saves a hop.
+- Answer a delivery for each message, so that a finish need not wait for the updates of earlier ones.
