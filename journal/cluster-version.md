@@ -101,7 +101,7 @@ drops it at its next checkpoint, so a stale mark cannot come back.
 | For | Version 4 adds or changes |
 |---|---|
 | Placement | A space that is made or emptied has `JoinsNumbers`, and its signatures are hashed with each float after the first field as an int. A `Move` to such a space has a key whose field is -1 |
-| Wide bags | Commands 41 to 46; the calls `Spans` and `PartReport`, which are not logged; an `Out` with an attempt; a message that names its bag; spans and parts in the ledger, and the buckets of updated bags |
+| Wide bags | Commands 41 to 46; the calls `Spans` and `PartReport`, which are not logged; an `Out` with an attempt; a message that names its bag; spans and parts in the ledger, and the buckets of updated bags; a part's record of an update's try is keyed by its home (4 bytes) and its family's signature |
 | Bags that keep their best | `SetCap` and `Trim`; the call `Describe`, which is not logged; a cap in the catalog's record of a bag and in `Obey`; the ledger lists capped bags, and each has a record in its space, under `K` and its signature, with its cap and the rank of each tuple |
 | Watches | `BeginTenure`, and the ledger's list of those; the call `Follow`, which is not logged; the ledger counts each space's batches that get another priority, and each leaves a record of its old and new numbers, under `P` and that count modulo 16,384 |
 | Scans that outlive their leader | `OpenView` and `DropView`, and the records of views |
