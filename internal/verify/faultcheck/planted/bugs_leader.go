@@ -27,11 +27,12 @@ var leaderBugs = []Bug{
 		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
 		Name: "results-sent-before-the-finish-commits",
 		edits: []edit{{"internal/core/shard/leader/settle.go", "func (l *leader) proposeSettle(c *call) {", `func (l *leader) proposeSettle(c *call) {
-			for s := c.settle(); len(s.Messages) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.timerOf(s.Claims[0]).expiring; s.Messages = s.Messages[1:] {
+			if s := c.settle(); len(s.Messages) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.timerOf(s.Claims[0]).expiring {
 				opened, _ := new(command.Opener).Open(&s.Messages[0])
 				request := command.Request{Space: c.Space, Client: l.host.env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
-				l.host.links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) {})
-				c.encoded, s.Shares = nil, nil
+				l.host.links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) { l.proposeSettle(c) })
+				c.encoded, s.Shares, s.Messages = nil, nil, s.Messages[1:]
+				return
 			}`}},
 		faults: "", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.OneResult},
 	},

@@ -8,12 +8,12 @@ var loadBugs = []Bug{
 		Name: "list-of-bags-holds-the-loop",
 		edits: []edit{
 			{"internal/core/shard/leader/inspect.go", "import (", "import (\nplanted \"time\""},
-			{"internal/core/shard/leader/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.shard == 0 && hasCounted && !hasStalled {\nhasStalled = true\nplanted.Sleep(2 * planted.Second)\n}"},
+			{"internal/core/shard/leader/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.shard == 0 && hasCounted && !hasStalled {\nhasStalled = true\nplanted.Sleep(4 * planted.Second)\n}"},
 			// It stalls only once and beside the greedy clients' counts, since the metrics that count the elections list the bags too.
 			{"internal/core/shard/leader/inspect.go", "var lookUpCost,", "var hasCounted, hasStalled bool\nvar lookUpCost,"},
 			{"internal/core/shard/leader/count.go", "cursor := asked.Cursor", "cursor := asked.Cursor\nhasCounted = true"},
 		},
-		faults: "greedy-clients", flags: []string{"--workloads=relay", "--shards=16"}, breaks: []verdict.Promise{verdict.NoElection},
+		faults: "greedy-clients", flags: []string{"--hold=12s", "--workloads=relay", "--shards=16"}, breaks: []verdict.Promise{verdict.NoElection},
 	},
 	{
 		// Only moves of many tuples stall, and for less than the time that all their tuples have together.

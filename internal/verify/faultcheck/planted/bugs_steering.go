@@ -38,7 +38,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples-under-load",
-		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.space) ||", "if true ||"}},
+		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.space) ||", "if true ||"}, {"internal/client/campaign/wait.go", "counts.Count + counts.Claimed;", "counts.Count + counts.Claimed - counts.Delayed;"}},
 		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
 	},
 	{
