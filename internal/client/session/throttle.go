@@ -17,6 +17,8 @@ const (
 	leastTakes, firstTakes = 2, 16
 	// takesStep is how far each reply moves the limit, so one round of replies moves it by a quarter.
 	takesStep = 0.25
+	// A throttle outlasts the last take that was held back by throttleMemory, or the next burst would pass whole.
+	throttleMemory = 2 * time.Second
 )
 
 // takeKind is what takes must have in common to stand for each other.
@@ -33,8 +35,8 @@ type throttle struct {
 	limit    float64
 	underWay int
 	waiting  list.List
-	// took is how long the last take that was held back was under way.
-	took time.Duration
+	// took is how long the last take that was held back was under way, and heldAt when it ended.
+	took, heldAt time.Duration
 }
 
 // waitingTake gets a value on turn once it counts as under way.
@@ -94,9 +96,11 @@ func (s *Session) adjustThrottle(c *call, reply *wire.Reply) {
 	case t == nil:
 	case reply.HeldBack:
 		t.limit, t.took = max(t.limit-takesStep, leastTakes), now()-c.throttledAt
+		t.heldAt = now()
+	case reply.Code != "": // A time-out is no sign of room.
 	case t.waiting.Len() > 0:
 		t.limit += takesStep
-	default:
+	case now()-t.heldAt >= throttleMemory:
 		s.dropThrottle(t)
 	}
 }
@@ -127,7 +131,7 @@ func (s *Session) addThrottle(kind takeKind) {
 		maps.DeleteFunc(s.throttles, func(_ takeKind, t *throttle) bool { return t.underWay == 0 })
 	}
 	if len(s.throttles) < mostThrottles {
-		s.throttles[kind] = &throttle{kind: kind, limit: firstTakes}
+		s.throttles[kind] = &throttle{kind: kind, limit: firstTakes, heldAt: now()}
 	}
 }
 

@@ -79,11 +79,31 @@ func TestTheTakesUnderWayFollowTheNodesRoom(t *testing.T) {
 		require.Len(t, underWay, leastTakes)
 		answerRounds(25, won)
 		require.Greater(t, len(underWay), 10*firstTakes)
+		time.Sleep(throttleMemory)
 		answerRounds(10, won)
 		require.Empty(t, underWay)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		require.Empty(t, s.throttles)
+	})
+}
+
+func TestNeitherALullNorTimeOutsLetTheNextBurstPass(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		for _, request := range fillThrottle(t, s, n) {
+			n.reply(request, won)
+		}
+		synctest.Wait()
+		for range 10 * firstTakes {
+			begin(t.Context(), s, take)
+		}
+		for range 3 {
+			underWay := n.arrived()
+			require.Len(t, underWay, firstTakes)
+			for _, request := range underWay {
+				n.reply(request, wire.Reply{Code: string(errcode.Timeout)})
+			}
+		}
 	})
 }
 
