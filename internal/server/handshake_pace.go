@@ -11,11 +11,11 @@ import (
 // journal/crowds.md has the measurements behind these.
 const (
 	// Even a node with no time to spare begins handshakesPerCore TLS handshakes a second for each of its cores.
-	handshakesPerCore = 140
+	handshakesPerCore = 110
 	// It may save up savedSeconds of those, so that only a crowd waits.
-	savedSeconds = 3
+	savedSeconds = 2
 	// It begins handshakesPerSpareCore more for each core by which it uses less than usableShare of them.
-	handshakesPerSpareCore, usableShare = 1000, 0.75
+	handshakesPerSpareCore, usableShare = 1800, 0.4
 	usageSampleGap                      = 250 * time.Millisecond
 )
 
