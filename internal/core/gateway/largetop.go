@@ -25,6 +25,43 @@ const (
 	slowLargeTop = 10 * time.Second
 )
 
+// Each of many shards has only a small part of the answer. So a first pass asks each for a few times that part, and the next only for
+// values as good as the last place among those. That bound is only a guess, since tuples may have gone meanwhile. But if
+// the bounded pass fills the answer, nothing that it left out could be in it. Otherwise a whole pass follows.
+type topPass uint8
+
+const (
+	wholePass topPass = iota
+	samplePass
+	boundedPass
+)
+
+const leastSampledShards, sampledParts = 16, 3
+
+func (o *top) startLarge() {
+	shards := o.shards.span.Len()
+	if part := sampledParts*o.most()/shards + 1; shards >= leastSampledShards && o.most() >= shards {
+		o.pass = samplePass
+		o.askEachFor(part)
+	} else {
+		o.askShards()
+	}
+}
+
+func (o *top) endPass() {
+	switch isFull := o.best.IsFull(); {
+	case o.pass == wholePass || o.pass == boundedPass && isFull:
+		o.sendBest()
+		return
+	case o.pass == samplePass && isFull:
+		o.pass = boundedPass
+		o.best.Restart()
+	default:
+		o.pass, o.best = wholePass, o.newBest()
+	}
+	o.askShards()
+}
+
 // topMerge is the rest of one shard's answer to a large top.
 type topMerge struct {
 	top   *top

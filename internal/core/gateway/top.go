@@ -17,6 +17,7 @@ type top struct {
 	// sorted is the size of its answer, once it has one.
 	sorted int
 	shards sweep
+	pass   topPass
 }
 
 func (o *top) check(*preparer) error {
@@ -34,30 +35,37 @@ func (o *top) most() int { return int(cmp.Or(o.Max, 1)) }
 func (o *top) isLarge() bool { return o.most()*o.shards.span.Len() > largeTopTuples }
 
 func (o *top) start() {
-	o.shards = sweep{request: &o.Request, span: o.knownSpan(), atOnce: max(askedAtOnce/o.most(), 1), ask: o.ask, done: o.sendBest}
+	o.asked = command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
+	o.shards.span, o.best = o.knownSpan(), o.newBest()
 	if o.isLarge() {
-		o.inTurn(largeTop, o.askShards)
+		o.inTurn(largeTop, o.startLarge)
 	} else {
 		o.inTurn(search, o.askShards)
 	}
 }
 
-func (o *top) askShards() {
-	o.asked = command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
-	o.best = tuple.NewBest(o.asked.Ranking(), o.pattern.Fields[o.Field].Kind)
+func (o *top) newBest() *tuple.Best {
+	return tuple.NewBest(o.asked.Ranking(), o.pattern.Fields[o.Field].Kind)
+}
+
+func (o *top) askShards() { o.askEachFor(o.most()) }
+
+func (o *top) askEachFor(most int) {
+	ask := func(shard uint32) { o.ask(shard, most) }
+	o.shards = sweep{request: &o.Request, span: o.knownSpan(), atOnce: max(askedAtOnce/most, 1), ask: ask, done: o.endPass}
 	o.shards.start()
 }
 
-func (o *top) ask(shard uint32) {
+func (o *top) ask(shard uint32, most int) {
 	narrowed := o.asked
-	narrowed.Pattern = o.best.Narrow(o.pattern)
+	narrowed.Pattern, narrowed.Max = o.best.Narrow(o.pattern), uint32(most)
 	o.call(shard, &narrowed, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done && a.Outcome.Count == 0 {
 			o.conclude(0, &a.Outcome)
 			return
 		}
 		switch o.shards.hear(shard, a); {
-		case o.shards.isSingle():
+		case o.shards.isSingle() && o.pass == wholePass:
 			o.conclude(0, &a.Outcome)
 		case o.isLarge():
 			o.gateway.topMerges = append(o.gateway.topMerges, topMerge{o, a.Outcome.Tuples})

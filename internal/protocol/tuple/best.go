@@ -21,14 +21,16 @@ type Ranking struct {
 // that fits, since these are all better. So after the last offer, Bytes is over the limit just if the answer would be.
 type Best struct {
 	Ranking
-	kept    worstFirst
-	wanted  Interval
-	bytes   int
-	offered uint64
+	kept          worstFirst
+	every, wanted Interval
+	bytes         int
+	offered       uint64
 }
 
 // NewBest returns an empty Best for a field of this kind.
-func NewBest(r Ranking, kind Kind) *Best { return &Best{Ranking: r, wanted: EveryNumber(kind)} }
+func NewBest(r Ranking, kind Kind) *Best {
+	return &Best{Ranking: r, every: EveryNumber(kind), wanted: EveryNumber(kind)}
+}
 
 // Wanted returns the values that could still be among the best. It only narrows, and never has NaN.
 func (b *Best) Wanted() Interval { return b.wanted }
@@ -63,6 +65,22 @@ func (b *Best) Narrow(p *Pattern) []byte {
 // Bytes is the size of the tuples that are kept.
 func (b *Best) Bytes() int { return b.bytes }
 
+// IsFull reports whether a tuple must beat one of those that are kept.
+func (b *Best) IsFull() bool { return len(b.kept) == b.Most || b.bytes > limits.TopBytes }
+
+// Restart drops the tuples. If b was full, it goes on wanting only values that are as good as the worst of them.
+func (b *Best) Restart() {
+	if b.IsFull() {
+		worst := b.Rank(b.kept[0].rank)
+		if b.Lowest {
+			b.wanted = Interval{Low: b.every.Low, High: worst}
+		} else {
+			b.wanted = Interval{Low: worst, High: b.every.High}
+		}
+	}
+	b.kept, b.bytes = nil, 0
+}
+
 // Offer copies a checked tuple if it is among the best so far, and reports whether it is.
 func (b *Best) Offer(t []byte) bool {
 	value := OrdinalAt(t, b.Field)
@@ -82,7 +100,7 @@ func (b *Best) Offer(t []byte) bool {
 		b.bytes -= len(heap.Pop(&b.kept).(ranked).tuple)
 	}
 	switch worst := b.Rank(b.kept[0].rank); {
-	case len(b.kept) < b.Most && b.bytes <= limits.TopBytes:
+	case !b.IsFull():
 	case b.Lowest:
 		b.wanted = b.wanted.Below(worst)
 	default:
