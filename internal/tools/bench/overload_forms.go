@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -23,7 +24,7 @@ func (r *overloadRun) doJob(ctx context.Context, client *shardline.Client) (err 
 	// Jobs that shared a context would all lock it on every call. Closing the clients ends them.
 	switch ctx := context.WithoutCancel(ctx); r.Form {
 	case "http":
-		err = r.doJobOverHTTP(ctx, client.Addr())
+		err = r.doJobOverHTTP(ctx, r.Addrs[rand.IntN(len(r.Addrs))])
 	case "plain":
 		err = takeAndWrite(ctx, client)
 	default:
