@@ -140,9 +140,52 @@ The load reached only 1.1 to 1.3 times the capacity for plain calls, and at most
 | Time-outs | 77; 81; 41 | 72; 103; 106 | 177; 268; 336 | 187; 164; 309 |
 | Calls | 172; 83; 123 | 147; 167; 126 | 160; 725; 119 | 221; 125; 173 |
 
+## A steady overload
+
+**The benchmark was wrong.** One goroutine began all jobs, and in a full process it got a turn every few seconds. So the nodes had bursts with pauses between them, and time-outs never came at ten times the capacity.
+Now a caller that ends a job begins the next that is due. The figures above for plain calls, single calls and time-outs cannot be compared with these.
+
+These are runs of `bench overload --duration 15s`, three at a time on 32 cores, each with two cores for its nodes and six for its load. All were verified, with no unplanned election.
+
+| At ten times the capacity: share of the peak, and a light user's p99 | No limit on takes | The library's limit | A limit from 64 open requests on |
+|---|---|---|---|
+| Single calls | 45%, 1,778 ms | 117%, 293 ms | 125%, 291 ms |
+| Plain calls, two runs | 80 and 83%, 262 and 195 ms | 91 and 89%, 222 and 177 ms | 84 and 97%, 212 and 176 ms |
+| Time-outs | 16%, 2,064 ms | 33%, 807 ms | 45%, 157 ms |
+
+**So the library's limit stays.** The last column was not taken, since it would change the order of blocked takes where nothing is overloaded.
+It did show that bursts were passing the limit: one reply that had not been held back ended it, and each time-out raised it. Now it outlasts the last held reply by 2 s, and errors leave it alone.
+At twice the capacity on four cores, time-outs then went from 12% to 44%, in one run each.
+
+The next runs have that change, and eight cores for each load. In those with a star, the host withheld over a third of the processors' time, and the peak moved by up to four times within a run.
+
+| Form | Times the capacity | Share of the peak | A light user's p99, ms | In another space | The first's p99 before and after, ms |
+|---|--:|--:|--:|--:|--:|
+| `Work`* | 10 | 206% | 201 | 98 | 159; 213 |
+| Plain* | 2 | **87%** | 210 | 103 | 29; 49 |
+| Plain* | 10 | **77%** | 159 | 102 | 44; 19 |
+| Time-outs* | 2 | **84%** | **301** | 90 | 51; 14 |
+| Time-outs* | 10 | **46%** | 127 | 122 | 26; 248 |
+| Plain, with a node killed | 10 | 112%, or 109% of the rest's | 170 | 119 | 21; 31 |
+| Single calls, with a node killed* | 10 | 95% | **322** | 201 | 63; 9 |
+
+**Time-outs** fill the load's own processors: 5.3 to 5.6 of its six cores, while the nodes had time to spare once the limit held. A take that waits in the library still costs a goroutine, a timer and a wake-up.
+
+**Plain calls, and the tails afterwards.** The first burst passes whole, before any reply can say that it was held back. Every replica then keeps a record for each of up to 300,000 slots.
+In profiles, collections went from under 3% of the nodes' time to 7%, checkpoints to 5%, and making and finding records from 6% to 11%. Without a contended host, a light user's p99 afterwards was 1.2 to 1.5 times its earlier one.
+Some of that is no effect of the overload: a run with `--factor 0.3` ended with 76% of its first peak, and 1.15 times its first p99. The first five seconds of a new cluster flatter the peak.
+
+**Shares.** Two spaces with the shares 3 and 1 got 2.06 to 1 at twice the capacity, and 2.15 to 1 at ten times (`--form shares`).
+Each window divides by shares only while both spaces wait there. The larger space's callers probably gather at the slowest windows, which was not traced.
+
+**Large tuples.** Beside 16 outs of 1 MiB, small requests had 6.4, 8.7 and 9.3 times their own p99, and the writer 117 to 129 MiB/s.
+
+**A rehearsal's refusals came from the claims' share.** See [the accounts of memory](memory-accounts.md#the-claims-of-a-large-fleet). Renewals waited up to 33 s behind new claims there, and now go with the endings.
+
 ## Not done
 
-- **The misses above** of plain calls, time-outs and the tails after a backlog are still untraced. Nor has a run shown whether the library's limit on takes is still needed.
+- **Some greedy loads on a large bag are far slower than in 0.3,** which was not traced. The bag has probably become wide. In single runs of 2 s of `bench/greedy`, tops went from 190 a second to under 3, probes from 42,000 to 500,
+  and scans from 1,030 to 450. Beside the scans, the p99 of small requests went from 33 to 131 ms.
 - **Servers that join.** One small run on the busy machine kept 72% in its worst 2 s (`bench fleet --slots 60000 --job-length 1s --node-cores 2 --join 6`). All nine nodes shared four cores, which were full just then, so it needs a run at full size.
 - **A frozen leader** still costs its own clients 0.7 s and more: 0.96 s in one small run. [Impatient clients](silent-nodes.md#clients-built-and-taken-out-again) failed before there were receipts. With a receipt after 0.1 s they might be safe.
 - **A crowd of TLS clients** still costs the others what [crowds.md](crowds.md) says.

@@ -15,7 +15,18 @@ The others work flat out, and their share is of their rate just before. Each row
 **The 15 s are met, and the 90% are missed.** A lost node alone leaves the others 84 to 96%. Pacing its clients came near that, but kept their requests waiting for far longer than the promised 5 s.
 So they go first. The others' dip is then deeper than in 0.3 but shorter, and costs them 1.2 s of work in place of 1.8.
 
-A slower pace for newcomers might reach 90%, and was not tried. Libraries of 0.3 do not resume, so they count as newcomers when they lose their node, and would wait longer still.
+A node whose loop is full still has idle cores, which raised the pace. These later runs tried slower ones. Their host was contended, so the others' rate moved by a quarter by itself.
+
+| Handshakes a second for each core; seconds saved up; use of the cores below which it rises | New: all served in | The others kept |
+|---|---|---|
+| 140; 3; 75% | 5.4 and 6.3 s | 49 and 67% |
+| **110; 2; 40%** | 11.1 and 12.0 s | 71 and 83% |
+| 90; 1; 40% | 15.9 s | 93% |
+
+None met both targets. In all five runs, a lost node's clients were served in 1.9 to 3.1 s, and the others kept 17 to 33% meanwhile.
+In a profile, a handshake cost a node about 0.6 ms, of which half was the key exchange and over a quarter its post-quantum part. Leaving that out would weaken every connection, and was not tried.
+
+Libraries of 0.3 do not resume, so they count as newcomers when they lose their node, and would wait longer still.
 By the pace, two nodes of four cores take about 9,000 of them in 5 s.
 
 ## What went wrong on the way

@@ -41,3 +41,14 @@ The gateway's account still counts three copies for each shard, so such patterns
 A share never falls below that of the smallest node, so a node of 128 MiB behaves as before, and a full store cannot shut clients out.
 The leaders' shares do not follow the account. Their waiters shrink with the gateways' shares, but claims do not, and refusing those sooner would stop campaigns.
 Only a unit test shows the shares shrinking. No run has filled several of them at once on a real node.
+
+## The claims of a large fleet
+
+Three default nodes on machines of 16 GiB seemed to saturate at 550,000 slots, and refused 3,000 requests a second. But their claims had stopped at about 600,000, which at 570 bytes each is the share of a node of 2 GiB.
+Past it, a finish gets no next job, and its slot claims alone, is refused through the log, and tries again.
+
+- The default is now a third of the machine, up to 6 GiB. By the same sizes, that holds 1.5 million claims on such a machine.
+- No job is granted ahead once 7/8 of the share is used. With 40,000 slots on nodes of 128 MiB, that took the idle time from 6.8% to 4.3%, for a quarter more settles.
+  With 50,000 on 224 MiB, which is just enough, it went from 0.001% to 0.006%. These are single runs of `bench fleet`.
+
+Smaller claims would be better still. Most runs hold one or two, so the 192 bytes of a run count nearly in full.

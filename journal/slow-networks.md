@@ -21,6 +21,8 @@ These are shares of the usual rate in `bench/chain`, in percent, on four cores o
 The target was 50%, and then 80%. **It is missed at 1 ms,** which is under the margin. A smaller margin was not tried, since a loaded network adds as much by itself.
 The two poor runs at 30 ms were not traced. A client or leader that had stayed on the slow node would have left about 3%, so they may be the machine's noise.
 
+On a quiet machine, three runs each kept 36 to 53% throughout at 1 ms, 89 to 107% and then 116 to 126% at 2 ms, and 77 to 83% and then 85 to 92% at 5 ms.
+
 **A wrong verdict.** With three overloaded nodes on one core, one blamed its network for trips of 38 ms, and gave up 100,000 waiting calls. Its loop kept up, so its sockets had probably waited for the processor.
 A node that uses 80% of its processors is now excused. Excusing any node that holds work back was rejected, since a slow network causes that too.
 No node was called slow in six flat-out campaigns before that change, or in three overloads after it.

@@ -1,7 +1,8 @@
 # 171. Five replicas of 64 shards break the bound of 5 s
 
 Its case needs an idle machine. At first it failed there after 17 s, when a `wait` on two stages got no answer.
-With all the changes below, at 8d5eab39, its one run failed after 183 s: a `top` of a capped wide bag had been owed for 11 s, and 425 answers were owed. That was not traced.
+With all the changes below, at 8d5eab39, its one run failed after 183 s: a `top` of a capped wide bag had been owed for 11 s, and 425 answers were owed. [Its causes](#the-top-of-a-capped-bag) are mended.
+**The case still fails.** Its last run, on 16 cores of a busy machine, ended after 57 s: an open `move` by a range took 8.3 s to find no match while four nodes were drained. That was not traced, and no run has had an idle machine since.
 
 ## The early failure
 
@@ -65,3 +66,32 @@ These runs had the same faults, two clusters at a time on five cores of a busy m
 | And the fix of sifting | 0 of 8 | 1.0 to 2.3 | |
 
 The tests are `TestASlowSyncDoesNotCapTheRate`, `TestAWindowStopsGrowingOnceThatOnlyAddsDelay` and `TestACancelGoesBeforeNewCalls` in `link`, and `store.TestBlocksThatAreLargerThanAPieceAreSiftedInFewRounds`.
+
+## The top of a capped bag
+
+I counted the steps and the waits for the disk of each walk. A wait costs a turn of the loop, which takes 20 to 100 ms on a node that leads most shards.
+
+| Cause | Fix | Measured alone |
+|---|---|---|
+| A top of all 200 tuples searched them in bands, and each band waited for nearly every block. | A bag of up to four times the answer is read once, in order. | The most waits fell from 269 to under 40. |
+| Reading ahead stopped at the first block in memory, and a capped bag has those everywhere. | It reads past them. | The most waits then fell to 6. A test with the usual sizes went from 51 to under 15. |
+| A core that sifts was free again only in the next turn, so a node did a few searches in each. | Small rounds go together. | A test of 64 searches went from 164 waits to 25. |
+| Each of 64 shards sent a whole answer. | A first pass samples them, and gives the second a bound. | In a test, they send under 5 times the answer, in place of 64 times. |
+| The rest of a large top's merge waited for an event or a tick. | It asks for a turn. | Not measured |
+| A `wait` counted its stages one after another. | It counts them at once. | Not measured |
+
+These are single runs with the case's seed and `--max-stall 60s`, on a machine whose other cores were full. None reported a wrong answer, but the second was stopped before its audit.
+It leaves out a new check that timed a whole scan as one request, which was wrong and has been replaced.
+
+| Build | Cores | Faults | Length, s | Stalls over 5 s |
+|---|--:|---|--:|---|
+| Before | 14 | All | 270 | Seven, of up to 17.5 s: waits, tops and a drain |
+| All but the sampling | 16 | All | 340 | Four, of up to 8.1 s: a drain with a count, a top, a move and a wait |
+| All | 16 | `damaged-stores`, four times | 60 | In three faults, up to 8.6 s |
+| And [searches that go on by a stopwatch](171-searches-by-stopwatch.patch) | 16 | The same | 60 | In three faults, up to 10.2 s |
+
+**What is left is a node that leads all 64 shards.** With small thresholds, it has a budget of about 256,000 tuples a second for searches. On four cores the check already asked for about 100,000, of which counts had the largest part.
+Its queue held 100 to 800 steps, and a walk of 40 steps goes to the back 40 times. A leader or client that then moves starts the walk again.
+
+So I let searches go on until they had had a quarter of each long turn by the clock. That showed no gain in its one run, which had another benchmark beside it at the lowest priority, and was taken out again.
+The case's last run had it. Not tried: letting a walk go on at its shard's next leader, and handing shards over as soon as a rebuilt replica can lead.

@@ -46,8 +46,6 @@ type budget struct {
 	// turnAt is when the last turn began, and wasBehind says that it left steps over.
 	turnAt    time.Duration
 	wasBehind bool
-	// searchTime is what steps have left of their part of a long turn.
-	searchTime time.Duration
 	// These fade within a few ticks. See fences.go.
 	longestTurn    time.Duration
 	smallCallTicks int
@@ -75,17 +73,16 @@ type step struct {
 }
 
 // Bulk work must not starve while other work makes the turns long. So as long as steps are left over,
-// it gets a turnBudget for each usualTurn that a turn takes, up to mostTurnBudgets. That is meant to be a
-// quarter of the time. Where the node has a stopwatch, searches that prove cheaper go on until they have had it.
+// it gets a turnBudget for each usualTurn that a turn takes, up to mostTurnBudgets.
 const usualTurn, mostTurnBudgets = 4 * time.Millisecond, 16
 
 // EndTurn gives the next turn its budget.
 func (h *Host) EndTurn() {
 	b, now := &h.budget, h.env.Now()
-	b.small, b.bulk, b.searchTime = 0, 0, 0
+	b.small, b.bulk = 0, 0
 	if b.wasBehind {
-		extra := max(min(int((now-b.turnAt)/usualTurn), mostTurnBudgets)-1, 0)
-		b.bulk, b.searchTime = -extra*turnBudget, time.Duration(extra)*time.Millisecond
+		extra := min(int((now-b.turnAt)/usualTurn), mostTurnBudgets) - 1
+		b.bulk = -max(extra, 0) * turnBudget
 	}
 	b.turnAt, b.wasBehind = now, b.hasSteps(now)
 }
@@ -146,32 +143,14 @@ func (b *budget) runSteps(now time.Duration) {
 		if b.copying {
 			queue = &b.copies
 		}
-		b.runFirst(queue)
+		next := (*queue)[0]
+		*queue = dropFirst(*queue)
+		if !next.leader.deposed {
+			next.run()
+			b.bulk += stepCost
+		}
 	}
 	b.copying = false
-}
-
-func (b *budget) runFirst(queue *[]step) {
-	next := (*queue)[0]
-	*queue = dropFirst(*queue)
-	if !next.leader.deposed {
-		next.run()
-		b.bulk += stepCost
-	}
-}
-
-// runSteps runs the steps that the turn has budget or time for.
-func (h *Host) runSteps() {
-	b := &h.budget
-	if h.Stopwatch == nil || b.searchTime <= 0 {
-		b.runSteps(h.env.Now())
-		return
-	}
-	end := h.Stopwatch() + b.searchTime
-	for b.runSteps(h.env.Now()); len(b.searches) > 0 && h.Stopwatch() < end; {
-		b.runFirst(&b.searches)
-	}
-	b.searchTime = end - h.Stopwatch()
 }
 
 func (b *budget) tick(now time.Duration, inserts uint64) {

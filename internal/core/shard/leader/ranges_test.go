@@ -219,23 +219,3 @@ func TestManySmallSearchesOfColdBlocksShareTheirTurns(t *testing.T) {
 	}
 	require.Less(t, newColdScores(t, 1, 40_000, 40_000).diskWaitsOf(searches...), 50)
 }
-
-func TestCheapSearchesGetTheirPartOfALongTurn(t *testing.T) {
-	turnsOfCounts := func(stepTime time.Duration) (turns int) {
-		r, clock := newRig(t, 1), time.Duration(0)
-		r.host.Stopwatch = func() time.Duration { clock += stepTime; return clock }
-		_, out := r.newScores(10_000, 0)
-		r.do(r.request(out))
-		var last *command.Answer
-		for range 200 {
-			last = r.send(&command.Count{Query: queryOf(encode("a", ints.Gt(-1), tuple.Int))})
-		}
-		for ; last.Outcome.Status == command.Undecided; turns++ {
-			r.now += 20 * time.Millisecond
-			r.turn()
-		}
-		return turns
-	}
-	require.LessOrEqual(t, turnsOfCounts(10*time.Microsecond), 4)
-	require.Greater(t, turnsOfCounts(time.Millisecond), 8, "costly ones keep to the budget")
-}
