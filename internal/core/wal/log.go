@@ -225,6 +225,7 @@ func (l *Log) written() {
 	l.stats.SyncedBytes += uint64(alignUp(b.size))
 	clear(b.records)
 	l.spareRecords = b.records[:0]
+	l.spares.noteBatch(b.size)
 	l.releaseSegments()
 	l.prepareSpare()
 }

@@ -236,6 +236,25 @@ func TestSegmentsAreReusedWhenManyAreReleasedAtOnce(t *testing.T) {
 	r.drain()
 }
 
+func TestFilesAreFilledWithZerosOnlyForSmallBatches(t *testing.T) {
+	r := newRig(t)
+	for range 20 {
+		r.log.Append(2, Entry{Index: 1, Term: 1, Data: make([]byte, 2*bulkBatchBytes)})
+		r.write(1)
+	}
+	require.Empty(t, r.log.spares.ready)
+
+	filled := 0
+	r.before = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate {
+			filled++
+		}
+		return nil
+	}
+	r.write(100)
+	require.NotZero(t, filled)
+}
+
 func TestAQuietLogKeepsOneSpare(t *testing.T) {
 	r := newRig(t)
 	r.write(100)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/sys/durable"
 )
 
@@ -30,6 +31,9 @@ const (
 	segmentPattern = "%010d.log"
 	sparePattern   = "%d.spare"
 )
+
+// Zeros make each later sync a little quicker, but double the bytes written. From bulkBatchBytes on, that does not pay.
+var bulkBatchBytes = threshold.Of[int64](128<<10, 2<<10)
 
 type segment struct {
 	number uint32
@@ -56,6 +60,13 @@ type spares struct {
 	named      int
 	targetSize int64
 	pauseTicks int
+	// batchBytes is the mean size of recent batches.
+	batchBytes int64
+}
+
+func (s *spares) noteBatch(bytes int64) {
+	const memory = 8
+	s.batchBytes += (bytes - s.batchBytes) / memory
 }
 
 func (l *Log) tickSpares() {
@@ -138,7 +149,7 @@ func (l *Log) rollIfFull() *opening {
 // prepareSpare writes the next segment's file once the current one is half full.
 func (l *Log) prepareSpare() {
 	s, current := &l.spares, l.current()
-	if len(s.ready)+s.coming > 0 || s.pauseTicks > 0 || current.end < current.size/2 {
+	if len(s.ready)+s.coming > 0 || s.pauseTicks > 0 || current.end < current.size/2 || s.batchBytes >= bulkBatchBytes {
 		return
 	}
 	file := l.newSpare(max(s.targetSize, l.leastSegmentBytes()))
