@@ -1,6 +1,10 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
 
 // Precut is tuples of one signature that were copied and measured off the loop. Unless
 // they are few, appending them takes constant time. Each Precut is appended at most once.
@@ -26,7 +30,11 @@ func (s *Shard) Precut(count int, batch []byte) []Precut {
 		each := len(batch)/max(count, 1) + 1
 		slots := min(max(e.tuning.blockBytes/each, 1), e.tuning.blockTuples, count)
 		var p packed
-		p.data, p.starts = e.buffers(slots*each, slots)
+		if tuple.StartsWithColumns(batch) {
+			p.data, p.starts = e.closedBuffers(slots * each)
+		} else {
+			p.data, p.starts = e.buffers(slots*each, slots)
+		}
 		batch = p.fill(batch, &e.tuning)
 		pieces, count = append(pieces, Precut{p.slots(), p}), count-p.slots()
 	}

@@ -54,11 +54,19 @@ func (e *Engine) buffers(bytes, slots int) (data []byte, starts []uint16) {
 	return make([]byte, 0, size), make([]uint16, 0, min(t.blockTuples, slots+slots/8))
 }
 
-// buffersLike returns empty buffers for the block that follows a full one. A closed block may
-// be full of tuples before it is full of bytes, and gets a whole buffer so that it can be a spare.
+// buffersLike returns empty buffers for the block that follows a full one.
 func (e *Engine) buffersLike(full *packed) (data []byte, starts []uint16) {
-	if full.isClosed() && len(full.data) > e.tuning.blockBytes/3 {
-		return e.buffers(e.tuning.blockBytes, 0)
+	if full.isClosed() {
+		return e.closedBuffers(len(full.data))
 	}
 	return e.buffers(len(full.data), len(full.starts))
+}
+
+// closedBuffers is buffers for a closed block. That may be full of tuples before it is
+// full of bytes, and gets a whole buffer so that it can be a spare.
+func (e *Engine) closedBuffers(bytes int) (data []byte, starts []uint16) {
+	if bytes > e.tuning.blockBytes/3 {
+		bytes = e.tuning.blockBytes
+	}
+	return e.buffers(bytes, 0)
 }

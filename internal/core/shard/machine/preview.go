@@ -21,6 +21,9 @@ import (
 // Smaller entries, and smaller batches in them, are not worth waking another core for.
 var previewedEntryBytes, previewedBatchBytes = threshold.Of(16<<10, 64), threshold.Of(8<<10, 32)
 
+// Column blocks need only be copied, so they must fill several blocks. Otherwise the last, part-filled one would waste much memory.
+var previewedColumnBytes = threshold.Of(48<<10, 64)
+
 // PreviewBudget bounds the tuples that a node's machines have unpacked and not yet applied.
 type PreviewBudget struct{ held atomic.Int64 }
 
@@ -54,7 +57,7 @@ type unpacked struct {
 	bytes   int64
 }
 
-// precutBatch is the tuples of source, which is a run or a compressed message.
+// precutBatch is the tuples of source, which is a run or a message.
 type precutBatch struct {
 	source []byte
 	runs   []precutRun
@@ -116,7 +119,7 @@ func (m *Machine) UsePreview(index uint64) {
 // Close gives back what the machine holds of its node's PreviewBudget.
 func (m *Machine) Close() { m.dropPreviews(0) }
 
-// takePrecut returns the tuples of a run or a compressed message, or nil if they are not ready.
+// takePrecut returns the tuples of a run or a message, or nil if they are not ready.
 func (m *Machine) takePrecut(source []byte) (runs []precutRun) {
 	v := &m.previews
 	if at := slices.IndexFunc(v.batches, func(b precutBatch) bool { return bytes.Equal(b.source, source) }); at >= 0 {
@@ -143,6 +146,10 @@ func (m *Machine) insertPrecut(bag store.BagKey, pieces []store.Precut) {
 
 // needsRecords reports whether a run gets timers or notes.
 func needsRecords(run command.Run) bool { return run.Schedule.DelayMillis > 0 || run.FanIn.ID != 0 }
+
+func isWorthUnpacking(message *command.Message) bool {
+	return message.IsPacked() || message.Size() >= previewedColumnBytes
+}
 
 // unpacker has the memory that unpacking reuses.
 type unpacker struct {
@@ -175,8 +182,8 @@ func unpack(s *store.Shard, entry []byte, reserve func(size int64) bool) *unpack
 	}
 	addMessages := func(messages []command.Message) {
 		for i := range messages {
-			if message := &messages[i]; message.IsPacked() && admit(message.Size()) {
-				if parcel, err := u.opener.Open(message); err == nil {
+			if message := &messages[i]; isWorthUnpacking(message) && admit(message.Size()) {
+				if parcel, err := u.opener.Open(message); err == nil && len(parcel.Updates) == 0 {
 					add(message.Parcel, parcel.Runs...)
 				}
 			}

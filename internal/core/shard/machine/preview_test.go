@@ -104,3 +104,39 @@ func TestAPreviewChangesNoTupleWheneverItEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestManyColumnBlocksArePreviewedUnlessAnUpdateFollowsThem(t *testing.T) {
+	encode := func(fields ...any) []byte {
+		encoded, err := tuple.Append(nil, fields...)
+		require.NoError(t, err)
+		return encoded
+	}
+	var (
+		transposer tuple.Transposer
+		run        command.Run
+		rows       []byte
+	)
+	for job := 0; len(run.Tuples) < previewedColumnBytes; job++ {
+		start := len(rows)
+		for pose := range 22 {
+			rows = append(rows, encode("pose", 1<<40+job, pose, float64(job*22+pose)/7)...)
+		}
+		run.Tuples, _ = transposer.Append(run.Tuples, rows[start:])
+		run.Count += 22
+		require.True(t, tuple.StartsWithColumns(run.Tuples))
+	}
+	best := wire.Update{Kind: wire.KeepMax, Pattern: encode("best", tuple.Int), Field: 1, Operand: encode("best", 1), Initial: encode("best", 0)}
+	for _, updates := range [][]wire.Update{nil, {best}} {
+		r := newSavingRig(t, wire.Version4)
+		message := command.Seal(1, &command.Parcel{Runs: []command.Run{run}, Updates: updates})
+		entry := command.AppendLogged(BeginEntry(nil, 1), &command.Logged{Command: &command.Deliver{From: 1, First: 1, Messages: []command.Message{message}}}, nil)
+		r.Preview(1, entry, new(PreviewBudget), 1<<20)()
+		r.UsePreview(1)
+		require.Len(t, r.previews.batches, 1-len(updates))
+		r.Apply(entry)
+		require.Empty(t, r.previews.batches)
+		got, _ := r.store.Read(r.BagOf(1, wire.Waiting, rows), 0, math.MaxUint64, nil)
+		require.True(t, bytes.Equal(rows, got))
+		require.EqualValues(t, len(updates), r.store.Bag(r.BagOf(1, wire.Waiting, best.Initial)).Live)
+	}
+}
