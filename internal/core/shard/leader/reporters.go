@@ -108,9 +108,18 @@ func (l *leader) serveHeartbeat(c *call, beat *command.Heartbeat) {
 		return
 	}
 	if beat.Heard > r.endedBefore {
-		r.ended, r.endedBefore = r.ended[min(2*(beat.Heard-r.endedBefore), uint64(len(r.ended))):], beat.Heard
+		r.forgetEnded(beat.Heard)
 	}
 	c.answerGateway(r.token, r.ended[:min(len(r.ended), 2*endedPerAnswer)])
+}
+
+// forgetEnded drops the pairs that the gateway has heard of. It keeps the list's memory, unless that is large.
+func (r *reporter) forgetEnded(heard uint64) {
+	rest := r.ended[min(2*(heard-r.endedBefore), uint64(len(r.ended))):]
+	if cap(r.ended) <= endedPerAnswer {
+		rest = append(r.ended[:0], rest...)
+	}
+	r.ended, r.endedBefore = rest, heard
 }
 
 // awaitRetry gives a claim a lease from when its client was last known to wait for the answer that may tell of it.

@@ -3,6 +3,7 @@ package leader
 import (
 	"math"
 	"slices"
+	"unique"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
@@ -60,19 +61,20 @@ func (l *leader) answerTwins(decided *call) {
 	}
 }
 
-// attemptID is the same for all copies of one attempt at a take.
+// attemptID is the same for all copies of one attempt at a take. Every take looks it up, so it is small and hashes as plain memory.
 type attemptID struct {
-	requestID
-	seq     uint64
-	attempt uint32
+	name unique.Handle[string]
+	// owner is a name's space, or a slot's client.
+	owner, seq    uint64
+	slot, attempt uint32
 }
 
 func (c *call) attemptID() attemptID {
 	r := c.request()
 	if r.Name != "" {
-		return attemptID{requestID: c.requestID(), attempt: r.Attempt}
+		return attemptID{name: unique.Make(r.Name), owner: r.Space, attempt: r.Attempt}
 	}
-	return attemptID{c.requestID(), r.Seq, r.Attempt}
+	return attemptID{owner: r.Client, seq: r.Seq, slot: r.Slot, attempt: r.Attempt}
 }
 
 // proposeBehindTwin reports whether another copy of a take is in the log. If so, it logs c with no tuples,
