@@ -16,15 +16,22 @@ workloads=(
   'campaign --form reads --job-length 40ms --wide' 'campaign --job-length 60ms' 'campaign --form work --workers 64'
   'campaign --form work --workers 64 --wide' single 'hot --mode update'
 )
-for workload in "${workloads[@]}"; do
-  read -ra arguments <<<"$workload"
-  "$work/shardline" bench "${arguments[0]}" --workers 6000 "${arguments[@]:1}" --duration 7s --addr "$addrs" --json &
+
+# Runs a benchmark for $1 + $2 seconds, and profiles the nodes during the last $2.
+profile() {
+  "$work/shardline" bench "${@:3}" --duration $(($1 + $2))s --addr "$addrs" --json &
   running=($!)
-  sleep 3
+  sleep "$1"
   for addr in ${addrs//,/ }; do
-    curl -fsS "http://$addr/debug/pprof/profile?seconds=4" -o "$(mktemp "$work/profile.XXXXXX")" &
+    curl -fsS "http://$addr/debug/pprof/profile?seconds=$2" -o "$(mktemp "$work/profile.XXXXXX")" &
     running+=($!)
   done
   for job in "${running[@]}"; do wait "$job"; done
+}
+
+for workload in "${workloads[@]}"; do
+  read -ra arguments <<<"$workload"
+  profile 3 4 "${arguments[0]}" --workers 6000 "${arguments[@]:1}"
 done
+profile 8 20 fleet --slots 60000 --job-length 2s --boot 2s --stock 3000000
 go tool pprof -proto -symbolize=none "$work"/profile.* >cmd/shardline/default.pgo
