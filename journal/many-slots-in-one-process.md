@@ -41,4 +41,4 @@ The largest allocations are frames from peers and clients, and Raft's copies of 
 
 - Each collection scans every slot's stack: 0.35 s for 250,000, and 1.6 s for a million, which is longer than a stock lasts. At 250,000, over a third of the client's time was spinning on the runtime's list of work buffers.
 - A slot whose job has stale reads makes its own requests. The loop could refresh a whole reply's jobs at once.
-- Claims by ranges and reused frames were not tried.
+- Claims by ranges and reused frames were not tried. [Later profiles](cost-of-a-job.md#not-built) bound their gain.
