@@ -184,7 +184,7 @@ Each window divides by shares only while both spaces wait there. The larger spac
 
 ## Not done
 
-- **Some greedy loads on a large bag are far slower than in 0.3,** which was not traced. The bag has probably become wide. In single runs of 2 s of `bench/greedy`, tops went from 190 a second to under 3, probes from 42,000 to 500,
+- **Some greedy loads on a large bag are far slower than in 0.3,** for [two reasons](columns.md#what-searches-by-range-lost). In single runs of 2 s of `bench/greedy`, tops went from 190 a second to under 3, probes from 42,000 to 500,
   and scans from 1,030 to 450. Beside the scans, the p99 of small requests went from 33 to 131 ms.
 - **Servers that join.** One small run on the busy machine kept 72% in its worst 2 s (`bench fleet --slots 60000 --job-length 1s --node-cores 2 --join 6`). All nine nodes shared four cores, which were full just then, so it needs a run at full size.
 - **A frozen leader** still costs its own clients 0.7 s and more: 0.96 s in one small run. [Impatient clients](silent-nodes.md#clients-built-and-taken-out-again) failed before there were receipts. With a receipt after 0.1 s they might be safe.

@@ -73,6 +73,19 @@ Once results were small, the work for each group showed: decoding it four times,
 - That no leader reads a large take before it is applied. `shorten` copied it to learn its size, which was cheap with rows, and 5% of the servers once it had to open them.
 - That a recorded take could be measured by its bytes. A drop replaces answers from 256 bytes on, and all replicas must agree on that.
 
+## What searches by range lost
+
+`bench/greedy -duration 25s top probes` has 300 callers search a million rows, each with the same 90 bytes of text. These are single runs on four cores of a busy machine, in calls a second.
+
+| Bag | `top` of 1,000 | Probes with two ranges that find nothing |
+|---|--:|--:|
+| Release 0.3 | 54 | 37,900 |
+| Column blocks, kept `--ordered` | 10 | 2,800 |
+| The default, which is wide at that size | 9 | 364 |
+
+I first blamed the width alone, which the second row refutes. In its profile, every search opens each block anew, for 38% of the sifting. A block of such rows also holds several times as many, so its minimum and maximum probably rule out less.
+That does not explain all of the probes' loss, and nothing was changed. Sifting a column where it lies, with an extent for each column block, is the design to try.
+
 ## What is left
 
 Shares of the servers in a run of 24 s, at 232,000 jobs/s on those three cores, before the claims' pages.
