@@ -85,6 +85,26 @@ So the first suspect was guilty, but curing it alone gained nothing. Pacing alon
 The pace now goes by time, and is never under 32 MiB/s for each sending node. **Its cost:** a busy cluster with 100 GB on each server may need most of an hour for what took minutes. That includes drains.
 Real overloaded servers also sent away only 100 clients a second, because that went by the tick. It now goes by the clock.
 
+### The outcome
+
+These are three verified runs of f4b807be on 32 cores, with one core for each node and round trips of 2 ms. The host was contended in the first and third.
+
+```sh
+TMPDIR=/dev/shm taskset -c 9-31 go run ./bench/zones -nodes 3 -joiners 6 -node-cores 1 -stored-mib 0 -duration 45s -- --workers 576 --collectors 36 --jobs 36000000
+```
+
+| Figure | Runs | Target |
+|---|---|---|
+| Any worker's longest wait, s | 2.4, 1.2, 1.4 | 5: met |
+| The worst 2 s, as a share of the old rate | 31, 14, 41% | 90%: **missed** |
+| The same in the ten seconds before the join | 37, 65, 61% | |
+| Seconds until the old rate is back | 8, 4, 4 | |
+| The gain from 25 to 30 s | 2.0, 2.2, 2.4 | 2.6: **missed** |
+
+The moves took 13 to 14 s. From 20 to 25 s, a window chosen afterwards, the gain was 2.7, 3.3 and 3.5. In the last two runs the bag was nearly empty by 30 s.
+The dip that is left comes in the first seconds. The least pace of 32 MiB/s was chosen for servers of four cores, and is probably too much for one. Scaling it by the cores, or making only one copy for each new node
+until its clients have come, would be the next things to try. The build from before these changes was not run at this size.
+
 ## Uneven nodes among 24
 
 | Seen | Cause | Done |
@@ -96,6 +116,15 @@ Real overloaded servers also sent away only 100 clients a second, because that w
 
 The home's million follows from the promise that a modest bag keeps its order. Bounding the home's share of the workers was rejected on paper. The oldest jobs would wait longest, and at the end the home would have all the workers and not two fifths.
 `bag set --wide` before the load avoids it, and at 100 million jobs it is 1%.
+
+**On one machine, the p99 on 24 nodes is within twice that on three.** It was 12.4, 11.1 and 12.0 ms against 7.1, 6.8 and 7.9, with the home's million in place. One earlier run with `--wide` had 20.7 against 9.3.
+The load is half that of the real servers above, and there is no round trip, so their miss stands until they are measured again.
+
+```sh
+TMPDIR=/dev/shm taskset -c 24-31 shardline bench campaign --nodes 24 --server-cpus 0-23 --workers 6000 --collectors 24 --jobs 2500000 --form reads --job-length 250ms --warm-up 3s --duration 8s
+```
+
+Three nodes had CPUs 0 to 2, 750 workers and three collectors.
 
 ## Left
 

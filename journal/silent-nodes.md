@@ -58,6 +58,8 @@ A false alarm then costs a connection, but no handshake and no move. Figures are
 | 900, on six cores of a busy machine | 723, 681 | 443, 399, 408 |
 | 6,000, on 32 cores of a badly contended host | 1,732, 950 | 822, 550 |
 
+Without the patch, three later runs of 6,000 workers on f4b807be had 841, 814 and 858 ms.
+
 No run had an election beyond the frozen node's shards. It was not adopted, since it still misses 0.4 s and has three costs. The port would answer a question without TLS.
 Every reply slower than 120 ms would cost a ping, and saturated loops aim at 100. And at the onset of an overload, every client would open a connection. That last was not measured, and the patch fails the session's tests as it stands.
 

@@ -49,6 +49,22 @@ A test then needed two snapshots, because the limit of two million entries gives
 A rebuild shared two causes with [a join's dip](joins.md#the-dip-traced): a checkpoint of all shards for each learner, and the compactions that those brought on. With both mended, one run kept 61% in its worst 5 s.
 Its copies had waited their turn for up to 20 s, and then began from an old checkpoint. In a local run, the log that followed tripled a receiver's writes for a second. A paced copy now starts from a fresh checkpoint.
 
+**The target is still missed, and these runs show no gain.** They are of f4b807be on 32 cores, and were verified. The host was contended in the first and third.
+
+```sh
+TMPDIR=/dev/shm taskset -c 18-31 go run ./bench/zones -rebuild-after 10s -stored-mib 0 -duration 62s -- --workers 1024 --collectors 48 --jobs 80000000
+```
+
+| Jobs/s once rebuilt | 5 to 10 s after the loss | While rebuilding | The worst 5 s | Rebuilding took | Longest wait |
+|--:|--:|--:|--:|--:|--:|
+| 1,270,000 | 79% | 56% | 26% | 22 s | 3.2 s |
+| 1,360,000 | 99% | 73% | 57% | 24 s | 3.1 s |
+| 1,210,000 | 109% | 81% | 74% | 19 s | 3.1 s |
+
+The earlier run with this stock kept 92% while rebuilding, but had not finished after 69 s. It had 8 collectors and under half the rate, so the two do not compare well.
+Still, the least pace has probably traded some rate for a rebuild three times as short. The load generator may limit the rate once rebuilt, which would flatter every share.
+In a local profile of a rebuild, reading snapshots was 11% of a node's time, and compactions still ran. The deep dip of the first run was not traced.
+
 On 24 real servers that lost a zone of eight, a million slots lost 0.12% of their time for 20 s, but some had no job for 9.4 s. A client tried the dead addresses in turn, and waited longer for each.
 After one dial has timed out, it now races the other ports 150 ms apart (`session/connect.go`). The worst order takes under 3 s in a test. Frozen processes accept connections, so a zone of many frozen nodes is still tried one by one.
 
