@@ -1,6 +1,6 @@
 # The rehearsal at full size
 
-[bench/rehearsal](../bench/rehearsal) was run three times. The third run has the current figures, and is the only one on 700 machines.
+[bench/rehearsal](../bench/rehearsal) was run three times, before [the rehearsal with a million slots](million-rehearsal.md). The third run has the current figures, and is the only one on 700 machines.
 [The first](#the-first-run) and [the second](#the-second-run) had 240 machines, fewer kinds of fault, and workers that did not work ahead.
 
 ## The third run
