@@ -88,7 +88,7 @@ Each row is one run with a million slots and jobs of 10 s, and every one was ver
 |---|---|---|--:|
 | One machine, with the nodes on 12 of its 32 processors | 71c9e0be | In 130 s: a boot of 20 s, three more nodes, a minute's cut, 30% preempted and a leader killed | **22.3%** |
 | 3, 9 and then 24 servers, all of four cores | 71c9e0be | The whole schedule in 560 s | **9.5%** |
-| Three servers of eight cores, and then six more of four | 93f8fca5 and the swap below | A boot of 60 s and one join, in 170 s | 0.90% |
+| Three servers of eight cores, and then six more of four | 2a377af6 and the swap below | A boot of 60 s and one join, in 170 s | 0.90% |
 
 **The one machine** was 34% idle before the join and 52% after it, and recovered only by second 110. Its processors waited 158 s for the host's, its memory was fresh, and six nodes shared what three had nearly filled. No profile was taken.
 The cut alone is about 4 points of so short a run. It had 15 unplanned elections, and 1,540 workers ended with an error. In a small repeat, the errors that were logged came from machines that booted or were stopped during the cut.
