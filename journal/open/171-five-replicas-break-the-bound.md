@@ -95,3 +95,21 @@ Its queue held 100 to 800 steps, and a walk of 40 steps goes to the back 40 time
 
 So I let searches go on until they had had a quarter of each long turn by the clock. That showed no gain in its one run, which had another benchmark beside it at the lowest priority, and was taken out again.
 The case's last run had it. Not tried: letting a walk go on at its shard's next leader, and handing shards over as soon as a rebuilt replica can lead.
+
+## Probes while members change
+
+The [release's check](../check-of-the-release.md) had 169 stalls of up to 8.2 s, on three nodes with 64 shards. Nearly all began within three seconds of a node joining or leaving, and ended together. They were probes of many shards, and updates that wait for such probes.
+Counts of all shards took 0.1 to 0.3 s meanwhile, so no shard was down. While leaders move, each probe logs a mark on every shard, and that checker seldom repeats a pattern. Those entries are the first suspect, and the limit of 128 marks the second. Neither was tested.
+
+`checker -strict -seed 404 -nodes 3 -shards 64 -faults add-remove -workloads lin,trip -kinds plain,keyed` shows a milder form in 45 s, on four cores of a busy machine.
+
+| Build | Longest stall, s, on cores shared with simulations | On other cores |
+|---|---|---|
+| Release 0.3 | 2.2 | |
+| 6932d132 | 2.3, 2.9 | |
+| 06e88da6 | 3.2, 2.3 | |
+| 23ed0039 | 3.0, 2.5 | 2.4 |
+| f4b807be | 6.4, 4.3, 4.2 | 2.3, 2.2 |
+| The same without a9e358d3 | 2.8 to 3.6 in three runs, on both | |
+
+I took the first column for a regression, which the second does not bear out. It is not ruled out either.
