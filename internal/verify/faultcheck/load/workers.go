@@ -66,19 +66,23 @@ func (r *Run) command(command []string, args ...string) *exec.Cmd {
 	return worker
 }
 
-// signalWorker signals a worker and its children, since the claims of Python's space.work are a child's.
-func signalWorker(worker *os.Process, signal syscall.Signal) {
-	var children []string
+// signalWorker signals a worker and its children, since the claims of Python's space.work are a child's. It returns those children.
+func signalWorker(worker *os.Process, signal syscall.Signal) (children []string) {
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", worker.Pid)) // the pattern is valid
 	for _, list := range lists {
 		text, _ := os.ReadFile(list) // the thread may have ended
 		children = append(children, strings.Fields(string(text))...)
 	}
 	if worker.Signal(signal) != nil {
-		return
+		return nil
 	}
-	for _, child := range children {
-		if pid, err := strconv.Atoi(child); err == nil {
+	signalAll(children, signal)
+	return children
+}
+
+func signalAll(pids []string, signal syscall.Signal) {
+	for _, text := range pids {
+		if pid, err := strconv.Atoi(text); err == nil {
 			_ = syscall.Kill(pid, signal) // it may have ended
 		}
 	}
@@ -103,9 +107,10 @@ func (c *campaign) abuseWorker(language string) {
 		defer signalWorker(worker.Process, syscall.SIGKILL)
 		pause(r.loading, time.Second+rand.N(3*time.Second))
 		if oneIn(2) {
-			signalWorker(worker.Process, syscall.SIGSTOP)
+			frozen := signalWorker(worker.Process, syscall.SIGSTOP)
 			pause(r.loading, lease+rand.N(lease))
 			signalWorker(worker.Process, syscall.SIGCONT)
+			signalAll(frozen, syscall.SIGCONT) // A child whose worker was just exiting would keep its output open for ever.
 			pause(r.loading, time.Second)
 		}
 	}()
