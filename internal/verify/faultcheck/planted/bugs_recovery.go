@@ -21,7 +21,7 @@ var recoveryBugs = []Bug{
 	{
 		Name:  "older-disk-vouched-for",
 		edits: []edit{{"internal/core/cluster/admin.go", "case older > 0:", "case older < 0:"}},
-		test:  goTest{simulation, oneBadDisk, "has two answers"},
+		test:  goTest{simulation, oneBadDisk, "FAIL: " + oneBadDisk + "/older_disk"},
 	},
 	{
 		Name: "bad-bit-blames-every-group",
