@@ -38,6 +38,7 @@ They ran side by side, each on its own cores of a fully loaded machine of 32.
 |---|---|
 | The fault check, seed 856131166, 8 cores | **Failed** after 561 s and 71 faults. Go's `Held` gave nothing for over 5 s during `replace`. A gateway asks 64 shards in turn, and an `out` then took 0.26 s. The check itself then hung, so this run has no audit. |
 | The same, run again only to cover the other promises | **Failed** after 527 s, 60 faults and 1.3 million requests. A move of an open pattern over HTTP waited 6.6 s during `usurp`. It reported nothing else. |
+| The same once more, on 16 cores, to learn whether more processors help | **Failed** after 1,147 s, while the test suite ran on the other 16. A `top` and a `move` had no answer for 5 s. It reported nothing else. |
 | The fault check, seed 3570171639 with faults of members and power, 9 cores | Passed, with 3.6 s. It had failed the bound on six cores. |
 | The second checker, `-strict -seed 404`, 9 cores | **Failed** with 169 stalls of up to 8.2 s, in 4.5 million requests and 91 faults. It caught all 90 forgeries. |
 | The simulation | All 2,000 fresh seeds passed, 1,500 from 7200001 and 500 from 7300001. So did 60 of each of seven other simulations, and 90 with restless spans. |

@@ -91,9 +91,26 @@ both with six cores for the nodes and six for the client, and `go run ./bench/va
 | During the get without the cache | 8.98; 3.03; 3.89 | Met |
 | During the get from the cache | 4.82; 3.61; 5.73 | Met |
 
+## Two later sittings
+
+To learn whether the code had become slower, f4b807be took turns with 6932d132 on a quiet host. It had not. All runs were verified.
+
+| Work | 6932d132 | f4b807be |
+|---|---|---|
+| The main number, with jobs of 29 ms for 20 s | 148,511 at 53.8; 158,836 at 29.3; 153,042 at 26.6 | 159,797 at 21.8; 158,108 at 26.5; 158,786 at 22.3 |
+| `Work` | 615,108; 822,806; 849,132 | 820,470; 891,259; 1,052,133 |
+
+Three small fleets then ran once, side by side, each with only four cores for its nodes. The filter on their output cut off the audit's verdict, so **these are not known to be verified.**
+
+| Fleet | Result | Target |
+|---|---|---|
+| A site is cut off for a minute | No run was discarded, and it was busy after 1.8 s | Met |
+| Jobs of 0.25 s at 240 ms | 99.8% busy | Met |
+| Parameters of 200 KB behind 1 Gbit/s | 99.99% busy after the warm-up | Met |
+
 ## Not measured
 
-- **The cut site, the round trip of 240 ms and large parameters.** Their nine runs failed to start, because my script looked for the program in the wrong folder.
+- **Three runs each of the cut site, the round trip of 240 ms and large parameters.** Those nine failed to start, because my script looked for the program in the wrong folder.
 - A million slots in the second load generator, a million idle claims, and a third run with faults.
 - Deep bags, futures and the active-learning screen.
 - Release 0.3's files and Python, and DuckDB and Polars by themselves.
