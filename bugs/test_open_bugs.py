@@ -14,6 +14,8 @@ from harness.cluster import BUG_SHOWN
 
 HERE = Path(__file__).parent
 CASES = sorted((HERE / "cases").glob("*.py"))
+# Together these take too long for `make test`.
+REPORTED = sorted(HERE.glob("reported/*/[0-9]*.py"))
 CORES_PER_CASE = 4
 SECONDS, LONG_SECONDS = 420, 2400
 # Whatever a case starts, mounts or filters ends with its namespaces.
@@ -25,7 +27,7 @@ def number_of(case):
 
 
 def is_long(case):
-    return case.stem.endswith("_long")
+    return case.stem.endswith("_long") or case in REPORTED
 
 
 def run(case):
@@ -36,7 +38,12 @@ def run(case):
         try:
             code = subprocess.run(
                 [*ISOLATED, "sh", "-c", script, sys.executable, case],
-                env={**os.environ, "CASE_DIR": folder, "PYTHONPATH": str(HERE)},
+                env={
+                    **os.environ,
+                    "CASE_DIR": folder,
+                    "STRESS_DIR": folder,
+                    "PYTHONPATH": f"{HERE}:{HERE}/reported",
+                },
                 cwd=HERE.parent,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
@@ -73,7 +80,7 @@ STRICT = bool(os.environ.get("STRICT"))
 )
 @pytest.mark.parametrize(
     "case",
-    [pytest.param(c, id=c.stem, marks=[pytest.mark.long] * is_long(c)) for c in CASES],
+    [pytest.param(c, id=c.stem, marks=[pytest.mark.long] * is_long(c)) for c in CASES + REPORTED],
 )
 def test_open_bug(case, runs):
     code, output = runs[case].result()
