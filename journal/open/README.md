@@ -12,7 +12,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 913 | Loss | Open |
 | 93 | Loss, Wrong answer | Open |
 | 242 | Loss | Open |
-| 923 | Loss | Open |
+| 923 | Loss | Fixed |
 | 929 | Loss | Open |
 | 930 | Loss | Open |
 | 931 | Loss | Open |
@@ -49,7 +49,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 919 | Wrong answer | Open |
 | 920 | Wrong answer | Open |
 | 921 | Wrong answer | Open |
-| 922 | Wrong answer | Open |
+| 922 | Wrong answer | Fixed |
 | 924 | Wrong answer | Open |
 | 925 | Wrong answer | Open |
 | 926 | Wrong answer | Open |
@@ -165,3 +165,5 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1039 | Other | Open |
 | 1040 | Other | Open |
 | 1047 | Other | Open |
+| 1100 | Loss | Fixed |
+| 1101 | Other | Fixed |

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, MappingView, Sequence, Set
 from functools import lru_cache
 from typing import Any
 
@@ -150,8 +150,19 @@ def decode_all(encoded: bytes) -> list[Any]:
     return list(unpacker)
 
 
+def lists_values(given: Any) -> bool:
+    """Tell whether iterating gives values in order, as a row or a column must.
+
+    A mapping or a data frame would give its labels.
+    """
+    if isinstance(given, (tuple, list, Sequence, MappingView)):
+        return not isinstance(given, (str, bytes, bytearray))
+    is_flat = not hasattr(given, "shape") or len(given.shape) == 1
+    return is_flat and hasattr(given, "__iter__") and not isinstance(given, (Mapping, Set))
+
+
 def as_fields(fields: Any) -> Tuple:
-    if isinstance(fields, (str, bytes, bytearray, dict, set)) or not hasattr(fields, "__iter__"):
+    if not lists_values(fields):
         raise InvalidField(f"expected a sequence of fields, not {type(fields).__name__}")
     return tuple(fields)
 

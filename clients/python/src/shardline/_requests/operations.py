@@ -208,6 +208,7 @@ def rank(
     timeout: float | None,
 ) -> Steps[list[Tuple]]:
     """Rank the matches, but refuse if one of the best is left out for having -11 for -11.0."""
+    pattern = tuple(ANY if each is ... else each for each in pattern)
     position = top(space, pattern, field, limit, lowest).request["field"]
     deadline = math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
 

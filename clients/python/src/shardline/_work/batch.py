@@ -8,7 +8,7 @@ from itertools import repeat
 from typing import Any, NoReturn, overload
 
 from .._jobs import blame
-from .._requests.fields import INT_BITS, encode_checked, encode_tuple
+from .._requests.fields import INT_BITS, encode_checked, encode_tuple, lists_values
 from .._transport import lifecycle
 from .._transport.wire import Message
 from ..errors import Invalid
@@ -106,7 +106,8 @@ class WorkBatch(Sequence[BatchJob], InSlot):
 
     def _has_written(self) -> bool:
         jobs = self._jobs.values()
-        return bool(self._rows) or any(job._has_written() or job._failure for job in jobs)
+        have_all_failed = sum(job._failure is not None for job in jobs) == len(self)
+        return bool(self._rows) or have_all_failed or any(job._has_written() for job in jobs)
 
     def _answers(self, n: int) -> Iterator[Message]:
         """Yield what comes before the batch's own `done`."""
@@ -121,8 +122,8 @@ class WorkBatch(Sequence[BatchJob], InSlot):
 
 
 def _as_list(column: Any, length: int) -> list[Any]:
-    if isinstance(column, (str, bytes, dict, set, frozenset)) or not hasattr(column, "__iter__"):
-        raise Invalid(f"a column has a value for each job in order, so it is no {type(column)}")
+    if not lists_values(column):
+        raise Invalid(f"a column has a value for each job in order, unlike this {type(column)}")
     convert = getattr(column, "to_pylist", None) or getattr(column, "tolist", None)
     # NumPy turns fine times into bare ints, which a single result would refuse.
     is_time = getattr(getattr(column, "dtype", None), "kind", "") in ("m", "M")
