@@ -21,13 +21,13 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 936 | Loss | Open |
 | 939 | Loss | Open |
 | 941 | Loss | Open |
-| 950 | Loss | Open |
+| 950 | Loss | Fixed; its journal entry has a lead that is left |
 | 951 | Loss | Open |
 | 952 | Loss | Open |
 | 953 | Loss | Open |
 | 954 | Loss | Open |
-| 965 | Loss | Open |
-| 966 | Loss | Open |
+| 965 | Loss | Fixed |
+| 966 | Loss | Fixed |
 | 967 | Loss | Open |
 | 968 | Loss | Open |
 | 969 | Loss | Open |
@@ -72,7 +72,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 949 | Wrong answer | Open |
 | 955 | Wrong answer | Open |
 | 531 | Wrong answer | Open |
-| 970 | Wrong answer | Open |
+| 970 | Wrong answer | Fixed; its journal entry has a lead that is left |
 | 971 | Wrong answer | Open |
 | 972 | Wrong answer | Open |
 | 973 | Wrong answer | Open |

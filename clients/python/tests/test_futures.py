@@ -1,6 +1,7 @@
 """Executors and `eval`."""
 
 import asyncio
+import concurrent.futures
 import os
 import random
 import signal
@@ -354,3 +355,12 @@ def test_joblib_scikit_learn_and_optuna(run):
             study.optimize(objective, n_trials=20, n_jobs=4)
             assert [t.value == loss(t.params["x"]) for t in study.trials] == [True] * 20
     """)
+
+
+def test_a_named_map_keeps_its_calls_when_its_reader_stops(space):
+    with space.executor(name="sweep") as executor:
+        with pytest.raises(concurrent.futures.TimeoutError):
+            next(executor.map(abs, range(3), timeout=0))
+        waiting = space.count(*tuples.CALLS).waiting
+        executor.clear()
+    assert waiting == 3

@@ -205,3 +205,16 @@ def test_a_result_that_is_too_large_fails_once(space, loop, tuples, size):
     (parked,) = space.parked("job", int)
     assert parked.failures == 1
     assert "with put" in parked.error.splitlines()[0]
+
+
+def test_a_file_that_grows_during_its_put_can_be_read(space, tmp_path, monkeypatch):
+    log, call = tmp_path / "log", Transfer.call
+    log.write_bytes(b"first\n")
+
+    def append_and_call(*arguments, **options):
+        with log.open("ab") as file:
+            file.write(b"later\n")
+        return call(*arguments, **options)
+
+    monkeypatch.setattr(Transfer, "call", append_and_call)
+    assert space.get(space.put(log)) == b"first\n"

@@ -413,10 +413,14 @@ func (l *load) precedents() []*plan {
 	}
 	slices.Reverse(same)
 	slices.Reverse(own)
-	// A plan of release 0.1 has no names for its columns, so it would accept them in any order.
-	unnamed := slices.DeleteFunc(slices.Clone(others), func(p *plan) bool { return p.Shape != nil })
-	others = slices.DeleteFunc(others, func(p *plan) bool { return p.Shape == nil })
-	return slices.DeleteFunc(slices.Concat(same, own, others, unnamed), func(p *plan) bool {
+	// A plan of release 0.1, or of a file without a header, would accept the columns in any order.
+	hasNames := func(p *plan) bool {
+		return p.Shape != nil && slices.ContainsFunc(p.Shape.Fields, func(f field) bool { return f.Name != "" })
+	}
+	named := slices.DeleteFunc(slices.Clone(others), func(p *plan) bool { return !hasNames(p) })
+	shapeless := slices.DeleteFunc(slices.Clone(others), func(p *plan) bool { return p.Shape != nil })
+	others = slices.DeleteFunc(others, func(p *plan) bool { return p.Shape == nil || hasNames(p) })
+	return slices.DeleteFunc(slices.Concat(same, own, named, others, shapeless), func(p *plan) bool {
 		return replaced[p.ID] || l.Again && files[p.File] && !l.ledger.interrupted(p)
 	})
 }

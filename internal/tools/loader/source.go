@@ -2,6 +2,7 @@ package loader
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
 // source is a file or pipe that can be read twice. A pipe is copied to a nameless
@@ -85,7 +87,15 @@ func (s *source) openFile() (_ *os.File, closeFile func(), err error) {
 		return os.Stdin, func() {}, nil
 	}
 	file, err := os.Open(s.path)
-	return file, func() { _ = file.Close() }, err
+	if err != nil {
+		return nil, nil, err
+	}
+	// The size that was listed says nothing of another file under the same name.
+	if info, err := file.Stat(); err != nil || !os.SameFile(info, s.info) {
+		_ = file.Close()
+		return nil, nil, cmp.Or(err, tabular.ErrChanged)
+	}
+	return file, func() { _ = file.Close() }, nil
 }
 
 // head returns the start of what a pipe has given so far. Any goroutine may call it.

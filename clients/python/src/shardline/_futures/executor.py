@@ -314,9 +314,21 @@ class _Mapper(concurrent.futures.Executor):
         self._executor, self._function = executor, function
 
     def submit(self, _fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
-        return self._executor._submit(
+        future = self._executor._submit(
             self._function, self._executor._packer.arguments(args, kwargs)
         )
+        return _Shielded(future) if self._executor._mailbox.keeps_outcomes else future
+
+
+class _Shielded(Future[Any]):
+    """Stands for a stored call, since the standard `map` cancels whatever its reader leaves."""
+
+    def __init__(self, future: Future[Any]) -> None:
+        super().__init__()
+        self._future = future
+
+    def result(self, timeout: float | None = None) -> Any:
+        return self._future.result(timeout)
 
 
 def _exception(pickled: bytes, trace: str) -> BaseException:

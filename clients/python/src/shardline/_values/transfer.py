@@ -142,7 +142,7 @@ def _open(source: Source) -> Iterator[tuple[_Pieces, bool]]:
     if isinstance(source, (str, os.PathLike)):
         with open(source, "rb") as file:
             _check_size(os.fstat(file.fileno()).st_size)
-            yield iter(lambda: file.read(size), b""), file.seekable()
+            yield _read_pieces(file), file.seekable()
         return
     try:
         view = memoryview(source).cast("B")
@@ -150,6 +150,14 @@ def _open(source: Source) -> Iterator[tuple[_Pieces, bool]]:
         raise Invalid(f"put takes bytes or a file's path, not {source!r:.80}") from None
     _check_size(len(view))
     yield (view[start : start + size] for start in range(0, len(view), size)), True
+
+
+def _read_pieces(file: io.BufferedReader) -> _Pieces:
+    """Only the last piece may be short, so the value ends there even if the file grows."""
+    while piece := file.read(wire.PIECE_BYTES):
+        yield piece
+        if len(piece) < wire.PIECE_BYTES:
+            return
 
 
 def _check_size(size: int) -> None:
