@@ -313,14 +313,16 @@ class _Mapper(concurrent.futures.Executor):
     def __init__(self, executor: Executor, function: Packed) -> None:
         self._executor, self._function = executor, function
 
-    def submit(self, _fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+    def submit(
+        self, _fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs
+    ) -> concurrent.futures.Future[T]:
         future = self._executor._submit(
             self._function, self._executor._packer.arguments(args, kwargs)
         )
         return _Shielded(future) if self._executor._mailbox.keeps_outcomes else future
 
 
-class _Shielded(Future[Any]):
+class _Shielded(concurrent.futures.Future[Any]):
     """Stands for a stored call, since the standard `map` cancels whatever its reader leaves."""
 
     def __init__(self, future: Future[Any]) -> None:
