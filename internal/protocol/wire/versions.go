@@ -13,15 +13,17 @@ const (
 	Version2 = 2
 	// Version3 is what release 0.3 follows.
 	Version3 = 3
-	// Version4 is what release 0.4 follows. docs/internals/formats.md lists what each version adds.
+	// Version4 is what release 0.4 follows.
 	Version4 = 4
+	// Version5 is what release 0.5 follows. docs/internals/formats.md lists what each version adds.
+	Version5 = 5
 	// OldestVersion is the lowest cluster version at which this build serves. It raises older data to that as it opens them.
 	OldestVersion = Version3
 	// LatestVersion is the highest cluster version that this build can follow.
-	LatestVersion = Version4
+	LatestVersion = Version5
 )
 
-// ErrNeedsUpgrade refuses a feature of the latest version while the cluster has an earlier one.
+// ErrNeedsUpgrade refuses a feature of version 4 while the cluster has an earlier one.
 var ErrNeedsUpgrade = errcode.New(errcode.Version, "this feature needs release 0.4 on every node; "+
 	"upgrade the nodes, and try again once `shardline status` shows cluster version 4")
 

@@ -388,7 +388,7 @@ class Engine:
     # From a final reply to the caller.
 
     def _answered(self, call: Call[Any], reply: Message) -> None:
-        if call.sent_version < wire.LATEST_CLUSTER_VERSION:
+        if call.sent_version < wire.FEATURES_CLUSTER_VERSION:
             explain_unknown_feature(call.request, reply)
         request, code = call.request, reply.get("code")
         if request["op"] == wire.UNDO and code == "overloaded":
