@@ -56,7 +56,7 @@ files, and with --follow it goes on doing so as results arrive.`,
 	var f exportFlags
 	set := cmd.Flags()
 	set.StringVarP(&f.output, "output", "o", "", "write to this `file`; a name that ends in .gz is gzipped, and one that ends in / is a folder")
-	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl, parquet or arrow (default: by the file's name, else csv)")
+	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl, parquet, arrow or feather (default: by the file's name, else csv)")
 	set.StringSliceVar(&f.Names, "names", nil, "a name for each field, for a header, JSON keys or Parquet columns")
 	// Verbatim text reaches other programs unchanged. It is off because a
 	// spreadsheet would run a cell such as =1+1. Turn it on for files that only programs read. See
@@ -190,7 +190,7 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	if err := f.findFolder(cmd); err != nil {
 		return e, err
 	}
-	named, compression := tabular.FormatOf(f.output)
+	named, compression := tabular.FormatToWrite(f.output)
 	f.Gzip = compression == ".gz"
 	if named == "" && flags.json {
 		named = tabular.JSONLines
@@ -222,8 +222,8 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 		return e, fmt.Errorf("--value-fields are from 0 to %d", len(pattern.Fields)-1)
 	case f.drain && f.output == "":
 		return e, errors.New("--drain needs --output FILE, because tuples in a pipe are lost if its reader dies")
-	case f.drain && f.Format == tabular.Arrow:
-		return e, errors.New("an Arrow stream cannot be continued after a kill; drain to Parquet")
+	case f.drain && (f.Format == tabular.Arrow || f.Format == tabular.Feather):
+		return e, errors.New("an Arrow file cannot be continued after a kill; drain to Parquet")
 	case f.Format.IsTyped() && f.output == "" && isTerminal(cmd.OutOrStdout()):
 		return e, errors.New("this format is not text; give --output FILE")
 	case set.Changed("top"):
@@ -292,9 +292,11 @@ func (f *exportFlags) run(ctx context.Context, cmd *cobra.Command, export export
 	case !f.drain:
 		return export.WriteFile(ctx, f.output)
 	}
-	if err := f.values.Prepare(); err != nil {
+	release, err := f.values.Open()
+	if err != nil {
 		return 0, err
 	}
+	defer release()
 	var status admin.Status
 	if err := callAdmin(ctx, export.Space, admin.GetStatus, &status); err != nil {
 		return 0, err

@@ -43,20 +43,31 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 		for _, i := range typed {
 			bag[i].Kind = fields[i].Kind
 		}
-		e.Bags = append(e.Bags, tuple.AppendFields(nil, bag))
+		if e.KeepsInts {
+			if bag, err = e.keepExactInts(ctx, bag); err != nil {
+				return nil, err
+			}
+		}
+		if bag != nil {
+			e.Bags = append(e.Bags, tuple.AppendFields(nil, bag))
+		}
 	}
 	return strays, nil
 }
 
 // NoteStray tells the user of a bag that is left out, unless it has done so.
 func (e *Export) NoteStray(stray []byte) {
+	e.noteLeftOut(stray, "their types differ from the pattern's")
+}
+
+func (e *Export) noteLeftOut(stray []byte, why string) {
 	var kinds []byte
 	for _, f := range tuple.Fields(stray, nil) {
 		kinds = append(kinds, byte(f.Kind))
 	}
 	if !slices.Contains(e.notedStrays, string(kinds)) {
 		e.notedStrays = append(e.notedStrays, string(kinds))
-		e.Note(fmt.Sprintf("tuples such as %.200s are left out, because their types differ from the pattern's", notation.Text(stray)))
+		e.Note(fmt.Sprintf("tuples such as %.200s are left out, because %s", notation.Text(stray), why))
 	}
 }
 

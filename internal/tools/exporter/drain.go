@@ -23,6 +23,7 @@ package exporter
 // Tuples that have a priority are put back, and their take counts as a "none", so the round soon ends.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,9 @@ type drain struct {
 	// isCut says that the drain has met such a bound, and so may have left matches.
 	roundTakes uint64
 	isCut      bool
+	// isDue, if set, reports whether a bounded round should end before its bound. One that replays an earlier run's takes cannot.
+	isDue    func() bool
+	isReplay bool
 }
 
 func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
@@ -147,13 +151,18 @@ func (d *drain) salvage() (uint64, error) {
 func (d *drain) conclude() (uint64, error) {
 	var err error
 	if !d.state.Converted {
-		err = d.save()
+		if err = d.save(); err == nil {
+			err = d.file.cutRest(nil)
+		}
 	}
 	if err == nil {
 		err = d.file.dropOwnMembers()
 	}
 	if err == nil && d.isParquet() {
 		err = d.replaceSpool()
+	}
+	if err == nil && d.isPart() {
+		err = d.keepAsLastPart()
 	}
 	if err == nil {
 		err = errors.Join(os.Remove(d.path+stateSuffix), syncFolder(d.path))
@@ -172,7 +181,7 @@ func (d *drain) conclude() (uint64, error) {
 }
 
 func (d *drain) replaceSpool() error {
-	if !d.state.Converted {
+	if !d.state.Converted || d.file.length > 0 && !d.hasOutput() {
 		if err := d.convert(); err != nil {
 			return err
 		}
@@ -201,8 +210,8 @@ func (d *drain) run(ctx context.Context) error {
 	}
 	d.state.Returned = false // the new rounds show whether priorities are still there
 	var write func(batch []byte) error
-	for isReplay := d.resumed; len(bags) > 0; isReplay = false {
-		if d.state.startRound(bags[0]); !isReplay && d.roundTakes > 0 {
+	for d.isReplay = d.resumed; len(bags) > 0; d.isReplay = false {
+		if d.state.startRound(bags[0]); !d.isReplay && d.roundTakes > 0 {
 			d.state.End = d.state.Take + d.roundTakes
 		}
 		bags = bags[1:]
@@ -306,6 +315,9 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 			nones++
 		}
 		d.state.Take++
+		if d.isDue != nil && !d.isReplay && d.isDue() {
+			d.state.End = d.state.Take + uint64(len(takes))
+		}
 		if reply.Count > 0 || nones == 1 {
 			startTake()
 		}
@@ -330,7 +342,7 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 }
 
 func (d *drain) request(op wire.Op, take uint64) wire.Request {
-	return wire.Request{Op: op, Pattern: d.state.Bag, Max: limits.BatchTuples, Columns: d.isParquet(), Name: wire.DrainName(d.state.ID, take)}
+	return wire.Request{Op: op, Pattern: d.state.Bag, Max: cmp.Or(d.state.TakeTuples, limits.BatchTuples), Columns: d.isParquet(), Name: wire.DrainName(d.state.ID, take)}
 }
 
 // startAcknowledging acknowledges the takes before the present one, which must all be saved.

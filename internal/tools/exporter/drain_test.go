@@ -265,8 +265,8 @@ func TestASpoolOfRowsIsContinuedWithColumns(t *testing.T) {
 		d.close()
 		_, err = e.Drain(t.Context(), b.path, "cluster")
 		require.NoError(t, err)
-		count, err := tabular.CountParquetRows(b.path)
+		file, err := tabular.SummarizeParquet(b.path)
 		require.NoError(t, err)
-		require.EqualValues(t, 100, count)
+		require.EqualValues(t, 100, file.Rows)
 	}
 }

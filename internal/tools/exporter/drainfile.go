@@ -19,7 +19,7 @@ import (
 //
 // A run that was interrupted leaves bytes behind its last saved length. The next run writes the same
 // bytes again, so those that match are passed over. Any others are not known to be the drain's, and
-// are moved to a file of their own before they are cut off.
+// are moved to a file of their own before they are cut off. So are those that appear while it runs.
 type drainFile struct {
 	file *os.File
 	// folder is absolute, since a deleted working folder can be made again only by its name.
@@ -111,22 +111,56 @@ func (f *drainFile) fingerprint() (string, error) {
 	return fmt.Sprintf("%016x", xxhash.Sum64(last)), err
 }
 
-// Write adds p, apart from the start of it that an earlier run has written.
+// writeTries is how often other programs may get in just before a write.
+const writeTries = 10
+
+// Write adds p, apart from the start of it that an earlier run has written. It sets aside what others have added.
 func (f *drainFile) Write(p []byte) (int, error) {
+	for range writeTries {
+		known, err := f.keepStartOf(p)
+		if err != nil {
+			return 0, err
+		}
+		written, end := 0, int64(0)
+		if known < len(p) {
+			if written, err = f.file.Write(p[known:]); err == nil {
+				end, err = f.file.Seek(0, io.SeekCurrent)
+			}
+		}
+		if end <= f.length+int64(len(p)) {
+			f.confirm(int64(known))
+			f.length += int64(written)
+			return known + written, err
+		}
+	}
+	return 0, fmt.Errorf("another program keeps adding to %s, and must be stopped", f.file.Name())
+}
+
+// keepStartOf returns how many bytes of p follow the file's length. If others do, it cuts them off.
+func (f *drainFile) keepStartOf(p []byte) (int, error) {
+	if err := f.measure(); err != nil {
+		return 0, err
+	}
 	old := make([]byte, min(int64(len(p)), f.unconfirmed))
 	if _, err := f.file.ReadAt(old, f.length); err != nil {
 		return 0, err
 	}
-	if !bytes.HasPrefix(p, old) {
-		if err := f.cutRest(p); err != nil {
-			return 0, err
-		}
-		old = nil
+	if bytes.HasPrefix(p, old) {
+		return len(old), nil
 	}
-	f.confirm(int64(len(old)))
-	written, err := f.file.Write(p[len(old):])
-	f.length += int64(written)
-	return len(old) + written, err
+	return 0, f.cutRest(p)
+}
+
+// measure counts what others have added as unconfirmed.
+func (f *drainFile) measure() error {
+	size, err := f.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	if f.unconfirmed = max(size-f.length, 0); size < f.length {
+		return f.checkPlace()
+	}
+	return nil
 }
 
 // cutRest ends the file at its length. expected is what the drain would have written there. The rest
@@ -215,11 +249,7 @@ func (f *drainFile) sync() error {
 	if err := f.checkPlace(); err != nil {
 		return err
 	}
-	size, err := f.file.Seek(0, io.SeekEnd)
-	if err == nil {
-		f.length = max(f.length, size-f.unconfirmed) // others may have added to it
-	}
-	return err
+	return f.measure()
 }
 
 // checkPlace fails, and from then on in the same way, if the file was deleted, moved or cut short.

@@ -33,6 +33,8 @@ type drainState struct {
 	// EarlierBag is the one before, which the last saved takes may belong to. Releases before 0.3 wrote none.
 	EarlierBag []byte `json:"earlier_bag,omitempty"`
 	Take       uint64 `json:"take"`
+	// TakeTuples is the most that a take asks for, or 0 for a whole batch.
+	TakeTuples uint32 `json:"take_tuples,omitempty"`
 	// End is the first take that the round must not make, or 0.
 	End uint64 `json:"end,omitempty"`
 	// Returning is set if the present take may have been put back, and Forgets once a run may have written tuples that had a priority.

@@ -24,7 +24,8 @@ type Export struct {
 	Pattern *tuple.Pattern
 	// Bags are the encoded patterns that FindBags found, to be exported with Pattern.
 	Bags [][]byte
-	// KeepsInts leaves out the tuples that have a float for an ?int, so that all files of a pattern have the same columns.
+	// KeepsInts leaves out the tuples that have a float for an ?int, or an int for a ?float that a float would round,
+	// so that all files of a pattern have the same columns.
 	KeepsInts bool
 	// widened is set once FindBags has run.
 	widened bool
@@ -42,6 +43,8 @@ type Export struct {
 	ForgetPriorities bool
 	// Values are those that a drain takes along.
 	Values ValueFolder
+	// headway is set for a follower.
+	headway *headway
 	// Note is told what the user of a drain should know.
 	Note func(message string)
 	// Progress is told of each number of tuples received, and of their priority.

@@ -32,8 +32,10 @@ const (
 	// A follower does not wait for its time once this much is waiting, or if the last part was cut at this size.
 	worthwhileTuples, worthwhileBytes = 4_000_000, 16 << 20
 	lookEvery                         = time.Second
-	// lastPartWait is how long a follower that is told to stop may take to complete its part.
+	// lastPartWait is how long a follower that is told to stop may take to complete its part, unless its values are moving.
 	lastPartWait = 10 * time.Second
+	// valueTakeTuples bounds the takes of a follower that moves values, since it must move all those of a take before it can stop.
+	valueTakeTuples = 256
 )
 
 // Folder is where a drain writes its parts.
@@ -62,6 +64,12 @@ func (e Export) DrainToFolder(ctx context.Context, f Folder, cluster string) (to
 		return 0, err
 	}
 	defer func() { _ = lock.file.Close() }() // lockFolder has synced it
+	if err := e.checkLastPart(ctx, f, cluster); err != nil {
+		if f.HasUnfinishedDrain() {
+			err = fmt.Errorf("%w\nthe folder also has an unfinished drain; if its cluster is gone for good, add --salvage", err)
+		}
+		return 0, err
+	}
 	total, err = e.drainParts(ctx, f, lock, cluster)
 	if _, flawed := errors.AsType[Flawed](err); err != nil && total > 0 && !flawed {
 		err = Unfinished{err}
@@ -73,7 +81,8 @@ func (e Export) drainParts(ctx context.Context, f Folder, lock *drainFile, clust
 	draining := ctx
 	if f.Follow {
 		var cancel context.CancelFunc
-		draining, cancel = pace.Outlive(ctx, lastPartWait)
+		e.headway = &headway{}
+		draining, cancel = e.headway.outlive(ctx, lastPartWait)
 		defer cancel()
 	}
 	for due := (time.Time{}); ; {
@@ -86,11 +95,11 @@ func (e Export) drainParts(ctx context.Context, f Folder, lock *drainFile, clust
 			return total, fmt.Errorf("%s was moved or deleted during the drain", lock.file.Name())
 		}
 		due = time.Now()
-		last, err := e.drainPart(draining, f, cluster)
+		last, err := e.drainPart(draining, f, cluster, func() bool { return ctx.Err() != nil || time.Since(due) > f.Every })
 		if total += last.rows; err != nil || last.foundEnd && !f.Follow {
 			return total, err
 		}
-		if e.hasBegun = true; last.foundEnd || last.bytes < worthwhileBytes {
+		if e.hasBegun = true; last.foundEnd || last.bytes < worthwhileBytes && e.Values.Path == "" {
 			due = due.Add(f.Every)
 		}
 	}
@@ -138,8 +147,8 @@ type part struct {
 	foundEnd bool
 }
 
-// drainPart completes the hidden part, or else writes a new one.
-func (e Export) drainPart(ctx context.Context, f Folder, cluster string) (p part, err error) {
+// drainPart completes the hidden part, or else writes a new one. A follower that moves values ends it once it is due.
+func (e Export) drainPart(ctx context.Context, f Folder, cluster string, isDue func() bool) (p part, err error) {
 	if !f.hasWholePart() {
 		e.widened = e.widened && !f.Follow // a follower looks for further bags between its parts
 		d, openErr := e.openDrain(f.Path + hiddenPart)
@@ -147,6 +156,11 @@ func (e Export) drainPart(ctx context.Context, f Folder, cluster string) (p part
 			return p, openErr
 		}
 		d.roundTakes, d.isCut = partTakes, d.state.Converted // which takes no more
+		if f.Follow && e.Values.Path != "" {
+			if d.isDue = isDue; !d.resumed {
+				d.state.TakeTuples = valueTakeTuples
+			}
+		}
 		_, err = d.complete(ctx, cluster)
 		d.close()
 		p.bytes, p.foundEnd = d.state.Bytes, !d.isCut
@@ -177,8 +191,8 @@ func (f Folder) publish(ending error) (uint64, error) {
 		return 0, ending
 	}
 	hidden := f.Path + hiddenPart
-	rows, err := tabular.CountParquetRows(hidden)
-	if err == nil && rows == 0 {
+	part, err := tabular.SummarizeParquet(hidden)
+	if err == nil && part.Rows == 0 {
 		err = os.Remove(hidden)
 	} else if err == nil { // The name sorts by time, and is also unique among the parts of other folders.
 		err = os.Rename(hidden, fmt.Sprintf("%spart-%s-%.8s.parquet", f.Path, time.Now().UTC().Format("20060102T150405.000Z"), rand.Text()))
@@ -186,7 +200,7 @@ func (f Folder) publish(ending error) (uint64, error) {
 	if err = errors.Join(err, syncFolder(hidden)); err != nil {
 		return 0, errors.Join(ending, Unfinished{err})
 	}
-	return rows, ending
+	return part.Rows, ending
 }
 
 // lockFolder makes the folder, and keeps other drains out of it. It refuses one whose parts have other columns,
@@ -210,7 +224,7 @@ func (e Export) adoptFolder(f Folder, lock *drainFile) error {
 		return err
 	}
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), "."+hiddenPart) { // what replaceFile leaves when it is killed
+		if strings.HasPrefix(entry.Name(), "."+hiddenPart) || strings.HasPrefix(entry.Name(), "."+lastPartPrefix) { // what replaceFile leaves when it is killed
 			err = errors.Join(err, os.Remove(f.Path+entry.Name()))
 		}
 	}

@@ -11,7 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
@@ -125,15 +129,54 @@ func (d *drain) convert() error {
 	return d.convertTo(tuple.MustParsePattern(tuple.AppendFields(nil, survey.columns)))
 }
 
+// convertTo gives the file its name only once it has been read back.
 func (d *drain) convertTo(columns *tuple.Pattern) error {
-	return replaceFile(d.path, func(w io.Writer) error {
-		writer, err := d.Layout.NewWriter(w, columns, false)
-		if err != nil {
+	file, err := renameio.NewPendingFile(d.path, renameio.WithTempDir(filepath.Dir(d.path)), renameio.WithPermissions(0o666))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	writer, err := d.Layout.NewParquetWriter(file, columns, d.state.ID)
+	if err != nil {
+		return err
+	}
+	if err := readSpool(d.file.confirmed(), writer.WriteBatch); err != nil {
+		return err
+	}
+	if err := errors.Join(writer.Close(), file.Sync()); err != nil {
+		return err
+	}
+	if written, err := tabular.SummarizeParquet(file.Name()); err != nil || written.Rows != d.state.Tuples {
+		return cmp.Or(err, fmt.Errorf("%s would have %d rows for %d tuples", d.path, written.Rows, d.state.Tuples))
+	}
+	// A link replaces nothing. Some file systems have none, and the name may be that of the drain's own earlier file.
+	if os.Link(file.Name(), d.path) != nil {
+		if !d.mayReplaceOutput() {
+			return fmt.Errorf("another file has got the name %s since the drain began, and must be moved away", d.path)
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
-		if err := readSpool(d.file.confirmed(), writer.WriteBatch); err != nil {
-			return err
-		}
-		return writer.Close()
-	})
+	}
+	return syncFolder(d.path)
+}
+
+// output returns the summary of the Parquet file that has the output's name, if there is one.
+func (d *drain) output() (_ tabular.ParquetSummary, found bool) {
+	if info, err := os.Stat(d.path); err != nil || !info.Mode().IsRegular() {
+		return tabular.ParquetSummary{}, false
+	}
+	summary, err := tabular.SummarizeParquet(d.path)
+	return summary, err == nil
+}
+
+func (d *drain) mayReplaceOutput() bool {
+	output, _ := d.output()
+	return !exists(d.path) || output.DrainID == d.state.ID || d.isPart()
+}
+
+// hasOutput reports whether the file is still there that an earlier run wrote. Releases before 0.5 put no ID in it.
+func (d *drain) hasOutput() bool {
+	output, found := d.output()
+	return found && output.Rows == d.state.Tuples && cmp.Or(output.DrainID, d.state.ID) == d.state.ID
 }

@@ -3,6 +3,7 @@ package exporter
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -38,14 +40,29 @@ func GetValue(ctx context.Context, client values.Client, ref valueref.Ref, path 
 	return replaceFile(path, func(w io.Writer) error { return client.Get(ctx, ref, w) })
 }
 
-// Prepare makes the folder, and removes the unfinished files of a drain that was killed.
-func (f ValueFolder) Prepare() error {
+// Open makes the folder, and holds a shared lock on it until release. If no other drain has one,
+// it first removes the unfinished files of those that were killed.
+func (f ValueFolder) Open() (release func(), err error) {
 	if f.Path == "" {
-		return nil
+		return func() {}, nil
 	}
 	if err := durable.MakeDir(vfs.Default, f.Path); err != nil {
-		return err
+		return nil, err
 	}
+	folder, err := os.Open(f.Path)
+	if err != nil {
+		return nil, err
+	}
+	if syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		if err := f.removeUnfinished(); err != nil {
+			return nil, errors.Join(err, folder.Close())
+		}
+	}
+	_ = syscall.Flock(int(folder.Fd()), syscall.LOCK_SH) // Where folders cannot be locked, nobody removes anything.
+	return func() { _ = folder.Close() }, nil
+}
+
+func (f ValueFolder) removeUnfinished() error {
 	entries, err := os.ReadDir(f.Path)
 	for _, entry := range entries {
 		if err == nil && strings.HasPrefix(entry.Name(), "."+valueref.Prefix) {
@@ -102,10 +119,11 @@ func (e Export) takeValue(ctx context.Context, ref valueref.Ref) (err error) {
 	if info, statErr := os.Stat(path); statErr == nil && uint64(info.Size()) == ref.Size {
 		err = syncFolder(path)
 	} else {
-		err = replaceFile(path, func(w io.Writer) error { return client.Fetch(ctx, ref, w) })
+		err = replaceFile(path, func(w io.Writer) error { return client.Fetch(ctx, ref, io.MultiWriter(w, e.headway)) })
 	}
 	if err == nil {
 		_, err = client.Delete(ctx, ref)
 	}
+	e.headway.note()
 	return err
 }

@@ -22,7 +22,10 @@ const arrowBatchesAtOnce = 8
 
 // arrowWriter writes each batch of tuples as one of Arrow's.
 type arrowWriter struct {
-	stream     *ipc.Writer
+	stream interface {
+		Write(arrow.RecordBatch) error
+		Close() error
+	}
 	schema     *arrow.Schema
 	pattern    *tuple.Pattern
 	converting []*arrowBatch
@@ -33,13 +36,18 @@ type arrowBatch struct {
 	converted chan error
 }
 
-func (l Layout) newArrowWriter(w io.Writer, p *tuple.Pattern) Writer {
+func (l Layout) newArrowWriter(w io.Writer, p *tuple.Pattern) (_ Writer, err error) {
 	fields := make([]arrow.Field, len(p.Fields))
 	for i, f := range p.Fields {
 		fields[i] = arrow.Field{Name: l.columnName(i), Type: arrowTypes[f.Kind]}
 	}
-	schema := arrow.NewSchema(fields, nil)
-	return &arrowWriter{stream: ipc.NewWriter(w, ipc.WithSchema(schema)), schema: schema, pattern: p}
+	writer := &arrowWriter{schema: arrow.NewSchema(fields, nil), pattern: p}
+	if l.Format == Feather {
+		writer.stream, err = ipc.NewFileWriter(w, ipc.WithSchema(writer.schema))
+	} else {
+		writer.stream = ipc.NewWriter(w, ipc.WithSchema(writer.schema))
+	}
+	return writer, err
 }
 
 func (w *arrowWriter) WriteBatch(tuples []byte) error {

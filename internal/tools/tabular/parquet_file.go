@@ -44,22 +44,31 @@ func readParquetFooter(r io.ReaderAt, size int64) (*parquetFile, error) {
 	return f, err
 }
 
-// CountParquetRows returns the number that a file's footer gives.
-func CountParquetRows(path string) (uint64, error) {
+// ParquetSummary is what a file's footer says of it.
+type ParquetSummary struct {
+	Rows uint64
+	// DrainID is that of the drain which wrote the file, if one did.
+	DrainID string
+}
+
+// SummarizeParquet reads a file's footer.
+func SummarizeParquet(path string) (s ParquetSummary, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return s, err
 	}
 	defer func() { _ = file.Close() }() // it was only read
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
-		return 0, err
+		return s, err
 	}
 	f, err := readParquetFooter(file, size)
 	if err != nil {
-		return 0, fmt.Errorf("%s: %w", path, Parquet.damaged(err))
+		return s, fmt.Errorf("%s: %w", path, Parquet.damaged(err))
 	}
-	return uint64(f.footer.NumRows), nil
+	s.Rows = uint64(f.footer.NumRows)
+	s.DrainID, _ = f.lookUp(drainKey)
+	return s, nil
 }
 
 func (f *parquetFile) lookUp(key string) (value string, found bool) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 
@@ -40,6 +41,9 @@ func (t *Table) openParquet(r io.ReaderAt, size int64) (_ rowReader, err error) 
 	}
 	if len(columns) == 0 && total != 0 {
 		return nil, Parquet.damaged(errors.New("it has rows, but no column"))
+	}
+	if id, isDrained := file.lookUp(drainKey); isDrained {
+		t.salt = xxhash.Sum64String(id)
 	}
 	t.supply = file.stripes(t, leaves)
 	return rows, t.pandas.read(file, rows, total, t.options.Columns)

@@ -1,7 +1,9 @@
 package tabular
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -73,6 +75,7 @@ func (l Layout) Columns(p *tuple.Pattern) string {
 
 type parquetWriter struct {
 	file    *parquet.GenericWriter[any]
+	output  *redirectable
 	pattern *tuple.Pattern
 	// filling gets the next batches. The groups before it are being encoded, and are committed in order.
 	filling  *rowGroup
@@ -86,12 +89,32 @@ type rowGroup struct {
 	encoded chan error
 }
 
-func (l Layout) newParquetWriter(w io.Writer, p *tuple.Pattern) (Writer, error) {
+type redirectable struct{ io.Writer }
+
+// drainKey names the metadata that holds the ID of the drain which wrote a file.
+const drainKey = "shardline.drain"
+
+// hasBounds reports whether a file records the lowest and highest values of a column. Those of text and bytes
+// can outgrow the footer, and the library gives NaN as those of floats if a group starts with a page of NaN.
+func hasBounds(kind tuple.Kind) bool { return kind == tuple.Int || kind == tuple.Bool }
+
+// NewParquetWriter is NewWriter for a Parquet file. A drain gives its ID, which sets its tuples apart from equal ones of other drains.
+func (l Layout) NewParquetWriter(w io.Writer, p *tuple.Pattern, drainID string) (Writer, error) {
 	schema, err := l.parquetSchema(p)
 	if err != nil {
 		return nil, err
 	}
-	return &parquetWriter{file: parquet.NewGenericWriter[any](w, schema, parquet.Compression(&parquet.Snappy)), pattern: p}, nil
+	options := []parquet.WriterOption{schema, parquet.Compression(&parquet.Snappy)}
+	for i, f := range p.Fields {
+		if name := l.columnName(i); !hasBounds(f.Kind) {
+			options = append(options, parquet.SkipPageBounds(name), parquet.SkipPageStatistics(name))
+		}
+	}
+	if drainID != "" {
+		options = append(options, parquet.KeyValueMetadata(drainKey, drainID))
+	}
+	output := &redirectable{w}
+	return &parquetWriter{file: parquet.NewGenericWriter[any](output, options...), output: output, pattern: p}, nil
 }
 
 func (w *parquetWriter) WriteBatch(batch []byte) (err error) {
@@ -134,7 +157,33 @@ func (w *parquetWriter) Close() error {
 			return err
 		}
 	}
-	return w.file.Close()
+	return w.writeEnding()
+}
+
+// writeEnding writes the footer without the page indexes of columns that have no bounds.
+// The library fills those with zeros, by which a reader would skip pages that it needs.
+func (w *parquetWriter) writeEnding() error {
+	output, held := w.output.Writer, &bytes.Buffer{}
+	w.output.Writer = held
+	if err := w.file.Close(); err != nil {
+		return err
+	}
+	metadata := w.file.File().Metadata()
+	for _, group := range metadata.RowGroups {
+		for i, f := range w.pattern.Fields {
+			if !hasBounds(f.Kind) {
+				group.Columns[i].ColumnIndexOffset, group.Columns[i].ColumnIndexLength = 0, 0
+			}
+		}
+	}
+	footer, err := encodeFooter(metadata)
+	if err != nil {
+		return err
+	}
+	tail := held.Len() - parquetTailBytes
+	held.Truncate(tail - int(binary.LittleEndian.Uint32(held.Bytes()[tail:])))
+	_, err = output.Write(append(held.Bytes(), footer...))
+	return err
 }
 
 func (g *rowGroup) encode(p *tuple.Pattern) error {
@@ -215,5 +264,8 @@ func appendWidened(dst, fields []tuple.Field, p *tuple.Pattern) ([]tuple.Field, 
 	return dst, nil
 }
 
+// MostExactInt is the size up to which floats hold all ints.
+const MostExactInt = 1 << 53
+
 // FitsFloat reports whether a column of floats holds n exactly.
-func FitsFloat(n int64) bool { return -1<<53 <= n && n <= 1<<53 }
+func FitsFloat(n int64) bool { return -MostExactInt <= n && n <= MostExactInt }

@@ -96,10 +96,10 @@ func (p *pass) add(row []cell) error {
 		p.hasher.add(p.hashed[i].index, cellAt(row, p.hashed[i].index).text)
 	}
 	if p.survey != nil || p.hashed != nil {
-		r.TextHashes = append(r.TextHashes, p.hasher.sum())
+		r.TextHashes = append(r.TextHashes, p.hasher.sum()^p.table.salt)
 	}
 	if p.encoded != nil {
-		if err := r.encode(row, p.encoded); err != nil && p.survey != nil {
+		if err := r.encode(row, p.encoded, p.table.salt); err != nil && p.survey != nil {
 			p.encoded = nil // the guess was wrong
 		} else if err != nil {
 			return lineError(p.table.rows.line(), "%w: %w", ErrChanged, err)
@@ -115,14 +115,14 @@ func (p *pass) add(row []cell) error {
 	}
 }
 
-func (r *Rows) encode(row []cell, columns []Column) (err error) {
+func (r *Rows) encode(row []cell, columns []Column, salt uint64) (err error) {
 	values := msgp.AppendArrayHeader(r.values, uint32(len(columns)))
 	for i := range columns {
 		if values, err = columns[i].appendField(values, cellAt(row, columns[i].index)); err != nil {
 			return err
 		}
 	}
-	r.ValueHashes = append(r.ValueHashes, xxhash.Sum64(values[len(r.values):]))
+	r.ValueHashes = append(r.ValueHashes, xxhash.Sum64(values[len(r.values):])^salt)
 	r.values, r.ends = values, append(r.ends, len(values))
 	return nil
 }

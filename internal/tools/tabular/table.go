@@ -28,7 +28,7 @@ import (
 // Format is a kind of file.
 type Format string
 
-// The formats. SMILES and SD are only read.
+// The formats. SMILES and SD are only read, and Feather is only written.
 const (
 	CSV       Format = "csv"
 	TSV       Format = "tsv"
@@ -36,7 +36,8 @@ const (
 	SMILES    Format = "smi"
 	SD        Format = "sdf"
 	Parquet   Format = "parquet"
-	Arrow     Format = "arrow" // its streaming form
+	Arrow     Format = "arrow"   // its streaming form
+	Feather   Format = "feather" // the file form of Arrow
 )
 
 // FormatOf returns the format that a file's name implies, or "", and the ending of a compressed file, or "".
@@ -111,6 +112,8 @@ type Table struct {
 	typed  *typedRows // nil for text
 	pandas pandasFrame
 	closed chan struct{}
+	// salt enters the hashes of a drain's rows, since equal rows of two drains were two tuples.
+	salt uint64
 	// width is how many columns the rows have, if the first may have fewer.
 	width   int
 	options Options
@@ -170,7 +173,7 @@ func (t *Table) Close() { close(t.closed) }
 
 // fork returns a table that is laid out as this one, and has only one piece.
 func (t *Table) fork(part piece) *Table {
-	fork := &Table{options: t.options, supply: only(part)}
+	fork := &Table{options: t.options, supply: only(part), salt: t.salt}
 	if t.lines != nil {
 		fork.lines = &lines{supply: fork.supply, growing: t.lines.growing, decoded: t.lines.decoded}
 	}

@@ -2,10 +2,12 @@ package tabular
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -27,7 +29,26 @@ type Layout struct {
 }
 
 // IsTyped reports whether a format has typed columns, and is no text.
-func (f Format) IsTyped() bool { return f == Parquet || f == Arrow }
+func (f Format) IsTyped() bool { return f == Parquet || f == Arrow || f == Feather }
+
+// writtenEndings are those that only an export goes by.
+var writtenEndings = map[string]Format{
+	".arrows": Arrow, ".arrow": Feather, ".feather": Feather, ".ipc": Feather, ".pq": Parquet, ".parq": Parquet, ".pqt": Parquet,
+}
+
+// foreignEndings promise formats that cannot be written.
+var foreignEndings = strings.Fields(`.7z .avro .br .db .dta .duckdb .h5 .hdf .hdf5 .htm .html .lz4 .mat .mol2 .msgpack .nc .npy .npz .ods .orc
+	.pdb .pdf .pickle .pkl .rdata .rds .sav .sqlite .sqlite3 .tar .tgz .xls .xlsb .xlsm .xlsx .xml .yaml .yml .zip`)
+
+// FormatToWrite is FormatOf for a new file. A name that promises a format which cannot be written gives one that Check refuses.
+func FormatToWrite(path string) (format Format, compression string) {
+	format, compression = FormatOf(path)
+	ending := filepath.Ext(strings.TrimSuffix(strings.ToLower(path), compression))
+	if slices.Contains(foreignEndings, ending) {
+		return Format(ending[1:]), compression
+	}
+	return cmp.Or(format, writtenEndings[ending]), compression
+}
 
 // Check refuses a layout that cannot hold the matches of p.
 func (l Layout) Check(p *tuple.Pattern) error {
@@ -44,11 +65,11 @@ func (l Layout) Check(p *tuple.Pattern) error {
 			}
 		}
 		return nil
-	case Parquet, Arrow:
+	case Parquet, Arrow, Feather:
 		_, err := l.parquetSchema(p)
 		return err
 	default:
-		return fmt.Errorf("cannot write the format %q; use csv, tsv, jsonl, parquet or arrow", l.Format)
+		return fmt.Errorf("cannot write the format %q; use csv, tsv, jsonl, parquet, arrow or feather", l.Format)
 	}
 }
 
@@ -62,10 +83,10 @@ type Writer interface {
 // format, a file is whole after each batch, and continued leaves out the header.
 func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer, error) {
 	if l.Format == Parquet {
-		return l.newParquetWriter(w, p)
+		return l.NewParquetWriter(w, p, "")
 	}
-	if l.Format == Arrow {
-		return l.newArrowWriter(w, p), nil
+	if l.Format.IsTyped() {
+		return l.newArrowWriter(w, p)
 	}
 	t := &textWriter{out: w, parts: make([]formatter, maxParts)}
 	for i := range t.parts {

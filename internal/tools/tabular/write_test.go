@@ -134,3 +134,15 @@ func BenchmarkWrite(b *testing.B) {
 		})
 	}
 }
+
+func TestParquetRecordsNoBoundsThatAreLargeOrWrong(t *testing.T) {
+	large := strings.Repeat("C", 100_000)
+	content := write(t, Layout{Format: Parquet}, `(?string, ?float, ?int)`, fmt.Sprintf(`(%q, nan, 7)`, large))
+	file, err := readParquetFooter(strings.NewReader(content), int64(len(content)))
+	require.NoError(t, err)
+	require.Less(t, len(content), len(large))
+	for i, column := range file.footer.RowGroups[0].Columns {
+		require.Equal(t, i == 2, len(column.MetaData.Statistics.MinValue) > 0, "column %d", i)
+		require.Equal(t, i == 2, column.ColumnIndexOffset > 0, "column %d", i)
+	}
+}
