@@ -23,6 +23,11 @@ type file struct {
 	source     *source
 	partitions []tabular.Partition
 	schema     *tabular.Schema
+	// typedNames are the columns that the user's types are for, which are those of the first file with a header.
+	// Each file has them from the one before, and has closed isOpened once it does.
+	typedNames []string
+	before     *file
+	isOpened   chan struct{}
 	// textDigest sums up the surveyed rows.
 	textDigest uint64
 	// growing is set if the file is being written, and unended if its last row lacks its end.
@@ -92,6 +97,12 @@ func (l *load) tableOptions(f *file) tabular.Options {
 	o := l.Options.Options
 	named, _ := tabular.FormatOf(f.source.name)
 	o.Format, o.Growing, o.Partitions = cmp.Or(o.Format, named), f.growing, f.partitions
+	if o.NameFirst = l.As == ""; !o.NameFirst {
+		o.PrefixFields, o.PrefixBytes = 1, len(msgp.AppendString(nil, l.As))
+	}
+	if l.Number {
+		o.PrefixFields, o.PrefixBytes = o.PrefixFields+1, o.PrefixBytes+msgp.Uint64Size
+	}
 	return o
 }
 
@@ -105,7 +116,7 @@ func (l *load) surveyRows(ctx context.Context, f *file, named func() error) erro
 		return err
 	}
 	defer closeInput()
-	if err = l.checkPartitions(table); err == nil {
+	if err = cmp.Or(l.checkPartitions(table), l.placeTypes(ctx, f, table)); err == nil {
 		err = l.learnName(table, named)
 	}
 	if err != nil {
@@ -115,9 +126,6 @@ func (l *load) surveyRows(ctx context.Context, f *file, named func() error) erro
 	f.past = nil
 	text := newDigest()
 	f.schema, err = table.Survey(func(head *tabular.Schema) []tabular.Column {
-		if l.earlier == nil { // a preview compares nothing
-			return nil
-		}
 		l.pickColumns(f, head)
 		l.startComparison(f, l.earlier, f.shape)
 		return f.compared
@@ -131,6 +139,30 @@ func (l *load) surveyRows(ctx context.Context, f *file, named func() error) erro
 	})
 	f.textDigest, f.unended = text.sum(), table.Unended()
 	return err
+}
+
+// placeTypes makes the user's types follow their columns, unless the user has put those in order too.
+func (l *load) placeTypes(ctx context.Context, f *file, table *tabular.Table) error {
+	if l.Types == nil || l.Columns != nil {
+		return nil
+	}
+	var names []string
+	if f.before != nil {
+		select {
+		case <-f.before.isOpened:
+			names = f.before.typedNames
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	names = table.PlaceTypes(names)
+	select {
+	case <-f.isOpened: // by an earlier survey
+	default:
+		f.typedNames = names
+		close(f.isOpened)
+	}
+	return nil
 }
 
 func (l *load) learnName(table *tabular.Table, named func() error) error {
@@ -167,6 +199,9 @@ func (f *file) columnsAs(s shape) []tabular.Column {
 
 // survey finds a file's rows and columns. Of a file that is being written, it leaves out a last row that lacks its end.
 func (l *load) survey(ctx context.Context, f *file, named func() error) error {
+	if err := f.source.measureAgain(); err != nil {
+		return err
+	}
 	err := l.surveyRows(ctx, f, named)
 	if (err != nil || f.unended) && ctx.Err() == nil && f.source.isBeingWritten() {
 		f.growing = true
@@ -249,6 +284,7 @@ func (l *load) compare(ctx context.Context, f *file) error {
 	if past.textDigest.sum() != f.textDigest {
 		return tabular.ErrChanged
 	}
+	past.ahead = nil // Each plan of a load makes a new list, and its files must not keep one each.
 	past.columns = len(f.places)
 	past.respellable = !slices.IsSorted(f.places) ||
 		slices.ContainsFunc(l.shape.Fields, func(f field) bool { return f.Kind != tuple.String })

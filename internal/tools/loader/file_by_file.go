@@ -45,10 +45,14 @@ func (l *load) writeFileByFile(ctx context.Context) (began bool, err error) {
 		for l.files = []*file{f}; len(passed) > 0; {
 			l.files = append(l.files, <-passed)
 		}
-		if err := l.agree(); err != nil {
-			return began, err
+		err := l.planFiles(ctx)
+		if errors.Is(err, errTwice) { // The rows may be those of a file to come.
+			for f := range passed {
+				l.files = append(l.files, f)
+			}
+			err = l.planFiles(ctx)
 		}
-		if err := l.plan(ctx); err != nil {
+		if err != nil {
 			return began, err
 		}
 		if err := l.openRuns(ctx); err != nil {
@@ -57,8 +61,15 @@ func (l *load) writeFileByFile(ctx context.Context) (began bool, err error) {
 		if err := l.write(ctx); err != nil {
 			return true, Unfinished{err}
 		}
-		began, written = true, append(written, l.files...)
+		began, written, l.settled = true, append(written, l.files...), new(l.shape)
 	}
 	l.files = written
 	return began, <-surveyed
+}
+
+func (l *load) planFiles(ctx context.Context) error {
+	if err := l.agree(); err != nil {
+		return err
+	}
+	return l.plan(ctx)
 }

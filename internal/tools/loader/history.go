@@ -3,6 +3,7 @@ package loader
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,16 +37,19 @@ type history struct {
 	respellable bool
 	columns     int
 
-	compared []*plan           // as the ledger sorts them
-	ahead    []*plan           // by Rows; those that the file has not passed
-	starts   map[string]uint64 // how many rows of each plan the file starts with: all, or all but an unended one
-	found    map[uint64]bool   // the plans' remembered rows that the file has
+	// belongsToOthers holds the plans that files of the same command start with.
+	belongsToOthers map[string]bool
+
+	wasCompared func(*plan) bool
+	ahead       []*plan           // by Rows; those that the file has not passed
+	starts      map[string]uint64 // how many rows of each plan the file starts with: all, or all but an unended one
+	found       map[uint64]bool   // the plans' remembered rows that the file has
 }
 
 func (l *ledger) history(file string, pattern []byte, again bool) *history {
 	return &history{
 		ledger: l, file: file, pattern: pattern, again: again, textDigest: newDigest(), trail: trail{digest: newDigest()},
-		compared: l.sorted, ahead: l.sorted, starts: map[string]uint64{}, found: map[uint64]bool{},
+		wasCompared: l.knowledge(), ahead: l.sorted, starts: map[string]uint64{}, found: map[uint64]bool{},
 	}
 }
 
@@ -95,7 +99,7 @@ func (h *history) meet(p *plan) {
 
 // wasCompleted reports whether a load has gone on from before the unended row of p. The file may have been saved anew since.
 func (h *history) wasCompleted(p *plan) bool {
-	return slices.ContainsFunc(h.compared, func(later *plan) bool {
+	return slices.ContainsFunc(h.sorted, func(later *plan) bool {
 		cut := h.plans[later.Base]
 		return cut != nil && later.From < cut.Rows && cut.Unended != nil && cut.Unended.Before == p.Unended.Before
 	})
@@ -107,10 +111,7 @@ func (h *history) isOutdated() bool {
 	if len(h.prefixes()) < len(h.starts) {
 		return true
 	}
-	isNew := func(p *plan) bool {
-		_, compared := slices.BinarySearchFunc(h.compared, p, comparePlans)
-		return !compared
-	}
+	isNew := func(p *plan) bool { return !h.wasCompared(p) }
 	return slices.ContainsFunc(h.head.rows(), func(rowHash uint64) bool { return slices.ContainsFunc(h.remembered[rowHash], isNew) }) ||
 		slices.ContainsFunc(h.sorted, func(p *plan) bool { return (p.Values == nil || p.Base != "" && h.starts[p.Base] > 0) && isNew(p) })
 }
@@ -160,6 +161,8 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 	switch {
 	case same:
 		p.Copy = base.Copy + 1
+	case h.again && base != nil && base.Run != run && h.interrupted(base):
+		p.Copy, p.Base, p.From = base.Copy, base.ID, h.starts[base.ID]
 	case h.again:
 		p.Copy = 1
 	case base != nil:
@@ -170,7 +173,7 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 		return nil, err
 	}
 	for _, old := range h.versions() {
-		if old.Run == run {
+		if old.Run == run || h.belongsToOthers[old.ID] && h.starts[old.ID] == 0 {
 			continue
 		}
 		if err := h.conflict(old, o); err != nil {
@@ -289,9 +292,11 @@ func (h *history) conflict(old *plan, o Options) error {
 	}
 }
 
+var errTwice = errors.New("some of those rows would be loaded twice")
+
 func errLoadedTwice(version string, rows uint64) error {
-	return fmt.Errorf("%s with %d rows was loaded, and some of those rows would be loaded twice; "+
-		"give --again to load all of it anew, or put only the new rows in another file", version, rows)
+	return fmt.Errorf("%s with %d rows was loaded, and %w; "+
+		"give --again to load all of it anew, or put only the new rows in another file", version, rows, errTwice)
 }
 
 // unfinished returns p and the plans that it extends, back to one that is done.

@@ -22,6 +22,11 @@ type ledger struct {
 	name   string
 	plans  map[string]*plan
 	sorted []*plan // by Rows; replaced, and never changed, since surveys walk it
+	// stored is sorted as it was read, and added has the order of the plans that have joined since.
+	stored []*plan
+	added  map[string]int
+	// withMarks has one plan for each kind of evidence of decimal marks.
+	withMarks []*plan
 	// remembered holds the plans that keep each hash of a row.
 	remembered map[uint64][]*plan
 	// turns counts the plans that write rows, and moves the records of numbers that were moved in. Both take turns.
@@ -38,8 +43,12 @@ func newLedger(name string, plans []*plan) *ledger {
 		}
 	}
 	l.sorted = slices.SortedFunc(maps.Values(l.plans), comparePlans)
+	l.stored, l.added = l.sorted, map[string]int{}
+	replaced := l.replaced(false)
 	for _, p := range l.sorted {
-		l.index(p)
+		if l.index(p); !replaced[p.ID] {
+			l.noteMarks(p)
+		}
 	}
 	return l
 }
@@ -57,6 +66,24 @@ func (l *ledger) index(p *plan) {
 	}
 	if !p.isAlias() {
 		l.turns++
+	}
+}
+
+func (l *ledger) noteMarks(p *plan) {
+	if !slices.ContainsFunc(l.withMarks, func(other *plan) bool { return other.Marks == p.Marks }) {
+		l.withMarks = append(l.withMarks, p)
+	}
+}
+
+// knowledge returns a function that reports whether the ledger has a plan now, whatever it gains later.
+func (l *ledger) knowledge() func(*plan) bool {
+	stored, added, count := l.stored, l.added, len(l.added)
+	return func(p *plan) bool {
+		if order, found := added[p.ID]; found {
+			return order < count
+		}
+		_, found := slices.BinarySearchFunc(stored, p, comparePlans)
+		return found
 	}
 }
 
@@ -88,8 +115,9 @@ func (l *ledger) read(ctx context.Context, space bulk.Space) error {
 
 // add gives a new plan the next turn.
 func (l *ledger) add(p *plan) {
-	p.turn = l.turns
+	p.turn, l.added[p.ID] = l.turns, len(l.added)
 	l.index(p)
+	l.noteMarks(p)
 	at, _ := slices.BinarySearchFunc(l.sorted, p, comparePlans)
 	l.plans[p.ID], l.sorted = p, slices.Insert(slices.Clip(l.sorted), at, p)
 }

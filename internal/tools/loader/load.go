@@ -81,6 +81,10 @@ type load struct {
 	name  string  // the tuples' first field
 	files []*file // after the survey, only those with rows
 	shape shape
+	// settled is the shape of the files that a load has written before it has checked the rest.
+	settled *shape
+	// owned holds the earlier plans that its files start with.
+	owned map[string]bool
 	// input names all the files in a marker.
 	input string
 	// run is shared by the plans that the load makes.
@@ -98,7 +102,7 @@ type load struct {
 
 // newLoad opens the files. The results fill in as the load goes, and release frees the copies of pipes.
 func newLoad(given []string, o Options) (l *load, results []Result, release func(), err error) {
-	l = &load{Options: o, name: o.As, run: rand.Text(), progress: io.Discard}
+	l = &load{Options: o, name: o.As, run: rand.Text(), progress: io.Discard, owned: map[string]bool{}}
 	paths, err := l.list(given)
 	if err := cmp.Or(err, o.checkFileByFile()); err != nil {
 		return nil, nil, nil, err
@@ -120,7 +124,9 @@ func newLoad(given []string, o Options) (l *load, results []Result, release func
 			path = pipeName
 		}
 		sources, results[i].Path = append(sources, s), path
-		l.files = append(l.files, &file{path: path, source: s, result: &results[i]})
+		if l.files = append(l.files, &file{path: path, source: s, result: &results[i], isOpened: make(chan struct{})}); i > 0 {
+			l.files[i].before = l.files[i-1]
+		}
 	}
 	l.findPartitions()
 	// A folder is the same input once a bad file has been taken out, so only what the user gave is counted.
@@ -189,22 +195,30 @@ func (l *load) surveyAll(ctx context.Context, named func() error) error {
 	return l.agree()
 }
 
-// Preview checks files as Load does, and passes their tuples to visit instead of a space.
+// Preview checks files as Load does, and passes their tuples to visit instead of an empty space.
 func Preview(ctx context.Context, paths []string, o Options, visit func(encoded []byte) error) ([]Result, error) {
 	l, results, release, err := newLoad(paths, o)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	l.ledger, l.earlier = newLedger("", nil), newLedger("", nil)
 	if err := l.surveyAll(ctx, func() error { return nil }); err != nil {
+		return nil, err
+	}
+	if _, err := l.decideEach(ctx, 0); err != nil {
 		return nil, err
 	}
 	var encoded []byte
 	var number uint64
 	for _, f := range l.files {
 		f.conform(l.shape, l.name)
+		var seen uint64
 		err := l.reread(ctx, f, false, func(rows *tabular.Rows) (err error) {
 			for i := 0; i < len(rows.ValueHashes) && err == nil; i++ {
+				if seen++; seen <= f.result.Earlier {
+					continue
+				}
 				encoded, number = l.appendTuple(encoded[:0], rows.Values(i), number), number+1
 				err = visit(encoded)
 			}
@@ -353,9 +367,21 @@ func (l *load) decide(ctx context.Context) (fresh []*plan, err error) {
 	if err != nil {
 		return nil, err
 	}
+	return l.decideEach(ctx, next)
+}
+
+// decideEach is decide for a load that has its shape, and numbers its rows from next.
+func (l *load) decideEach(ctx context.Context, next uint64) (fresh []*plan, err error) {
+	if err := l.checkCodes(); err != nil {
+		return nil, err
+	}
 	defer l.stage("comparing", l.files)()
+	if err := l.findOwned(ctx); err != nil {
+		return nil, err
+	}
 	for _, f := range l.files {
 		if err = l.compare(ctx, f); err == nil {
+			f.past.belongsToOthers = l.owned
 			f.parts, err = f.past.decide(l.Options, l.run, next)
 		}
 		if err != nil {
@@ -369,12 +395,31 @@ func (l *load) decide(ctx context.Context) (fresh []*plan, err error) {
 		}
 		f.result.Earlier, f.result.Resumed = f.parts[0].From, f.parts[0].Run != l.run && l.ledger.plans[f.parts[0].ID] != nil
 		if p := f.parts[len(f.parts)-1]; l.ledger.plans[p.ID] == nil {
-			p.Run, p.Shape = l.run, new(l.shape)
+			if err := l.checkMarks(f.schema.Marks); err != nil {
+				return nil, f.fault(err)
+			}
+			p.Run, p.Shape, p.Marks = l.run, new(l.shape), f.schema.Marks
 			l.ledger.add(p)
 			fresh, next = append(fresh, p), max(next, p.Offset+p.Rows)
 		}
 	}
 	return fresh, nil
+}
+
+// findOwned notes the earlier plans that are accounted for, and so are no earlier version of another of the files.
+func (l *load) findOwned(ctx context.Context) error {
+	if len(l.ledger.stored) == 0 {
+		return nil
+	}
+	for _, f := range l.files {
+		if err := l.compare(ctx, f); err != nil {
+			return f.fault(err)
+		}
+		for id := range f.past.starts {
+			l.owned[id] = true
+		}
+	}
+	return nil
 }
 
 // noteOtherSchedules says where rows do not get the priority and delay that this load was given.
@@ -413,16 +458,19 @@ func (l *load) precedents() []*plan {
 	}
 	slices.Reverse(same)
 	slices.Reverse(own)
-	// A plan of release 0.1, or of a file without a header, would accept the columns in any order.
-	hasNames := func(p *plan) bool {
-		return p.Shape != nil && slices.ContainsFunc(p.Shape.Fields, func(f field) bool { return f.Name != "" })
+	isVoid := func(p *plan) bool { return replaced[p.ID] || l.Again && files[p.File] && !l.ledger.interrupted(p) }
+	// A plan of release 0.1, or of a file without a header, would accept any columns in any order.
+	// So it counts only if no plan has named the columns of its bag, or if the load has no names either.
+	hasNames := func(p *plan) bool { return p.Shape != nil && p.Shape.hasNames() }
+	named := map[string]bool{}
+	for _, p := range l.ledger.sorted {
+		if hasNames(p) && !isVoid(p) {
+			named[string(p.Pattern)] = l.shape.hasNames()
+		}
 	}
-	named := slices.DeleteFunc(slices.Clone(others), func(p *plan) bool { return !hasNames(p) })
-	shapeless := slices.DeleteFunc(slices.Clone(others), func(p *plan) bool { return p.Shape != nil })
-	others = slices.DeleteFunc(others, func(p *plan) bool { return p.Shape == nil || hasNames(p) })
-	return slices.DeleteFunc(slices.Concat(same, own, named, others, shapeless), func(p *plan) bool {
-		return replaced[p.ID] || l.Again && files[p.File] && !l.ledger.interrupted(p)
-	})
+	isOverruled := func(p *plan) bool { return !hasNames(p) && named[string(p.Pattern)] }
+	own = slices.DeleteFunc(own, func(p *plan) bool { return p.Shape != nil && isOverruled(p) })
+	return slices.DeleteFunc(slices.Concat(same, own, slices.DeleteFunc(others, isOverruled)), isVoid)
 }
 
 // openRuns completes the results, and sets the markers of the plans that are left to write.

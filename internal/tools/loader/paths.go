@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,12 +26,13 @@ type listing struct {
 
 // list replaces each folder or pattern among paths with its files, in the order of their names.
 func (l *load) list(paths []string) (files []string, err error) {
+	tables := versionedTables{format: l.Format, checked: map[string]bool{}}
 	for _, path := range paths {
 		found := listing{anyName: l.Format != ""}
 		switch info, statErr := os.Stat(path); {
 		case path != "-" && statErr == nil && info.IsDir():
 			if err = found.addFolder(path); err == nil {
-				err = found.checkOneFormat(path)
+				err = cmp.Or(tables.check(found.files), found.checkOneFormat(path))
 			}
 		case errors.Is(statErr, fs.ErrNotExist) && strings.ContainsAny(path, "*?[{"):
 			err = found.addMatches(path)
@@ -45,7 +47,7 @@ func (l *load) list(paths []string) (files []string, err error) {
 		}
 		files = append(files, found.files...)
 	}
-	return files, nil
+	return files, tables.check(files)
 }
 
 func andMore(names []string) string {
@@ -58,12 +60,18 @@ func andMore(names []string) string {
 // within is filepath.Join, but keeps a "..", which leads elsewhere after a link.
 func within(folder, name string) string { return strings.TrimSuffix(folder, "/") + "/" + name }
 
+// attemptsFolder is where Spark keeps the files of tasks that have not succeeded.
+const attemptsFolder = "_temporary"
+
 func (l *listing) addMatches(pattern string) error {
 	matches, err := doublestar.FilepathGlob(pattern, doublestar.WithFailOnIOErrors(), doublestar.WithNoHidden())
 	if err != nil {
 		return fmt.Errorf("%s: %w", pattern, err)
 	}
 	for _, match := range matches {
+		if strings.Contains("/"+match+"/", "/"+attemptsFolder+"/") && !strings.Contains(pattern, attemptsFolder) {
+			continue
+		}
 		if info, err := os.Stat(match); err != nil || !info.IsDir() { // an error comes up again when the file is opened
 			l.files = append(l.files, match)
 		} else if err := l.addFolder(match); err != nil {
@@ -88,8 +96,8 @@ func (l *listing) addFolder(folder string) error {
 		name, path := entry.Name(), within(folder, entry.Name())
 		format, _ := tabular.FormatOf(name)
 		isAside := name[0] == '_' && !isPartition(name)
-		if name == "_delta_log" || name == ".hoodie" {
-			return fmt.Errorf("%s is a Delta or Hudi table, whose files also hold its deleted rows; save its present rows as plain Parquet", folder)
+		if slices.Contains(logFolders, name) {
+			return errVersioned(folder, deltaOrHudi)
 		}
 		if name[0] == '.' || isAside && format == "" {
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
 // plan is the loading of rows From to Rows of one file. A plan of no rows is an alias: it says
@@ -29,6 +30,8 @@ type plan struct {
 	// Run is shared by the plans that one command made.
 	Run   string `json:"run,omitempty"`
 	Shape *shape `json:"shape,omitempty"`
+	// Marks is what the file has shown of its decimal mark.
+	Marks tabular.Marks `json:"marks,omitzero"`
 	// Offset is added to a row's place in the file to give its number.
 	Offset uint64 `json:"offset,omitempty"`
 	// Priority and DelayMillis are the rows'. A resumed load must repeat them, since they are part of each request.

@@ -58,6 +58,10 @@ func (s shape) names() (names []string) {
 	return names
 }
 
+func (s shape) hasNames() bool {
+	return slices.ContainsFunc(s.Fields, func(f field) bool { return f.Name != "" })
+}
+
 // lineUp returns the places in s of the fields of target. Headers decide if both have one, unless
 // the user has picked the columns. Otherwise fields keep their places.
 func (s shape) lineUp(target shape, name string, picked bool) (order []int, err error) {
@@ -118,6 +122,7 @@ func (l *load) agree() error {
 	target := first.shape
 	target.Fields = slices.Clone(target.Fields)
 	for _, f := range l.files {
+		l.pickColumns(f, f.schema)
 		order, err := f.shape.lineUp(target, l.name, l.Columns != nil)
 		if err != nil {
 			return f.fault(fmt.Errorf("%s %w", first.path, err))
@@ -129,7 +134,12 @@ func (l *load) agree() error {
 		}
 	}
 	for i := range target.Fields {
-		target.Fields[i].Kind = l.commonKind(i)
+		kind := l.commonKind(i)
+		if odd := slices.IndexFunc(l.files, func(f *file) bool { return !f.columns[i].Accepts(kind) }); odd >= 0 {
+			c := l.files[odd].columns[i]
+			return l.files[odd].fault(fmt.Errorf("%s must be %s, which does not hold the cells of the other files; make them agree with --columns or --types", c, c.Kind))
+		}
+		target.Fields[i].Kind = kind
 	}
 	l.shape = target
 	return nil
@@ -138,7 +148,10 @@ func (l *load) agree() error {
 // commonKind returns the narrowest kind that a field can have in every file.
 func (l *load) commonKind(field int) tuple.Kind {
 	for _, kind := range []tuple.Kind{tuple.Int, tuple.Bool, tuple.Bytes, tuple.Float} {
-		has := func(f *file) bool { return f.columns[field].Kind == kind }
+		has := func(f *file) bool {
+			own := f.columns[field].Kind
+			return own == kind || own == tuple.Int && kind == tuple.Float
+		}
 		if slices.ContainsFunc(l.files, has) && l.accepts(field, kind) {
 			return kind
 		}
@@ -153,6 +166,12 @@ func (l *load) accepts(field int, kind tuple.Kind) bool {
 // follow gives the load the shape of one of the earlier loads of its name, the first that fits.
 // If none does, it refuses, unless the user's types set it apart from them all.
 func (l *load) follow(earlier []*plan) (err error) {
+	if l.settled != nil {
+		if err := l.adopt(*l.settled); err != nil {
+			return l.files[0].fault(fmt.Errorf("the first file %w", err))
+		}
+		return nil
+	}
 	for _, p := range earlier {
 		mismatch := l.adopt(p.shape(l.Number))
 		if mismatch == nil {
@@ -168,10 +187,11 @@ func (l *load) follow(earlier []*plan) (err error) {
 // typesSetApart reports whether the user has given types that put the load in another bag than target's.
 // A column whose type was inferred does not count, since one new row can change that.
 func (l *load) typesSetApart(target shape) bool {
-	if bytes.Equal(l.shape.pattern(l.name), target.pattern(l.name)) {
+	own, theirs := l.shape.pattern(l.name), target.pattern(l.name)
+	if target.Numbered = l.Number; bytes.Equal(own, theirs) || bytes.Equal(own, target.pattern(l.name)) {
 		return false
 	}
-	if l.shape.Numbered != target.Numbered || len(l.shape.Fields) != len(target.Fields) {
+	if len(l.shape.Fields) != len(target.Fields) {
 		return l.Types != nil
 	}
 	order, err := l.shape.lineUp(target, l.name, l.Columns != nil)

@@ -67,16 +67,42 @@ func newSource(path string) (s *source, err error) {
 			return nil, err
 		}
 	}
-	s.info, s.size = info, info.Size()-s.start // what is appended from now on belongs to a later load
+	s.info, s.size = info, info.Size()-s.start
 	file, closeFile, err := s.openFile()
 	if err != nil {
 		return nil, err
 	}
 	defer closeFile()
-	hash := xxhash.NewWithSeed(uint64(s.size))
-	_, err = io.Copy(hash, io.NewSectionReader(file, s.start, fingerprintBytes))
-	s.fingerprint = hash.Sum64()
+	s.fingerprint, err = s.hashHead(file)
 	return s, err
+}
+
+func (s *source) hashHead(file *os.File) (uint64, error) {
+	hash := xxhash.NewWithSeed(uint64(s.size))
+	_, err := io.Copy(hash, io.NewSectionReader(file, s.start, min(s.size, fingerprintBytes)))
+	return hash.Sum64(), err
+}
+
+// measureAgain takes the size that a file has before its first pass, since it may have been rewritten in place
+// after it was listed. What is appended from then on belongs to a later load.
+func (s *source) measureAgain() error {
+	if s.copy != nil {
+		return nil
+	}
+	file, closeFile, err := s.openFile()
+	if err != nil {
+		return err
+	}
+	defer closeFile()
+	info, err := file.Stat()
+	if err != nil || info.Size() == s.info.Size() && info.ModTime().Equal(s.info.ModTime()) {
+		return err
+	}
+	if head, err := s.hashHead(file); err != nil || head != s.fingerprint || info.Size() < s.info.Size() {
+		return cmp.Or(err, tabular.ErrChanged)
+	}
+	s.size = info.Size() - s.start
+	return nil
 }
 
 func (s *source) openFile() (_ *os.File, closeFile func(), err error) {

@@ -18,7 +18,7 @@ func (s *source) hasGrown() bool {
 		return false
 	}
 	info, err := s.stat()
-	return err == nil && os.SameFile(info, s.info) && info.Size() > s.start+s.size
+	return err == nil && os.SameFile(info, s.info) && info.Size() > s.info.Size()
 }
 
 // isTouched reports whether a file has been changed or replaced since the load began.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -23,11 +24,16 @@ type Column struct {
 	given     bool // Kind is the user's
 	inexact   bool // holds an int that a float would round
 	blank     bool // holds only missing values
+	// MayBeCode is set if a folder's name gives the column a value such as 1e66, which is a float or a code.
+	MayBeCode bool
+	// needed, unless it is Any, is the type with which the row on neededBy fits a tuple.
+	needed   tuple.Kind
+	neededBy int
 }
 
 // Accepts reports whether Kind may be set to kind, with every cell still read faithfully.
 func (c *Column) Accepts(kind tuple.Kind) bool {
-	return kind == c.Kind || !c.given && (kind == tuple.String || kind == tuple.Float && (c.blank || c.Kind == tuple.Int && !c.inexact))
+	return kind == c.Kind || !c.given && c.needed == tuple.Any && (kind == tuple.String || kind == tuple.Float && (c.blank || c.Kind == tuple.Int && !c.inexact))
 }
 
 // Index is the column's place in its file, from 0.
@@ -49,7 +55,7 @@ func (c *Column) ReadsAs(other *Column) bool {
 }
 
 // takesAsItIs reports whether a typed table's number of that kind is already the column's field.
-func (c *Column) takesAsItIs(number tuple.Kind) bool { return number == c.Kind && c.decimal != ',' }
+func (c *Column) takesAsItIs(number tuple.Kind) bool { return number == c.Kind }
 
 // appendField appends a cell as its field, and takes short cuts for the commonest.
 func (c *Column) appendField(dst []byte, value *cell) ([]byte, error) {
@@ -62,18 +68,26 @@ func (c *Column) appendField(dst []byte, value *cell) ([]byte, error) {
 	if isPlain {
 		return (&tuple.Field{Kind: c.Kind, Bits: bits}).Append(dst), nil
 	}
-	field, err := c.field(value.text)
+	field, err := c.field(value.text, value.mark(c.decimal))
 	return field.Append(dst), err
 }
 
+// mark returns the cell's decimal mark, given that of its column.
+func (c *cell) mark(decimal byte) byte {
+	if c.pointed {
+		return '.'
+	}
+	return decimal
+}
+
 // field converts a cell's text. The result may point into text.
-func (c *Column) field(text []byte) (tuple.Field, error) {
+func (c *Column) field(text []byte, decimal byte) (tuple.Field, error) {
 	if c.Kind == tuple.String {
 		return tuple.Field{Kind: c.Kind, Data: text}, nil
 	}
 	text, kind := bytes.TrimSpace(text), c.Kind
 	if kind == tuple.Int || kind == tuple.Float {
-		text, kind = respell(text, c.decimal)
+		text, kind = respell(text, decimal)
 	}
 	switch {
 	case kind == tuple.Bytes && len(text) == 0 && !c.given: // a null of Parquet
@@ -81,7 +95,7 @@ func (c *Column) field(text []byte) (tuple.Field, error) {
 	case kind != tuple.String:
 	case c.Kind == tuple.Float && isMissing(text):
 		return tuple.Field{Kind: c.Kind, Bits: math.Float64bits(math.NaN())}, nil
-	case c.decimal == ',' && bytes.IndexByte(text, '.') >= 0:
+	case decimal == ',' && bytes.IndexByte(text, '.') >= 0:
 		return tuple.Field{}, fmt.Errorf("%.40q is not written with a decimal comma", string(text))
 	}
 	return notation.ParsePlain(text, c.Kind)
@@ -130,6 +144,8 @@ func (r *reading) numeric() bool {
 // moleculeRows decide whether a column holds molecules.
 const moleculeRows = 5
 
+var codeOrFloat = regexp.MustCompile(`^\d+[eE]\d+$`)
+
 // tally gathers what the cells of one column have in common.
 type tally struct {
 	Column
@@ -141,16 +157,20 @@ type tally struct {
 	withPoint    witness
 	withNoMark   bool // some number has neither
 	quoted       bool // some cell is in quotes
+	pointed      bool // some cell is
+	outside      bool // its cells are
 	unmarked     bool // some cell has no quotes, or needs them for the delimiter in it
 }
 
 func (t *tally) see(c *cell, line int, delimiter byte) {
-	t.quoted = t.quoted || c.quoted
+	t.quoted, t.pointed = t.quoted || c.quoted, t.pointed || c.pointed
 	if !t.unmarked && len(c.text) > 0 {
 		t.unmarked = !c.quoted || bytes.IndexByte(c.text, delimiter) >= 0
 	}
 	if t.cells < moleculeRows {
 		t.Molecules = (t.cells == 0 || t.Molecules) && len(c.text) > 1 && isMolecule(string(c.text))
+		t.outside = c.outside
+		t.MayBeCode = c.outside && !t.given && codeOrFloat.Match(c.text)
 	}
 	t.filled = t.filled || len(c.text) > 0 || c.kind != tuple.Any
 	t.cells = min(t.cells+1, sampleRows+1)
@@ -162,7 +182,7 @@ func (t *tally) see(c *cell, line int, delimiter byte) {
 	}
 	text := bytes.TrimSpace(c.text)
 	marked := false // the cell may read differently with a decimal comma
-	if t.comma.kind != tuple.String {
+	if t.comma.kind != tuple.String && (!c.pointed || !t.given) {
 		if bytes.IndexByte(text, '.') >= 0 {
 			marked = true
 			t.withPoint.see(line, text)
@@ -176,7 +196,7 @@ func (t *tally) see(c *cell, line int, delimiter byte) {
 	switch {
 	case t.given:
 		t.check(&t.point, '.', text, line)
-		t.check(&t.comma, ',', text, line)
+		t.check(&t.comma, c.mark(','), text, line)
 	case c.kind != tuple.Any:
 		t.point.widen(c.kind, line, text)
 		t.comma.kind = tuple.String
@@ -223,9 +243,8 @@ func (t *tally) noteRounding(kind tuple.Kind, text []byte) {
 }
 
 func (t *tally) check(r *reading, decimal byte, text []byte, line int) {
-	t.decimal = decimal
 	if r.refused == nil {
-		if _, err := t.field(text); err != nil {
+		if _, err := t.field(text, decimal); err != nil {
 			r.refused = lineError(line, "%s: %w", &t.Column, err)
 		}
 	}

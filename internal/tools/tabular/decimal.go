@@ -21,6 +21,8 @@ func (s *survey) fixedDecimal() byte {
 func (s *survey) decimal(t *tally) (byte, error) {
 	semicolons := s.options.Delimiter == ';'
 	switch own := t.ownDecimal(); {
+	case t.pointed && !t.given:
+		return '.', nil
 	case s.fixedDecimal() != 0:
 		return s.fixedDecimal(), nil
 	case s.options.Delimiter == ',' || s.options.Format == SMILES:
@@ -59,6 +61,38 @@ func (s *survey) decimal(t *tally) (byte, error) {
 	default:
 		return 0, askAboutMark(t, t.withComma, "the comma in %s may be decimal or mark thousands")
 	}
+}
+
+// Marks is what a file shows of the decimal mark of the table that it is a part of.
+type Marks struct {
+	Delimiter byte `json:"delimiter,omitempty"`
+	// Proved is a mark that the user gave, or the only one with which some column has numbers.
+	Proved byte `json:"proved,omitempty"`
+	// Assumed is the mark with which numbers such as 1.250 were read, though nothing in the file proves it.
+	Assumed byte `json:"assumed,omitempty"`
+}
+
+// Disproves reports whether a file of the same kind may have been read with the wrong mark.
+func (m Marks) Disproves(other Marks) bool {
+	return m.Delimiter == other.Delimiter && m.Proved != 0 && other.Assumed != 0 && m.Proved != other.Assumed
+}
+
+// marks needs the columns to be settled.
+func (s *survey) marks() Marks {
+	m := Marks{Delimiter: s.options.Delimiter}
+	for _, t := range s.tallies {
+		switch {
+		case t.pointed || t.outside || !t.Kind.IsNumber() || t.withPoint.line+t.withComma.line == 0:
+		case s.fixedDecimal() != 0 || t.ownDecimal() == t.decimal:
+			m.Proved = t.decimal
+		case !s.proves(t.decimal):
+			m.Assumed = t.decimal
+		}
+	}
+	if m.Proved+m.Assumed == 0 || m.Delimiter == 0 {
+		return Marks{}
+	}
+	return m
 }
 
 // pointUnlessInDoubt is for files that seldom have decimal commas, so that only the user's word makes a comma one.

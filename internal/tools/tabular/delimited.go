@@ -71,7 +71,7 @@ func (r *records) splitQuoted(line []byte) (err error) {
 		text := r.text[begin:]
 		c := cell{text: text, quoted: quoted}
 		if quoted && len(text) > 0 && text[0] == '\'' && needsApostrophe(text[1:]) {
-			if c.text = text[1:]; isNumberWithComma(c.text) {
+			if c.text, c.guarded = text[1:], true; isNumberWithComma(c.text) {
 				c.kind = tuple.String
 			}
 		}

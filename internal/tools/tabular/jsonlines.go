@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // jsonRows reads one array or object from each line. Keys become columns in the
@@ -56,9 +57,13 @@ func (r *jsonRows) next() ([]cell, error) {
 	}
 	r.width, r.cells = len(r.members), r.cells[:0]
 	for _, m := range r.members {
-		r.cells = append(r.cells, cell{text: m.Text, kind: m.Kind})
+		r.cells = append(r.cells, jsonCell(m))
 	}
 	return r.cells, nil
+}
+
+func jsonCell(m notation.Member) cell {
+	return cell{text: m.Text, kind: m.Kind, pointed: m.Kind != tuple.String}
 }
 
 func (r *jsonRows) object() ([]cell, error) {
@@ -80,7 +85,7 @@ func (r *jsonRows) object() ([]cell, error) {
 		if r.cells[column].text != nil {
 			return nil, lineError(r.line(), "the key %.40q occurs twice", m.Key)
 		}
-		r.cells[column] = cell{text: m.Text, kind: m.Kind}
+		r.cells[column] = jsonCell(m)
 	}
 	return r.cells, nil
 }

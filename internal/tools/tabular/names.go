@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // findColumn returns the index of the column that has the wanted name, or else that number. The exact
@@ -53,4 +55,29 @@ func (s *survey) checkPicks() error {
 
 func containsFold(names []string, wanted string) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, wanted) })
+}
+
+// PlaceTypes says which columns the types of the options are for, so that they follow those into another order.
+// It returns their names, which are the table's own if none are given.
+func (t *Table) PlaceTypes(names []string) []string {
+	if t.typedNames = names; names != nil || t.pending == nil {
+		return names
+	}
+	if t.options.Columns != nil {
+		return t.options.Columns
+	}
+	return slices.Clone(t.rows.names())
+}
+
+// givenType returns the user's type for a kept column, or Any.
+func (t *Table) givenType(place int, name string) tuple.Kind {
+	if name != "" && containsFold(t.typedNames, name) {
+		if named, err := findColumn(name, t.typedNames, 0); err == nil {
+			place = named
+		}
+	}
+	if place >= len(t.options.Types) {
+		return tuple.Any
+	}
+	return t.options.Types[place]
 }

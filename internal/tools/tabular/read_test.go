@@ -314,7 +314,7 @@ func FuzzShortCutsForNumbers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text, first, second string) {
 		for _, kind := range []tuple.Kind{tuple.Int, tuple.Float, tuple.Bool} {
 			column := Column{Kind: kind, decimal: '.'}
-			want, wantErr := column.field([]byte(text))
+			want, wantErr := column.field([]byte(text), '.')
 			got, err := column.appendField(nil, &cell{text: []byte(text)})
 			require.Equal(t, wantErr, err)
 			require.Equal(t, want.Append(nil), got)

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -23,6 +24,7 @@ type Schema struct {
 	Label string
 	// Notes tell the user what was skipped, and why a column has a surprising type.
 	Notes []string
+	Marks Marks
 }
 
 type survey struct {
@@ -31,7 +33,8 @@ type survey struct {
 	hasRows bool
 	first   int // the line of the first row
 	label   string
-	// unquoted is set if some filled cell has no quotes, so that quotes around others mean something.
+	// unquoted is set if some filled cell has no quotes, or shows an export by its apostrophe or
+	// as a name that needs quotes, so that quotes around others mean something.
 	unquoted bool
 }
 
@@ -127,8 +130,8 @@ func (s *survey) track(width int) error {
 		if t.index < len(names) {
 			t.Name = names[t.index]
 		}
-		if n < len(o.Types) && o.Types[n] != tuple.Any {
-			t.given, t.Kind, t.point.kind, t.comma.kind = true, o.Types[n], o.Types[n], o.Types[n]
+		if kind := s.givenType(n, t.Name); kind != tuple.Any {
+			t.given, t.Kind, t.point.kind, t.comma.kind = true, kind, kind, kind
 		}
 		if s.fixedDecimal() == '.' && !t.given {
 			t.comma.kind = tuple.String // which saves reading each cell both ways
@@ -141,8 +144,8 @@ func (s *survey) track(width int) error {
 	return nil
 }
 
-// rowOverhead is room in a tuple for the row's name and number.
-const rowOverhead = limits.NameBytes + 16
+// fieldOverhead is the most that a field takes beyond its cell's text, and tupleOverhead the same for a tuple's header.
+const fieldOverhead, tupleOverhead = 9, 3
 
 func (s *survey) add(row []cell, line int) error {
 	if len(row) > limits.FileColumns {
@@ -154,22 +157,47 @@ func (s *survey) add(row []cell, line int) error {
 		}
 	}
 	if first := cellAt(row, s.tallies[0].index).text; !s.hasRows {
-		s.label = string(first)
+		s.label, s.unquoted = string(first), s.options.NameFirst && !isPlain(first)
 	} else if s.label != string(first) {
 		s.label = ""
 	}
-	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return !c.quoted && !c.outside && len(c.text) > 0 })
-	size := rowOverhead
+	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return c.guarded || !c.quoted && !c.outside && len(c.text) > 0 })
+	size := s.options.PrefixBytes
 	for _, t := range s.tallies {
 		c := cellAt(row, t.index)
 		t.see(c, line, s.options.Delimiter)
-		size += len(c.text) + 9
+		size += len(c.text) + fieldOverhead
 	}
-	if size > limits.TupleBytes {
-		return lineError(line, "the row does not fit a tuple, whose limit is %d bytes", limits.TupleBytes)
+	if size+tupleOverhead > limits.TupleBytes && !s.makeFit(row, line, size) {
+		return rowTooLarge(line)
 	}
 	s.hasRows = true
 	return nil
+}
+
+// makeFit measures a row's cells by their present types, the bytes first, until it fits a tuple. Their columns must then keep those types.
+func (s *survey) makeFit(row []cell, line, size int) bool {
+	size += len(msgp.AppendArrayHeader(nil, uint32(len(s.tallies)+s.options.PrefixFields)))
+	for _, ofBytes := range []bool{true, false} {
+		for _, t := range s.tallies {
+			c, column := cellAt(row, t.index), Column{Kind: cmp.Or(t.point.kind, tuple.String), decimal: '.'}
+			if s.quotedAsText(t) {
+				column.Kind = tuple.String
+			}
+			if size <= limits.TupleBytes || ofBytes != (column.Kind == tuple.Bytes) || cmp.Or(t.needed, column.Kind) != column.Kind {
+				continue
+			}
+			if field, err := column.appendField(nil, c); err == nil {
+				size -= len(c.text) + fieldOverhead - len(field)
+				t.needed, t.neededBy = column.Kind, cmp.Or(t.neededBy, line)
+			}
+		}
+	}
+	return size <= limits.TupleBytes
+}
+
+func rowTooLarge(line int) error {
+	return lineError(line, "the row does not fit a tuple, whose limit is %d bytes", limits.TupleBytes)
 }
 
 // noCell is only read.
@@ -217,9 +245,12 @@ func (s *survey) schema() (*Schema, error) {
 		if err := s.settle(t); err != nil {
 			return nil, err
 		}
+		if cmp.Or(t.needed, t.Kind) != t.Kind {
+			return nil, rowTooLarge(t.neededBy)
+		}
 		schema.Columns = append(schema.Columns, t.Column)
 	}
-	schema.Notes = s.notes
+	schema.Notes, schema.Marks = s.notes, s.marks()
 	if schema.Columns[0].Kind == tuple.String {
 		schema.Label = s.label
 	}

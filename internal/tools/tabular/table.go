@@ -64,6 +64,10 @@ type Options struct {
 	Notes     NoteRows
 	Columns   []string     // names, or numbers from 1, of the columns to keep
 	Types     []tuple.Kind // of the kept columns; Any is inferred
+	// NameFirst says that the first column holds the tuples' name, as that of an export does.
+	NameFirst bool
+	// PrefixFields and PrefixBytes are the number and size of the fields that each tuple gets before its row's.
+	PrefixFields, PrefixBytes int
 	// Partitions become columns after the file's own.
 	Partitions []Partition
 	// Growing says that the file is still being written, so that a last row without its end is not whole.
@@ -79,6 +83,9 @@ type cell struct {
 	kind    tuple.Kind
 	quoted  bool
 	outside bool // it is not from the file's rows
+	guarded bool // it had the apostrophe that an export adds
+	// pointed is set if the format, and not a locale, has spelled the value, so that a point in it is decimal.
+	pointed bool
 	// number is Int or Float if the format gives the value as bits, which need not be read back from the text.
 	number tuple.Kind
 	bits   uint64
@@ -117,6 +124,8 @@ type Table struct {
 	// width is how many columns the rows have, if the first may have fewer.
 	width   int
 	options Options
+	// typedNames are the names of the columns that the types of the options are for, if they are known.
+	typedNames []string
 	// Partitions are those of the options that were added as columns.
 	Partitions []Partition
 	// First is the first cell of the first row.

@@ -132,7 +132,7 @@ func (r *typedRows) next() ([]cell, error) {
 		}
 		if c.number == tuple.Any || !column.unspelled {
 			text = notation.AppendPlain(text, value)
-			c.text = text[start:]
+			c.text, c.pointed = text[start:], true
 		}
 	}
 	r.at, r.text = r.at+1, text

@@ -250,14 +250,19 @@ func isNaN(f *tuple.Field) bool { return f.Kind == tuple.Float && math.IsNaN(f.F
 
 var needsQuotes = [256]bool{',': true, ';': true, '"': true, '\t': true, '\r': true, '\n': true}
 
-// appendText quotes text that could be split or taken for a number, and puts an
-// apostrophe before what needs one.
-func (t *formatter) appendText(dst, text []byte) []byte {
+// isPlain reports whether an export writes text without quotes.
+func isPlain(text []byte) bool {
 	plain := len(text) > 0 && text[0] >= 'A' && len(bytes.TrimSpace(text)) == len(text) && !readsAsValue(text)
 	for _, c := range text {
 		plain = plain && !needsQuotes[c]
 	}
-	if plain {
+	return plain
+}
+
+// appendText quotes text that could be split or taken for a number, and puts an
+// apostrophe before what needs one.
+func (t *formatter) appendText(dst, text []byte) []byte {
+	if isPlain(text) {
 		return append(dst, text...)
 	}
 	dst = append(dst, '"')

@@ -146,3 +146,30 @@ func TestParquetRecordsNoBoundsThatAreLargeOrWrong(t *testing.T) {
 		require.Equal(t, i == 2, column.ColumnIndexOffset > 0, "column %d", i)
 	}
 }
+
+func TestRowsOfNothingButTextLoadAsText(t *testing.T) {
+	for _, name := range []string{"@hit", "2d", "a,b", "7"} {
+		first, second := fmt.Sprintf(`(%q, "2244")`, name), fmt.Sprintf(`(%q, "702")`, name)
+		rows, _, err := read(t, write(t, Layout{Format: CSV}, `(?, ?)`, first, second), Options{NameFirst: name != "@hit"})
+		require.NoError(t, err)
+		require.Equal(t, first+second, rows)
+	}
+}
+
+func TestADecimalCommaAppliesOnlyToText(t *testing.T) {
+	for _, format := range []Format{Parquet, JSONLines} {
+		file := write(t, Layout{Format: format}, `(?float, ?string, ?bool)`, `(180.159, "1,5", true)`)
+		checkOutcomes(t, []outcome{
+			{file: file, rows: `(180.159, "1,5", true)`, Options: Options{Decimal: ','}},
+			{file: file, rows: `(180.159, 1.5, true)`, Options: Options{Decimal: ',', Types: []tuple.Kind{tuple.Float, tuple.Float, tuple.Any}}},
+		})
+	}
+}
+
+func TestARowIsMeasuredByItsTypes(t *testing.T) {
+	large := "0x" + strings.Repeat("ab", 600_000)
+	checkOutcomes(t, []outcome{
+		{file: "id,pose\n1," + large + "\n", rows: "(1, " + large + ")"},
+		{file: "id,pose\n1," + large + "\n2,none\n", refusal: "line 2: the row does not fit"},
+	})
+}
