@@ -16,7 +16,7 @@ and the home's leader sees it through in **rounds,** one at a time for each patt
 | Case | Rule |
 |---|---|
 | A created tuple counts from the probe's instant, but is stored later | From that instant on, the home holds back the second round of the probes that could see what it creates [`NONE_PASSES`]. Each waits for all the rounds whose instant has come, and for no later one (`leader/creations.go`, `models/wide_creations.pml`). |
-| A finish's update | The home stores the message, and all that follow it, but answers their `Deliver` only once the update has run. A finish on the home posts an empty message to its own shard. |
+| A finish's update | Its message is [running](running-messages.md) until the update has run. Before version 5, the home answered its `Deliver` only then. A finish on the home posts an empty message to its own shard. |
 | An update that came during a round | `Resolve` runs it too if the home then has its match, as it would have on arrival. |
 | Two patterns have matches on one part | The second `Resolve` waits for the first `Tried`, since a part remembers only its last `Try`. |
 | A cancel | It ends an update that has not been sent, and otherwise waits for `Tried` [`CANCEL_SENT`]. |
@@ -24,7 +24,7 @@ and the home's leader sees it through in **rounds,** one at a time for each patt
 | A finish's add overflows on a part | The sum comes back in `Tried`, and the home parks it, where the next add looks. |
 | A part's disk is full | It refuses a client's update that would grow. A finish's stays pending. |
 | The home has lost writes | Numbers start above the term of the loss. A part that has run a later `Try` says so, and the earlier one's outcome is unknown. |
-| A shipment is expected | The leader's watches do not wait for it (`Seek`). Its messages may be behind a delivery that waits for this round. |
+| A shipment is expected | The round waits for it. Before version 5 it could not, since the shipment's messages might be behind a delivery that waited for the round. |
 
 ## The first design, and why it was not built
 

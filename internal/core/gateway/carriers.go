@@ -71,15 +71,19 @@ func (c *carrier) deliver(delivery command.Command) {
 	c.call = c.gateway.call(c.To, delivery, func(a *command.Answer) {
 		c.restsUntil = c.gateway.env.Now() + carrierRest
 		if a.Outcome.Status == command.Done {
-			c.fetch(a.Outcome.Count)
+			c.fetch(a.Outcome.Count, a.Claims)
 		} else if c.servesProbe() {
 			c.carryEnds(1)
 		}
 	})
 }
 
-func (c *carrier) fetch(arrived uint64) {
-	c.call = c.gateway.call(c.From, &command.Carry{To: c.To, Arrived: arrived}, func(a *command.Answer) {
+func (c *carrier) fetch(arrived uint64, running []uint64) {
+	var carry command.Command = &command.Carry{To: c.To, Arrived: arrived}
+	if len(running) > 0 {
+		carry = &command.CarryOn{To: c.To, Arrived: arrived, Running: running}
+	}
+	c.call = c.gateway.call(c.From, carry, func(a *command.Answer) {
 		if delivery, _, err := command.Decode(a.Body); err == nil { // an empty body has none
 			c.deliver(delivery)
 		}

@@ -35,6 +35,7 @@ func (o *settle) check(p *preparer) error {
 	o.setWideBagsApart(p)
 	o.findCandidates()
 	if len(o.groups) == 0 || len(o.groups) > mergedRequestGroups || o.effectBytes() > mergedRequestBytes {
+		p.packer.MarksOrder = p.view.ClusterVersion >= wire.Version5
 		o.packed = o.pack(&p.packer, len(o.candidates))
 	}
 	return nil

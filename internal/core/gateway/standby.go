@@ -95,7 +95,9 @@ func (o *settle) standByIfNoRoom() bool {
 	for i := range o.groups {
 		await.Claims = append(await.Claims, o.groups[i].Claims...)
 		for _, effect := range o.groups[i].effects {
-			if g.links.IsStalled(link.Stall{From: o.shard, To: effect.Shard}) && !slices.Contains(await.Shards, effect.Shard) {
+			isStalled := g.links.IsStalled(link.Stall{From: o.shard, To: effect.Shard}) ||
+				len(effect.Updates) > 0 && g.links.IsStalled(link.Stall{From: o.shard, To: effect.Shard, Space: o.Space})
+			if isStalled && !slices.Contains(await.Shards, effect.Shard) {
 				await.Shards = append(await.Shards, effect.Shard)
 			}
 		}

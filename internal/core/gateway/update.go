@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -39,6 +40,10 @@ func (o *update) check(p *preparer) (err error) {
 func (o *update) start() {
 	if !o.Cancel && o.hasNoRoomFor(o.span.Home()) {
 		o.standBy(o.span.Home(), &command.Standby{})
+		return
+	}
+	if home := o.span.Home(); !o.Cancel && o.gateway.stuckShareIsFull() && o.gateway.links.IsStalled(link.Stall{From: home, To: home, Space: o.Space}) {
+		o.standBy(home, &command.Standby{Request: command.Request{Space: o.Space}})
 		return
 	}
 	o.send(&command.Update{Request: o.identity(), Update: o.Updates[0]})

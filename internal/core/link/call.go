@@ -36,7 +36,7 @@ type Call struct {
 	// index is the place in the stream's calls.
 	index int
 	bytes int
-	// updateBytes is the size of an update. That may wait for a match, so it counts only while its stream is stuck.
+	// updateBytes is the size of an update without an initial tuple. That may wait for a match, so it counts only while its stream is stuck.
 	updateBytes int
 	withdrawn   bool
 	// check is set if an attester is to confirm the answer.
@@ -77,7 +77,9 @@ func (l *Links) CallFor(origin Origin, shard uint32, c command.Command, handler 
 	s := l.stream(shard)
 	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls), bytes: command.WriteBytes(c)}
 	if update, ok := c.(*command.Update); ok {
-		call.updateBytes = update.Update.Size()
+		if call.updateBytes = update.Update.Size(); len(update.Update.Initial) > 0 {
+			call.bytes, call.updateBytes = call.updateBytes, 0
+		}
 	}
 	call.origin, call.demand = origin, demandOf(c, call.bytes+call.updateBytes)
 	l.account(s, call.bytes, call.updateBytes)

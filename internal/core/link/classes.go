@@ -53,7 +53,9 @@ func demandOf(c command.Command, bytes int) demand {
 			claims += int(c.Requests[i].Max)
 		}
 		return demand{cost: cost + len(c.Requests) - 1 + claims/claimsPerCost, class: Ending, outlivesCaller: true}
-	case *command.Undo, *command.Acknowledge, *command.Close:
+	case *command.Undo: // It may wait for a wide bag's home.
+		return demand{cost: cost, class: Ending, mayPark: true, outlivesCaller: true}
+	case *command.Acknowledge, *command.Close:
 		return demand{cost: cost, class: Ending, outlivesCaller: true}
 	case *command.Advance:
 		return demand{cost: cost, class: Plain}

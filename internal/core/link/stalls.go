@@ -6,11 +6,20 @@ import "github.com/shardline/shardline/internal/core/shard/command"
 // so it leaves the window and the backlog, and counts among the stuck bytes until it is answered.
 
 // Stall is a shard whose leader cannot deliver its messages to another.
-type Stall struct{ From, To uint32 }
+type Stall struct {
+	From, To uint32
+	// Space, unless it is zero, says that only this space's pending updates on shard To are held up.
+	Space uint64
+}
 
 // AnswerStalled sends the notice that the call waits for this shard. It needs cluster version 3.
 func (t Ticket) AnswerStalled(shard uint32) {
 	t.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry, Shard: shard}, Stalled: true})
+}
+
+// AnswerPending sends the notice that the call waits for a space's pending updates on this shard.
+func (t Ticket) AnswerPending(shard uint32, space uint64) {
+	t.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry, Shard: shard, Count: space}, Stalled: true})
 }
 
 // AnswerOverdue sends the notice that the call waits for a shipment from this shard, which does not stall it. It needs cluster version 3.
@@ -24,10 +33,10 @@ func (l *Links) IsStalled(stall Stall) bool { return l.stalls[stall] > 0 }
 // StalledBytes is the part of StuckBytes that is in stalled calls.
 func (l *Links) StalledBytes() int { return l.stalledBytes }
 
-func (l *Links) noteStall(call *Call, to uint32) {
+func (l *Links) noteStall(call *Call, notice *command.Outcome) {
 	l.leaveWindow(call)
 	l.uncount(call)
-	call.stall = &Stall{call.stream.shard, to}
+	call.stall = &Stall{call.stream.shard, notice.Shard, notice.Count}
 	l.stalls[*call.stall]++
 	l.stuckBytes += call.bytes
 	l.stalledBytes += call.bytes

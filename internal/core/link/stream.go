@@ -318,10 +318,10 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 		switch {
 		case call == nil:
 		case l.answer.Stalled:
-			l.noteStall(call, l.answer.Outcome.Shard)
+			l.noteStall(call, &l.answer.Outcome)
 		case l.answer.Expects:
 			if l.OnOverdue != nil {
-				l.OnOverdue(Stall{l.answer.Outcome.Shard, s.shard})
+				l.OnOverdue(Stall{From: l.answer.Outcome.Shard, To: s.shard})
 			}
 		case isNotice && call.check != nil:
 			l.hearVersions(call, l.answer.Versions)

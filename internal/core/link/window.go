@@ -130,7 +130,7 @@ func (l *Links) offer(s *stream, call *Call) {
 func (l *Links) countHeld(call *Call, sign int) {
 	l.heldCalls += sign
 	call.heldFor -= time.Duration(sign) * l.env.Now()
-	if !call.mayPark {
+	if !call.mayPark || call.outlivesCaller {
 		l.account(call.stream, sign*heldCallBytes, 0)
 	}
 }

@@ -165,6 +165,19 @@ func TestParkedCallsLeaveTheWindow(t *testing.T) {
 	require.Empty(t, n.b.fences, "a window with room to spare needs no fence")
 }
 
+func TestAnUndoThatWaitsKeepsNoParkedCallInTheWindow(t *testing.T) {
+	n := newFullNetwork(t)
+	n.a.undo("waiting")
+	for range 4 * usualWindow {
+		n.a.call("parked")
+	}
+	for range 10 {
+		n.b.answerFences(0)
+		n.run()
+	}
+	require.Len(t, n.b.served, 1+4*usualWindow)
+}
+
 func TestAWindowShrinksOnlyIfItsNodeIsBusy(t *testing.T) {
 	const delay = lateAfter / 2
 	admittedAfter := func(longestTurn time.Duration) int {

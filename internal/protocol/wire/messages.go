@@ -343,6 +343,8 @@ type Update struct {
 	// Numbers has a bit for each field in which ints and floats are compared by value. Only a finish's update
 	// that package rule has made may have it, and only in a space that joins numbers.
 	Numbers uint64 `msg:"numbers,omitempty"`
+	// Follows says that the update before this one is of the same finish. Only nodes set it, from cluster version 5 on.
+	Follows bool `msg:"follows,omitempty"`
 }
 
 // Reply is a frame from a node. It is final unless it has Offer or Move.

@@ -3409,8 +3409,8 @@ func (z *Schedule) Msgsize() (s int) {
 func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Field == 0 {
 		zb0001Len--
@@ -3427,6 +3427,10 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Numbers == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Follows == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3461,6 +3465,11 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "numbers"
 			o = append(o, 0xa7, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendUint64(o, z.Numbers)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "follows"
+			o = append(o, 0xa7, 0x66, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x73)
+			o = msgp.AppendBool(o, z.Follows)
 		}
 	}
 	return
@@ -3530,6 +3539,12 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Numbers")
 				return
 			}
+		case "follows":
+			z.Follows, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Follows")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3544,7 +3559,7 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Update) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint8Size + 8 + msgp.BytesPrefixSize + len(z.Pattern) + 6 + msgp.Uint32Size + 8 + msgp.BytesPrefixSize + len(z.Operand) + 9 + msgp.BytesPrefixSize + len(z.Expected) + 8 + msgp.BytesPrefixSize + len(z.Initial) + 8 + msgp.Uint64Size
+	s = 1 + 5 + msgp.Uint8Size + 8 + msgp.BytesPrefixSize + len(z.Pattern) + 6 + msgp.Uint32Size + 8 + msgp.BytesPrefixSize + len(z.Operand) + 9 + msgp.BytesPrefixSize + len(z.Expected) + 8 + msgp.BytesPrefixSize + len(z.Initial) + 8 + msgp.Uint64Size + 8 + msgp.BoolSize
 	return
 }
 

@@ -44,6 +44,10 @@ func TestWideBags(t *testing.T) {
 		"widenings met", "tuples parked beside a drain", "tuples undone beside a drain", "tuples moved beside a drain")
 }
 
+func TestPendingUpdates(t *testing.T) {
+	playSeeds(t, sim.RunPendingUpdates, "finishes with several rows")
+}
+
 func TestSumsInWideBags(t *testing.T) {
 	playSeeds(t, sim.RunSums, "families of ints and floats", "parts closed", "entries beside tuples in a part")
 }

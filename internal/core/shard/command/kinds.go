@@ -27,6 +27,7 @@ const (
 	KindIndex       Kind = 18
 	KindVersion     Kind = 19
 	KindSettle      Kind = 20
+	KindArrived     Kind = 26
 	KindElapse      Kind = 30
 	KindSpill       Kind = 31
 	KindPromote     Kind = 32
@@ -77,6 +78,8 @@ const (
 	KindUrgency     Kind = 80
 	KindSupply      Kind = 81
 	KindStarved     Kind = 85
+	KindAwaitRuns   Kind = 87
+	KindCarryOn     Kind = 88
 	KindShip        Kind = 90
 	KindArrivals    Kind = 91
 	KindTurn        Kind = 92
@@ -142,6 +145,7 @@ var kinds = [Kinds]struct {
 	KindResolve:     {empty[Resolve], wire.Version4},
 	KindTry:         {empty[Try], wire.Version4},
 	KindTried:       {empty[Tried], wire.Version4},
+	KindArrived:     {empty[Arrived], wire.Version5},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 	KindPause:       {empty[Pause], wire.Version4},
 	KindCountOn:     {empty[CountOn], wire.Version4},
@@ -179,6 +183,8 @@ var kinds = [Kinds]struct {
 	KindSpans:       {empty[Spans], wire.Version4},
 	KindPartReport:  {empty[PartReport], wire.Version4},
 	KindSeek:        {empty[Seek], wire.Version4},
+	KindAwaitRuns:   {empty[AwaitRuns], wire.Version5},
+	KindCarryOn:     {empty[CarryOn], wire.Version5},
 	KindQueue:       {empty[Queue], wire.Version3},
 	KindMeasure:     {empty[Measure], wire.Version4},
 	KindBook:        {empty[Book], wire.Version4},

@@ -11,7 +11,7 @@ import (
 
 //msgp:tuple Seek Resolve Finding Sought Try Trial Tried
 
-// Seek is a Watch for an update's match. It does not wait for shipments, whose messages may be behind that update's own.
+// Seek is a Watch for an update's match. It does not wait for what other rounds create.
 type Seek struct{ Watch }
 
 // Resolve runs a family's pending updates at its home or sends them to parts.

@@ -8,7 +8,8 @@ package command
 
 // Standby stands in for a write that its gateway has no room for. It is answered once the shard has
 // a leader, and that has delivered what it had posted to Shards. Meanwhile the leases of Claims do not
-// run, nor those of the jobs that an earlier copy of the write has claimed.
+// run, nor those of the jobs that an earlier copy of the write has claimed. One that has a space and no Claims stands
+// for an update, and waits for the space's earlier ones.
 type Standby struct {
 	Request Request
 	Claims  []uint64

@@ -55,7 +55,7 @@ func (l *leader) defersRecheck(c *call, pattern *tuple.Pattern) bool {
 // awaitsCreation is defersRecheck for a call without a match whose bags have no parts, so that no second round follows.
 // An update with Numbers may create its tuple in such a bag.
 func (l *leader) awaitsCreation(c *call) bool {
-	if len(l.updates.families) == 0 || !c.mayAwaitMatch() {
+	if len(l.updates.families) == 0 || c.isSeek || !c.mayAwaitMatch() {
 		return false
 	}
 	if c.lastInstant == 0 {

@@ -47,7 +47,8 @@ type expecting struct {
 // awaitsShipment reports whether a call that has no match must not be told so yet.
 func (l *leader) awaitsShipment(c *call) bool {
 	expected := l.machine.ExpectedShipments()
-	if len(expected) == 0 || !c.mayAwaitMatch() {
+	// Before version 5, a shipment's messages may be behind a delivery that waits for the Seek.
+	if len(expected) == 0 || !c.mayAwaitMatch() || c.isSeek && l.machine.Version() < wire.Version5 {
 		return false
 	}
 	if c.lastAwaited == 0 {
@@ -70,9 +71,9 @@ func (l *leader) awaitsShipment(c *call) bool {
 	return awaits
 }
 
-// mayAwaitMatch reports whether a call must see a tuple that is on its way.
+// mayAwaitMatch reports whether a call must see a tuple that is on its way. An update does so by a round's Seek.
 func (c *call) mayAwaitMatch() bool {
-	return c.Kind != command.KindUpdate && !c.isSeek && c.Area.Whole() == wire.Waiting
+	return c.Kind != command.KindUpdate && c.Area.Whole() == wire.Waiting
 }
 
 func (l *leader) listExpecting(g *group) {

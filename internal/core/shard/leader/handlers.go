@@ -108,6 +108,10 @@ func init() {
 		command.KindTry:     {serve: l.proposeEffects, diskFull: l.noteDiskFull, applied: l.tryApplied},
 		command.KindTried:   {applied: l.triedApplied},
 
+		// Running messages
+		command.KindAwaitRuns: {serve: l.confirm, confirmed: l.serveAwaitRuns},
+		command.KindCarryOn:   {serve: typed(l.serveCarryOn)},
+
 		// Quotas
 		command.KindMeasure: {serve: l.confirm, confirmed: typed(l.answerMeasure)},
 		command.KindBook:    {serve: typed(l.serveBook)},

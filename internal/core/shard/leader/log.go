@@ -71,6 +71,9 @@ func (g *log) endEntry() {
 
 // propose puts c in the next entry.
 func (l *leader) propose(c *call) {
+	if c.Kind == command.KindUpdate && l.defersUpdate(c) {
+		return
+	}
 	if l.host.memory.claimsFull {
 		l.withholdJobs(c)
 	}

@@ -93,6 +93,9 @@ func (l *leader) pauseLeasesOfFinishes(budget *int) {
 	for _, sender := range l.senders.active {
 		sender.dropWithdrawnStandbys()
 		round.finishes = append(round.finishes, sender.finishes...)
+		for _, finish := range sender.running.finishes {
+			round.finishes = append(round.finishes, finish.pendingFinish)
+		}
 	}
 	l.continuePauses(budget)
 }

@@ -12,8 +12,10 @@ import (
 type updates struct {
 	families map[store.BagKey]*family
 	creations
-	// requests are the calls whose request is pending, and deliveries those whose messages have an update that is.
-	requests   []*call
+	pendingRoom
+	// requests are the calls whose request is pending. runs and deliveries wait for messages that are running here.
+	requests   []waitingCall
+	runs       []*call
 	deliveries []heldDelivery
 }
 
@@ -27,12 +29,11 @@ func (l *leader) awaitsPending(c *call) bool {
 	if r := c.request(); r == nil || !l.machine.IsPending(r) {
 		return false
 	}
-	c.ticket.Await(c)
-	l.updates.requests = append(l.updates.requests, c)
+	l.updates.requests = append(l.updates.requests, l.waiting(c))
 	return true
 }
 
-// confirmDelivery answers a Deliver once the updates of the messages that it confirms have run. Later messages are stored meanwhile.
+// confirmDelivery answers a Deliver. Before version 5 a sender knows of no running messages, so the answer waits for them.
 func (l *leader) confirmDelivery(c *call, outcome command.Outcome) {
 	if d := (heldDelivery{c, outcome}); !l.releasesDelivery(d) {
 		c.ticket.Await(c)
@@ -41,13 +42,15 @@ func (l *leader) confirmDelivery(c *call, outcome command.Outcome) {
 }
 
 func (l *leader) releasesDelivery(d heldDelivery) bool {
+	running := l.machine.RunningFrom(d.call.Command.(*command.Deliver).From)
+	stored, _ := slices.BinarySearch(running, d.outcome.Count+1)
 	switch {
 	case d.call.withdrawn:
 		d.call.answer(command.Outcome{Status: command.Cancelled})
-	case l.machine.HasPendingMessage(d.call.Command.(*command.Deliver).From, d.outcome.Count):
+	case stored > 0 && l.machine.Version() < wire.Version5:
 		return false
 	default:
-		l.outApplied(d.call, result{outcome: d.outcome})
+		l.answerWrite(d.call, &command.Answer{Outcome: d.outcome, Claims: running[:stored]})
 	}
 	return true
 }
@@ -55,7 +58,9 @@ func (l *leader) releasesDelivery(d heldDelivery) bool {
 // followPending goes on with the calls whose updates are no longer pending.
 func (l *leader) followPending() {
 	l.updates.deliveries = slices.DeleteFunc(l.updates.deliveries, l.releasesDelivery)
-	l.updates.requests = slices.DeleteFunc(l.updates.requests, l.releasesRequest)
+	l.updates.runs = slices.DeleteFunc(l.updates.runs, l.answersRuns)
+	l.updates.requests = slices.DeleteFunc(l.updates.requests, func(c waitingCall) bool { return l.releasesRequest(c.call) })
+	l.followPendingRoom()
 }
 
 func (l *leader) releasesRequest(c *call) bool {

@@ -3,6 +3,7 @@ package leader
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/probe"
@@ -34,6 +35,7 @@ type round struct {
 	probe probe.Probe
 	// hasFound is set once the probe has ended, and resolve once the finding is in the log.
 	hasFound bool
+	foundAt  time.Duration
 	resolve  *command.Resolve
 	// creation matches every tuple that it may create, or is nil. instant is zero until that may have come (creations.go).
 	creation *tuple.Pattern
@@ -61,7 +63,7 @@ func (l *leader) startRounds(f *family) {
 		isBusy[r.Sought] = true
 	}
 	isIdle := map[command.Sought]bool{}
-	for _, p := range queue[:min(len(queue), batchUpdates)] { // Those of a pattern that have been sent come first.
+	for _, p := range queue[:min(len(queue), batchUpdates)] {
 		if p.IsSent() {
 			isBusy[p.Sought] = true
 		} else if !isBusy[p.Sought] {
@@ -69,7 +71,8 @@ func (l *leader) startRounds(f *family) {
 		}
 	}
 	// If some must wait anyway, they start many at a time, and so share their messages and entries.
-	if len(isIdle) == 0 || len(isBusy)+len(isIdle) > batchPatterns && len(isBusy) > batchPatterns/2 {
+	// The oldest never waits, since the busy ones may be waiting for it.
+	if len(isIdle) == 0 || len(isBusy)+len(isIdle) > batchPatterns && len(isBusy) > batchPatterns/2 && isBusy[queue[0].Sought] {
 		return
 	}
 	batch := nextBatch(queue)
@@ -115,6 +118,7 @@ func (l *leader) startRound(f *family, r *round) {
 			f.isStuck = f.isStuck || status != command.None && status != command.Missed
 			l.endRounds(f, func(other *round) bool { return other == r })
 		}
+		r.foundAt = l.now()
 		l.markDirty()
 	}
 	f.rounds = append(f.rounds, r)
@@ -123,18 +127,46 @@ func (l *leader) startRound(f *family, r *round) {
 
 // logFindings holds back those for a part that is busy, since it remembers only its last Try.
 func (l *leader) logFindings(f *family) {
-	resolve := &command.Resolve{Bag: bagOf(f.bag)}
+	ready := map[command.Sought]*round{}
 	for _, r := range f.rounds {
-		isAhead := func(other *round) bool {
-			return other.resolve != nil && other.resolve != resolve && other.Shard == r.Shard
-		}
+		isAhead := func(other *round) bool { return other.resolve != nil && other.Shard == r.Shard }
 		if r.hasFound && r.resolve == nil && (r.Shard == l.shard || f.tries[r.Shard] == nil && !slices.ContainsFunc(f.rounds, isAhead)) {
+			ready[r.Sought] = r
+		}
+	}
+	if len(ready) == 0 {
+		return
+	}
+	resolve, isEarly := &command.Resolve{Bag: bagOf(f.bag)}, l.earlyRounds(f, ready)
+	for _, r := range f.rounds {
+		if ready[r.Sought] == r && !isEarly[r] {
 			r.resolve, resolve.Findings = resolve, append(resolve.Findings, r.Finding)
 		}
 	}
 	if len(resolve.Findings) > 0 {
 		l.proposeEffects(l.newCall(resolve))
 	}
+}
+
+// earlyRounds returns those that would be logged in vain, since each of their updates waits for an earlier one of its finish.
+func (l *leader) earlyRounds(f *family, ready map[command.Sought]*round) map[*round]bool {
+	queue, isEarly := l.machine.Pending(f.bag), map[*round]bool{}
+	var last *round // It takes the update before this one, or is nil.
+	for _, p := range queue[:min(len(queue), batchUpdates)] {
+		r := ready[p.Sought]
+		if r == nil || p.Number > r.Through {
+			last = nil
+			continue
+		}
+		waits := p.Update.Follows && (last == nil || last.Shard != l.shard && last.Shard != r.Shard)
+		if wasEarly, isKnown := isEarly[r]; wasEarly || !isKnown {
+			isEarly[r] = waits
+		}
+		if last = r; waits {
+			last = nil
+		}
+	}
+	return isEarly
 }
 
 func (l *leader) resolveApplied(c *call, _ result) {
@@ -211,13 +243,15 @@ func (l *leader) families() (families []*family) {
 }
 
 // tickRounds gives up what cancelled or dropped updates have left, and lets the stuck try again.
+// It also gives up a finding that has been held back for long, since probes and later updates may be waiting for its round.
 func (l *leader) tickRounds() {
+	l.tellOfLongWaits()
 	for _, f := range l.families() {
 		queue := l.machine.Pending(f.bag)
 		oldest := oldestOfEach(queue)
 		l.endRounds(f, func(r *round) bool {
 			number, isWanted := oldest[r.Sought]
-			return r.resolve == nil && (!isWanted || number > r.Through)
+			return r.resolve == nil && (!isWanted || number > r.Through || r.hasFound && l.hasStalled(r.foundAt))
 		})
 		if f.isStuck = false; len(queue)+len(f.rounds) == 0 {
 			l.stopFamily(f)

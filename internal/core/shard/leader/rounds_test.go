@@ -298,15 +298,6 @@ func TestADropEndsPendingUpdates(t *testing.T) {
 	require.NotEqual(t, command.None, w.at(0, &command.Inquire{Request: *command.RequestOf(update)}).Outcome.Status)
 }
 
-func TestAnUpdateDoesNotWaitForAShipment(t *testing.T) {
-	w := newWideRig(t, 1, 2)
-	coming := command.Announcement{Stage: command.Coming, Shipment: 9, Pattern: anyA}
-	for shard := range uint32(2) {
-		w.at(shard, &command.Deliver{From: 5, First: 1, Messages: []command.Message{coming.Message(shard, space)}})
-	}
-	require.Equal(t, []item{{"a", 1, 1}}, itemsOf(w.at(0, w.updating(adding(1, 1, 0)))))
-}
-
 func TestAMoveKeepsItsBatchWhereTheTargetHasAnOpenPart(t *testing.T) {
 	w := newWideRig(t, 1, 3)
 	const source = 2

@@ -40,7 +40,7 @@ func (l *leader) watchForStall(c *sender) {
 	case lasted >= longStall:
 		l.noteLongStall()
 		fallthrough
-	case lasted >= stalledAfter*l.host.links.View().TimeoutScale():
+	case l.hasStalled(c.stall.since):
 		if !c.stall.on {
 			c.stall.on = true
 			for _, finish := range c.finishes {
@@ -48,6 +48,10 @@ func (l *leader) watchForStall(c *sender) {
 			}
 		}
 	}
+}
+
+func (l *leader) hasStalled(since time.Duration) bool {
+	return l.now()-since >= stalledAfter*l.host.links.View().TimeoutScale()
 }
 
 func (l *leader) tellOfStall(finish *pendingFinish, c *sender) {
@@ -97,10 +101,13 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 		stalled = append(stalled, l.shard)
 	}
 	if len(stalled) == 0 || !l.host.stalledOutboxesAreFull() {
+		stalled = l.crowdedHomes(settle)
+	}
+	if len(stalled) == 0 {
 		l.proposeEffects(c)
 		return
 	}
-	standby := &command.Standby{Claims: slices.Clone(settle.Claims), Shards: stalled}
+	standby := &command.Standby{Request: command.Request{Space: c.Space}, Claims: slices.Clone(settle.Claims), Shards: stalled}
 	for r := range c.requests {
 		standby.Claims = l.appendNextJobs(standby.Claims, r)
 	}
@@ -129,14 +136,24 @@ func (l *leader) appendNextJobs(claims []uint64, r *command.Request) []uint64 {
 	return claims
 }
 
-// standBy answers with Undecided once the messages that the standby's shards have yet to get have arrived.
+// standBy answers with Undecided once the messages that the standby's shards have yet to get have arrived, and those of its space have run.
 func (l *leader) standBy(ticket link.Ticket, standby *command.Standby) {
+	space := standby.Request.Space
 	standby.Request = command.Request{} // it may lie in a large batch
 	c := l.newCall(standby)
 	c.ticket = ticket
 	ticket.Await(c)
+	if len(standby.Claims) == 0 && space != 0 {
+		l.standByForUpdates(c, space)
+		return
+	}
 	var receipts []command.Receipt
 	for _, shard := range standby.Shards {
+		for _, m := range l.sender(shard).running.messages {
+			if m.Space == space {
+				receipts = append(receipts, m.Receipt)
+			}
+		}
 		_, posted := l.machine.Outbox(shard)
 		receipts = append(receipts, command.Receipt{Shard: shard, Position: posted})
 	}
@@ -144,19 +161,25 @@ func (l *leader) standBy(ticket link.Ticket, standby *command.Standby) {
 }
 
 func (s *sender) dropWithdrawnStandbys() {
-	s.finishes = slices.DeleteFunc(s.finishes, func(finish *pendingFinish) bool {
-		c := finish.call
-		if _, ok := c.Command.(*command.Standby); !ok || !c.withdrawn {
-			return false
-		}
-		c.answer(command.Outcome{Status: command.Cancelled})
-		return true
-	})
+	s.finishes = slices.DeleteFunc(s.finishes, (*pendingFinish).endsIfWithdrawnStandby)
+}
+
+func (f *pendingFinish) endsIfWithdrawnStandby() bool {
+	c := f.call
+	if _, ok := c.Command.(*command.Standby); !ok || !c.withdrawn {
+		return false
+	}
+	c.answer(command.Outcome{Status: command.Cancelled})
+	return true
 }
 
 func (l *leader) serveCarry(c *call, carry *command.Carry) {
+	l.noteArrival(l.sender(carry.To), carry.Arrived, nil)
+	l.answerCarry(c, carry)
+}
+
+func (l *leader) answerCarry(c *call, carry *command.Carry) {
 	s := l.sender(carry.To)
-	l.noteArrival(s, carry.Arrived)
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
 	if carry.EndsFrom > 0 {
 		if end := l.machine.NextEnd(s.shard, carry.EndsFrom); end != nil {

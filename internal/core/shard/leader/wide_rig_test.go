@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/leader"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -54,9 +55,14 @@ func (s *ledShard) Confirm(ticket uint64)                      { s.ticket = tick
 func (s *ledShard) ConfirmedBy(consensus.TermAttestation) bool { return false }
 
 func newWideRig(t testing.TB, seed uint64, shards int) *wideRig {
+	return newWideRigAt(t, seed, shards, wire.LatestVersion)
+}
+
+func newWideRigAt(t testing.TB, seed uint64, shards int, version uint32) *wideRig {
+	first := command.AppendLogged(machine.BeginEntry(nil, 0), &command.Logged{Command: &command.Version{Number: version}}, nil)
 	w := &wideRig{rig: newRig(t, seed)}
 	for range shards {
-		w.shards = append(w.shards, new(ledShard))
+		w.shards = append(w.shards, &ledShard{log: [][]byte{first}})
 	}
 	w.open()
 	t.Cleanup(func() { w.close() })

@@ -52,6 +52,7 @@ func init() {
 		command.KindResolve: plain(m.resolve),
 		command.KindTry:     answered(m.try),
 		command.KindTried:   plain(m.tried),
+		command.KindArrived: plain(m.arrived),
 
 		command.KindWiden:     answered(m.widen),
 		command.KindEnlist:    plain(m.enlist),

@@ -53,7 +53,7 @@ func (m *Machine) familyOf(space uint64, u *wire.Update) (f family) {
 
 // applyRule is applyEffect for an update with Numbers.
 func (m *Machine) applyRule(space uint64, u *wire.Update) {
-	if f := m.familyOf(space, u); !m.runRule(space, u, f, !f.hasWide) {
+	if f := m.familyOf(space, u); !m.runRule(space, u, f, !f.hasWide && !m.expectsMatch(space, u)) {
 		m.postponeEffect(space, u)
 	}
 }

@@ -18,6 +18,8 @@ type outbox struct {
 	// saved is the number of the last message in the store.
 	saved    uint64
 	messages []postedMessage
+	// running is replaced and never changed. See running.go.
+	running []Running
 }
 
 func (m *Machine) outbox(shard uint32) *outbox {

@@ -46,5 +46,6 @@ func (s *OutboxSearch) Step(m *Machine, space uint64, pattern *tuple.Pattern, bu
 			}
 		}
 	}
-	return false, true
+	// Messages go on from the outboxes to the running ones, so those are searched last.
+	return m.hasRunningJob(space, pattern), true
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/rule"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -15,7 +17,7 @@ import (
 // home's leader finds out where it belongs (leader/rounds.go). It is then run at the home or sent to a part (resolve.go).
 // Bags that differ only by int against float share a queue, since an update with Numbers may have its match in any of them.
 //
-// A request that is pending has no outcome yet. A finish's update has come in a message, whose delivery is not confirmed while it
+// A request that is pending has no outcome yet. A finish's update has come in a message, which is running (running.go) while it
 // is pending. So its finish is not answered, and its job still counts as work. See journal/wide-updates.md.
 
 // pending is the updates that have yet to take effect, or whose outcome has yet to come back from a part.
@@ -27,8 +29,12 @@ type pending struct {
 	// requests finds the updates of clients, and messages counts those of each shard's finishes, in the order of their messages.
 	requests map[requestKey]*Pending
 	messages map[uint32][]messageCount
+	// bytes is the weight of all the queues.
+	bytes int
 	// origin is the message whose effects are being stored, or zero.
 	origin messageID
+	// beforeFinish is what last was when the updates of the finish that is being stored began.
+	beforeFinish uint64
 }
 
 type messageCount struct {
@@ -80,13 +86,8 @@ func (m *Machine) pendingCopy(r *command.Request) *Pending {
 	return m.pending.requests[keyOfRequest(r)]
 }
 
-// HasPendingMessage reports whether a shard's messages up to this number have an update that is pending.
-func (m *Machine) HasPendingMessage(from uint32, through uint64) bool {
-	counts := m.pending.messages[from]
-	return len(counts) > 0 && counts[0].number <= through
-}
-
 // runBesidePending is run for a command of a request that is pending. A cancel or a refusal ends an update that has not been sent.
+// That of any copy does, since the one that is pending may have no caller left. The leader serves the live ones again.
 func (m *Machine) runBesidePending(p *Pending, logged *command.Logged, slot *slotRecord) command.Outcome {
 	r := command.RequestOf(logged.Command)
 	switch {
@@ -96,7 +97,7 @@ func (m *Machine) runBesidePending(p *Pending, logged *command.Logged, slot *slo
 		return command.Outcome{}
 	}
 	outcome := m.runAndRecord(logged, r, slot)
-	if m.isDecided(p) {
+	if m.isDecided(p) || outcome.Status != command.Undecided && m.Version() >= wire.Version5 {
 		m.endPending(m.queueOf(p.Request.Space, &p.Update), func(other *Pending) bool { return other == p })
 	}
 	return outcome
@@ -107,9 +108,33 @@ func (m *Machine) isDecided(p *Pending) bool {
 	return p.Request != nil && m.Decided(p.Request).Status != command.Undecided
 }
 
+// PendingWeight is about the memory that an update takes while it is pending.
+func PendingWeight(u *wire.Update) int {
+	const recordBytes = 256
+	return recordBytes + u.Size()
+}
+
+// PendingBytes is the weight of all pending updates.
+func (m *Machine) PendingBytes() int { return m.pending.bytes }
+
+// HasQueue reports whether an update's family has pending ones.
+func (m *Machine) HasQueue(space uint64, u *wire.Update) bool {
+	return len(m.pending.queues[m.queueOf(space, u)]) > 0
+}
+
+// HasUpdates reports whether a message has any.
+func (m *Machine) HasUpdates(message *command.Message) bool {
+	return !message.IsPacked() && len(m.open(message).Updates) > 0
+}
+
+// MayPostpone reports whether a client's update becomes pending if it has no match here.
+func (m *Machine) MayPostpone(space uint64, u *wire.Update) bool {
+	return m.IsWide(space, wire.Waiting, u.Pattern) || len(u.Initial) > 0 && m.expectsMatch(space, u)
+}
+
 // runUpdate is update for a client's request.
 func (m *Machine) runUpdate(c *command.Update, pick *command.Pick) command.Outcome {
-	if !m.IsWide(c.Space, wire.Waiting, c.Update.Pattern) {
+	if !m.MayPostpone(c.Space, &c.Update) {
 		return m.update(c.Space, &c.Update, pick, refuseOverflow)
 	}
 	outcome := m.update(c.Space, withoutInitial(&c.Update), pick, refuseOverflow)
@@ -117,6 +142,18 @@ func (m *Machine) runUpdate(c *command.Update, pick *command.Pick) command.Outco
 		m.postpone(c.Space, Pending{Update: c.Update, Request: new(c.Request)})
 	}
 	return outcome
+}
+
+// expectsMatch reports whether a shipment may be bringing an update's match. The update then needs a round, as in a wide bag.
+func (m *Machine) expectsMatch(space uint64, u *wire.Update) bool {
+	if len(m.ledger.expected) == 0 || m.Version() < wire.Version5 {
+		return false
+	}
+	pattern := m.target(space, u.Pattern).pattern
+	if u.Numbers != 0 {
+		pattern = &tuple.Pattern{Fields: rule.Footprint(u)}
+	}
+	return slices.ContainsFunc(m.ledger.expected, func(e Expected) bool { return e.MayBring(space, pattern) })
 }
 
 // familyKey returns the key of the pending updates of a bag's family.
@@ -154,9 +191,9 @@ func withoutInitial(u *wire.Update) *wire.Update {
 // UpdatesWideBag reports whether a Settle's effects on this shard include an update that may become pending.
 func (m *Machine) UpdatesWideBag(c *command.Settle) bool {
 	isWide := func(u wire.Update) bool {
-		return m.IsWide(c.Space(), wire.Waiting, u.Pattern) || u.Numbers != 0 && len(m.spansOf(c.Space(), &u)) > 0
+		return m.IsWide(c.Space(), wire.Waiting, u.Pattern) || u.Numbers != 0 && len(m.spansOf(c.Space(), &u)) > 0 || m.expectsMatch(c.Space(), &u)
 	}
-	return len(c.Local) > 0 && m.Epoch(c.Space()) != 0 && slices.ContainsFunc(c.Local, func(message command.Message) bool {
+	return len(c.Local) > 0 && (m.Epoch(c.Space()) != 0 || len(m.ledger.expected) > 0) && slices.ContainsFunc(c.Local, func(message command.Message) bool {
 		return !message.IsPacked() && slices.ContainsFunc(m.open(&message).Updates, isWide)
 	})
 }
@@ -169,9 +206,13 @@ func (m *Machine) postToSelf(space uint64) command.Receipt {
 	return receipt
 }
 
+// postpone leaves Follows set only if the update before this one in its queue is of the same finish. endPending keeps that so.
 func (m *Machine) postpone(space uint64, p Pending) {
+	bag := m.queueOf(space, &p.Update)
+	queue := m.pending.queues[bag]
+	p.Update.Follows = p.Update.Follows && p.Request == nil && len(queue) > 0 && queue[len(queue)-1].Number > m.pending.beforeFinish
 	p.Number = m.nextPendingNumber()
-	m.addPending(m.queueOf(space, &p.Update), p)
+	m.addPending(bag, p)
 }
 
 // nextPendingNumber does not repeat one that a loss has taken back. See losses.go.
@@ -183,7 +224,7 @@ func (m *Machine) nextPendingNumber() uint64 {
 func (m *Machine) addPending(bag store.BagKey, p Pending) {
 	u := &p.Update
 	u.Pattern, u.Operand, u.Expected, u.Initial = bytes.Clone(u.Pattern), bytes.Clone(u.Operand), bytes.Clone(u.Expected), bytes.Clone(u.Initial)
-	p.Sought = command.SoughtBy(u)
+	p.Sought, m.pending.bytes = command.SoughtBy(u), m.pending.bytes+PendingWeight(u)
 	m.pending.queues[bag] = append(m.pending.queues[bag], &p)
 	if p.Request != nil {
 		m.pending.requests[keyOfRequest(p.Request)] = &p
@@ -205,16 +246,19 @@ func findMessage(counts []messageCount, number uint64) (index int, found bool) {
 // endPending shows ends a family's updates in order, and removes those for which it reports true.
 func (m *Machine) endPending(bag store.BagKey, ends func(*Pending) bool) {
 	queue := m.pending.queues[bag]
-	left := queue[:0]
+	left, isFinishLeft := queue[:0], false
 	for _, p := range queue {
-		switch {
+		isFinishLeft = isFinishLeft && p.Update.Follows
+		switch p.Update.Follows = isFinishLeft; {
 		case !ends(p):
-			left = append(left, p)
+			left, isFinishLeft = append(left, p), true
+			continue
 		case p.Request != nil:
 			delete(m.pending.requests, keyOfRequest(p.Request))
 		default:
 			m.uncount(p.Message)
 		}
+		m.pending.bytes -= PendingWeight(&p.Update)
 	}
 	clear(queue[len(left):])
 	if m.pending.queues[bag] = left; len(left) == 0 {
@@ -241,7 +285,7 @@ func (m *Machine) dropPending(space uint64) {
 }
 
 func (m *Machine) savePending(record *ledgerRecord) {
-	record.LastPending = m.pending.last
+	record.LastPending, record.Running = m.pending.last, m.runningRecords()
 	for _, bag := range m.PendingBags() {
 		saved := pendingRecord{Bag: string(bag)}
 		for _, p := range m.pending.queues[bag] {
@@ -255,6 +299,7 @@ func (m *Machine) loadPending(record *ledgerRecord) {
 	m.pending = pending{
 		last: record.LastPending, queues: map[store.BagKey][]*Pending{}, requests: map[requestKey]*Pending{}, messages: map[uint32][]messageCount{},
 	}
+	m.loadRunning(record.Running)
 	for _, saved := range record.Pending {
 		for _, p := range saved.Updates {
 			m.addPending(store.BagKey(saved.Bag), p)

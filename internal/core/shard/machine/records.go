@@ -11,7 +11,7 @@ import (
 // The records that a machine keeps in its store. They are part of the stored format.
 
 //msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
-//msgp:tuple relocationRecord Relocation spaceCounter
+//msgp:tuple relocationRecord Relocation spaceCounter Running
 //msgp:tuple groupRecord reportRecord
 
 // slotRecord is the latest request of one slot of one client.
@@ -134,6 +134,8 @@ type ledgerRecord struct {
 	// Pending and LastPending are empty before version 4.
 	Pending     []pendingRecord `msg:"pu,omitempty"`
 	LastPending uint64          `msg:"lp,omitempty"`
+	// Running is empty before version 5.
+	Running []Running `msg:"rn,omitempty"`
 	// Capped has the key of each bag that has a capRecord.
 	Capped []string `msg:"cb,omitempty"`
 	// Moves and Tenures are empty before version 4.
@@ -219,6 +221,16 @@ type Pending struct {
 	Shard uint32
 	// Sought follows from Update.
 	Sought command.Sought `msg:"-"`
+}
+
+// Running is what is kept of a message that has arrived, until its updates have run. Bytes was its size.
+type Running struct {
+	Receipt command.Receipt
+	Space   uint64
+	Bytes   int
+	// Jobs and Bags are the postedMessage's.
+	Jobs []byte
+	Bags []string
 }
 
 type messageID struct {

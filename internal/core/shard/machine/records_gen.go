@@ -197,6 +197,89 @@ func (z *Relocation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Running) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Receipt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Receipt")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendInt(o, z.Bytes)
+	o = msgp.AppendBytes(o, z.Jobs)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
+	for za0001 := range z.Bags {
+		o = msgp.AppendString(o, z.Bags[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Running) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Receipt.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Receipt")
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Jobs, bts, err = msgp.ReadBytesBytes(bts, z.Jobs)
+	if err != nil {
+		err = msgp.WrapError(err, "Jobs")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bags")
+		return
+	}
+	if cap(z.Bags) >= int(zb0002) {
+		z.Bags = (z.Bags)[:zb0002]
+	} else {
+		z.Bags = make([]string, zb0002)
+	}
+	for za0001 := range z.Bags {
+		z.Bags[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bags", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Running) Msgsize() (s int) {
+	s = 1 + z.Receipt.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.BytesPrefixSize + len(z.Jobs) + msgp.ArrayHeaderSize
+	for za0001 := range z.Bags {
+		s += msgp.StringPrefixSize + len(z.Bags[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *announcedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1139,8 +1222,8 @@ func (z groupRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(34)
-	var zb0001Mask uint64 /* 34 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1234,25 +1317,29 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Capped == nil {
+	if z.Running == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Moves == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Tenures == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Pauses == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1575,56 +1662,68 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.LastPending)
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "cb"
-			o = append(o, 0xa2, 0x63, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
-			for za0029 := range z.Capped {
-				o = msgp.AppendString(o, z.Capped[za0029])
-			}
-		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "rk"
-			o = append(o, 0xa2, 0x72, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0030 := range z.Moves {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Moves[za0030].Space)
-				o = msgp.AppendUint64(o, z.Moves[za0030].Value)
-			}
-		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "tn"
-			o = append(o, 0xa2, 0x74, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
-			for za0031 := range z.Tenures {
-				o, err = z.Tenures[za0031].MarshalMsg(o)
+			// string "rn"
+			o = append(o, 0xa2, 0x72, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
+			for za0029 := range z.Running {
+				o, err = z.Running[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0031)
+					err = msgp.WrapError(err, "Running", za0029)
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "cb"
+			o = append(o, 0xa2, 0x63, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
+			for za0030 := range z.Capped {
+				o = msgp.AppendString(o, z.Capped[za0030])
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0031 := range z.Moves {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Moves[za0031].Space)
+				o = msgp.AppendUint64(o, z.Moves[za0031].Value)
+			}
+		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0032 := range z.Pauses {
-				o, err = z.Pauses[za0032].MarshalMsg(o)
+			// string "tn"
+			o = append(o, 0xa2, 0x74, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
+			for za0032 := range z.Tenures {
+				o, err = z.Tenures[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0032)
+					err = msgp.WrapError(err, "Tenures", za0032)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0033 := range z.Pauses {
+				o, err = z.Pauses[za0033].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pauses", za0033)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0033 := range z.Usage {
-				o, err = z.Usage[za0033].MarshalMsg(o)
+			for za0034 := range z.Usage {
+				o, err = z.Usage[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0033)
+					err = msgp.WrapError(err, "Usage", za0034)
 					return
 				}
 			}
@@ -2470,113 +2569,132 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastPending")
 				return
 			}
-		case "cb":
+		case "rn":
 			var zb0046 uint32
 			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Running")
+				return
+			}
+			if cap(z.Running) >= int(zb0046) {
+				z.Running = (z.Running)[:zb0046]
+			} else {
+				z.Running = make([]Running, zb0046)
+			}
+			for za0029 := range z.Running {
+				bts, err = z.Running[za0029].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Running", za0029)
+					return
+				}
+			}
+		case "cb":
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Capped")
 				return
 			}
-			if cap(z.Capped) >= int(zb0046) {
-				z.Capped = (z.Capped)[:zb0046]
+			if cap(z.Capped) >= int(zb0047) {
+				z.Capped = (z.Capped)[:zb0047]
 			} else {
-				z.Capped = make([]string, zb0046)
+				z.Capped = make([]string, zb0047)
 			}
-			for za0029 := range z.Capped {
-				z.Capped[za0029], bts, err = msgp.ReadStringBytes(bts)
+			for za0030 := range z.Capped {
+				z.Capped[za0030], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Capped", za0029)
+					err = msgp.WrapError(err, "Capped", za0030)
 					return
 				}
 			}
 		case "rk":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0048 uint32
+			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0047) {
-				z.Moves = (z.Moves)[:zb0047]
+			if cap(z.Moves) >= int(zb0048) {
+				z.Moves = (z.Moves)[:zb0048]
 			} else {
-				z.Moves = make([]spaceCounter, zb0047)
+				z.Moves = make([]spaceCounter, zb0048)
 			}
-			for za0030 := range z.Moves {
-				var zb0048 uint32
-				zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0031 := range z.Moves {
+				var zb0049 uint32
+				zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0030)
+					err = msgp.WrapError(err, "Moves", za0031)
 					return
 				}
-				if zb0048 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0048}
+				if zb0049 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0049}
 					return
 				}
-				z.Moves[za0030].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0031].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0030, "Space")
+					err = msgp.WrapError(err, "Moves", za0031, "Space")
 					return
 				}
-				z.Moves[za0030].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0031].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0030, "Value")
+					err = msgp.WrapError(err, "Moves", za0031, "Value")
 					return
 				}
 			}
 		case "tn":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tenures")
 				return
 			}
-			if cap(z.Tenures) >= int(zb0049) {
-				z.Tenures = (z.Tenures)[:zb0049]
+			if cap(z.Tenures) >= int(zb0050) {
+				z.Tenures = (z.Tenures)[:zb0050]
 			} else {
-				z.Tenures = make([]command.Instant, zb0049)
+				z.Tenures = make([]command.Instant, zb0050)
 			}
-			for za0031 := range z.Tenures {
-				bts, err = z.Tenures[za0031].UnmarshalMsg(bts)
+			for za0032 := range z.Tenures {
+				bts, err = z.Tenures[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0031)
+					err = msgp.WrapError(err, "Tenures", za0032)
 					return
 				}
 			}
 		case "ps":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0050) {
-				z.Pauses = (z.Pauses)[:zb0050]
+			if cap(z.Pauses) >= int(zb0051) {
+				z.Pauses = (z.Pauses)[:zb0051]
 			} else {
-				z.Pauses = make([]command.Pause, zb0050)
+				z.Pauses = make([]command.Pause, zb0051)
 			}
-			for za0032 := range z.Pauses {
-				bts, err = z.Pauses[za0032].UnmarshalMsg(bts)
+			for za0033 := range z.Pauses {
+				bts, err = z.Pauses[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0032)
+					err = msgp.WrapError(err, "Pauses", za0033)
 					return
 				}
 			}
 		case "us":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0051) {
-				z.Usage = (z.Usage)[:zb0051]
+			if cap(z.Usage) >= int(zb0052) {
+				z.Usage = (z.Usage)[:zb0052]
 			} else {
-				z.Usage = make([]usageRecord, zb0051)
+				z.Usage = make([]usageRecord, zb0052)
 			}
-			for za0033 := range z.Usage {
-				bts, err = z.Usage[za0033].UnmarshalMsg(bts)
+			for za0034 := range z.Usage {
+				bts, err = z.Usage[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0033)
+					err = msgp.WrapError(err, "Usage", za0034)
 					return
 				}
 			}
@@ -2666,20 +2784,24 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		}
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0029 := range z.Capped {
-		s += msgp.StringPrefixSize + len(z.Capped[za0029])
+	for za0029 := range z.Running {
+		s += z.Running[za0029].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0030 := range z.Capped {
+		s += msgp.StringPrefixSize + len(z.Capped[za0030])
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0031 := range z.Tenures {
-		s += z.Tenures[za0031].Msgsize()
+	for za0032 := range z.Tenures {
+		s += z.Tenures[za0032].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0032 := range z.Pauses {
-		s += z.Pauses[za0032].Msgsize()
+	for za0033 := range z.Pauses {
+		s += z.Pauses[za0033].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0033 := range z.Usage {
-		s += z.Usage[za0033].Msgsize()
+	for za0034 := range z.Usage {
+		s += z.Usage[za0034].Msgsize()
 	}
 	return
 }

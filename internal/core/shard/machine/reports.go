@@ -113,9 +113,8 @@ func (m *Machine) sendReport(posted postedMessage) {
 
 // sendDueReports follows the arrival of messages.
 func (m *Machine) sendDueReports() {
-	isOnItsWay := func(r command.Receipt) bool { return r.Position > m.outbox(r.Shard).delivered }
 	m.ledger.reports = slices.DeleteFunc(m.ledger.reports, func(report reportRecord) bool {
-		isDue := !slices.ContainsFunc(report.After, isOnItsWay)
+		isDue := !slices.ContainsFunc(report.After, m.isUnderWay)
 		if isDue {
 			m.sendReport(report.Posted)
 		}

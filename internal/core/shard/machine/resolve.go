@@ -32,11 +32,11 @@ func (m *Machine) resolve(c *command.Resolve) {
 		}
 	}
 	try := m.nextPendingNumber()
-	var left messageID // the message of the last update that stays pending
+	left := new(Pending) // the last update that stays pending
 	m.endPending(bag, func(p *Pending) (ended bool) {
 		defer func() {
 			if !ended {
-				left = p.Message
+				left = p
 			}
 		}()
 		switch finding := findings[p.Sought]; {
@@ -44,9 +44,11 @@ func (m *Machine) resolve(c *command.Resolve) {
 			return false
 		case m.isDecided(p):
 			return true
+		case p.Update.Follows && (left.Try != try || left.Shard != finding.Shard):
+			return false // It waits for an earlier update of its finish, unless they go in one Try.
 		case p.Number > finding.Through:
 			// It came during the round. If the home has its match now, it runs as it would have on arrival.
-			if isBehind := p.Request == nil && p.Message == left; isBehind || finding.Shard != m.shard {
+			if isBehind := p.Request == nil && p.Message == left.Message; isBehind || finding.Shard != m.shard {
 				return false
 			}
 			if ended = m.runPending(c.Space, p, &command.Finding{}); !ended {
@@ -165,6 +167,10 @@ func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []com
 	size := 0
 	for i := 0; i < len(c.Trials) && size < triedBytes; i++ {
 		trial, grows := &c.Trials[i], false
+		if trial.Update.Follows && i > 0 && outcomes[i-1].Status == command.Undecided {
+			outcomes = append(outcomes, command.Outcome{})
+			continue
+		}
 		var change *ruleChange
 		if trial.Update.Numbers != 0 {
 			change = m.planRule(c, &trial.Update)

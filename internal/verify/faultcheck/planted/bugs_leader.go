@@ -20,7 +20,7 @@ var leaderBugs = []Bug{
 	},
 	{
 		Name:   "finish-acknowledged-before-delivery",
-		edits:  []edit{{"internal/core/shard/leader/senders.go", "c.arrived < finish.receipts[0].Position {", "false {"}},
+		edits:  []edit{{"internal/core/shard/leader/senders.go", "case c.arrived < position:", "case false:"}},
 		faults: "", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.Linearizable, verdict.OneResult},
 	},
 	{

@@ -126,7 +126,17 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "delivery-ignores-pending-updates",
-		edits: []edit{{machineDir + "pending.go", "return len(counts) > 0 && counts[0].number <= through", "return len(counts) < 0"}},
+		edits: []edit{{machineDir + "running.go", "if count.updates > 0 {", "if count.updates < 0 {"}},
 		test:  wideSimulation("a read of the turns"),
+	},
+	{
+		Name:  "update-passes-an-earlier-one-of-its-finish",
+		edits: []edit{{"internal/core/shard/command/packer.go", "p.MarksOrder && u > 0", "false"}},
+		test:  goTest{"./internal/verify/sim", "TestPendingUpdates", "ran out of order"},
+	},
+	{
+		Name:  "pending-update-holds-up-later-messages",
+		edits: []edit{{leaderDir + "pending.go", "stored > 0 && l.machine.Version() < wire.Version5", "stored > 0"}},
+		test:  leaderTest("TestAPendingUpdateHoldsUpOnlyItsOwnFinish"),
 	},
 }
