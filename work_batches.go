@@ -2,6 +2,7 @@ package shardline
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
@@ -52,9 +53,12 @@ func (h BatchHandler) encoding(schedule wire.Schedule, limit time.Duration) func
 			defer cancel()
 		}
 		memory, jobs := make([]BatchJob, len(claims)), make([]*BatchJob, len(claims))
+		copies := readCopies{}
 		for i, claim := range claims {
-			jobs[i], memory[i].Claim = &memory[i], newClaim(claim)
-			jobs[i].lent = true
+			jobs[i], memory[i].Claim = &memory[i], lendClaim(claim)
+			for r, read := range jobs[i].Reads {
+				jobs[i].Reads[r] = copies.of(read)
+			}
 		}
 		if err := h(ctx, jobs); err != nil {
 			return nil, err
@@ -65,6 +69,22 @@ func (h BatchHandler) encoding(schedule wire.Schedule, limit time.Duration) func
 		}
 		return answers, nil
 	}
+}
+
+// readCopies has one call's copy of each bytes field that its jobs' reads share.
+type readCopies map[*byte][]byte
+
+func (c readCopies) of(read Tuple) Tuple {
+	read = slices.Clone(read)
+	for i, field := range read {
+		if data, ok := field.([]byte); ok && len(data) > 0 {
+			if c[&data[0]] == nil {
+				c[&data[0]] = slices.Clone(data)
+			}
+			read[i] = c[&data[0]]
+		}
+	}
+	return read
 }
 
 // unencoded is effects that are encoded only when the loop asks, so that a batch's jobs share an encoder.

@@ -13,4 +13,20 @@ set -euo pipefail
 
 usage="usage: sbatch workers.sbatch DIR PATTERN PROGRAM [ARGUMENT...]"
 export SHARDLINE_CREDENTIALS=${1:?$usage}/credentials/worker.json
-exec shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done --allow-parked --grace 90s --exit-when-idle "${SHARDLINE_IDLE:-0}" -- "${3:?$usage}" "${@:4}"
+work=(shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done --allow-parked --grace 90s --exit-when-idle "${SHARDLINE_IDLE:-0}" -- "${3:?$usage}" "${@:4}")
+if [[ ${SHARDLINE_IDLE:-0} == 0 ]]; then
+  exec "${work[@]}"
+fi
+
+# With SHARDLINE_IDLE, a worker is meant to leave before the end, so its exit code 3 is no failure.
+set +e
+"${work[@]}" &
+worker=$! signalled=1
+trap 'signalled=1; kill -USR1 "$worker"' USR1
+trap 'signalled=1; kill -TERM "$worker"' TERM INT
+while ((signalled)); do
+  signalled=0
+  wait "$worker"
+  code=$?
+done
+exit $((code == 3 ? 0 : code))

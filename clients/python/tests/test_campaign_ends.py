@@ -113,3 +113,11 @@ def test_a_requeue_just_after_the_wait_hides_no_job(space, monkeypatch):
     park(space, "job", 2)
     with_jobs(space)
     assert space.count("result", int).waiting == 2
+
+
+@pytest.mark.parametrize("loop", [with_work, with_jobs])
+def test_a_limit_does_not_make_a_campaign_done(space, loop):
+    space.out_many(("job", n) for n in range(4))
+    with pytest.raises(shardline.Unfinished):
+        loop(space, limit=2)
+    loop(space, limit=2)

@@ -211,3 +211,19 @@ def test_a_write_that_its_node_asks_for_again_is_the_same_request(space, proxy, 
     assert copies[0] == copies[1]
     assert space.count(*JOB).waiting == 1
     assert proxy.requests.get()["resends"]
+
+
+def test_a_claim_that_waits_for_its_space_is_not_idle(space, proxy):
+    space.out("job", 0)
+
+    def end_outage():
+        proxy.answer = lambda request: None
+        proxy.cut()
+
+    with shardline.connect(proxy.address) as default:
+        proxy.answer = lambda request: {} if request.get("op") == wire.SPACE else None
+        outage = threading.Timer(1, end_outage)
+        outage.start()
+        by_jobs(default.space(space.name), idle_timeout=0.2, limit=1)
+        outage.join()
+    assert_done_once(space, 1)

@@ -46,3 +46,27 @@ def test_without_work_ahead_reads_see_the_finish_of_a_job_with_a_program(space):
     space.out_many([("state", 0), *(("step", n) for n in range(3))])
     space.work(step, "step", int, reads=[("state", int)], processes=1, ahead=0, until_done=True)
     assert space.read("state", int) == ("state", 3)
+
+
+def test_sigterm_stops_the_worker_although_the_programs_handler_only_gives_notice(space, spawn):
+    space.out("job", 0)
+    worker = spawn(
+        """
+        import signal, subprocess, threading
+        notice = threading.Event()
+        handler = lambda *_: notice.set()
+        signal.signal(signal.SIGTERM, handler)
+
+        def dock(job):
+            subprocess.run(["sh", "-c", "trap 'exit 0' TERM; echo; sleep 20 & wait"], check=True)
+            job.out("poses", 0)
+
+        space.work(dock, "job", int, processes=1, stop_event=notice)
+        assert signal.getsignal(signal.SIGTERM) is handler
+        """
+    )
+    worker.stdout.readline()
+    worker.terminate()
+    assert worker.wait() == 0
+    assert space.count("poses", int).waiting == 0
+    assert space.claim("job", int).failures == 0

@@ -75,6 +75,9 @@ func (t *Terms) next(ctx context.Context, reply *wire.Reply) *Job {
 	return nil
 }
 
+// mostLooks is how often a job may be seen and not granted, as in a space that is over its quota.
+const mostLooks = 20
+
 // nextIfAnyWaits follows a finish that brought no job, which proves nothing: the job that its shard picked
 // may have been replaced before the finish took effect. The finish took roundTrip, so its shard answers about that fast.
 func (t *Terms) nextIfAnyWaits(ctx context.Context, roundTrip time.Duration) *Job {
@@ -83,16 +86,18 @@ func (t *Terms) nextIfAnyWaits(ctx context.Context, roundTrip time.Duration) *Jo
 		defer cancel()
 		return t.Session.Call(brief, &request)
 	}
-	for {
-		if seen, _ := call(wire.Request{Op: wire.OpRdp, Space: t.Space, Pattern: t.Pattern}); seen.Count == 0 {
+	for range mostLooks {
+		seen, _ := call(wire.Request{Op: wire.OpRdp, Space: t.Space, Pattern: t.Pattern})
+		if seen.Count == 0 {
 			return nil
 		}
 		reply, err := call(t.Request(wire.OpClaim))
 		switch {
 		case err == nil:
 			return t.next(ctx, &reply)
-		case !errcode.Is(err, errcode.Timeout):
+		case seen.Paused || !errcode.Is(err, errcode.Timeout):
 			return nil
 		}
 	}
+	return nil
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"net"
+	"os"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/notation"
@@ -18,6 +21,9 @@ import (
 
 // acceptPause follows a failure to accept a caller, as when descriptors have run out.
 const acceptPause = 50 * time.Millisecond
+
+// Until they have shown a key, other users get only this many connections, each for this long and this many bytes.
+const mostStrangers, strangerWait, strangerBytes = 32, 10 * time.Second, 2 << 20
 
 // Question describes the call that a program is about to make.
 type Question struct {
@@ -36,6 +42,8 @@ type Server struct {
 	// secret begins each key. Other users of the machine can reach the socket, but cannot read a program's environment.
 	secret string
 	await  func(context.Context, Question) error
+	// strangers counts the connections of other users that have yet to show a key.
+	strangers atomic.Int32
 	// Close stops serving, which lets every caller go on.
 	Close func()
 }
@@ -56,7 +64,7 @@ func Listen(await func(context.Context, Question) error) (*Server, error) {
 	go func() {
 		for {
 			if conn, err := listener.Accept(); err == nil {
-				go s.serve(ctx, conn)
+				s.admit(ctx, conn, isOwnUser(conn))
 			} else if !pace.Sleep(ctx, acceptPause) {
 				return
 			}
@@ -70,11 +78,34 @@ func (s *Server) Env(slot int) string {
 	return fmt.Sprintf("%s=%s%d:%s", Variable, s.secret, slot, s.addr)
 }
 
-func (s *Server) serve(ctx context.Context, conn net.Conn) {
+// admit serves a connection. A program may have changed its user, as under sudo, so other users are limited and not refused.
+func (s *Server) admit(ctx context.Context, conn net.Conn, isOwn bool) {
+	if !isOwn && s.strangers.Add(1) > mostStrangers {
+		s.strangers.Add(-1)
+		_ = conn.Close()
+		return
+	}
+	go s.serve(ctx, conn, isOwn)
+}
+
+// readStranger reads the first message of another user.
+func (s *Server) readStranger(reader *workmsg.Reader, conn net.Conn) (*workmsg.Message, error) {
+	defer s.strangers.Add(-1)
+	defer time.AfterFunc(strangerWait, func() { _ = conn.Close() }).Stop()
+	return reader.Read(io.LimitReader(conn, strangerBytes))
+}
+
+func (s *Server) serve(ctx context.Context, conn net.Conn, isTrusted bool) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	for reader := new(workmsg.Reader); ; {
-		m, err := reader.Read(conn)
+	for reader := new(workmsg.Reader); ; isTrusted = true {
+		var m *workmsg.Message
+		var err error
+		if isTrusted {
+			m, err = reader.Read(conn)
+		} else {
+			m, err = s.readStranger(reader, conn)
+		}
 		if err != nil {
 			return
 		}
@@ -108,4 +139,11 @@ func (s *Server) parse(m *workmsg.Message) (q Question, ok bool) {
 		q.Patterns = nil
 	}
 	return q, true
+}
+
+func isOwnUser(conn net.Conn) (isOwn bool) {
+	if raw, err := conn.(*net.UnixConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(socket uintptr) { isOwn = peerUser(int(socket)) == os.Geteuid() }) // It is open.
+	}
+	return isOwn
 }

@@ -118,7 +118,7 @@ func (b *batch) run(jobs []*claimed.Job) (verdict health.Verdict, err error) {
 		b.seat.leave()
 		b.countTowardsLimit(int64(b.judged), int64(len(jobs)-b.judged))
 		if b.portion != nil {
-			b.portion.endBatch(b.judged, len(jobs)-b.judged)
+			b.portion.count(b.judged, len(jobs)-b.judged)
 		}
 	}()
 	lost := slices.MaxFunc(jobs, func(a, b *claimed.Job) int { return a.Losses - b.Losses }).Losses

@@ -42,22 +42,10 @@ func (l *loop) gatherInTurn(turn *shares.Turn) (slot *Slot, jobs []*claimed.Job)
 
 // withinSharedLimit counts jobs as begun, and hands back those that would pass the worker's limit.
 func (l *loop) withinSharedLimit(jobs []*claimed.Job) []*claimed.Job {
-	s, count := l.portion, int64(len(jobs))
-	if s.limit == 0 {
+	if l.portion.limit == 0 {
 		return jobs
 	}
-	over := min(max(s.begun.Add(count)-s.limit, 0), count)
-	s.begun.Add(-over)
-	l.ahead.handBack(jobs[count-over:]...)
-	return jobs[:count-over]
-}
-
-func (s *sharing) isAtLimit() bool { return s.limit > 0 && s.begun.Load() >= s.limit }
-
-// endBatch is countTowardsLimit for the whole worker.
-func (s *sharing) endBatch(ran, unstarted int) {
-	s.begun.Add(-int64(unstarted))
-	if ran > 0 && s.ran.Add(int64(ran)) == s.limit {
-		s.stop(ErrLimit)
-	}
+	allowed := l.portion.begin(len(jobs))
+	l.ahead.handBack(jobs[allowed:]...)
+	return jobs[:allowed]
 }

@@ -46,10 +46,30 @@ func (l *loop) awaitDone(ctx context.Context) error {
 	})
 	pace.Sleep(l.unclaimed, firstClaimWait) // most loops get a job at once, and need not ask for their past
 	for {
-		if err := l.insist(ctx, func() error { return w.await(ctx) }); !l.spaceWasEmptied(err) {
+		err := l.insist(ctx, func() error { return w.await(ctx) })
+		if errors.Is(err, ErrNoJobs) && l.staysWithoutJobs() && pace.Sleep(ctx, firstJobPoll) {
+			continue
+		}
+		if !l.spaceWasEmptied(err) {
 			return err
 		}
 	}
+}
+
+// endAtLimit returns why a loop that runs until done has ended, once it has run its limit of jobs. Those may have been the last.
+func (l *loop) endAtLimit() error {
+	ctx, cancel := context.WithTimeout(l.working, censusWait)
+	defer cancel()
+	for _, stage := range l.Stages {
+		counts, err := l.space.Call(ctx, &wire.Request{Op: wire.OpCount, Pattern: stage.Encoded})
+		if err != nil || counts.Count+counts.Claimed > 0 {
+			return ErrLimit
+		}
+	}
+	if err := l.space.AwaitCampaign(ctx, &l.Campaign); !l.passing(err) {
+		return cmp.Or(err, errDone)
+	}
+	return ErrLimit
 }
 
 // AwaitCampaign is Wait with the checks of a loop that runs until done, for a caller that claims no job.

@@ -35,6 +35,8 @@ func (s *Slot) Defer() { s.defers = true }
 
 // outlastsGrace waits until the grace after a run has passed. It reports false if the loop is told to stop first.
 func (l *loop) outlastsGrace(run jobRun) bool {
+	l.enterCallback() // The cluster is not to blame for this wait.
+	defer l.leaveCallback()
 	return pace.Sleep(l.unstopped, run.started+run.took+l.SignalGrace-clock()) && l.unstopped.Err() == nil
 }
 

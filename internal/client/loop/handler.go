@@ -118,3 +118,9 @@ func JobOf(ctx context.Context) (job *claimed.Job, slot int) {
 	}
 	return nil, 0
 }
+
+// IsBatch reports whether ctx was given to the handler of a batch, for which [JobOf] returns the first job.
+func IsBatch(ctx context.Context) bool {
+	h := handlingOf(ctx)
+	return h != nil && h.loop.Batches.Size > 0
+}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,7 @@ type loop struct {
 	slotHealth *health.Slots
 	crew       *crew
 	room       sharedRoom
-	spread     losses.Spread
+	spread     *losses.Spread
 	// startLimit is how long after its arrival a job may start unchecked. Within a lease, it cannot have run out.
 	startLimit time.Duration
 	// patience is how long a job with a maximum age may wait for its turn, and then for its reads. It is 0 for other jobs.
@@ -128,7 +129,7 @@ func Run(ctx context.Context, space *Space, config Config) error {
 func newLoop(space *Space, config Config) *loop {
 	l := &loop{
 		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
-		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots), spread: losses.Spread{Slots: config.Slots},
+		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots), spread: &losses.Spread{Slots: config.Slots},
 		deferredRoom: semaphore.NewWeighted(deferredBytes), readPatterns: config.Reads.Patterns(),
 	}
 	l.meter.since = make([]atomic.Int64, l.Slots)
@@ -170,7 +171,7 @@ func (l *loop) run(ctx context.Context) error {
 	if l.ahead != nil || l.defersInBackground() {
 		atOnce++
 	}
-	l.crew = joinCrew(l.space.Name, l.jobs.Encoded, atOnce)
+	l.crew = joinCrew(cmp.Or(strings.Join(l.Spaces, ","), l.space.Name), l.jobs.Encoded, atOnce)
 	l.room.crew = l.crew
 	defer l.crew.leave(atOnce)
 	if l.ahead != nil {
@@ -209,7 +210,11 @@ func (l *loop) run(ctx context.Context) error {
 	windDown()
 	l.stopOn(l.awaitStrayClaims())
 
-	switch cause := context.Cause(l.claiming); {
+	cause := context.Cause(l.claiming)
+	if l.UntilDone && errors.Is(cause, ErrLimit) {
+		cause = l.endAtLimit()
+	}
+	switch {
 	case l.err != nil:
 		return l.err
 	case errors.Is(cause, errDone):
@@ -303,7 +308,9 @@ func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.noteClaim()
+	if l.noteClaim(); l.portion != nil {
+		l.portion.isJobless.Store(false)
+	}
 	l.claimsRefused.Store(false)
 	l.receive(claims, sentAt)
 	return claims, nil

@@ -21,13 +21,16 @@ import (
 // sharesPoll is how often such a worker asks for the spaces' shares.
 const sharesPoll = 5 * time.Second
 
+// limitPoll is how often a slot looks whether the running jobs still use up the worker's limit.
+const limitPoll = 50 * time.Millisecond
+
 // sharing is what those loops have in common.
 type sharing struct {
 	loops []*loop
 	// stopped ends when no loop may start further jobs.
 	stopped context.Context
 	stop    context.CancelCauseFunc
-	// limit is the worker's Limit, of which begun jobs are used up. With batches, ran counts those of them that have run.
+	// limit is the worker's Limit, of which begun jobs are used up. ran counts those of them that have run.
 	limit      int64
 	begun, ran atomic.Int64
 }
@@ -39,6 +42,8 @@ type portion struct {
 	slots []*Slot
 	// isIdle is set while the loop would have ended for its idle limit.
 	isIdle atomic.Bool
+	// isJobless is set once the loop has ended, and while it would have ended with ErrNoJobs.
+	isJobless atomic.Bool
 }
 
 // CheckSpaces refuses Spaces that a worker could not serve.
@@ -59,6 +64,7 @@ func runShared(ctx context.Context, space *Space, config Config) error {
 	for i, own := range shares.NewPool(config.Slots, len(config.Spaces)) {
 		l := newLoop(space.Other(config.Spaces[i]), config)
 		l.portion, s.loops = &portion{sharing: s, Space: own}, append(s.loops, l)
+		l.spread = s.loops[0].spread
 		for index := range config.Slots {
 			l.portion.slots = append(l.portion.slots, &Slot{Index: index, loop: l})
 		}
@@ -116,6 +122,7 @@ func (s *sharing) readShares(ctx context.Context) (err error) {
 // noteEnd stops the other loops, unless this one's end concerns only its own space.
 func (s *sharing) noteEnd(l *loop, err error) error {
 	l.portion.Close()
+	l.portion.isJobless.Store(true)
 	l.hasWork(false)
 	isOwn := func(own error) bool { return errors.Is(err, own) }
 	if slices.ContainsFunc([]error{campaign.ErrParked, ErrNoJobs, ErrJobsLeft, ErrWorkerBroken, &errcode.Error{Code: errcode.NoSpace}}, isOwn) {
@@ -128,16 +135,25 @@ func (s *sharing) noteEnd(l *loop, err error) error {
 	return err
 }
 
-// gravity ranks the ends of the loops. One space that has never had a job is no error.
+// staysWithoutJobs reports whether a loop whose pattern has had no job goes on, because another space keeps its worker running.
+func (l *loop) staysWithoutJobs() bool {
+	if l.portion == nil {
+		return false
+	}
+	l.portion.isJobless.Store(true)
+	return slices.ContainsFunc(l.portion.loops, func(other *loop) bool { return !other.portion.isJobless.Load() })
+}
+
+// gravity ranks the ends of the loops. The worker succeeds only if all do.
 func gravity(err error) int {
 	switch _, isIdle := errors.AsType[IdleError](err); {
-	case errors.Is(err, ErrNoJobs):
-		return 0
 	case err == nil:
-		return 1
+		return 0
 	case errors.Is(err, campaign.ErrParked):
-		return 2
+		return 1
 	case isIdle || errors.Is(err, ErrLimit) || errors.Is(err, ErrDrained):
+		return 2
+	case errors.Is(err, ErrNoJobs):
 		return 3
 	default:
 		return 4
@@ -146,14 +162,36 @@ func gravity(err error) int {
 
 func (s *sharing) withinLimit(handle Handler) Handler {
 	return func(ctx context.Context, job []any) (Results, error) {
-		begun := s.begun.Add(1)
-		if begun >= s.limit {
-			s.stop(ErrLimit)
-		}
-		if begun > s.limit {
+		if s.begin(1) == 0 {
 			return nil, ErrNotStarted
 		}
-		return handle(ctx, job)
+		results, err := handle(ctx, job)
+		if errors.Is(err, ErrNotStarted) {
+			s.count(0, 1)
+		} else {
+			s.count(1, 0)
+		}
+		return results, err
+	}
+}
+
+// begin counts up to this many jobs as begun, and returns how many the worker's limit allows.
+func (s *sharing) begin(jobs int) int {
+	for {
+		begun := s.begun.Load()
+		if allowed := min(int64(jobs), s.limit-begun); s.begun.CompareAndSwap(begun, begun+allowed) {
+			return int(allowed)
+		}
+	}
+}
+
+func (s *sharing) isAtLimit() bool { return s.limit > 0 && s.begun.Load() >= s.limit }
+
+// count is countTowardsLimit for the whole worker.
+func (s *sharing) count(ran, unstarted int) {
+	s.begun.Add(-int64(unstarted))
+	if ran > 0 && s.ran.Add(int64(ran)) == s.limit {
+		s.stop(ErrLimit)
 	}
 }
 
@@ -177,6 +215,10 @@ func (l *loop) awaitTurn(turn *shares.Turn) bool {
 	if l.crew.closed() {
 		turn.Leave()
 		l.crew.awaitOpen(l.claiming)
+	}
+	for l.portion.isAtLimit() && l.claiming.Err() == nil { // A job that has begun may turn out not to have started.
+		turn.Leave()
+		pace.Sleep(l.claiming, limitPoll)
 	}
 	index, ok := turn.Await(l.claiming)
 	if ok = ok && l.prepare(l.portion.slots[index]); ok {

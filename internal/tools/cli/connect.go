@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/gate"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -18,9 +19,18 @@ import (
 
 func logToStderr(message string) { fmt.Fprintln(os.Stderr, "shardline:", message) }
 
+const century = 100 * 365 * 24 * time.Hour
+
+// timeoutOr returns --timeout, or a command's default. A job's program has none, since an outage must not cost its job a try.
+func (f *clientFlags) timeoutOr(usual time.Duration) time.Duration {
+	if os.Getenv(gate.Variable) != "" {
+		usual = century
+	}
+	return cmp.Or(f.timeout, usual)
+}
+
 // connecting is waiting, but always sets a deadline. Without one, the library would give up after a few seconds.
 func (f *clientFlags) connecting(ctx context.Context) (context.Context, context.CancelFunc) {
-	const century = 100 * 365 * 24 * time.Hour
 	return context.WithTimeout(ctx, cmp.Or(f.timeout, century))
 }
 
@@ -71,7 +81,7 @@ const defaultMaxWait = 2 * time.Minute
 
 // withSpace connects for a command that moves batches. There, --timeout bounds each request.
 func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
-	connectBy, cancel := context.WithTimeout(cmd.Context(), cmp.Or(f.timeout, defaultMaxWait))
+	connectBy, cancel := context.WithTimeout(cmd.Context(), f.timeoutOr(defaultMaxWait))
 	defer cancel()
 	return f.withSpaceBy(connectBy, cmd, do)
 }
@@ -117,7 +127,7 @@ func (f *clientFlags) dial(ctx context.Context, cmd *cobra.Command, config sessi
 	}
 	dialing, cancel := f.connecting(ctx)
 	defer cancel()
-	space := bulk.Space{MaxWait: cmp.Or(f.timeout, defaultMaxWait)}
+	space := bulk.Space{MaxWait: f.timeoutOr(defaultMaxWait)}
 	if space.Session, err = session.Dial(dialing, config); err != nil {
 		return err
 	}

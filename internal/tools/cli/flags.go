@@ -48,10 +48,7 @@ const defaultTimeout = 30 * time.Second
 
 // bounded ends ctx after --timeout or defaultTimeout.
 func (f *clientFlags) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
-	if f.timeout == 0 {
-		return context.WithTimeout(ctx, defaultTimeout)
-	}
-	return context.WithTimeout(ctx, f.timeout)
+	return context.WithTimeout(ctx, f.timeoutOr(defaultTimeout))
 }
 
 // waiting ends ctx after --timeout, if that was given.

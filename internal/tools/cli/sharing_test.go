@@ -51,7 +51,7 @@ func twoSpaces(s *shell) {
 	s.fails(2, "a name of its own", "work", jobs, "--space", other+","+other, "--", "true")
 	work := []string{"work", jobs, "--space", s.space + "," + other, "-j", "3", "--signal-grace", "0", "--until-done"}
 	program := s.script(`echo "('result', $2, '$SHARDLINE_SPACE')"`)
-	require.Contains(s, s.ok(append(work, "--limit", "7", "--", program)...), "7 jobs finished")
+	require.Contains(s, s.start(append(work, "--limit", "7", "--", program)...).exits(3), "7 jobs finished")
 	require.Contains(s, s.ok(append(work, "--", program)...), "33 jobs finished")
 	for _, space := range []string{s.space, other} {
 		s.prints("20", "count", `("result", ?int, "`+space+`")`, "--space", space)

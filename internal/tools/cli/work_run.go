@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -62,6 +63,8 @@ func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfte
 	}
 	stopExplaining()
 	switch _, isIdle := errors.AsType[loop.IdleError](err); {
+	case c.Loop.UntilDone && (isIdle || errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit)):
+		err = exitError{exitNoAnswer, fmt.Errorf("stopped before the campaign was done: %w", err)}
 	case isIdle && cmd.Flags().Changed("exit-when-idle"):
 		err = nil
 	case errors.Is(err, shardline.ErrNoJobs):
@@ -69,8 +72,6 @@ func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfte
 		return exitError{exitNoMatch, err}
 	case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, shardline.ErrJobsLeft):
 		err = exitError{exitFailed, err}
-	case errors.Is(err, loop.ErrDrained) && c.Loop.UntilDone:
-		err = exitError{exitNoAnswer, errors.New("stopped before the campaign was done")}
 	case errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit):
 		err = nil
 	case err == nil && ctx.Err() == nil:

@@ -66,7 +66,11 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		return nil, loop.Abort(err)
 	}
 	if w.TimeLimit > 0 { // a burst of starts can take seconds, which are not the program's
-		timer := time.AfterFunc(w.TimeLimit, func() { cancel(timeLimit(w.TimeLimit)) })
+		timer := time.AfterFunc(w.TimeLimit, func() {
+			if !started.HasExited() { // The worker may have been suspended.
+				cancel(timeLimit(w.TimeLimit))
+			}
+		})
 		defer timer.Stop()
 	}
 	err = cmd.Wait()

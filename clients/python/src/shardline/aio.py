@@ -328,8 +328,9 @@ class Space:
         )
         run = Launcher(self._client, options, progress, on_finish, stop_event)
         try:
-            run.start(function, setup, arguments)
-            await asyncio.wrap_future(run.ended)
+            with run.heeding_sigterm():
+                run.start(function, setup, arguments)
+                await asyncio.wrap_future(run.ended)
         except BaseException as error:
             run.note_cause(error)
             raise

@@ -19,6 +19,9 @@ func isZombie(pid int) bool {
 	return err == nil && process.Proc.P_stat == zombie
 }
 
+// threadsOf is asked only about zombies, which have none here.
+func threadsOf(int) int { return 0 }
+
 // parentOf returns 0 for a process that is gone.
 func parentOf(pid int) int {
 	process, err := unix.SysctlKinfoProc("kern.proc.pid", pid)

@@ -30,6 +30,12 @@ func statusOf(pid int, key string) string {
 
 func isZombie(pid int) bool { return strings.HasPrefix(statusOf(pid, "State"), "Z") }
 
+// threadsOf is above 1 for a zombie whose main thread alone has ended.
+func threadsOf(pid int) int {
+	threads, _ := strconv.Atoi(statusOf(pid, "Threads"))
+	return threads
+}
+
 // parentOf returns 0 for a process that is gone.
 func parentOf(pid int) int {
 	parent, _ := strconv.Atoi(statusOf(pid, "PPid"))

@@ -5,7 +5,9 @@
 package process
 
 import (
+	"errors"
 	"maps"
+	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -44,6 +46,11 @@ func (g *Guard) Start(program *exec.Cmd, withDescendants bool) (*Session, error)
 	program.SysProcAttr, program.WaitDelay = processAttributes(), KillGrace
 	program.Cancel = func() error { s.terminate(); return nil }
 	return s, g.start(program)
+}
+
+// HasExited reports whether the program itself has ended, even if it has not been collected.
+func (s *Session) HasExited() bool {
+	return isZombie(s.program.Process.Pid) && threadsOf(s.program.Process.Pid) <= 1 || errors.Is(s.program.Process.Signal(syscall.Signal(0)), os.ErrProcessDone)
 }
 
 // End kills what a program has left. If it was cut short, they first get SIGTERM and their grace, and are gone when

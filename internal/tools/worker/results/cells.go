@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/protocol/notation"
@@ -50,6 +51,9 @@ func (c *cell) repeatsValue() bool {
 func (r *outputReader) echoedCell(text []byte) (echoes []echo) {
 	for _, e := range r.plain {
 		after, found := cutPrefix(text, e.printed)
+		if len(after) == 0 && strings.HasSuffix(e.printed, "\n") { // That newline ends the last line.
+			continue
+		}
 		after = bytes.TrimPrefix(after, []byte("\r"))
 		if found && (len(after) == 0 || after[0] == '\t' || after[0] == '\n') && (len(echoes) == 0 || echoes[0].printed == e.printed) {
 			echoes = append(echoes, e)

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestEchoedFieldsComeBackTheSame(t *testing.T) {
@@ -94,5 +95,28 @@ func TestReadOutput(t *testing.T) {
 			texts = append(texts, notation.Text(encode(result)))
 		}
 		require.Equal(t, test.want, strings.Join(texts, " "))
+	}
+}
+
+func TestAStrippedFieldStaysStripped(t *testing.T) {
+	for _, field := range []string{"CCO\n", "CCO\r\n"} {
+		results, err := Spec{}.Read(fieldsOf(shardline.Tuple{"job", field}), []byte("result\tCCO\nresult\tCCO\n"))
+		require.NoError(t, err)
+		require.Equal(t, []shardline.Tuple{{"result", "CCO"}, {"result", "CCO"}}, results)
+		results, err = Spec{}.Read(fieldsOf(shardline.Tuple{"job", field}), []byte("result\t"+field+"\n"))
+		require.NoError(t, err)
+		require.Equal(t, []shardline.Tuple{{"result", field}}, results)
+	}
+}
+
+func TestTheFlagsFillInWhatAScheduleLeavesOut(t *testing.T) {
+	usual, next := wire.Schedule{Priority: 5, DelayMillis: 100}, []shardline.Tuple{{"next"}}
+	for own, want := range map[wire.Schedule]wire.Schedule{
+		{Priority: 2}:                      {Priority: 2, DelayMillis: 100},
+		{DelayMillis: 7}:                   {Priority: 5, DelayMillis: 7},
+		{Member: true}:                     {Priority: 5, DelayMillis: 100, Member: true},
+		{DelayMillis: wire.UntilGroupEnds}: {Priority: 5, DelayMillis: wire.UntilGroupEnds},
+	} {
+		require.Equal(t, want.Before(encode(next[0])), Spec{}.Effects(next, []wire.Schedule{own}, usual).Tuples)
 	}
 }

@@ -65,7 +65,8 @@ func (s Spec) Effects(results []shardline.Tuple, schedules []wire.Schedule, usua
 		}
 		schedule := usual
 		if schedules != nil {
-			schedule = cmp.Or(schedules[i], usual)
+			schedule = schedules[i]
+			schedule.Priority, schedule.DelayMillis = cmp.Or(schedule.Priority, usual.Priority), cmp.Or(schedule.DelayMillis, usual.DelayMillis)
 		}
 		if schedule != inForce || schedule.IsLastJob() {
 			effects.Tuples, inForce = wire.Append(effects.Tuples, &schedule), schedule

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -15,7 +16,17 @@ from .._requests.operations import Counts, Fields, new_call
 from .._transport import wire
 from .._transport.call import Steps, ignore, seconds
 from .._transport.wire import Message
-from ..errors import Invalid, JobsLeft, NoJobs, NoSpace, Parked, ShardlineError, Timeout, Unfinished
+from ..errors import (
+    Invalid,
+    JobsLeft,
+    NoJobs,
+    NoSpace,
+    Parked,
+    ShardlineError,
+    Timeout,
+    Unavailable,
+    Unfinished,
+)
 from . import claims, survey
 from .claims import Claimed
 from .reads import Reads
@@ -186,7 +197,12 @@ class Campaign:
             call.until_done = _wait_request(options.after, options.pattern)
             call.asks_at_once = not self._unbegun and asked_at - self._began < _YOUNG_SECONDS
         call.timeout = _seconds_until(idle_at)
-        return claims.without_stale_reads((yield call), asked_at)
+        try:
+            return claims.without_stale_reads((yield call), asked_at)
+        except Timeout as error:
+            if call.is_refused:
+                raise
+            raise Unavailable("the cluster has not answered the claim") from error
 
     def _confirm_end(self) -> Steps[bool]:
         """Look for parked jobs once all stages have run out. Return False if work has come."""
@@ -208,6 +224,21 @@ class Campaign:
             pattern = survey.describe(self.options.pattern)
             warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
         return counts
+
+    def check_end_at_limit(self) -> Steps[None]:
+        """Raise unless the loop's limit of jobs were the campaign's last."""
+        options, counts = self.options, (yield from self.count())
+        if counts is not None and not counts.waiting + counts.claimed:
+            call = new_call(options.space, _wait_request(options.after, options.pattern), ignore)
+            call.timeout = COUNT_SECONDS
+            with suppress(*WAITS):
+                yield call
+                if (yield from self._confirm_end()):
+                    yield from self._refuse_twins()
+                    if self.parked:
+                        raise self.parked
+                    return
+        raise Unfinished("the limit of jobs was reached before the campaign was done")
 
     def count(self, timeout: float = COUNT_SECONDS) -> Steps[Counts | None]:
         """Count the campaign's jobs, or return None if the cluster does not answer."""

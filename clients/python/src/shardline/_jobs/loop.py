@@ -80,7 +80,7 @@ class JobLoop:
             granted = self._resume() or (yield from self._campaign.claim(1, self._terms))
             if not granted:
                 yield from self._judge.check_end()
-                break
+                return None
             job = new_job(granted[0], self)
             if not self._start_at_once(job):
                 gives_way_until = gives_way_until or time.monotonic() + _GIVE_WAY_SECONDS
@@ -91,6 +91,8 @@ class JobLoop:
             self._current, job._started_at = granted[0], time.monotonic()
             self._started += 1
             return job
+        if self.options.until_done:
+            yield from self._campaign.check_end_at_limit()
         return None
 
     def note_call(self, call: Call[Any]) -> None:

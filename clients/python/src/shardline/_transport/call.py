@@ -63,6 +63,8 @@ class Call(Generic[T]):
     cached_space = False
     # For a take that has won: one item, for which its caller and a close race.
     prize: list[bool] | None = None
+    # Whether its error is the cluster's own answer.
+    is_refused = False
 
     def __init__(self, request: Message, parse: Callable[[Message], T]) -> None:
         self.request = request

@@ -442,6 +442,7 @@ class Engine:
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:
+            call.is_refused = True
             error = errors.from_code(code, reply.get("message", ""))
             if isinstance(error, errors.Timeout):
                 error.paused = reply.get("paused", False)

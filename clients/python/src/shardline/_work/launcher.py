@@ -9,7 +9,7 @@ import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError, wait
-from contextlib import ExitStack, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from typing import TYPE_CHECKING, Protocol
 
 import msgpack
@@ -24,7 +24,7 @@ from .._threads import start_thread
 from .._transport import lifecycle
 from .._transport.lifecycle import Client
 from .._transport.wire import Message
-from . import child, task
+from . import child, task, termination
 from .job import Finish
 
 if TYPE_CHECKING:
@@ -38,7 +38,11 @@ _ERRORS = {
     "jobs_left": errors.JobsLeft,
     "no_jobs": errors.NoJobs,
 }
-_CAUSES = {"idle": "idle_timeout passed", "drained": "stop_after passed or SIGUSR1 came"}
+_CAUSES = {
+    "idle": "idle_timeout passed",
+    "drained": "stop_after passed or SIGUSR1 came",
+    "limit": "the limit of jobs was reached",
+}
 _OUTCOMES = {
     "failed": "failed",
     "parked": "failed and is parked",
@@ -109,6 +113,10 @@ class Launcher:
         start_thread(lambda: self._run(ours, worker))
         if self._client.closed:
             self.stop()
+
+    def heeding_sigterm(self) -> AbstractContextManager[None]:
+        """Stop at SIGTERM within the block, even if the program has a handler of its own."""
+        return termination.before_own_handler(lambda: self._send(type="stop"))
 
     def wait(self) -> None:
         error = self.ended.exception()
@@ -235,7 +243,7 @@ class Launcher:
             raise _ERRORS[reason](text)
         if reason == "stopped" and not self._is_draining:
             raise errors.Closed("the shardline program was stopped by a signal")
-        if reason in ("stopped", "drained", "idle") and self._options.until_done:
+        if reason in ("stopped", *_CAUSES) and self._options.until_done:
             cause = "stop_event was set" if self._is_draining else _CAUSES[reason]
             raise errors.Unfinished(f"{cause} before the campaign was done")
         if reason not in ("done", "limit", "stopped", "drained", "idle"):

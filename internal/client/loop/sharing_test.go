@@ -1,0 +1,15 @@
+package loop
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/client/campaign"
+)
+
+func TestNoSpacesSuccessHidesAnothersError(t *testing.T) {
+	for _, err := range []error{ErrNoJobs, ErrJobsLeft, ErrLimit, ErrDrained, ErrWorkerBroken, campaign.ErrParked} {
+		require.Greater(t, gravity(err), gravity(nil), err)
+	}
+}
