@@ -20,7 +20,7 @@ Narrow bags need no new message or state. The precheck needs no change: a result
 
 | Option | Why not |
 |---|---|
-| Each sum has its own type | `rd ("total", "a", ?float)` worked in 0.3 once any sum of that name had a float. So a first float converts the stored sums. It stops at 32,768, since applying has no budget. |
+| Each sum has its own type | `rd ("total", "a", ?float)` worked in 0.3 once any sum of that name had a float. So a first float converts the stored sums. Its own entry stops at 32,768, since applying has no budget, and [steps](bugs/904-many-sums-stay-ints.md) do the rest. |
 | Converting by adding each sum anew | Each add searches the growing bag. The target of a first float is empty, so an insert does. |
 | A wildcard for "any number" | It would reach every index, waiter and client for the sake of three flags. |
 | Asking `space.list` what kind the space is | Built first. It needs the catalog's leader, so a worker could not start while that was down. The look-up of the space's ID now says it. |
@@ -55,7 +55,6 @@ Now such an update is [pending](wide-updates.md) like any other, unless the home
 
 Only a tuple that was written, and not created by an update, can be on a part. So most families never reach step 3. These differences from narrow bags remain:
 
-- Tuples on parts become floats when they are next updated. So do the home's, once a bag with those floats is wide, since that counts as having seen one.
 - An update that has a match leaves a second one on another shard alone, as a typed update does. On a narrow bag's home it would merge the two.
 - Step 3 also widens a bag that its owner has made ordered. That part takes no other tuples, and closes once it is empty.
 

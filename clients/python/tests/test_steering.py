@@ -105,8 +105,7 @@ def test_top_asks_only_the_bags_that_can_hold_the_best(behind_proxy, proxy):
     assert best == [("pose", 0.5, -7.5)]
     assert asked() == [encode_pattern(("pose", float, float))]
     assert behind_proxy.top("pose", float, float, limit=1) == best
-    kinds = float, int
-    assert set(asked()) == {encode_pattern(("pose", a, b)) for a in kinds for b in kinds}
+    assert asked() == [encode_pattern(("pose", float, float))] * 2  # the node covers all four bags
 
 
 def test_top_still_sees_ints_among_many_float_fields(space):

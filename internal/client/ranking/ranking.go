@@ -1,9 +1,10 @@
-// Package ranking ranks ints and floats together. A node ranks one kind at a time, but
-// scripts print -11 for -11.0, which puts the best result in another bag.
+// Package ranking ranks ints and floats together. Scripts print -11 for -11.0, which puts the best result in another bag.
+// Where a node cannot rank several bags at once, each is asked for by itself.
 package ranking
 
 import (
 	"math/big"
+	"math/bits"
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -50,6 +51,9 @@ func All(request wire.Request, strictTypes bool, call Call) ([]byte, error) {
 		}
 	}
 	s := search{request: request, wanted: wanted.Fields, call: call, directed: floats <= mostDirectedFloats}
+	if best, isJoined, err := s.atOnce(loose); isJoined || err != nil && !isTooLarge(err) {
+		return best, err
+	}
 	found, err := s.bothKinds(loose, int(request.Field))
 	if err != nil {
 		return nil, err
@@ -78,6 +82,43 @@ type candidate struct {
 	tuple []byte
 	// rest is the refusal of its search's worse tuples, if it is the last that fits.
 	rest error
+}
+
+// atOnce has the node rank all the bags in one call, which alone sees a sum once while it becomes a float.
+func (s search) atOnce(loose []tuple.Field) (best []byte, isJoined bool, _ error) {
+	pattern := slices.Clone(loose)
+	join := func(i int) {
+		if pattern[i] = s.wanted[i]; pattern[i].Kind == tuple.Any {
+			pattern[i].Kind = tuple.Float
+		}
+		s.request.Numbers |= 1 << i
+	}
+	for i := range pattern {
+		if i == int(s.request.Field) || s.directed && s.isLeftOpen(pattern, i) {
+			join(i)
+		}
+	}
+	for asked := uint64(0); asked != s.request.Numbers; {
+		if asked = s.request.Numbers; bits.OnesCount64(asked) > wire.MostNumbers {
+			return nil, false, nil
+		}
+		s.request.Pattern = tuple.AppendFields(nil, pattern)
+		reply, err := s.call(s.request)
+		if err != nil || !reply.JoinsNumbers {
+			return nil, false, err
+		}
+		if best = reply.Tuples; s.directed {
+			break
+		}
+		for _, t := range split(best) {
+			for i, value := range tuple.Fields(t, nil) {
+				if s.isLeftOpen(pattern, i) && !fitsAsNumber(s.wanted[i], value) && asked == s.request.Numbers {
+					join(i)
+				}
+			}
+		}
+	}
+	return best, true, nil
 }
 
 // bothKinds searches with each kind of number in a field, the wanted one first.

@@ -46,6 +46,18 @@ func TestLargeTuplesOfOneKindAreRefusedOnlyIfTheAnswerNeedsThem(t *testing.T) {
 	}
 }
 
+func TestANodeThatJoinsNumbersIsAskedOnce(t *testing.T) {
+	pattern, err := tuple.Append(nil, "r", tuple.Float, tuple.Int, tuple.Any)
+	require.NoError(t, err)
+	var asked []uint64
+	_, err = All(wire.Request{Pattern: pattern, Field: 3}, false, func(r wire.Request) (wire.Reply, error) {
+		asked = append(asked, r.Numbers)
+		return wire.Reply{JoinsNumbers: true}, nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{0b1010}, asked)
+}
+
 func TestOnlyTheBagsThatCanHoldTheBestAreAsked(t *testing.T) {
 	pattern, err := tuple.Append(nil, "r", tuple.Float, tuple.Float)
 	require.NoError(t, err)
@@ -55,7 +67,9 @@ func TestOnlyTheBagsThatCanHoldTheBestAreAsked(t *testing.T) {
 	} {
 		var asked []string
 		_, err := Matches(wire.Request{Op: wire.OpTop, Pattern: pattern, Field: 2}, strictTypes, func(part wire.Request) (wire.Reply, error) {
-			asked = append(asked, notation.Text(part.Pattern))
+			if part.Numbers == 0 { // This node ignores those.
+				asked = append(asked, notation.Text(part.Pattern))
+			}
 			return wire.Reply{}, nil
 		})
 		require.NoError(t, err)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -49,15 +50,18 @@ func (o *top) startLarge() {
 }
 
 func (o *top) endPass() {
-	switch isFull := o.best.IsFull(); {
-	case o.pass == wholePass || o.pass == boundedPass && isFull:
+	hasRoom := func(best *tuple.Best) bool { return !best.IsFull() }
+	switch full := slices.DeleteFunc(slices.Clone(o.bests), hasRoom); {
+	case o.pass == wholePass || o.pass == boundedPass && !slices.ContainsFunc(o.bounded, hasRoom):
 		o.sendBest()
 		return
-	case o.pass == samplePass && isFull:
-		o.pass = boundedPass
-		o.best.Restart()
+	case o.pass == samplePass && len(full) > 0:
+		o.pass, o.bounded = boundedPass, full
+		for _, best := range full {
+			best.Restart()
+		}
 	default:
-		o.pass, o.best = wholePass, o.newBest()
+		o.pass, o.bests = wholePass, o.newBests()
 	}
 	o.askShards()
 }
@@ -74,7 +78,7 @@ func (g *Gateway) mergeTops() {
 		merge := &g.topMerges[0]
 		o := merge.top
 		if !o.ended {
-			if merge.batch = offerInOrder(o.best, merge.batch, &budget); len(merge.batch) > 0 {
+			if merge.batch = offerInOrder(o.offer, merge.batch, &budget); len(merge.batch) > 0 {
 				return
 			}
 		}
@@ -86,10 +90,10 @@ func (g *Gateway) mergeTops() {
 }
 
 // offerInOrder takes a batch that has its best first, and returns what the budget has left over of it.
-func offerInOrder(best *tuple.Best, batch []byte, budget *int) (rest []byte) {
+func offerInOrder(offer func([]byte) bool, batch []byte, budget *int) (rest []byte) {
 	for ; *budget > 0 && len(batch) > 0; *budget-- {
 		var first []byte
-		if first, batch = tuple.Cut(batch); !best.Offer(first) {
+		if first, batch = tuple.Cut(batch); !offer(first) {
 			return nil
 		}
 	}

@@ -34,6 +34,7 @@ func (o *count) askPage(shard uint32, cursor []byte) {
 		total := &o.total
 		total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed+a.Delayed, total.Parked+a.Parked
 		total.Delayed, total.Past = total.Delayed+a.Delayed, max(total.Past, a.Past)
+		total.Changed = total.Changed || a.Outcome.Changed
 		switch {
 		case a.Outcome.Status != command.Done:
 			o.conclude(shard, &a.Outcome)

@@ -4,30 +4,40 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // top asks every candidate shard for its best matches, and keeps the best of those.
 type top struct {
 	readOnly
 	asked command.Top
-	best  *tuple.Best
+	// patterns has the request's own first, and bests has a place for each. The others differ from it in the fields of either.
+	patterns []*tuple.Pattern
+	bests    []*tuple.Best
+	either   []int
+	// cover matches all that the patterns do. It is nil if there is just one.
+	cover *tuple.Pattern
+	// bounded are the bests whose values a sample has narrowed.
+	bounded []*tuple.Best
 	// sorted is the size of its answer, once it has one.
 	sorted int
 	shards sweep
 	pass   topPass
 }
 
-func (o *top) check(*preparer) error {
+func (o *top) check(p *preparer) error {
 	switch fields := o.pattern.Fields; {
 	case int(o.Field) >= len(fields):
 		return errcode.New(errcode.Invalid, "the pattern has no field %d; fields count from 0", o.Field)
 	case !fields[o.Field].Kind.IsNumber():
 		return errcode.New(errcode.Invalid, "field %d has the type %s, and only an int or a float can rank; fields count from 0", o.Field, fields[o.Field].Kind)
 	}
-	return nil
+	o.patterns = []*tuple.Pattern{o.pattern}
+	return o.checkNumbers(p.view.ClusterVersion)
 }
 
 func (o *top) most() int { return int(cmp.Or(o.Max, 1)) }
@@ -36,7 +46,7 @@ func (o *top) isLarge() bool { return o.most()*o.shards.span.Len() > largeTopTup
 
 func (o *top) start() {
 	o.asked = command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
-	o.shards.span, o.best = o.knownSpan(), o.newBest()
+	o.shards.span, o.bests = o.spanOfAll(), o.newBests()
 	if o.isLarge() {
 		o.inTurn(largeTop, o.startLarge)
 	} else {
@@ -44,33 +54,55 @@ func (o *top) start() {
 	}
 }
 
-func (o *top) newBest() *tuple.Best {
-	return tuple.NewBest(o.asked.Ranking(), o.pattern.Fields[o.Field].Kind)
+func (o *top) spanOfAll() span.Span {
+	if o.cover == nil {
+		return o.knownSpan()
+	}
+	return o.gateway.spans.Current(spanIn(o.Area, o.span.Covering(o.cover)))
+}
+
+func (o *top) newBests() (bests []*tuple.Best) {
+	for _, pattern := range o.patterns {
+		bests = append(bests, tuple.NewBest(o.asked.Ranking(), pattern.Fields[o.Field].Kind))
+	}
+	return bests
 }
 
 func (o *top) askShards() { o.askEachFor(o.most()) }
 
 func (o *top) askEachFor(most int) {
 	ask := func(shard uint32) { o.ask(shard, most) }
-	o.shards = sweep{request: &o.Request, span: o.knownSpan(), atOnce: max(askedAtOnce/most, 1), ask: ask, done: o.endPass}
+	o.shards = sweep{request: &o.Request, span: o.spanOfAll(), atOnce: max(askedAtOnce/most, 1), ask: ask, done: o.endPass}
 	o.shards.start()
 }
 
+// narrowed asks only for the values that can still win.
+func (o *top) narrowed(most int) command.Command {
+	c := &command.TopOfEach{Top: o.asked}
+	for i, pattern := range o.patterns {
+		c.Patterns = append(c.Patterns, o.bests[i].Narrow(pattern))
+	}
+	if c.Max = uint32(most); o.cover == nil {
+		c.Pattern = c.Patterns[0]
+		return &c.Top
+	}
+	c.Pattern = o.cover.Encoded
+	return c
+}
+
 func (o *top) ask(shard uint32, most int) {
-	narrowed := o.asked
-	narrowed.Pattern, narrowed.Max = o.best.Narrow(o.pattern), uint32(most)
-	o.call(shard, &narrowed, func(a *command.Answer) {
+	o.call(shard, o.narrowed(most), func(a *command.Answer) {
 		if a.Outcome.Status != command.Done && a.Outcome.Count == 0 {
 			o.conclude(0, &a.Outcome)
 			return
 		}
 		switch o.shards.hear(shard, a); {
 		case o.shards.isSingle() && o.pass == wholePass:
-			o.conclude(0, &a.Outcome)
+			o.send(&a.Outcome)
 		case o.isLarge():
 			o.gateway.topMerges = append(o.gateway.topMerges, topMerge{o, a.Outcome.Tuples})
 		default:
-			offerInOrder(o.best, a.Outcome.Tuples, new(math.MaxInt))
+			offerInOrder(o.offer, a.Outcome.Tuples, new(math.MaxInt))
 			o.merged()
 		}
 	})
@@ -83,7 +115,13 @@ func (o *top) merged() (sorted int) {
 }
 
 func (o *top) sendBest() {
-	outcome := command.BestOutcome(o.best)
+	outcome := command.BestOutcome(o.bests...)
 	o.sorted = int(outcome.Count)
-	o.conclude(0, &outcome)
+	o.send(&outcome)
+}
+
+func (o *top) send(outcome *command.Outcome) {
+	reply := o.replyFor(0, outcome, &wire.Reply{})
+	reply.JoinsNumbers = o.cover != nil
+	o.reply(reply)
 }

@@ -127,6 +127,35 @@ func (b *Best) Batch() (batch []byte, count int) {
 	return batch, len(b.kept)
 }
 
+// MergeBests is Batch for the best of several with one Ranking, whose fields may differ in kind. An earlier one wins a tie.
+func MergeBests(bests []*Best) (batch []byte, count int) {
+	if len(bests) == 1 {
+		return bests[0].Batch()
+	}
+	for _, b := range bests {
+		slices.SortFunc(b.kept, ranked.compare)
+	}
+	for r := bests[0].Ranking; count < r.Most && len(batch) <= limits.TopBytes; count++ {
+		var next *Best
+		for _, b := range bests {
+			if len(b.kept) > 0 && (next == nil || r.beats(b.kept[0].tuple, next.kept[0].tuple)) {
+				next = b
+			}
+		}
+		if next == nil {
+			break
+		}
+		batch, next.kept = append(batch, next.kept[0].tuple...), next.kept[1:]
+	}
+	return batch, count
+}
+
+func (r *Ranking) beats(a, b []byte) bool {
+	ours, theirs := FieldAt(a, r.Field), FieldAt(b, r.Field)
+	order := CompareNumbers(&ours, &theirs)
+	return order != 0 && (order < 0) == r.Lowest
+}
+
 type ranked struct {
 	rank    Ordinal
 	arrival uint64

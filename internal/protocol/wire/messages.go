@@ -81,7 +81,7 @@ const (
 	OpRelease                   // Claim
 	OpFail                      // Claim, Error → Changed (the job was parked)
 	OpRenew                     // Claim, Alone
-	OpCount                     // Pattern → Count (waiting), Claimed, Parked, Delayed
+	OpCount                     // Pattern → Count (waiting), Claimed, Parked, Delayed, Changed (a match may ever have been updated)
 	OpScan                      // Pattern, Max, Cursor, Split → Tuples, Count, Notes, Cursor (empty at the end), Later
 	OpWait                      // Pattern
 	OpRequeue                   // Pattern, Max, Walk, Cursor → Count parked jobs put back, Cursor, Walked; without Walk, 0 is "none"
@@ -177,6 +177,9 @@ type Request struct {
 	// Field is the number that an OpTop ranks by. The highest is best, unless Lowest is set.
 	Field  uint32 `msg:"field,omitempty"`
 	Lowest bool   `msg:"lowest,omitempty"`
+	// Numbers has a bit for each of up to MostNumbers wildcards in which an OpTop takes both ints and floats. The pattern's own type
+	// wins a tie. A node that has done so sets JoinsNumbers, which it cannot before cluster version 5, or in a space that splits numbers.
+	Numbers uint64 `msg:"numbers,omitempty"`
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`
 	// Walk makes an OpRequeue go on from Cursor, and pass over the jobs that are parked again behind it. The reply
@@ -347,6 +350,9 @@ type Update struct {
 	Follows bool `msg:"follows,omitempty"`
 }
 
+// MostNumbers bounds the bits of Request.Numbers, each of which doubles the bags to search.
+const MostNumbers = 8
+
 // Reply is a frame from a node. It is final unless it has Offer or Move.
 type Reply struct {
 	Slot uint32 `msg:"slot"`
@@ -380,7 +386,7 @@ type Reply struct {
 	Claims  []ClaimID `msg:"claims,omitempty"`
 	Notes   []Note    `msg:"notes,omitempty"`
 	Changed bool      `msg:"changed,omitempty"`
-	// JoinsNumbers comes with the ID of a space in which updates may have Numbers.
+	// JoinsNumbers comes with the ID of a space in which updates may have Numbers. See also Request.Numbers.
 	JoinsNumbers bool   `msg:"joins_numbers,omitempty"`
 	Claimed      uint64 `msg:"claimed,omitempty"`
 	Parked       uint64 `msg:"parked,omitempty"`

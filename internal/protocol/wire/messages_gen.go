@@ -2269,8 +2269,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(47)
+	var zb0001Mask uint64 /* 47 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2356,93 +2356,97 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Split == false {
+	if z.Numbers == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Walk == false {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Alone == false {
+	if z.Walk == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.ToSpace == 0 {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.ToPriority == nil {
+	if z.ToSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.StopAtLoads == false {
+	if z.ToPriority == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Interrupted == false {
+	if z.StopAtLoads == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Streak == 0 {
+	if z.Interrupted == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.DelayMillis == 0 {
+	if z.Streak == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Attempt == nil {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Token == 0 {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Fresh == false {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Offers == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.PatienceMillis == 0 {
+	if z.Offers == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Cancel == false {
+	if z.PatienceMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Kept == 0 {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Claims == nil {
+	if z.Kept == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Check == false {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Columns == false {
+	if z.Check == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Value == nil {
+	if z.Columns == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.ForClaim == nil {
+	if z.Value == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Park == false {
+	if z.ForClaim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
+	}
+	if z.Park == false {
+		zb0001Len--
+		zb0001Mask |= 0x400000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2601,26 +2605,31 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Lowest)
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "numbers"
+			o = append(o, 0xa7, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendUint64(o, z.Numbers)
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "split"
 			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendBool(o, z.Split)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "walk"
 			o = append(o, 0xa4, 0x77, 0x61, 0x6c, 0x6b)
 			o = msgp.AppendBool(o, z.Walk)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "alone"
 			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "to_space"
 			o = append(o, 0xa8, 0x74, 0x6f, 0x5f, 0x73, 0x70, 0x61, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.ToSpace)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "to_priority"
 			o = append(o, 0xab, 0x74, 0x6f, 0x5f, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			if z.ToPriority == nil {
@@ -2629,27 +2638,27 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, *z.ToPriority)
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "stop_at_loads"
 			o = append(o, 0xad, 0x73, 0x74, 0x6f, 0x70, 0x5f, 0x61, 0x74, 0x5f, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			o = msgp.AppendBool(o, z.StopAtLoads)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "interrupted"
 			o = append(o, 0xab, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Interrupted)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "streak"
 			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendUint64(o, z.Streak)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -2662,37 +2671,37 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "token"
 			o = append(o, 0xa5, 0x74, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "offers"
 			o = append(o, 0xa6, 0x6f, 0x66, 0x66, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.Offers)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "patience_ms"
 			o = append(o, 0xab, 0x70, 0x61, 0x74, 0x69, 0x65, 0x6e, 0x63, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.PatienceMillis)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "claims"
 			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -2703,17 +2712,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0003].Secret)
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "check"
 			o = append(o, 0xa5, 0x63, 0x68, 0x65, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.Check)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "columns"
 			o = append(o, 0xa7, 0x63, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Columns)
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "value"
 			o = append(o, 0xa5, 0x76, 0x61, 0x6c, 0x75, 0x65)
 			if z.Value == nil {
@@ -2726,7 +2735,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "for_claim"
 			o = append(o, 0xa9, 0x66, 0x6f, 0x72, 0x5f, 0x63, 0x6c, 0x61, 0x69, 0x6d)
 			if z.ForClaim == nil {
@@ -2738,7 +2747,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.ForClaim.Secret)
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "park"
 			o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x6b)
 			o = msgp.AppendBool(o, z.Park)
@@ -2986,6 +2995,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Lowest, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lowest")
+				return
+			}
+		case "numbers":
+			z.Numbers, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Numbers")
 				return
 			}
 		case "split":
@@ -3265,7 +3280,7 @@ func (z *Request) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += 6 + z.After.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.BoolSize + 9 + msgp.Uint64Size + 12
+	s += 6 + z.After.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 8 + msgp.Uint64Size + 6 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.BoolSize + 9 + msgp.Uint64Size + 12
 	if z.ToPriority == nil {
 		s += msgp.NilSize
 	} else {

@@ -62,13 +62,20 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 		e.Ranking.best, e.Ranking.cutoff = nil, nil
 		consume = e.Ranking.offer
 	}
-	for _, bag := range e.bags() {
-		scan := wire.Request{Pattern: bag, Columns: e.Layout.Format.IsTyped() && e.Ranking == nil}
+	scans, err := e.planScans(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, pattern := range scans.patterns {
+		scan := wire.Request{Pattern: pattern, Columns: e.Layout.Format.IsTyped() && e.Ranking == nil && !scans.checksRanges}
 		for page, err := range session.Pages(ctx, scan, e.Space.Start) {
 			if err != nil {
 				return count, err
 			}
 			if e.Priority != nil && page.Priority != *e.Priority {
+				continue
+			}
+			if page.Tuples, page.Count = scans.sift(page.Tuples, page.Count); page.Count == 0 {
 				continue
 			}
 			if err := consume(page.Tuples); err != nil {
@@ -77,6 +84,9 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 			count += page.Count
 			e.Progress(page.Count, page.Priority)
 		}
+	}
+	if err := scans.checkWhole(ctx); err != nil {
+		return count, err
 	}
 	if e.Ranking != nil {
 		if count, err = e.Ranking.writeTo(writer); err != nil {
@@ -107,6 +117,11 @@ func (e Export) WriteFile(ctx context.Context, path string) (count uint64, err e
 		})
 		if !canRepeat || !mayScanAgain(err, tries) {
 			return count, err
+		}
+		if e.widened {
+			if _, err := e.FindBags(ctx); err != nil {
+				return 0, err
+			}
 		}
 	}
 }

@@ -22,6 +22,7 @@ func RunSums(seed uint64, log io.Writer) (Report, error) {
 	families := 0
 	mix := func(s *simulation, t *world.Task, c *client) {
 		f := &family{s: s, name: fmt.Sprint("mixed ", families%mostFamilies), kind: world.Pick(s.World, wire.Add, wire.Add, wire.KeepMax)}
+		f.mayHaveHadFloat = families >= mostFamilies
 		families++
 		f.play(t, c)
 	}
@@ -35,6 +36,8 @@ type family struct {
 	kind wire.UpdateKind
 	// values has, for each key that must have its tuple, the least that this may hold.
 	values map[int]int
+	// hasFloat says that a finish has had one as its value. That need not be the first if mayHaveHadFloat is set.
+	hasFloat, mayHaveHadFloat bool
 }
 
 // play has finishes race with changes of width and with reads. Some tuples are written first, so that they may be on parts.
@@ -52,8 +55,9 @@ func (f *family) play(t *world.Task, c *client) {
 	}
 	for key := range keys {
 		if s.Chance(0.6) {
-			f.must(t, c, wire.Request{Op: wire.OpOut, Tuples: encode(f.name, f.printed(key, 0.1), f.printed(0, 0.1))})
-			f.values[key] = 0
+			zero := f.printed(0, 0.1)
+			f.must(t, c, wire.Request{Op: wire.OpOut, Tuples: encode(f.name, f.printed(key, 0.1), zero)})
+			f.values[key], f.mayHaveHadFloat = 0, f.mayHaveHadFloat || zero != 0
 		}
 	}
 	var clients []*client
@@ -80,6 +84,8 @@ func (f *family) play(t *world.Task, c *client) {
 		}
 	}
 	f.check("in the end", left, f.values, true)
+	hasInt := slices.ContainsFunc(left, func(fields []any) bool { _, isInt := fields[2].(int64); return isInt })
+	s.require(!hasInt || !f.hasFloat || f.mayHaveHadFloat, "a first float has left an int", func() string { return fmt.Sprint(left) })
 	s.counts["families of ints and floats"]++
 }
 
@@ -103,7 +109,9 @@ func (f *family) finish(t *world.Task, c *client, key int) {
 	f.must(t, c, wire.Request{Op: wire.OpOut, Tuples: job})
 	claim := f.must(t, c, wire.Request{Op: wire.OpClaim, Pattern: job, Lease: &wire.Lease{Millis: uint64(forever.Milliseconds()), Detached: true}}).Claims[0]
 	c.forget(heldJob{claim: claim})
-	update := mixedUpdate(f.kind, f.name, f.printed(key, 0.2), f.printed(value, 0.4))
+	printed := f.printed(value, 0.4)
+	f.hasFloat = f.hasFloat || printed != value
+	update := mixedUpdate(f.kind, f.name, f.printed(key, 0.2), printed)
 	f.must(t, c, wire.Request{Op: wire.OpFinish, Claim: &claim, Updates: []wire.Update{update}})
 	if f.kind == wire.Add {
 		value += f.values[key]
@@ -126,6 +134,9 @@ func (f *family) read(t *world.Task, c *client) {
 	default:
 		f.s.unexpected("a scan of "+f.name, last)
 	}
+	least = maps.Clone(f.values)
+	best := f.must(t, c, wire.Request{Op: wire.OpTop, Pattern: encode(f.name, tuple.Float, tuple.Float), Field: 2, Max: 10, Numbers: 0b110})
+	f.check("in a top", decodeAll(best.Tuples), least, false)
 }
 
 func (f *family) check(when string, found [][]any, want map[int]int, isExact bool) {

@@ -42,6 +42,14 @@ func Of(pattern *tuple.Pattern, placement *tuple.Placement) Span {
 	return s
 }
 
+// Covering turns the span that Of has given into that of a wider pattern, as far as its bags have the same homes.
+func (s Span) Covering(pattern *tuple.Pattern) Span {
+	if s.isDirected = false; s.bags != nil {
+		s.bags = &bags{space: s.bags.space, pattern: pattern, homes: s.bags.homes}
+	}
+	return s
+}
+
 // IsDirected reports whether the pattern names one shard in a cluster of any size, and no bag of it is known to be wide.
 func (s Span) IsDirected() bool { return s.isDirected }
 

@@ -118,6 +118,8 @@ func forgetOptions(command Command) {
 		c.Lease = wire.Lease{}
 	case *Try:
 		c.Trials = nil
+	case *Convert:
+		c.Update = wire.Update{}
 	case *Tried:
 		c.Outcomes = nil
 	case *SealPut:

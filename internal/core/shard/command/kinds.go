@@ -28,6 +28,8 @@ const (
 	KindVersion     Kind = 19
 	KindSettle      Kind = 20
 	KindArrived     Kind = 26
+	KindConvert     Kind = 27
+	KindConverted   Kind = 28
 	KindElapse      Kind = 30
 	KindSpill       Kind = 31
 	KindPromote     Kind = 32
@@ -80,6 +82,7 @@ const (
 	KindStarved     Kind = 85
 	KindAwaitRuns   Kind = 87
 	KindCarryOn     Kind = 88
+	KindTopOfEach   Kind = 89
 	KindShip        Kind = 90
 	KindArrivals    Kind = 91
 	KindTurn        Kind = 92
@@ -146,6 +149,8 @@ var kinds = [Kinds]struct {
 	KindTry:         {empty[Try], wire.Version4},
 	KindTried:       {empty[Tried], wire.Version4},
 	KindArrived:     {empty[Arrived], wire.Version5},
+	KindConvert:     {empty[Convert], wire.Version5},
+	KindConverted:   {empty[Converted], wire.Version5},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 	KindPause:       {empty[Pause], wire.Version4},
 	KindCountOn:     {empty[CountOn], wire.Version4},
@@ -185,6 +190,7 @@ var kinds = [Kinds]struct {
 	KindSeek:        {empty[Seek], wire.Version4},
 	KindAwaitRuns:   {empty[AwaitRuns], wire.Version5},
 	KindCarryOn:     {empty[CarryOn], wire.Version5},
+	KindTopOfEach:   {empty[TopOfEach], wire.Version5},
 	KindQueue:       {empty[Queue], wire.Version3},
 	KindMeasure:     {empty[Measure], wire.Version4},
 	KindBook:        {empty[Book], wire.Version4},

@@ -63,3 +63,68 @@ func (z *Top) Msgsize() (s int) {
 	s = 1 + z.Query.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TopOfEach) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Top.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Top")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Patterns)))
+	for za0001 := range z.Patterns {
+		o = msgp.AppendBytes(o, z.Patterns[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TopOfEach) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Top.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Top")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Patterns")
+		return
+	}
+	if cap(z.Patterns) >= int(zb0002) {
+		z.Patterns = (z.Patterns)[:zb0002]
+	} else {
+		z.Patterns = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Patterns {
+		z.Patterns[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Patterns[za0001])
+		if err != nil {
+			err = msgp.WrapError(err, "Patterns", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TopOfEach) Msgsize() (s int) {
+	s = 1 + z.Top.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Patterns {
+		s += msgp.BytesPrefixSize + len(z.Patterns[za0001])
+	}
+	return
+}

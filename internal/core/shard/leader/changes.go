@@ -131,8 +131,12 @@ func (l *leader) continueWalk(c *call, w walk, p *pager) {
 		l.observers.remove(w, p.query)
 		l.observers.walks.leave(&p.query)
 	}
-	if p.reader.Waiting() {
-		p.reader.Then(func() { l.resume(step) })
+	reader := &p.reader
+	if p.inner != nil {
+		reader = &p.inner.reader
+	}
+	if reader.Waiting() {
+		reader.Then(func() { l.resume(step) })
 	} else {
 		l.queueSearch(step)
 	}

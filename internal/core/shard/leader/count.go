@@ -161,6 +161,7 @@ func (n *counting) answer() *command.Answer {
 		Outcome: command.Outcome{Status: command.Done, Count: n.sums[wire.Waiting] + n.sums[wire.Loading]},
 		Delayed: n.sums[wire.Delayed], Parked: n.sums[wire.Parked],
 	}
+	answer.Outcome.Changed = n.machine.Replacements(n.space, wire.Waiting, n.asked) > machine.NoReplacements
 	if len(n.areas) > 1 {
 		answer.Claimed = uint64(n.claimed)
 		n.leader.addPast(answer, n.space, n.asked)

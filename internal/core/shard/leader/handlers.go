@@ -108,6 +108,11 @@ func init() {
 		command.KindTry:     {serve: l.proposeEffects, diskFull: l.noteDiskFull, applied: l.tryApplied},
 		command.KindTried:   {applied: l.triedApplied},
 
+		// Ints and floats
+		command.KindConvert:   {serve: l.serveConvert},
+		command.KindConverted: {applied: l.widened},
+		command.KindTopOfEach: {serve: l.confirm, confirmed: typed(l.topOfEach)},
+
 		// Running messages
 		command.KindAwaitRuns: {serve: l.confirm, confirmed: l.serveAwaitRuns},
 		command.KindCarryOn:   {serve: typed(l.serveCarryOn)},

@@ -30,6 +30,8 @@ type pager struct {
 	// budget is what the present step has left, and stepBudget what each step of a walk gets.
 	budget, stepBudget int
 	reader             store.Reader
+	// inner, unless it is nil, is the pager that has taken the last step for this one.
+	inner *pager
 }
 
 func (l *leader) newPager(c *call, from []byte) *pager {

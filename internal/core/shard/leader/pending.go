@@ -13,6 +13,7 @@ type updates struct {
 	families map[store.BagKey]*family
 	creations
 	pendingRoom
+	conversions conversions
 	// requests are the calls whose request is pending. runs and deliveries wait for messages that are running here.
 	requests   []waitingCall
 	runs       []*call

@@ -44,6 +44,7 @@ type round struct {
 
 // advanceRounds is called at the end of each turn.
 func (l *leader) advanceRounds() {
+	l.beginConversions()
 	for _, bag := range l.machine.PendingBags() {
 		f := l.updates.families[bag]
 		if f == nil {
@@ -246,6 +247,7 @@ func (l *leader) families() (families []*family) {
 // It also gives up a finding that has been held back for long, since probes and later updates may be waiting for its round.
 func (l *leader) tickRounds() {
 	l.tellOfLongWaits()
+	l.tickConversions()
 	for _, f := range l.families() {
 		queue := l.machine.Pending(f.bag)
 		oldest := oldestOfEach(queue)

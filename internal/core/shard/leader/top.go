@@ -44,10 +44,14 @@ type topSearch struct {
 
 func (l *leader) top(c *call, asked *command.Top) {
 	l.runWalk(c, l.queueSearch, func() (walk, *pager) {
-		p, ranking := l.newPager(c, nil), asked.Ranking()
-		p.stepBudget = stepBudget
-		return &topSearch{pager: p, leader: l, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind), tails: scanview.Tails{Horizon: l.store.Horizon()}}, p
+		t := l.newTopSearch(l.newPager(c, nil), asked.Ranking())
+		return t, t.pager
 	})
+}
+
+func (l *leader) newTopSearch(p *pager, ranking tuple.Ranking) *topSearch {
+	p.stepBudget = stepBudget
+	return &topSearch{pager: p, leader: l, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind), tails: scanview.Tails{Horizon: l.store.Horizon()}}
 }
 
 func (t *topSearch) step() (ended bool) {

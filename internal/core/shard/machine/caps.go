@@ -106,6 +106,7 @@ func (m *Machine) setCap(c *command.SetCap) {
 	}
 	b := newCappedBag(key, c.Cap)
 	m.caps.byBag[key] = b
+	m.easeInheritedCaps(key, before, c.Cap)
 	for bag := range m.EachPriority(key) {
 		if info := m.store.Bag(bag); info.Live > 0 && b.Keep > 0 {
 			b.unranked = append(b.unranked, command.Span{First: uint64(placeOf(bag.Priority(), 0)), End: uint64(placeOf(bag.Priority(), info.Tail))})

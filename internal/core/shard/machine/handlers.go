@@ -54,6 +54,9 @@ func init() {
 		command.KindTried:   plain(m.tried),
 		command.KindArrived: plain(m.arrived),
 
+		command.KindConvert:   answered(m.convert),
+		command.KindConverted: plain(m.converted),
+
 		command.KindWiden:     answered(m.widen),
 		command.KindEnlist:    plain(m.enlist),
 		command.KindUnlist:    plain(m.unlist),

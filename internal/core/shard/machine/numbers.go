@@ -17,7 +17,7 @@ import (
 // float, which all have their home here. A field is stored as a float once any of them has a float there.
 // If any of them is wide, the update may be pending, and run on a part (wide_numbers.go). See journal/ints-and-floats.md.
 
-// These bound the stored tuples that a field's first float converts. The others follow when they are next updated.
+// These bound the stored tuples that a field's first float converts in its own entry. See conversions.go for the others.
 var widenedAtOnce, widenedBytes = threshold.Of(1<<15, 2), 16 << 20
 
 // family is the bags in which an update may have a match.
@@ -33,6 +33,9 @@ func (m *Machine) familyOf(space uint64, u *wire.Update) (f family) {
 	own := m.target(space, u.Pattern).bag.Signature()
 	for _, wide := range m.spansOf(space, u) {
 		f.floats, f.hasWide = f.floats|rule.FieldsOf(wide.Signature, tuple.Float), true
+	}
+	if f.hasWide {
+		f.floats |= m.convertedFields(space, u)
 	}
 	areas, open := []wire.Area{}, tuple.MustParsePattern(tuple.AppendFields(nil, rule.Footprint(u)))
 	for priority := range m.Priorities(space, "").Descending {
@@ -53,7 +56,7 @@ func (m *Machine) familyOf(space uint64, u *wire.Update) (f family) {
 
 // applyRule is applyEffect for an update with Numbers.
 func (m *Machine) applyRule(space uint64, u *wire.Update) {
-	if f := m.familyOf(space, u); !m.runRule(space, u, f, !f.hasWide && !m.expectsMatch(space, u)) {
+	if f := m.convertForFirstFloat(space, u); m.followsPending(space, u) || !m.runRule(space, u, f, !f.hasWide && !m.expectsMatch(space, u)) {
 		m.postponeEffect(space, u)
 	}
 }
@@ -66,6 +69,7 @@ func (m *Machine) runRule(space uint64, u *wire.Update, f family, mayCreate bool
 	own := m.target(space, u.Pattern).bag.Signature()
 	isOther := func(bag store.BagKey) bool { return !bytes.Equal(bag.Signature(), own) }
 	if !f.hasWide && !slices.ContainsFunc(f.bags, isOther) {
+		m.inheritCap(m.target(space, u.Pattern).bag)
 		m.runEffect(space, u)
 		return true
 	}
@@ -118,7 +122,7 @@ func (m *Machine) firstInFamily(u *wire.Update, f family) *storedTuple {
 	return nil
 }
 
-func (m *Machine) widenStored(u *wire.Update, bags []store.BagKey, floats uint64) {
+func (m *Machine) widenStored(u *wire.Update, bags []store.BagKey, floats uint64) (isWhole bool) {
 	tuples, size := widenedAtOnce, widenedBytes
 	for _, bag := range bags {
 		if bag.Area() != wire.Waiting || min(tuples, size) <= 0 {
@@ -136,11 +140,14 @@ func (m *Machine) widenStored(u *wire.Update, bags []store.BagKey, floats uint64
 			}
 		}
 	}
+	return min(tuples, size) > 0
 }
 
 func (m *Machine) insertFields(space uint64, priority uint8, fields []tuple.Field) {
 	encoded := tuple.AppendFields(nil, fields)
-	m.insert(m.BagOf(space, wire.Waiting.At(priority), encoded), 1, encoded)
+	bag := m.BagOf(space, wire.Waiting.At(priority), encoded)
+	m.inheritCap(bag)
+	m.insert(bag, 1, encoded)
 }
 
 // addInFamily first moves what other bags hold of the sum to the one that it now belongs in. That includes the parked parts of an int that overflowed.
@@ -150,6 +157,7 @@ func (m *Machine) addInFamily(space uint64, u *wire.Update, bags []store.BagKey,
 		return new(rule.Update(wire.Add, int(u.Field), part))
 	}
 	own := widened(rule.Result(u))
+	m.inheritCap(m.target(space, own.Pattern).bag)
 	for _, bag := range bags {
 		pattern, isParked := rule.PatternIn(u, bag.Signature()), bag.Area() == wire.Parked
 		if bytes.Equal(bag.Signature(), m.target(space, own.Pattern).bag.Signature()) {

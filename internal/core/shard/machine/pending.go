@@ -29,6 +29,8 @@ type pending struct {
 	// requests finds the updates of clients, and messages counts those of each shard's finishes, in the order of their messages.
 	requests map[requestKey]*Pending
 	messages map[uint32][]messageCount
+	// conversions count among the updates of their messages.
+	conversions []Conversion
 	// bytes is the weight of all the queues.
 	bytes int
 	// origin is the message whose effects are being stored, or zero.
@@ -230,13 +232,17 @@ func (m *Machine) addPending(bag store.BagKey, p Pending) {
 		m.pending.requests[keyOfRequest(p.Request)] = &p
 		return
 	}
-	counts := m.pending.messages[p.Message.From]
-	i, found := findMessage(counts, p.Message.Number)
+	m.count(p.Message)
+}
+
+func (m *Machine) count(message messageID) {
+	counts := m.pending.messages[message.From]
+	i, found := findMessage(counts, message.Number)
 	if !found {
-		counts = slices.Insert(counts, i, messageCount{number: p.Message.Number})
+		counts = slices.Insert(counts, i, messageCount{number: message.Number})
 	}
 	counts[i].updates++
-	m.pending.messages[p.Message.From] = counts
+	m.pending.messages[message.From] = counts
 }
 
 func findMessage(counts []messageCount, number uint64) (index int, found bool) {
@@ -277,6 +283,7 @@ func (m *Machine) uncount(message messageID) {
 }
 
 func (m *Machine) dropPending(space uint64) {
+	m.endConversions(func(c Conversion) bool { return c.Space == space })
 	for _, bag := range m.PendingBags() {
 		if bag.Space() == space {
 			m.endPending(bag, func(*Pending) bool { return true })
@@ -285,7 +292,7 @@ func (m *Machine) dropPending(space uint64) {
 }
 
 func (m *Machine) savePending(record *ledgerRecord) {
-	record.LastPending, record.Running = m.pending.last, m.runningRecords()
+	record.LastPending, record.Running, record.Conversions = m.pending.last, m.runningRecords(), slices.Clone(m.pending.conversions)
 	for _, bag := range m.PendingBags() {
 		saved := pendingRecord{Bag: string(bag)}
 		for _, p := range m.pending.queues[bag] {
@@ -300,6 +307,11 @@ func (m *Machine) loadPending(record *ledgerRecord) {
 		last: record.LastPending, queues: map[store.BagKey][]*Pending{}, requests: map[requestKey]*Pending{}, messages: map[uint32][]messageCount{},
 	}
 	m.loadRunning(record.Running)
+	for _, c := range record.Conversions {
+		c.Update.Pattern = bytes.Clone(c.Update.Pattern)
+		m.pending.conversions = append(m.pending.conversions, c)
+		m.count(c.Message)
+	}
 	for _, saved := range record.Pending {
 		for _, p := range saved.Updates {
 			m.addPending(store.BagKey(saved.Bag), p)

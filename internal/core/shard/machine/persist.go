@@ -25,6 +25,7 @@ const (
 	namePrefix       = "n"
 	homePrefix       = "h"
 	notePrefix       = "f"
+	convertedPrefix  = "F"
 	tryPrefix        = "T"
 	capPrefix        = "K"
 	relocationPrefix = "P"

@@ -11,7 +11,7 @@ import (
 // The records that a machine keeps in its store. They are part of the stored format.
 
 //msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
-//msgp:tuple relocationRecord Relocation spaceCounter Running
+//msgp:tuple relocationRecord Relocation spaceCounter Running Conversion
 //msgp:tuple groupRecord reportRecord
 
 // slotRecord is the latest request of one slot of one client.
@@ -134,8 +134,9 @@ type ledgerRecord struct {
 	// Pending and LastPending are empty before version 4.
 	Pending     []pendingRecord `msg:"pu,omitempty"`
 	LastPending uint64          `msg:"lp,omitempty"`
-	// Running is empty before version 5.
-	Running []Running `msg:"rn,omitempty"`
+	// Running and Conversions are empty before version 5.
+	Conversions []Conversion `msg:"cv,omitempty"`
+	Running     []Running    `msg:"rn,omitempty"`
 	// Capped has the key of each bag that has a capRecord.
 	Capped []string `msg:"cb,omitempty"`
 	// Moves and Tenures are empty before version 4.
@@ -231,6 +232,14 @@ type Running struct {
 	// Jobs and Bags are the postedMessage's.
 	Jobs []byte
 	Bags []string
+}
+
+// Conversion gives floats, in the fields of Floats, to the family of an update that has come in Message.
+type Conversion struct {
+	Number, Space uint64
+	Update        wire.Update
+	Floats        uint64
+	Message       messageID
 }
 
 type messageID struct {

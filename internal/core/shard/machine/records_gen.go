@@ -8,6 +8,88 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Conversion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendUint64(o, z.Space)
+	o, err = z.Update.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Update")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Floats)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Message.From)
+	o = msgp.AppendUint64(o, z.Message.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Conversion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	bts, err = z.Update.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Update")
+		return
+	}
+	z.Floats, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floats")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Message")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Message.From, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Message", "From")
+		return
+	}
+	z.Message.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Message", "Number")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Conversion) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Update.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Pending) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -1222,8 +1304,8 @@ func (z groupRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(35)
-	var zb0001Mask uint64 /* 35 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1317,29 +1399,33 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Running == nil {
+	if z.Conversions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Capped == nil {
+	if z.Running == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Moves == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Tenures == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Pauses == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
+	}
+	if z.Usage == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1662,68 +1748,80 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.LastPending)
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "rn"
-			o = append(o, 0xa2, 0x72, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
-			for za0029 := range z.Running {
-				o, err = z.Running[za0029].MarshalMsg(o)
+			// string "cv"
+			o = append(o, 0xa2, 0x63, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Conversions)))
+			for za0029 := range z.Conversions {
+				o, err = z.Conversions[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0029)
+					err = msgp.WrapError(err, "Conversions", za0029)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "cb"
-			o = append(o, 0xa2, 0x63, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
-			for za0030 := range z.Capped {
-				o = msgp.AppendString(o, z.Capped[za0030])
-			}
-		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "rk"
-			o = append(o, 0xa2, 0x72, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0031 := range z.Moves {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Moves[za0031].Space)
-				o = msgp.AppendUint64(o, z.Moves[za0031].Value)
-			}
-		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "tn"
-			o = append(o, 0xa2, 0x74, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
-			for za0032 := range z.Tenures {
-				o, err = z.Tenures[za0032].MarshalMsg(o)
+			// string "rn"
+			o = append(o, 0xa2, 0x72, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
+			for za0030 := range z.Running {
+				o, err = z.Running[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0032)
+					err = msgp.WrapError(err, "Running", za0030)
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "cb"
+			o = append(o, 0xa2, 0x63, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
+			for za0031 := range z.Capped {
+				o = msgp.AppendString(o, z.Capped[za0031])
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0032 := range z.Moves {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Moves[za0032].Space)
+				o = msgp.AppendUint64(o, z.Moves[za0032].Value)
+			}
+		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0033 := range z.Pauses {
-				o, err = z.Pauses[za0033].MarshalMsg(o)
+			// string "tn"
+			o = append(o, 0xa2, 0x74, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
+			for za0033 := range z.Tenures {
+				o, err = z.Tenures[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0033)
+					err = msgp.WrapError(err, "Tenures", za0033)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0034 := range z.Pauses {
+				o, err = z.Pauses[za0034].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pauses", za0034)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0034 := range z.Usage {
-				o, err = z.Usage[za0034].MarshalMsg(o)
+			for za0035 := range z.Usage {
+				o, err = z.Usage[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0034)
+					err = msgp.WrapError(err, "Usage", za0035)
 					return
 				}
 			}
@@ -2569,132 +2667,151 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastPending")
 				return
 			}
-		case "rn":
+		case "cv":
 			var zb0046 uint32
 			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Conversions")
+				return
+			}
+			if cap(z.Conversions) >= int(zb0046) {
+				z.Conversions = (z.Conversions)[:zb0046]
+			} else {
+				z.Conversions = make([]Conversion, zb0046)
+			}
+			for za0029 := range z.Conversions {
+				bts, err = z.Conversions[za0029].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Conversions", za0029)
+					return
+				}
+			}
+		case "rn":
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Running")
 				return
 			}
-			if cap(z.Running) >= int(zb0046) {
-				z.Running = (z.Running)[:zb0046]
+			if cap(z.Running) >= int(zb0047) {
+				z.Running = (z.Running)[:zb0047]
 			} else {
-				z.Running = make([]Running, zb0046)
+				z.Running = make([]Running, zb0047)
 			}
-			for za0029 := range z.Running {
-				bts, err = z.Running[za0029].UnmarshalMsg(bts)
+			for za0030 := range z.Running {
+				bts, err = z.Running[za0030].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0029)
+					err = msgp.WrapError(err, "Running", za0030)
 					return
 				}
 			}
 		case "cb":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0048 uint32
+			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Capped")
 				return
 			}
-			if cap(z.Capped) >= int(zb0047) {
-				z.Capped = (z.Capped)[:zb0047]
+			if cap(z.Capped) >= int(zb0048) {
+				z.Capped = (z.Capped)[:zb0048]
 			} else {
-				z.Capped = make([]string, zb0047)
+				z.Capped = make([]string, zb0048)
 			}
-			for za0030 := range z.Capped {
-				z.Capped[za0030], bts, err = msgp.ReadStringBytes(bts)
+			for za0031 := range z.Capped {
+				z.Capped[za0031], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Capped", za0030)
+					err = msgp.WrapError(err, "Capped", za0031)
 					return
 				}
 			}
 		case "rk":
-			var zb0048 uint32
-			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0048) {
-				z.Moves = (z.Moves)[:zb0048]
+			if cap(z.Moves) >= int(zb0049) {
+				z.Moves = (z.Moves)[:zb0049]
 			} else {
-				z.Moves = make([]spaceCounter, zb0048)
+				z.Moves = make([]spaceCounter, zb0049)
 			}
-			for za0031 := range z.Moves {
-				var zb0049 uint32
-				zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0032 := range z.Moves {
+				var zb0050 uint32
+				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0031)
+					err = msgp.WrapError(err, "Moves", za0032)
 					return
 				}
-				if zb0049 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0049}
+				if zb0050 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0050}
 					return
 				}
-				z.Moves[za0031].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0032].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0031, "Space")
+					err = msgp.WrapError(err, "Moves", za0032, "Space")
 					return
 				}
-				z.Moves[za0031].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0032].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0031, "Value")
+					err = msgp.WrapError(err, "Moves", za0032, "Value")
 					return
 				}
 			}
 		case "tn":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tenures")
 				return
 			}
-			if cap(z.Tenures) >= int(zb0050) {
-				z.Tenures = (z.Tenures)[:zb0050]
+			if cap(z.Tenures) >= int(zb0051) {
+				z.Tenures = (z.Tenures)[:zb0051]
 			} else {
-				z.Tenures = make([]command.Instant, zb0050)
+				z.Tenures = make([]command.Instant, zb0051)
 			}
-			for za0032 := range z.Tenures {
-				bts, err = z.Tenures[za0032].UnmarshalMsg(bts)
+			for za0033 := range z.Tenures {
+				bts, err = z.Tenures[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0032)
+					err = msgp.WrapError(err, "Tenures", za0033)
 					return
 				}
 			}
 		case "ps":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0051) {
-				z.Pauses = (z.Pauses)[:zb0051]
+			if cap(z.Pauses) >= int(zb0052) {
+				z.Pauses = (z.Pauses)[:zb0052]
 			} else {
-				z.Pauses = make([]command.Pause, zb0051)
+				z.Pauses = make([]command.Pause, zb0052)
 			}
-			for za0033 := range z.Pauses {
-				bts, err = z.Pauses[za0033].UnmarshalMsg(bts)
+			for za0034 := range z.Pauses {
+				bts, err = z.Pauses[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0033)
+					err = msgp.WrapError(err, "Pauses", za0034)
 					return
 				}
 			}
 		case "us":
-			var zb0052 uint32
-			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0052) {
-				z.Usage = (z.Usage)[:zb0052]
+			if cap(z.Usage) >= int(zb0053) {
+				z.Usage = (z.Usage)[:zb0053]
 			} else {
-				z.Usage = make([]usageRecord, zb0052)
+				z.Usage = make([]usageRecord, zb0053)
 			}
-			for za0034 := range z.Usage {
-				bts, err = z.Usage[za0034].UnmarshalMsg(bts)
+			for za0035 := range z.Usage {
+				bts, err = z.Usage[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0034)
+					err = msgp.WrapError(err, "Usage", za0035)
 					return
 				}
 			}
@@ -2784,24 +2901,28 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		}
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0029 := range z.Running {
-		s += z.Running[za0029].Msgsize()
+	for za0029 := range z.Conversions {
+		s += z.Conversions[za0029].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0030 := range z.Capped {
-		s += msgp.StringPrefixSize + len(z.Capped[za0030])
+	for za0030 := range z.Running {
+		s += z.Running[za0030].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0031 := range z.Capped {
+		s += msgp.StringPrefixSize + len(z.Capped[za0031])
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0032 := range z.Tenures {
-		s += z.Tenures[za0032].Msgsize()
+	for za0033 := range z.Tenures {
+		s += z.Tenures[za0033].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0033 := range z.Pauses {
-		s += z.Pauses[za0033].Msgsize()
+	for za0034 := range z.Pauses {
+		s += z.Pauses[za0034].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0034 := range z.Usage {
-		s += z.Usage[za0034].Msgsize()
+	for za0035 := range z.Usage {
+		s += z.Usage[za0035].Msgsize()
 	}
 	return
 }

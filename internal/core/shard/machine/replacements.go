@@ -43,10 +43,14 @@ func (m *Machine) removeReplaced(bag store.BagKey, seq uint64, pattern, scratch 
 
 // removing comes just before a span's tuples leave their bag.
 func (m *Machine) removing(bag store.BagKey, span command.Span) {
-	if m.replacedBy != nil && m.Version() >= wire.Version3 {
-		m.noteReplacement(bag, m.replacedBy)
+	replacedBy := m.replacedBy
+	if m.caps.isDropping && m.Version() >= wire.Version5 { // A view hides the newcomers that have pushed them out.
+		replacedBy = bag.Signature().Pattern()
 	}
-	if m.replacedBy != nil {
+	if replacedBy != nil && m.Version() >= wire.Version3 {
+		m.noteReplacement(bag, replacedBy)
+	}
+	if replacedBy != nil {
 		m.Views.Replacing(bag, span)
 	}
 	m.unrank(bag, span)

@@ -193,6 +193,7 @@ func (m *Machine) storeEffects(s *settling) {
 			m.storeMessage(s.Space(), &local[i])
 		}
 	}
+	m.awaitConversions(s)
 	if len(s.receipts) > 0 {
 		jobs, bags := listJobs(s.finished)
 		for _, receipt := range s.receipts {

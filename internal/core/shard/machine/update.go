@@ -116,10 +116,10 @@ func (m *Machine) applyEffect(space uint64, u *wire.Update) {
 		m.pending.beforeFinish = m.pending.last
 	}
 	switch {
-	case m.followsPending(space, u):
-		m.postponeEffect(space, u)
 	case u.Numbers != 0:
 		m.applyRule(space, u)
+	case m.followsPending(space, u):
+		m.postponeEffect(space, u)
 	case !m.IsWide(space, wire.Waiting, u.Pattern) && !m.expectsMatch(space, u):
 		m.runEffect(space, u)
 	case m.update(space, withoutInitial(u), nil, surviveOverflow).Status == command.Undecided:

@@ -51,23 +51,30 @@ func (m *Machine) SoughtPatterns(space uint64, s command.Sought) []string {
 
 // describeFamily completes a Try whose first update has Numbers.
 func (m *Machine) describeFamily(try *command.Try, first *Pending) {
-	try.Floats = m.familyOf(try.Space, &first.Update).floats
-	for _, span := range m.spansOf(try.Space, &first.Update) {
-		if i, found := findPart(&span, first.Shard); found {
-			try.Orders = append(try.Orders, *m.Order(command.Bag{Space: try.Space, Signature: span.Signature}, span.Parts[i]))
-		}
-	}
+	try.Floats, try.Orders = m.familyOf(try.Space, &first.Update).floats, m.FamilyOrders(try.Space, &first.Update, first.Shard)
 }
 
-// MayEnter reports whether an update that has been sent to a shard may put its tuple in this bag there.
+// FamilyOrders returns a shard's last order for each bag of an update's family.
+func (m *Machine) FamilyOrders(space uint64, u *wire.Update, shard uint32) (orders []command.Obey) {
+	for _, span := range m.spansOf(space, u) {
+		if i, found := findPart(&span, shard); found {
+			orders = append(orders, *m.Order(command.Bag{Space: space, Signature: span.Signature}, span.Parts[i]))
+		}
+	}
+	return orders
+}
+
+// MayEnter reports whether a conversion, or an update that has been sent to a shard, may put a tuple in this bag there.
 func (m *Machine) MayEnter(bag store.BagKey, shard uint32) bool {
-	return len(m.pending.queues) > 0 &&
+	isOfFamily := func(c Conversion) bool { return m.queueOf(c.Space, &c.Update) == familyKey(bag) }
+	return slices.ContainsFunc(m.pending.conversions, isOfFamily) || len(m.pending.queues) > 0 &&
 		slices.ContainsFunc(m.Pending(familyKey(bag)), func(p *Pending) bool { return p.IsSent() && p.Shard == shard && p.Update.Numbers != 0 })
 }
 
 // listForTuple gives a shard a part of a tuple's bag, which takes no other new tuples unless it is open anyway.
 func (m *Machine) listForTuple(space uint64, encoded []byte, shard uint32) {
 	bag := command.Bag{Space: space, Signature: m.BagOf(space, wire.Waiting, encoded).Signature()}
+	m.inheritCap(m.bag(space, wire.Waiting, bag.Signature))
 	m.widen(&command.Widen{Bag: bag}, nil)
 	m.noteUpdated(m.target(space, tuple.Signature(bag.Signature).Pattern()))
 	span := m.Span(space, bag.Signature)
@@ -103,6 +110,11 @@ func (c *ruleChange) grows() bool {
 	return c.match != nil && len(c.next) > len(c.match.tuple)+numberBytes*bits.OnesCount64(c.update.Numbers)
 }
 
+func (m *Machine) lacksPart(bag store.BagKey) bool {
+	part := m.ledger.parts[bag.Plain()]
+	return part.IsClosed || part.Epoch <= m.ledger.respanned
+}
+
 // tryRule is tryEffect for an update with Numbers.
 func (m *Machine) tryRule(c *ruleChange) command.Outcome {
 	if c.match == nil {
@@ -110,11 +122,11 @@ func (m *Machine) tryRule(c *ruleChange) command.Outcome {
 	}
 	from := c.match.bag
 	to, pattern := m.BagOf(from.Space(), wire.Waiting.At(from.Priority()), c.next), rule.PatternIn(c.update, from.Signature())
-	switch part := m.ledger.parts[to.Plain()]; {
+	switch {
 	case c.overflowed:
 		m.removeReplaced(from, c.match.seq, pattern, nil)
 		return command.Outcome{Status: command.Refused, Tuples: c.match.tuple}
-	case to != from && (part.IsClosed || part.Epoch <= m.ledger.respanned):
+	case to != from && m.lacksPart(to):
 		return command.Outcome{Status: command.Missed, Tuples: c.next}
 	case !bytes.Equal(c.next, c.match.tuple):
 		m.removeReplaced(from, c.match.seq, pattern, nil)

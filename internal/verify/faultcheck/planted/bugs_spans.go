@@ -107,6 +107,11 @@ var spanBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestSumsInWideBags", "outside its span"},
 	},
 	{
+		Name:  "first-float-skips-the-parts",
+		edits: []edit{{machineDir + "conversions.go", "range span.Parts {", "range span.Parts[:0] {"}},
+		test:  goTest{"./internal/verify/sim", "TestSumsInWideBags", "a first float has left an int"},
+	},
+	{
 		Name:  "none-passes-a-creation",
 		edits: []edit{{leaderDir + "creations.go", "if bag.Space() == space &&", "if false && bag.Space() == space &&"}},
 		test:  leaderTest("TestNoProbeSaysNoneBetweenACreationsInstantAndItsEntry"),

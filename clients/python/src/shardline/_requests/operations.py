@@ -27,6 +27,8 @@ Fields = Sequence[object]
 _MOVED_AT_ONCE = 16384
 # So many other float fields make 16 bags. More would cover most shards anyway.
 _MOST_DIRECTED_FLOATS = 3
+# A node takes both ints and floats in at most this many fields of one top.
+_MOST_NUMBERS = 8
 _OTHER_NUMBER: dict[type, type] = {int: float, float: int}
 
 
@@ -256,15 +258,38 @@ def rank(
                 return (yield from both_kinds(fields, i))
         return found
 
+    def at_once(either: list[int]) -> Steps[list[Tuple] | None]:
+        """Have the node rank all the bags in one call, and return None if it cannot.
+
+        Only that sees a sum once while it becomes a float.
+        """
+        left_open = [i for i in floats if i not in either]
+        fields = [ANY if i in left_open else f for i, f in enumerate(pattern)]
+        fields[position] = kinds[0]
+        plain = ask(fields)
+        request = {**plain.request, "numbers": sum(1 << i for i in either)}
+        call = new_call(space, request, lambda r: many(r) if r.get("joins_numbers") else None)
+        call.timeout = plain.timeout
+        try:
+            found: list[Tuple] | None = yield call
+        except TooLarge:
+            return None
+        for i in left_open:
+            if not all(_fits_as_number(pattern[i], t[i]) for t in found or ()):
+                return (yield from at_once([*either, i])) if len(either) < _MOST_NUMBERS else None
+        return found
+
     kinds = _both_kinds(pattern[position])
     if not kinds or (strict_types and pattern[position] is not ANY):
         return list((yield ask(pattern)))
     floats = [i for i, f in enumerate(pattern) if getattr(f, "kind", f) is float and i != position]
     if strict_types:
         floats = []
-    best = yield from both_kinds(
-        [ANY if i in floats else f for i, f in enumerate(pattern)], position
-    )
+    is_directed = len(floats) <= _MOST_DIRECTED_FLOATS
+    best = yield from at_once([position, *floats] if is_directed else [position])
+    if best is None:
+        loose = [ANY if i in floats else f for i, f in enumerate(pattern)]
+        best = yield from both_kinds(loose, position)
     best = sorted(best, key=lambda each: each[position], reverse=not lowest)[:limit]
     for last, refusal in cuts:
         if any(each is last for each in best[: limit - 1]):
