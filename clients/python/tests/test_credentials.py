@@ -1,6 +1,7 @@
 """TLS and tokens, for the library and for HTTP."""
 
 import json
+import linecache
 import socket
 import ssl
 import subprocess
@@ -174,3 +175,26 @@ def test_a_limited_token_sees_only_its_own_spaces_history(secured, program, tmp_
         for slowest in None, 1:
             with pytest.raises(shardline.Forbidden):
                 space.space("rivals").history("job", str, slowest=slowest)
+
+
+def test_no_call_or_outcome_holds_a_token(secured):
+    address, folder = secured
+    token = json.loads((folder / "worker.json").read_text())["token"]
+    cell = f"TOKEN, KEY = {token!r}, 'secret'\ndef fit(space):\n    return space\n"
+    linecache.cache["<cell>"] = len(cell), None, cell.splitlines(keepends=True), "<cell>"
+    exec(compile(cell, "<cell>", "exec"), notebook := {})
+    config = {"token": token, "radius": 2}
+
+    def fail():
+        raise ValueError(space, config["radius"])
+
+    space = shardline.connect(address, credentials=folder / "worker.json")
+    with space, space.executor("fit", processes=1) as executor:
+        returned = executor.submit(notebook["fit"], space).result()
+        raised, radius = executor.submit(fail).exception().args
+        stored = repr([*returned.scan(str, bytes), *raised.scan(str, int, int, bytes)])
+        executor.clear()
+    assert radius == 2
+    assert "return space" in stored
+    assert token not in stored
+    assert "secret" not in stored

@@ -133,7 +133,7 @@ def test_errors_and_crashes_raise_in_their_own_futures(executor):
         crash.result()
     assert isinstance(division.exception(), ZeroDivisionError)
     assert "1 / 0" in str(division.exception().__cause__)
-    assert "Picky: code 7" in str(executor.submit(picky).exception())
+    assert repr(executor.submit(picky).exception()) == "Picky('code 7')"
     assert isinstance(executor.submit(sys.exit, 1).exception(), SystemExit)
     assert "pickle" in str(executor.submit(threading.Lock).exception())
     with open(__file__) as file:
@@ -155,7 +155,7 @@ def test_large_arguments_and_results_are_values_that_are_stored_once(space, work
         assert [value.size for value in space.values()] == [weights.nbytes]
         with worker():
             for n, future in enumerate(futures):
-                assert (future.result() == 2 * weights + n).all()
+                assert (future.result() == 2 * (weights + n)).all()
     assert_empty(space)
 
 

@@ -9,27 +9,48 @@ import random
 
 # Past this many bytes of draws, the generator counts as seeded.
 _SEARCHED_BYTES = 32 << 20
-_STEP_BYTES = 1 << 18
+_FIRST_STEP_BYTES, _STEP_BYTES = 1 << 8, 1 << 18
 _SAMPLE_BYTES = 16
 
-_origin = random.getstate()
+# The last state that is known to lie on the sequence, and whether the generator has left it since.
+_origin, _has_left = random.getstate(), False
 
 
 def _start_anew() -> None:
-    global _origin
-    _origin = random.getstate()
+    global _origin, _has_left
+    _origin, _has_left = random.getstate(), False
 
 
 os.register_at_fork(after_in_child=_start_anew)
 
 
+def unseed() -> None:
+    if random.getstate() != _origin:
+        random.seed()
+        _start_anew()
+
+
 def is_seeded() -> bool:
-    copy = random.Random()
-    copy.setstate(random.getstate())
+    """Only the first answer after a seed takes long, since every `submit` asks."""
+    global _origin, _has_left
+    origin, state = _origin, random.getstate()
+    if state == origin:
+        _has_left = False
+    elif not _has_left:
+        _has_left = not _leads_to(origin, state)
+        _origin = origin if _has_left else state
+    return _has_left
+
+
+def _leads_to(origin: tuple[object, ...], state: tuple[object, ...]) -> bool:
+    copy = random.Random(0)
+    copy.setstate(state)
     upcoming, drawn = copy.randbytes(_SAMPLE_BYTES), b""
-    copy.setstate(_origin)
-    for _ in range(_SEARCHED_BYTES // _STEP_BYTES):
-        drawn = drawn[-_SAMPLE_BYTES:] + copy.randbytes(_STEP_BYTES)
+    copy.setstate(origin)
+    for step in range(_SEARCHED_BYTES // _STEP_BYTES):
+        drawn = drawn[-_SAMPLE_BYTES:] + copy.randbytes(
+            min(_FIRST_STEP_BYTES << 4 * step, _STEP_BYTES)
+        )
         if upcoming in drawn:
-            return False
-    return True
+            return True
+    return False

@@ -3,7 +3,11 @@
 | Module | Its job |
 |---|---|
 | `tuples` | The shapes of calls and of their outcomes. |
-| `packing`, `unpacking` | Turn functions, arguments and outcomes into bytes, and back. |
+| `packing`, `unpacking` | Turn functions and arguments into bytes, and back. |
+| `program` | What a call takes along besides: modules' outlines, settings and seeds. |
+| `surroundings` | Gives a child a call's settings, and removes what the call leaves behind. |
+| `refusals` | Ends a call that uses what could not be copied. |
+| `outcomes` | Turns results and exceptions into bytes, and back. |
 | `uploads` | Stores the large parts of calls as values, once each. |
 | `executor` | Keeps the futures, sends their calls and collects their outcomes. |
 | `mailbox` | Where an executor's outcomes wait, with a name or without. |

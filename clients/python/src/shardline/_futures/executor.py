@@ -5,7 +5,6 @@ from __future__ import annotations
 import atexit
 import concurrent.futures
 import os
-import pickle
 import re
 import threading
 import time
@@ -24,9 +23,9 @@ from .._values import new_transfer
 from .._work.imports import after_import
 from ..blocking import Space
 from ..errors import Closed, Crashed, Invalid, Refused, ShardlineError
-from . import run, tuples
+from . import outcomes, run, tuples
 from .mailbox import Mailbox, NamedMailbox
-from .packing import Packed, Packer
+from .packing import Copy, Packed, Packer
 from .uploads import Uploads
 
 P = ParamSpec("P")
@@ -56,10 +55,6 @@ class Future(concurrent.futures.Future[T]):
     def _mark_cancelled(self) -> None:
         super().cancel()
         self.set_running_or_notify_cancel()
-
-
-class RemoteTraceback(Exception):
-    """The cause of a future's exception, whose text says where that was raised."""
 
 
 class Executor(concurrent.futures.Executor):
@@ -103,7 +98,7 @@ class Executor(concurrent.futures.Executor):
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """Have a worker call fn, with its variables as they are now."""
-        future = self._submit(self._packer.function(fn), self._packer.arguments(args, kwargs))
+        future = self._submit(*self._packer.function(fn).call(args, kwargs))
         if self._mailbox.keeps_outcomes:
             self._await_sending()
         return future
@@ -246,10 +241,11 @@ class Executor(concurrent.futures.Executor):
             data = part if isinstance(part, bytes) else self._fetch(part)
             if ending == tuples.CRASHED:
                 return False, Crashed(data.decode())
-            value = pickle.loads(data)
+            if ending == tuples.RAISED:
+                return False, outcomes.read_error(data, self._packer.client)
+            return True, outcomes.read_result(data, self._packer.client)
         except Exception as error:
             return False, error
-        return (True, value) if ending == tuples.RETURNED else (False, _exception(*value))
 
     def _fetch(self, ref: str) -> bytes:
         data = new_transfer(self._space._client, None).get(ref, is_used_once=True)
@@ -310,15 +306,13 @@ class Executor(concurrent.futures.Executor):
 class _Mapper(concurrent.futures.Executor):
     """Submits calls of a function that has been packed."""
 
-    def __init__(self, executor: Executor, function: Packed) -> None:
+    def __init__(self, executor: Executor, function: Copy) -> None:
         self._executor, self._function = executor, function
 
     def submit(
         self, _fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs
     ) -> concurrent.futures.Future[T]:
-        future = self._executor._submit(
-            self._function, self._executor._packer.arguments(args, kwargs)
-        )
+        future = self._executor._submit(*self._function.call(args, kwargs))
         return _Shielded(future) if self._executor._mailbox.keeps_outcomes else future
 
 
@@ -331,15 +325,6 @@ class _Shielded(concurrent.futures.Future[Any]):
 
     def result(self, timeout: float | None = None) -> Any:
         return self._future.result(timeout)
-
-
-def _exception(pickled: bytes, trace: str) -> BaseException:
-    try:
-        error: BaseException = pickle.loads(pickled)
-    except Exception:  # Many exceptions cannot be made again from their arguments.
-        error = RuntimeError(trace.strip().rpartition("\n")[2])
-    error.__cause__ = RemoteTraceback(f"\n{trace}")
-    return error
 
 
 @atexit.register

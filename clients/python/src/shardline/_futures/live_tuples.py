@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 def write(space: Space, fields: Sequence[object], priority: int, timeout: float | None) -> None:
     encode_tuple([0 if _is_live(field) else field for field in fields])
     packer, uploads, held = Packer(space._client), Uploads(space), list[str]()
-    packed = packer.function(_evaluate), packer.arguments(tuple(fields), {})
+    packed = packer.function(_evaluate).call(tuple(fields), {})
     try:
         parts = [tuples.join(*uploads.store(each, held)) for each in packed]
         space.out(tuples.CALL, tuples.EVAL, 0, *parts, priority=priority, timeout=timeout)

@@ -1,21 +1,27 @@
-"""Pickles a call, with the program's own functions, classes and variables as they are now."""
+"""Pickles a call, with the program's own functions, classes and variables as they are now.
+
+The arguments continue the function's pickle, so that what both refer to stays one object. They are
+a part of their own, so that a function which many calls share is stored once.
+"""
 
 from __future__ import annotations
 
 import hashlib
 import io
+import operator
+import os
 import pickle
 import sys
-from functools import lru_cache
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from .._transport.lifecycle import Client
-from .._work.by_value import pickler, unsent
+from .._work.by_value import pickler, rebuild
 from .._work.by_value.modules import Modules, Namespace
-from .._work.by_value.objects import Reduced
-from ..errors import Invalid
-from . import unpacking
+from .._work.by_value.objects import Reduced, Unsendable
+from .._work.by_value.settings import Setting
+from . import refusals, unpacking
+from .program import Program
 from .tuples import INLINE_BYTES
 
 
@@ -27,125 +33,214 @@ class Large(NamedTuple):
 
 
 Packed = list[bytes | Large]
-"""A pickle, and then its large buffers, which other calls may share."""
+"""A pickle, and then its large buffers, which other calls may share. A function's has a header."""
 
 _PLAIN = frozenset({type(None), bool, int, float, complex, str, bytes})
+_FUNCTION_FACTS = (
+    *("__code__", "__defaults__", "__kwdefaults__", "__dict__"),
+    *("__name__", "__qualname__", "__doc__"),
+)
+_TOKEN = "has the client's token, which is never stored; use a space, which gets the worker's"
+_MANAGED = "belongs to a multiprocessing.Manager, which a worker cannot reach; use the space"
+_WRITABLE_MAP = (
+    "is a writable numpy.memmap, which a call can neither share nor see as it is now; open it with "
+    'mode="r", copy it with numpy.array, or open it in the function'
+)
 
 
 class _Pickler(pickler.Pickler):
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, modules: Modules, shared: dict[int, object]) -> None:
         self._file = io.BytesIO()
-        super().__init__(self._file, _survey(len(sys.modules)), {})
-        self._client = client
+        super().__init__(self._file, modules, shared)
+        self._client, self._token = client, client.target.token
         self._buffers: list[bytes | memoryview] = []
         # All that the copy depends on, unless something in it can change in place.
-        self.variables: list[pickler.Variable | pickler.Enclosed] = []
         self.is_constant = True
+        self._items: list[pickler.Variable] = []
+        self._attributes: list[tuple[object, str, object]] = []
+        self._keys: dict[int, tuple[Namespace, list[str]]] = {}
 
-    def packed(self) -> Packed:
-        while later := self.take_later():
-            self.dump(later)
-        self.dump(None)
-        self.dump((self.libraries() if self.names else [], self.sources, self.finalized))
-        return [
-            Large(each, hashlib.sha256(each).digest()) if len(each) > INLINE_BYTES else bytes(each)
-            for each in (self._file.getvalue(), *self._buffers)
-        ]
+    def packed(self, carried: list[Setting]) -> Packed:
+        self.finish(carried)
+        with self._file:
+            return list(map(_part, (self._file.getvalue(), *self._buffers)))
+
+    def is_current(self) -> bool:
+        """Return whether a new copy would be the same."""
+        try:
+            return (
+                self.is_constant
+                and all(list(namespace) == keys for namespace, keys in self._keys.values())
+                and all(namespace[name] is value for namespace, name, value in self._items)
+                and all(getattr(owner, name) is value for owner, name, value in self._attributes)
+            )
+        except (KeyError, ValueError):  # A variable or a cell has been emptied.
+            return False
+
+    def has_token(self, value: object) -> bool:
+        return type(value) is str and bool(self._token) and self._token in value
+
+    def lines_of(self, code: CodeType, last: int) -> dict[int, str]:
+        lines = super().lines_of(code, last)
+        return {number: line for number, line in lines.items() if not self.has_token(line)}
 
     def persistent_id(self, value: Any) -> Any:
         kind = type(value)
+        if kind is str:
+            if self._token and self._token in value:
+                return pickler.Recipe(self.reduce_unsendable(value, _TOKEN))
+            return None
         if kind is bytes or kind is pickle.PickleBuffer:
             buffer = value if kind is bytes else value.raw()
             if len(buffer) > INLINE_BYTES:
                 self._buffers.append(buffer)
                 return len(self._buffers), kind is not bytes and not buffer.readonly
+        elif kind not in _PLAIN and self.objects.is_random(value) and self.is_in_variable:
+            # Pickle must not remember the placeholder, since this may be an argument too.
+            return pickler.Recipe(self.reducer_override(value))
         return super().persistent_id(value)
 
     def reducer_override(self, value: Any) -> Any:
         kind = type(value)
-        if kind is pickler.Variable or kind is pickler.Enclosed:
-            self.variables.append(value)
-            self.is_constant &= self.cannot_change(value.value)
-        elif issubclass(kind, Client):  # Its token must not be stored.
+        if issubclass(kind, Client):  # Its token must not be stored.
             if value.cluster != self._client.cluster:
                 return self.reduce_unsendable(value, "is a connection to another cluster")
             return unpacking.workers_client, ()
-        return super().reducer_override(value)
+        reduced = super().reducer_override(value)
+        if self.is_constant and reduced is not NotImplemented:
+            self._note_copy(value)
+        return reduced
+
+    def _note_copy(self, value: Any) -> None:
+        kind, namespaces = type(value), []
+        if kind is pickler.Variable:
+            self._items.append(value)
+            self.is_constant = cannot_change(value.value)
+        elif kind is pickler.Enclosed:
+            self._attributes.append((value.cell, "cell_contents", value.value))
+            self.is_constant = cannot_change(value.value)
+        elif kind is FunctionType:
+            self._attributes += [(value, name, getattr(value, name)) for name in _FUNCTION_FACTS]
+            namespaces = [value.__globals__, vars(value)]
+            is_plain = not (vars(value) or value.__kwdefaults__)
+            self.is_constant = is_plain and cannot_change(value.__defaults__)
+        elif issubclass(kind, ModuleType) and value.__name__ not in self.modules.libraries:
+            namespaces = [vars(value)]
+        elif issubclass(kind, type):
+            self.is_constant = value.__module__ == "builtins"
+        self._keys.update({id(each): (each, list(each)) for each in namespaces})
 
     def reduce_special(self, value: object) -> Reduced | None:
         """An argument is the call's own, so it may be a random generator."""
-        is_own_generator = not self.is_in_variable and self.objects.is_random(value)
-        return None if is_own_generator else super().reduce_special(value)
+        if not self.is_in_variable and self.objects.is_random(value):
+            return None
+        managers = sys.modules.get("multiprocessing.managers")
+        if managers and issubclass(type(value), managers.BaseProxy):
+            raise Unsendable(_MANAGED)
+        reduced = super().reduce_special(value)
+        if reduced is None or reduced[0] is not rebuild.mapped_array:
+            return reduced
+        path, mode, *_ = reduced[1]
+        if mode != "r":
+            trouble = Unsendable(_WRITABLE_MAP)
+            trouble.is_native = True
+            raise trouble
+        return unpacking.same_mapped_array, (unpacking.version_of(os.stat(path)), *reduced[1])
 
     def reduce_unsendable(self, value: object, trouble: str) -> Reduced:
-        trouble = trouble.replace(unsent.REMEDY, "make it in the function").partition(", or with")[
-            0
-        ]
-        if not self.is_in_variable:
-            raise Invalid(f"the call holds something that {trouble}")
+        if not self.is_in_variable and not self.is_finishing:
+            raise refusals.error(f"the call holds something that {trouble}")
         return super().reduce_unsendable(value, trouble)
 
-    def cannot_change(self, value: Any) -> bool:
-        """The variables of a function or a module are looked at by themselves."""
-        kind = type(value)
-        if kind is tuple or kind is frozenset:
-            return all(map(self.cannot_change, value))
-        if kind is FunctionType:
-            is_plain = not (value.__dict__ or value.__kwdefaults__)
-            is_own = value.__module__ in self.modules.own
-            return not is_own or (is_plain and self.cannot_change(value.__defaults__))
-        if kind is BuiltinFunctionType:
-            return self.cannot_change(value.__self__)
-        if issubclass(kind, type):
-            return value.__module__ not in self.modules.own
-        return kind in _PLAIN or kind is ModuleType
+
+def cannot_change(value: Any) -> bool:
+    """Functions, classes and modules are looked at by themselves, if they are copied."""
+    kind = type(value)
+    if kind is tuple or kind is frozenset:
+        return all(map(cannot_change, value))
+    if kind is BuiltinFunctionType:
+        return cannot_change(value.__self__)
+    return kind in _PLAIN or kind in (FunctionType, ModuleType) or issubclass(kind, type)
 
 
-class _Known(NamedTuple):
-    function: object
-    variables: list[pickler.Variable | pickler.Enclosed]
-    undefined: list[tuple[Namespace, str]]
-    packed: Packed
+def _part(data: bytes | memoryview) -> bytes | Large:
+    return Large(data, hashlib.sha256(data).digest()) if len(data) > INLINE_BYTES else bytes(data)
 
-    def is_current(self) -> bool:
-        return all(each.is_current() for each in self.variables) and not any(
-            name in namespace for namespace, name in self.undefined
+
+class Copy:
+    """A function and the program's settings, as they were at one moment."""
+
+    def __init__(self, client: Client, program: Program, function: object) -> None:
+        self._client, self._program, self._function = client, program, function
+        self._header = program.header()
+        self._shared: dict[int, object] = {}
+        self._copy_function()
+        if self._must_share(self._first):
+            self._copy_function()
+
+    def _copy_function(self) -> None:
+        first = _Pickler(self._client, self._program.modules, self._shared)
+        first.is_constant = cannot_change(self._function)
+        with pickler.copying():
+            first.dump(self._function)
+            self._first, self._parts = first, [_part(self._header[0]), *first.packed([])]
+
+    def _must_share(self, dumper: _Pickler) -> bool:
+        """Only after a copy is it known which views must bring their whole array along."""
+        separated = dumper.objects.separated()
+        self._shared = self._shared | separated
+        return bool(separated)
+
+    @property
+    def is_constant(self) -> bool:
+        return self._first.is_constant
+
+    def is_current(self, program: Program, function: object) -> bool:
+        return (
+            function is self._function
+            and program is self._program
+            and self._first.is_current()
+            and all(map(operator.is_, program.header(), self._header))
         )
 
-
-@lru_cache(maxsize=1)
-def _survey(_loaded: int) -> Modules:
-    return Modules((), copies_only_main=False)
+    def call(self, args: tuple[object, ...], keys: dict[str, object]) -> tuple[Packed, Packed]:
+        """Return the parts of the function, and those of these arguments."""
+        with pickler.lock:
+            first, entangled = self._first, self._header[1]
+            given = (*args, *keys.values())
+            is_plain = _PLAIN.issuperset(map(type, given)) and not any(map(first.has_token, given))
+            if is_plain and not entangled and not self._program.changes_for(first):
+                plain = pickle.dumps((args, keys), pickle.HIGHEST_PROTOCOL)
+                if len(plain) <= INLINE_BYTES:
+                    return self._parts, [b"", plain]
+            while True:
+                dumper = _Pickler(self._client, self._program.modules, {})
+                dumper.follow(self._first)
+                dumper.is_constant = False
+                with pickler.copying():
+                    dumper.dump((args, keys))
+                    packed = dumper.packed([*entangled, *self._program.changes_for(dumper)])
+                if not self._must_share(dumper):
+                    return self._parts, packed
+                self._copy_function()
 
 
 class Packer:
     """It is safe to share among threads."""
 
+    _program: Program | None = None
+
     def __init__(self, client: Client) -> None:
-        self._client = client
-        self._last = _Known(self, [], [], [])
+        self.client = client
+        self._last: Copy | None = None
 
-    def function(self, function: object) -> Packed:
-        """Return the very list that the last call did, if nothing in it can have changed."""
-        last = self._last
-        if last.function is function and last.is_current():
-            return last.packed
-        dumper = _Pickler(self._client)
-        with pickler.copying():
-            dumper.dump_modules()
-            dumper.dump(function)
-            packed = dumper.packed()
-        if dumper.is_constant and dumper.cannot_change(function):
-            self._last = _Known(function, dumper.variables, dumper.undefined, packed)
-        return packed
-
-    def arguments(self, args: tuple[object, ...], keys: dict[str, object]) -> Packed:
-        if not keys and _PLAIN.issuperset(map(type, args)):
-            plain = pickle.dumps(args, pickle.HIGHEST_PROTOCOL)
-            if len(plain) <= INLINE_BYTES:
-                return [plain]
-        dumper = _Pickler(self._client)
-        with pickler.copying():
-            dumper.dump_modules()
-            dumper.dump((args, keys))
-            return dumper.packed()
+    def function(self, function: object) -> Copy:
+        """Return the last call's copy, if nothing in it can have changed."""
+        with pickler.lock:
+            if Packer._program is None or not Packer._program.is_current():
+                Packer._program = Program()
+            if self._last and self._last.is_current(Packer._program, function):
+                return self._last
+            copy = Copy(self.client, Packer._program, function)
+            self._last = copy if copy.is_constant else None
+            return copy

@@ -1,31 +1,33 @@
-"""What a worker's child does with a call."""
+"""What a worker's child does with a call.
+
+Only what the undisturbed function has returned or raised is an outcome, or else a refusal that
+every worker would make. Any other error fails the try, since another worker may do better.
+"""
 
 from __future__ import annotations
 
-import pickle
-import traceback
+from collections.abc import Callable
+from functools import cache
 from typing import Any
 
-import cloudpickle
-
-from .._jobs import blame
 from .._values import new_transfer
+from .._work import stop_signals
 from .._work.by_value import unsent
-from .._work.by_value.objects import whole_molecules
 from .._work.job import WorkJob
-from . import tuples, unpacking
+from . import outcomes, refusals, tuples, unpacking
 
 OPTIONS: dict[str, Any] = {"setup": f"{__name__}:prepare", "tries": 3, "progress": False}
 """Those of `space.work`, for a worker whose function is NAME."""
 NAME = f"{__name__}:run"
 
-_PLAIN = type(None), bool, int, float, str, bytes
+_stage = cache(unpacking.Stage)
 # The last call's function, as it came and as it was fetched.
 _last: tuple[bytes, list[bytes]] = b"", []
 
 
 def prepare() -> None:
-    unsent.refuse = unsent.raise_invalid  # One call's mistake must not stop the worker.
+    unsent.refuse = refusals.refuse
+    _stage()
 
 
 def run(job: WorkJob) -> None:
@@ -33,15 +35,19 @@ def run(job: WorkJob) -> None:
     if executor == tuples.DELETE_VALUES:
         for ref in tuples.refs(arguments):
             new_transfer(job._client, None).delete(ref)
-    elif executor == tuples.EVAL:
-        call, args, _ = _unpack(function, arguments)
-        job.out(*call(*args))
-        if tuples.refs(arguments):  # Until this job is finished, another try may need them.
-            job.out(tuples.CALL, tuples.DELETE_VALUES, 0, b"", arguments)
-    else:
-        ending, pickled = _call(function, arguments)
-        part = pickled if len(pickled) <= tuples.INLINE_BYTES else job.put(pickled)
-        job.out(tuples.outcomes_of(executor), number, ending, tuples.join(part))
+        return
+    try:
+        if executor == tuples.EVAL:
+            job.out(*_checked(_load(function, arguments)))
+            if tuples.refs(arguments):  # Until this job is finished, another try may need them.
+                job.out(tuples.CALL, tuples.DELETE_VALUES, 0, b"", arguments)
+            return
+        ending, pickled = _outcome(function, arguments)
+    finally:
+        _stage().clear()
+        refusals.noted.clear()
+    part = pickled if len(pickled) <= tuples.INLINE_BYTES else job.put(pickled)
+    job.out(tuples.outcomes_of(executor), number, ending, tuples.join(part))
 
 
 def _fetch(joined: bytes) -> list[bytes]:
@@ -51,37 +57,40 @@ def _fetch(joined: bytes) -> list[bytes]:
     ]
 
 
-def _unpack(function: bytes, arguments: bytes) -> tuple[Any, tuple[object, ...], dict[str, object]]:
+def _load(function: bytes, arguments: bytes) -> Callable[[], Any]:
     global _last
     if _last[0] != function:
         _last = b"", []
         _last = function, _fetch(function)
-    return unpacking.function(_last[1]), *unpacking.arguments(_fetch(arguments))
+    return _stage().load(_last[1], _fetch(arguments))
 
 
-def _call(function: bytes, arguments: bytes) -> tuple[int, bytes]:
-    call = None
+def _checked(call: Callable[[], Any]) -> Any:
+    """Run the call, and raise any refusal that it has met."""
     try:
-        call, args, keys = _unpack(function, arguments)
-        return tuples.RETURNED, _pickle(call(*args, **keys))
-    except BaseException as error:
-        if call is None and isinstance(error, blame.TROUBLES):
+        try:
+            return call()
+        finally:
+            _stage().check()
+    except Exception as error:
+        unsent.refuse_if_cause_of(error)
+        raise
+    finally:
+        if refusals.noted:
+            raise refusals.error(refusals.noted[0])
+
+
+def _outcome(function: bytes, arguments: bytes) -> tuple[int, bytes]:
+    try:
+        call = _load(function, arguments)
+    except Exception:
+        if not refusals.noted:
             raise
-        trace = "".join(traceback.format_exception(error))
-        try:
-            pickled = _pickle(error)
-        except Exception:
-            pickled = b""
-        return tuples.RAISED, pickle.dumps((pickled, trace))
-
-
-def _pickle(value: object) -> bytes:
-    """The program's classes go by their names if they can, so that it gets its own."""
-    if type(value) in _PLAIN:
-        return pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
-    with whole_molecules():
-        try:
-            return pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
-        except (pickle.PicklingError, AttributeError, TypeError):
-            pickled: bytes = cloudpickle.dumps(value)
-            return pickled
+        return tuples.RAISED, outcomes.of_error(refusals.error(refusals.noted[0]), {})
+    came = {id(kind): key for key, kind in _stage().classes.items()}
+    try:
+        return tuples.RETURNED, outcomes.of_result(_checked(call), came)
+    except BaseException as error:
+        if stop_signals.came_during_job():
+            raise
+        return tuples.RAISED, outcomes.of_error(error, came)

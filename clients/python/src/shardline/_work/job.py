@@ -18,6 +18,10 @@ if TYPE_CHECKING:
 _Job = TypeVar("_Job", bound="WorkJob")
 
 
+class NeedsNewChild(Exception):
+    """Hands a job back at no cost, since earlier ones have left this process unfit for it."""
+
+
 class InSlot:
     slot: int = 0
     """The number of this process among those of its `space.work`, from 0."""
@@ -40,6 +44,8 @@ class WorkJob(Results, InSlot):
     """What `setup=` returned in this process, or None."""
     # The worker's cluster. A child connects to it only if a job puts a value.
     _client: ClassVar[Client]
+    # Whether this process must make way for a new one after the present job.
+    _is_childs_last: ClassVar[bool] = False
 
     def __init__(
         self,

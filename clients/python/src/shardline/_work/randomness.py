@@ -14,7 +14,7 @@ from typing import Any
 
 from .. import _random_origin
 from .by_value import unsent
-from .imports import after_import
+from .imports import after_import, withdraw
 
 # What this process has seeded PyTorch with, if it is a child.
 _torch_seed: int | None = None
@@ -66,6 +66,7 @@ class LostSeeds(dict[str, object]):
     def __init__(self, seeded: set[str]) -> None:
         """Call this before the task is loaded, which may refer to a function that seeds."""
         self._seeded = seeded
+        self._replaced: list[tuple[object, str, object]] = []
         for name in seeded:
             after_import(name, self._check_before_resets)
 
@@ -74,16 +75,30 @@ class LostSeeds(dict[str, object]):
         for name in self._seeded:
             after_import(name, self._watch)
 
+    def end(self) -> None:
+        """Leave the modules as they were."""
+        self.clear()
+        for name in self._seeded:
+            withdraw(name, self._check_before_resets)
+            withdraw(name, self._watch)
+        while self._replaced:
+            setattr(*self._replaced.pop())
+
     def _check_before_resets(self, module: Any) -> None:
         for path in _RESETS[module.__name__].split():
             *owners, name = path.split(".")
             owner = functools.reduce(getattr, owners, module)
-            setattr(owner, name, self._checked(getattr(owner, name)))
+            self._replaced.append((owner, name, reset := getattr(owner, name)))
+            setattr(owner, name, self._checked(module, reset, isinstance(owner, type)))
 
-    def _checked(self, reset: Callable[..., object]) -> Callable[..., object]:
+    def _checked(
+        self, module: Any, reset: Callable[..., object], is_method: bool
+    ) -> Callable[..., object]:
         @functools.wraps(reset)
         def checked(*args: object, **options: object) -> object:
             self.check_draws()
+            if not is_method or args[0] is module._inst:
+                self.pop(module.__name__, None)
             return reset(*args, **options)
 
         return checked
@@ -110,6 +125,15 @@ def seed_anew() -> None:
     """Seed the generators that might start alike in every process. The others seed themselves."""
     after_import("torch", _seed_torch)
     after_import("rdkit.Chem", _seed_rdkit)
+
+
+def unseed() -> None:
+    """Keep a seed that one call has chosen from deciding the numbers of the next."""
+    _random_origin.unseed()
+    if (numpy := sys.modules.get("numpy.random")) and _numpy_is_seeded(numpy):
+        numpy.mtrand._rand.__init__()
+    if (torch := sys.modules.get("torch")) and _torch_is_seeded(torch):
+        _seed_torch(torch)
 
 
 def _seed_torch(torch: Any) -> None:

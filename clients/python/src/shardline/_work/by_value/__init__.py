@@ -11,6 +11,7 @@ first use stops the worker.
 | `pickler` | Copies functions, classes and modules, and all that they refer to. |
 | `bytecode` | Finds what a function refers to. |
 | `objects` | Copies the objects that plain pickling would get wrong. |
+| `exceptions` | Copies an exception without its constructor. |
 | `rebuild` | Puts all of these together again in a child. |
 | `caches` | Reads the values of cached functions. |
 | `sets` | Keeps the order of a set. |

@@ -19,14 +19,20 @@ class Uses(NamedTuple):
     constants: list[object]
     functions: set[str]
     """Its own name, and those of the functions inside it."""
+    lines: set[int]
+
+    @property
+    def last_line(self) -> int:
+        return max(self.lines, default=0)
 
 
 def uses_of(code: CodeType) -> Uses:
-    uses, unread = Uses({}, set(), [], [], set()), [code]
+    uses, unread = Uses({}, set(), [], [], set(), set()), [code]
     while unread:
         code = unread.pop()
         unread += [each for each in code.co_consts if isinstance(each, CodeType)]
         uses.functions.add(code.co_name)
+        uses.lines.update(line for _, _, line in code.co_lines() if line)
         uses.names.update(code.co_names)
         uses.constants.extend(code.co_consts)
         steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]

@@ -12,8 +12,8 @@ from typing import Any
 _TOOL = 4
 
 
-def watch_errors(see: Callable[[BaseException], None]) -> None:
-    """Before Python 3.12 this slows Python code down, so call it only when it is needed."""
+def watch_errors(see: Callable[[BaseException], None]) -> Callable[[], None]:
+    """Return how to stop. Before Python 3.12 this slows Python code down, so use it sparingly."""
     if sys.version_info >= (3, 12):
         monitoring = sys.monitoring
         monitoring.use_tool_id(_TOOL, "shardline")
@@ -29,3 +29,13 @@ def watch_errors(see: Callable[[BaseException], None]) -> None:
 
         threading.settrace(trace)
         sys.settrace(trace)
+    return _stop
+
+
+def _stop() -> None:
+    if sys.version_info >= (3, 12):
+        sys.monitoring.set_events(_TOOL, 0)
+        sys.monitoring.free_tool_id(_TOOL)
+    else:
+        threading.settrace(None)
+        sys.settrace(None)

@@ -15,14 +15,14 @@ import traceback
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import lru_cache, reduce
+from functools import lru_cache, partial, reduce
 from inspect import getattr_static
 from types import ModuleType
 from typing import Any, NamedTuple
 
 from . import unsent
 from .modules import Modules, Namespace
-from .settings import KNOWN_LIBRARIES, Setting
+from .settings import KNOWN_LIBRARIES, Setting, Undo, is_plain, replace
 
 _MUTATORS = {
     *("add", "append", "clear", "discard", "extend", "insert"),
@@ -50,16 +50,18 @@ _MISSING = object()
 
 class _Statement(NamedTuple):
     action: str
-    """Either "assign", "mutate" or "call"."""
+    """Either "assign", "mutate", "call", or "setattr" if the attribute's name is computed."""
     names: tuple[str, ...]
     """The target's dotted name."""
     function: str
     """The name of the function around the statement, if there is one."""
     line: int
     """Its first line, or that of a loop around it."""
+    empties: bool = False
+    """It assigns None, or clears a container."""
 
 
-class _Change(NamedTuple):
+class Change(NamedTuple):
     statement: _Statement
     module: str
     path: tuple[str, ...]
@@ -70,59 +72,103 @@ class _Change(NamedTuple):
     def package(self) -> str:
         return self.module.partition(".")[0].lstrip("_")  # `_duckdb` is a part of `duckdb`.
 
+    @property
+    def may_fill_a_cache(self) -> bool:
+        """Whether the target is empty, and the statement is not what has made it so."""
+        is_empty = self.value is None or (type(self.value) in _CONTAINERS and not self.value)
+        return is_empty and not self.statement.empties
+
+    @property
+    def setting(self) -> Setting:
+        restore = _refill if self.statement.action == "mutate" else assign
+        return self.module, restore, (self.path, self.value)
+
 
 class Changes:
+    """The search is done once, and the targets are read each time that they are asked for."""
+
     def __init__(self, modules: Modules) -> None:
         self.modules = modules
-        callers: dict[str, dict[str, int]] = {}
-        for frame, line in traceback.walk_stack(None):
-            lines = callers.setdefault(frame.f_globals.get("__name__", ""), {})
-            if frame.f_code.co_filename == frame.f_globals.get("__file__"):
-                lines[frame.f_code.co_name.replace("<module>", "")] = line
-        self._changes = [
-            change
-            for name, namespace in modules.own.items()
+        found = [
+            (change, namespace)
+            for namespace in modules.own.values()
             for source in _sources(namespace)
             for statement in _statements(source)
-            if statement.action != "call" or _may_have_run(statement, callers.get(name))
             if (change := _resolve(statement, namespace, modules))
             and change.package not in _LEFT_ALONE
         ]
+        self._calls = [each for each in found if each[0].statement.action == "call"]
+        self._stores = [each for each in found if each[0].statement.action != "call"]
+        self._setters = [each for each in self._calls if _is_setter(each[0])]
+
+    def _now(self, found: list[tuple[Change, Namespace]]) -> Iterator[Change]:
+        """Yield the changes whose targets exist, without the calls that cannot have run yet."""
+        callers = None
+        for (statement, *_), namespace in found:
+            if statement.action == "call":
+                callers = callers or _callers()
+                if not _may_have_run(statement, callers.get(namespace["__name__"])):
+                    continue
+            change = _resolve(statement, namespace, self.modules)
+            if change and change.value is not _MISSING:
+                yield change
+
+    def stored(self) -> Iterator[Change]:
+        """Yield what the program may have assigned to a library, or put in its containers."""
+        for change in self._now(self._stores):
+            statement, module, path, value = change
+            if statement.action == "setattr":
+                for name, each in dict(_attributes(value)).items():
+                    if name[:1] != "_" and is_plain(each):
+                        yield Change(statement, module, (*path, name), each)
+            elif statement.action == "assign" or type(value) in _CONTAINERS:
+                yield change
 
     def copied(self) -> Iterator[Setting]:
-        for statement, module, path, value in self._changes:
-            if statement.action == "assign":
-                yield module, _assign, (path, value)
-            elif statement.action == "mutate" and type(value) in _CONTAINERS:
-                yield module, _refill, (path, value)
+        return (change.setting for change in self.stored())
 
     def calls(self, function: object) -> bool:
         """Return whether a statement outside any function calls this one."""
-        return any(each.value is function and not each.statement.function for each in self._changes)
+        found = [each for each in self._calls if each[0].value is function]
+        return any(not each.statement.function for each in self._now(found))
+
+    def setters_in(self, functions: set[str]) -> set[str]:
+        """Return the names of the setters that these functions call for their effects."""
+        statements = (change.statement for change, _ in self._setters)
+        return {each.names[-1] for each in statements if each.function in functions}
 
     def lost(self, sent: set[str], in_setup: set[str], used: set[str]) -> Iterator[Setting]:
         """Yield a refusal for each setter that a child would miss if it imported that library.
 
         The arguments are names: of the copied functions, in `setup`, and in all the copied code.
         """
-        for change in self._changes:
-            (action, names, function, _), package = change.statement, change.package
-            is_standard = package in sys.stdlib_module_names
-            setter = _SETTERS.get(
-                package, "" if is_standard or package in KNOWN_LIBRARIES else _SETTER
-            )
-            if (
-                action == "call"
-                and re.fullmatch(setter, ".".join(change.path))
-                and function not in sent
-                and names[-1] not in in_setup
-                and (package in used or not is_standard)  # Any child may import a standard module.
-            ):
+        for change in self._now(self._setters):
+            names, package = change.statement.names, change.package
+            # Any child may import a standard module.
+            is_used = package in used or package not in sys.stdlib_module_names
+            if is_used and change.statement.function not in sent and names[-1] not in in_setup:
                 message = (
                     f"the program calls {'.'.join(names)}(), whose effect does not reach a child; "
                     "call it in setup= too"
                 )
-                yield change.module, _refuse, message
+                yield change.module, refuse, message
+
+
+def _is_setter(change: Change) -> bool:
+    package = change.package
+    is_known = package in sys.stdlib_module_names or package in KNOWN_LIBRARIES
+    setter = _SETTERS.get(package, "" if is_known else _SETTER)
+    return bool(re.fullmatch(setter, ".".join(change.path)))
+
+
+def _callers() -> dict[str, dict[str, int]]:
+    """Return the current line of each function that has led here, by module."""
+    callers: dict[str, dict[str, int]] = {}
+    for frame, line in traceback.walk_stack(sys._getframe()):
+        lines = callers.setdefault(frame.f_globals.get("__name__", ""), {})
+        if frame.f_code.co_filename == frame.f_globals.get("__file__"):
+            lines[frame.f_code.co_name.replace("<module>", "")] = line
+    return callers
 
 
 def _may_have_run(statement: _Statement, reached: dict[str, int] | None) -> bool:
@@ -136,7 +182,10 @@ def _sources(namespace: Namespace) -> list[str]:
     """Return a module's text, or the cells that a notebook has run."""
     if isinstance(cells := namespace.get("_ih"), list):
         return cells
-    return ["".join(linecache.getlines(namespace.get("__file__") or "", namespace))]
+    if namespace.get("__name__") == "__main__" and sys.argv[:1] == ["-c"]:
+        return sys.orig_argv[-len(sys.argv) :][:1]
+    linecache.checkcache(file := namespace.get("__file__") or "")  # It may have been reloaded.
+    return ["".join(linecache.getlines(file, namespace))]
 
 
 @lru_cache(1024)
@@ -148,10 +197,13 @@ def _statements(source: str) -> list[_Statement]:
     except (SyntaxError, ValueError):  # Such a cell has not run.
         return []
     found = []
+    # What the names that a function imports stand for.
+    imported: dict[tuple[str, str], list[str]] = {}
+    emptying: set[ast.AST] = set()
     while unread:
         node, function, loop = unread.pop()
-        for each in getattr(node, "decorator_list", ()):
-            unread.append((ast.copy_location(ast.Expr(each), each), function, loop))
+        for mark in getattr(node, "decorator_list", ()):
+            unread.append((ast.copy_location(ast.Expr(mark), mark), function, loop))
         line = loop or getattr(node, "lineno", 0)
         if isinstance(node, (ast.For, ast.AsyncFor, ast.While)):
             loop = line
@@ -159,6 +211,20 @@ def _statements(source: str) -> list[_Statement]:
             function = node.name
         unread += [(child, function, loop) for child in ast.iter_child_nodes(node)]
         match node:
+            case ast.Assign(targets, ast.Constant(None)):
+                emptying.update(targets)
+            case ast.Expr(ast.Call(ast.Attribute(_, "clear"))):
+                emptying.add(node)
+        match node:
+            case ast.Import(aliases) | ast.ImportFrom(_, aliases, 0) if function:
+                for alias in aliases:
+                    whole = f"{getattr(node, 'module', '')}.{alias.name}".lstrip(".")
+                    imported[function, alias.asname or alias.name] = whole.split(".")
+                continue
+            case ast.Call(ast.Name("setattr"), [target, ast.Constant(str(name)), _]):
+                action, names = "assign", _dotted(ast.Attribute(target, name))
+            case ast.Call(ast.Name("setattr"), [target, _, _]):
+                action, names = "setattr", _dotted(target)
             case ast.Attribute(ctx=ast.Store()):
                 action, names = "assign", _dotted(node)
             case ast.Subscript(value=target, ctx=ast.Store() | ast.Del()):
@@ -172,7 +238,10 @@ def _statements(source: str) -> list[_Statement]:
             case _:
                 continue
         if names:
-            found.append(_Statement(action, names, function, line))
+            found.append(_Statement(action, names, function, line, node in emptying))
+    for index, each in enumerate(found):
+        if start := imported.get((each.function, each.names[0])):
+            found[index] = each._replace(names=(*start, *each.names[1:]))
     return found
 
 
@@ -195,7 +264,7 @@ def _dotted(node: ast.expr) -> tuple[str, ...]:
     return (node.id,) if isinstance(node, ast.Name) else ()
 
 
-def _resolve(statement: _Statement, namespace: Namespace, modules: Modules) -> _Change | None:
+def _resolve(statement: _Statement, namespace: Namespace, modules: Modules) -> Change | None:
     """Return where the target is, if it is in a library. None of the library's code is run."""
     first, *attributes = statement.names
     value = namespace.get(first, sys.modules.get(first, _MISSING))  # A function may import it.
@@ -209,9 +278,9 @@ def _resolve(statement: _Statement, namespace: Namespace, modules: Modules) -> _
             place = (module,) if module in modules.libraries else ()
         is_stored, place = name in _attributes(value), place and (*place, name)
         value = getattr_static(value, name, _MISSING)
-    if not place or value is _MISSING or (statement.action == "assign" and not is_stored):
-        return None
-    return _Change(statement, place[0], place[1:], value)
+    if statement.action == "assign" and not is_stored:
+        value = _MISSING
+    return Change(statement, place[0], place[1:], value) if place else None
 
 
 def _attributes(value: object) -> Any:
@@ -221,21 +290,26 @@ def _attributes(value: object) -> Any:
     return {}
 
 
-def _assign(module: ModuleType, value: tuple[tuple[str, ...], object]) -> None:
+def assign(module: ModuleType, value: tuple[tuple[str, ...], object]) -> Undo:
     (*owners, name), new = value
-    setattr(reduce(getattr, owners, module), name, new)
+    return replace(reduce(getattr, owners, module), name, new)
 
 
-def _refill(module: ModuleType, value: tuple[tuple[str, ...], Any]) -> None:
+def _refill(module: ModuleType, value: tuple[tuple[str, ...], Any]) -> Undo:
+    """The library may know its container by other names too."""
     path, new = value
-    owner = reduce(getattr, path[:-1], module)
-    old: Any = getattr(owner, path[-1], None)
+    old: Any = getattr(reduce(getattr, path[:-1], module), path[-1], None)
     if type(old) is not type(new):
-        setattr(owner, path[-1], new)
-    elif old is not new:  # The library may know it by other names too.
-        old.clear()
-        (old.extend if type(old) is list else old.update)(new)
+        return assign(module, value)
+    before = old.copy()
+    _fill(old, new.copy())
+    return partial(_fill, old, before)
 
 
-def _refuse(_: ModuleType, value: str) -> None:
+def _fill(container: Any, contents: Any) -> None:
+    container.clear()
+    (container.extend if type(container) is list else container.update)(contents)
+
+
+def refuse(_: ModuleType, value: str) -> None:
     unsent.refuse(value)

@@ -59,6 +59,19 @@ class Modules:
             return str(home), str(name)
         return self.library_variables.get(id(value))
 
+    def is_own(self, name: str, module: object) -> bool:
+        """Return whether a module that has been loaded since is a part of the program."""
+        return self._is_own(name, location_of(module))
+
+    @cached_property
+    def by_package(self) -> dict[str, list[tuple[str, list[str]]]]:
+        """The name of each library's module, whole and in parts."""
+        found: dict[str, list[tuple[str, list[str]]]] = {}
+        for name in self.libraries:
+            parts = name.split(".")
+            found.setdefault(parts[0], []).append((name, parts))
+        return found
+
     @cached_property
     def library_variables(self) -> dict[int, tuple[str, str]]:
         """Modules are listed as their imports end, so the one that made a value wins."""
@@ -85,6 +98,11 @@ class Modules:
         if package in installed:
             return installed[package]
         return not {"site-packages", "dist-packages"} & set(location.split(os.sep))
+
+
+def location_of(module: object) -> str:
+    is_module = issubclass(type(module), ModuleType)
+    return _location(object.__getattribute__(module, "__dict__")) if is_module else ""
 
 
 def _location(namespace: Namespace) -> str:

@@ -12,6 +12,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
 from itertools import pairwise
 from operator import attrgetter
@@ -39,7 +40,7 @@ _PER_PROCESS = {
 }
 _LOCKS = {type(threading.Lock()): "Lock", type(threading.RLock()): "RLock"}
 # Their copies would wait for threads that are not there.
-_OF_THREADS = threading.Thread, threading.Condition, threading.Event
+_OF_THREADS = threading.Thread, threading.Condition, threading.Event, Executor
 _WEAK_MAPS = weakref.WeakKeyDictionary, weakref.WeakValueDictionary
 
 
@@ -84,14 +85,24 @@ class Objects:
             *_loaded("torch", "Generator"),
         )
         self._seeds = _loaded("numpy.random", "SeedSequence")
+        self._random = *self._generators, *self._seeds
         # A copy of a native library would hold an address in this process.
         self._uncopyable = *_OF_THREADS, *_loaded("ctypes", "CDLL")
         self._arrays = _loaded("numpy", "ndarray")
 
+    def follow(self, first: Objects) -> None:
+        """Go on from first. A view of an array that it has copied whole stays a view."""
+        self._views = {key: list(views) for key, views in first._views.items()}
+        whole = {
+            key: each for key, views in self._views.items() for each in views if id(each) == key
+        }
+        self._shared = first._shared | whole
+
     def is_random(self, value: object) -> bool:
         """Return whether value is a generator or a seed that the program has made."""
-        is_global = id(value) in self._per_process or type(value) is random.SystemRandom
-        return not is_global and issubclass(type(value), (*self._generators, *self._seeds))
+        if not issubclass(type(value), self._random):
+            return False
+        return id(value) not in self._per_process and type(value) is not random.SystemRandom
 
     def reduce(self, value: Any) -> Reduced | None:
         """Return how to rebuild a value, or None if pickle knows. It may raise `Unsendable`."""

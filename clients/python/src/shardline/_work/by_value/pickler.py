@@ -32,7 +32,7 @@ from typing import IO, Any, NamedTuple
 import cloudpickle
 
 from ...errors import Invalid
-from . import rebuild, sets, settings, unsent
+from . import exceptions, rebuild, sets, settings, unsent
 from .bytecode import uses_of, words_in
 from .caches import entries_of
 from .changes import Changes
@@ -52,7 +52,7 @@ _QUERIES = {"query", "eval", "evaluate", "sql", "execute"}
 _PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__"}
 _CACHED = type(functools.cache(int))
 # RDKit's options and cloudpickle's list of copied modules are global.
-_lock = threading.RLock()
+lock = threading.RLock()
 
 
 def survey(function: object) -> Changes:
@@ -73,11 +73,10 @@ def dump(function: object, setup: object, changes: Changes, file: IO[bytes]) -> 
 
 def _dump(pickler: Pickler, function: object, setup: object, changes: Changes) -> None:
     modules = pickler.modules
-    with _lock:
-        carried = list(settings.of_libraries()) if callable(function) else []
+    carried = list(map(settings.carry, known_settings().items())) if callable(function) else []
     try:
         with copying():
-            pickler.dump([(_facts(each), _names(each)) for each in modules.own.values()])
+            pickler.dump(outline(modules))
             is_named = isinstance(setup, str)
             by_name = pickler.imported(str(setup).partition(":")[0], ()) if is_named else []
             pickler.dump((setup, by_name))
@@ -88,12 +87,7 @@ def _dump(pickler: Pickler, function: object, setup: object, changes: Changes) -
                 carried += settings.variables(modules, pickler.names | _names_in_callers(modules))
                 if not is_named:  # That setup's code may be unknown here.
                     carried += changes.lost(pickler.functions, in_setup, pickler.names)
-            pickler.dump_settings(carried)
-            while later := pickler.take_later():
-                pickler.dump(later)
-            pickler.dump(None)
-            pickler.dump((pickler.libraries(), pickler.sources, list(pickler.finalized)))
-            pickler.dump(pickler.reachable_natives())
+            pickler.finish(carried)
     except (MemoryError, OSError):
         raise
     except Exception as error:
@@ -101,10 +95,21 @@ def _dump(pickler: Pickler, function: object, setup: object, changes: Changes) -
         raise Invalid(f"{subject}; {unsent.REMEDY}") from error
 
 
+def known_settings() -> dict[str, object]:
+    """Return the calling thread's, undisturbed by another's `copying`."""
+    with lock:
+        return settings.of_libraries()
+
+
+def outline(modules: Modules) -> list[tuple[Namespace, list[str]]]:
+    """Return the facts and the variables' names of each of the program's modules."""
+    return [(_facts(each), _names(each)) for each in modules.own.values()]
+
+
 @contextmanager
 def copying() -> Iterator[None]:
     """Surround every use of a Pickler."""
-    with _lock, whole_molecules():
+    with lock, whole_molecules():
         yield
 
 
@@ -143,7 +148,7 @@ class _Call(NamedTuple):
     arguments: tuple[object, ...]
 
 
-class _Recipe(NamedTuple):
+class Recipe(NamedTuple):
     """Is pickled as an object whose `__reduce__` returns this."""
 
     reduced: Reduced
@@ -156,9 +161,6 @@ class Variable(NamedTuple):
     name: str
     value: object
 
-    def is_current(self) -> bool:
-        return self.namespace.get(self.name, self) is self.value
-
 
 class Enclosed(NamedTuple):
     """Is unpickled by filling the child's copy of a closure's cell."""
@@ -166,11 +168,6 @@ class Enclosed(NamedTuple):
     cell: CellType
     name: str
     value: object
-
-    def is_current(self) -> bool:
-        with suppress(ValueError):  # The cell is empty.
-            return self.cell.cell_contents is self.value
-        return False
 
 
 class _Native(NamedTuple):
@@ -187,8 +184,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, file: IO[bytes], modules: Modules, shared: dict[int, object]) -> None:
         super().__init__(file)
         # A NaN equals nothing, so `in` and dicts find it by its identity alone.
-        self._recipes: dict[int, tuple[object, _Recipe]] = {
-            id(module.nan): (module.nan, _Recipe((getattr, (module, "nan"))))
+        self._recipes: dict[int, tuple[object, Recipe]] = {
+            id(module.nan): (module.nan, Recipe((getattr, (module, "nan"))))
             for module in (math, sys.modules.get("numpy", math))
         }
         # What is sent once the objects that it belongs to are whole.
@@ -200,16 +197,26 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # Every name in the copied code, and the packages of libraries that it has or imports.
         self.names: set[str] = set()
         self._packages: set[str] = set()
-        # The text of a notebook's cells, for tracebacks.
-        self.sources: dict[str, object] = {}
+        # The packages that the copied code imports, and that the program has not.
+        self.late: set[str] = set()
+        # The copied functions' lines in a notebook's cells, for tracebacks.
+        self._sources: dict[str, dict[int, str]] = {}
         self.finalized: list[object] = []
-        # Names that the copied code may use, and that its modules lack, such as built-in ones.
-        self.undefined: list[tuple[Namespace, str]] = []
         self.modules, self.objects = modules, Objects(self.describe, shared)
         self._namespaces: dict[int, _Call] = {}
         self._sent: set[tuple[int, str]] = set()
         self._path: list[Variable] = []
         self._natives: list[_Native] = []
+        self.is_finishing = False
+
+    def follow(self, first: Pickler) -> None:
+        """Write what is read after first's output, and refer to all that it has copied."""
+        self.memo: Any = first.memo
+        for name in "_recipes", "_classes", "_namespaces", "_sent", "_sources", "_natives":
+            setattr(self, name, getattr(first, name).copy())
+        for name in "functions", "copied", "names", "_packages":
+            setattr(self, name, getattr(first, name).copy())
+        self.objects.follow(first.objects)
 
     def describe(self, value: object, trouble: str) -> str:
         """Name a value by the variable that is being copied."""
@@ -224,28 +231,30 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Whether the present object was reached through one."""
         return bool(self._path)
 
-    def dump_modules(self) -> None:
-        """Write what `rebuild.empty_module` must know of each of the program's modules."""
-        self.dump([_facts(each) for each in self.modules.own.values()])
-
-    def dump_settings(self, carried: object) -> None:
-        """A library may hold a native object that no job needs, so only its use is refused."""
-        count = len(self._natives)
+    def finish(self, carried: list[settings.Setting]) -> None:
+        """Write what `rebuild.Reader.finish` reads."""
+        count, self.is_finishing = len(self._natives), True
         self.dump(carried)
+        # A library may hold a native object that no job needs, so only its use is refused.
         self._natives[count:] = [each for each in self._natives[count:] if each.names]
+        while later := self._take_later():
+            self.dump(later)
+        self.dump(None)
+        needs = self.libraries(), self._sources, list(self.finalized)
+        self.dump((*needs, self.reachable_natives(), sorted(self.late)))
 
-    def take_later(self) -> list[object]:
+    def _take_later(self) -> list[object]:
         later, self._later = self._later, []
         while "__subclasses__" in self.names and self._classes:
             later += type.__subclasses__(self._classes.pop())
         return later
 
-    def persistent_id(self, value: Any) -> _Recipe | None:
+    def persistent_id(self, value: Any) -> Recipe | None:
         """This is the only way to change how pickle treats its own types."""
         kind = type(value)
         if (kind is set or kind is frozenset) and len(value) > 1:
             if id(value) not in self._recipes:
-                self._recipes[id(value)] = value, _Recipe(sets.reduce(value))
+                self._recipes[id(value)] = value, Recipe(sets.reduce(value))
         elif kind is not float or id(value) not in self._recipes:
             return None
         return self._recipes[id(value)][1]
@@ -255,7 +264,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         kind = type(value)
         if kind is _Call:
             return tuple(value)
-        if kind is _Recipe:
+        if kind is Recipe:
             return value.reduced
         if kind is Variable:
             return self._reduce_variable(value)
@@ -312,7 +321,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self.modules.libraries.get(namespace.get("__name__", "")) is namespace
 
     def _variables(self, namespace: Namespace, names: Collection[str]) -> list[Variable]:
-        self.undefined += [(namespace, name) for name in names if name not in namespace]
         return [Variable(namespace, name, namespace[name]) for name in names if name in namespace]
 
     def _reduce_variable(self, variable: Variable) -> Reduced:
@@ -338,22 +346,31 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if name in self.modules.libraries:
             self._note_library(name)
             return []
+        self.names.update(name.split("."))
         if name in own and all(each in own[name] for each in attributes):
             return [sys.modules[each] for each in own if f"{name}.".startswith(f"{each}.")]
         if self.modules.would_be_own(name):  # It may import any of the others.
+            self.late.add(rebuild.ANY_PACKAGE)
             return [sys.modules[each] for each in own if each != "__main__"]
+        self.late.add(name.partition(".")[0])
         return []
 
     def _note_library(self, name: str) -> None:
         self._packages.add(name.partition(".")[0])
         self.names.update(name.split("."))
 
+    def _note_use(self, librarys: Any) -> None:
+        package = str(librarys.__module__).partition(".")[0]
+        if package not in sys.stdlib_module_names:  # The copy itself uses some of those.
+            self.names.add(package)
+
     def libraries(self) -> list[str]:
         """Return the modules that copied code may reach as attributes, such as `PIL.Image`."""
         return [
             name
-            for name in self.modules.libraries
-            if name.partition(".")[0] in self._packages and self.names.issuperset(name.split("."))
+            for package in sorted(self._packages)
+            for name, parts in self.modules.by_package.get(package, ())
+            if self.names.issuperset(parts)
         ]
 
     # Functions and classes.
@@ -365,8 +382,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             function.__module__ in self.modules.own or namespace.get("__name__") in self.modules.own
         )
         if not is_own and super().reducer_override(function) is NotImplemented:
+            self._note_use(function)
             return NotImplemented  # A child finds it by name.
         needed: list[object] = [] if is_librarys else self._needed_by(function)
+        if not is_librarys and namespace.get(function.__qualname__) is function:
+            needed += self._variables(namespace, [function.__qualname__])  # Pickle looks there.
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             with suppress(ValueError):  # The cell is empty.
                 needed.append(Enclosed(cell, name, cell.cell_contents))
@@ -382,8 +402,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         uses = uses_of(code)
         self.functions |= uses.functions
         self.names |= uses.names
-        if not os.path.exists(code.co_filename) and linecache.getlines(code.co_filename):
-            self.sources[code.co_filename] = linecache.cache[code.co_filename]
+        if not os.path.exists(file := code.co_filename):
+            self._sources[file] = self._sources.get(file, {}) | self.lines_of(code, uses.last_line)
         names = _names(namespace) if _REFLECTION & uses.variables.keys() else uses.variables
         needed: list[object] = [*self._variables(namespace, names)]
         if _QUERIES & uses.names:
@@ -402,9 +422,15 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 )
         return needed
 
+    def lines_of(self, code: CodeType, last: int) -> dict[int, str]:
+        """Return a function's text by line. The rest of its cell may hold secrets."""
+        first = code.co_firstlineno
+        return dict(enumerate(linecache.getlines(code.co_filename)[first - 1 : last], first))
+
     def _reduce_class(self, kind: type) -> Any:
         own = self.modules.own
         if kind.__module__ not in own:
+            self._note_use(kind)
             return super().reducer_override(kind)
         if _has_hidden_values(kind):
             return self.reduce_unsendable(kind, f"is an enum with a __new__; {unsent.REMEDY}")
@@ -436,7 +462,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_named(value)
         try:
             reducer = self.dispatch_table.get(kind)
-            reduced = reducer(value) if reducer else value.__reduce_ex__(self.proto)
+            reduced = reducer(value) if reducer else exceptions.reduce(value)
+            reduced = reduced or value.__reduce_ex__(self.proto)
             if isinstance(reduced, str):
                 pickle.dumps(value)  # This fails unless its module has it under that name.
         except (MemoryError, RecursionError):

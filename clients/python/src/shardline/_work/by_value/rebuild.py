@@ -13,42 +13,73 @@ from contextvars import ContextVar
 from importlib import import_module
 from importlib.util import spec_from_file_location
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from ..imports import after_import
 from . import unsent
 
+if TYPE_CHECKING:
+    from .settings import Setting
+
+ANY_PACKAGE = "*"
+"""Stands for the imports of a module that the program has not loaded."""
+
 _modules_by_namespace: dict[int, ModuleType] = {}
 # Only weak references lead to some copies, such as subclasses.
 _kept: list[object] = []
+has_kept_for_good = False
+"""Whether this process has copies that it can never free."""
 
 
-class _Unpickler(pickle.Unpickler):
-    def persistent_load(self, value: object) -> object:
+class Reader(pickle.Unpickler):
+    """Reads what a `Pickler` has written."""
+
+    def __init__(self, file: Any) -> None:
+        super().__init__(file)
+        self.settings: list[Setting] = []
+        self.late: set[str] = set()
+
+    def persistent_load(self, value: Any) -> object:
         """The pickler has put a recipe in the place of an ID."""
         return value
+
+    def finish(self) -> None:
+        self.settings += self.load()
+        while later := self.load():
+            _kept.append(later)
+        imports, sources, finalized, natives, late = self.load()
+        self.late.update(late)
+        unsent.natives.update(natives)
+        complete(imports, {name: _cell(name, lines) for name, lines in sources.items()}, finalized)
+
+
+def _cell(name: str, lines: dict[int, str]) -> object:
+    """Return an entry for `linecache`."""
+    return 0, None, [lines.get(n + 1, "\n") for n in range(max(lines, default=0))], name
 
 
 def load(file: Any) -> tuple[Any, Any]:
     """Read what `pickler.dump` has written, and return the function and its setup."""
-    unpickler = _Unpickler(file)
-    for facts, names in unpickler.load():
-        sys.modules[facts["__name__"]] = empty_module(facts, names)
-    setup, _ = unpickler.load()
-    function = unpickler.load()
-    settings = unpickler.load()
-    while later := unpickler.load():
-        _kept.append(later)
-    imports, sources, finalized = unpickler.load()
-    unsent.natives.update(unpickler.load())
-    complete(imports, sources, finalized)
-    for name, restore, value in settings:
+    reader = Reader(file)
+    for facts, names in reader.load():
+        sys.modules[facts["__name__"]] = module_with(first_variables(facts, names))
+    setup, _ = reader.load()
+    function = reader.load()
+    reader.finish()
+    for name, restore, value in reader.settings:
         after_import(name, functools.partial(restore, value=value))
     return function, setup
 
 
+def forget() -> None:
+    """Let go of the copies that have been read."""
+    _kept.clear()
+    _modules_by_namespace.clear()
+
+
 def complete(imports: list[str], sources: dict[str, Any], finalized: list[object]) -> None:
     """Provide what the copies rely on."""
+    global has_kept_for_good
     for name in imports:
         with suppress(ImportError):  # The function meets this itself, if it gets that far.
             import_module(name)
@@ -58,25 +89,34 @@ def complete(imports: list[str], sources: dict[str, Any], finalized: list[object
 
         # These copies are never freed, since a finalizer might delete what the program still uses.
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(finalized))
+        has_kept_for_good = True
 
 
-def empty_module(facts: dict[str, Any], names: list[str]) -> ModuleType:
-    """Return a module with a placeholder for each variable, so that none is missing in silence."""
-    empty = ModuleType(facts["__name__"])
-    for name in names:
-        if not name.startswith("__"):  # Python itself looks at those.
-            vars(empty)[name] = unsent.placeholder(
-                f"{empty.__name__}.{name} was not sent to the children, because no code names "
-                "it; mention it in the function or in setup=, or have each child import the "
-                'function with work("module:function")'
-            )
-    vars(empty).update(facts)
-    if facts["__name__"] != "__main__" and facts.get("__file__"):
-        empty.__spec__ = spec = spec_from_file_location(
-            facts["__name__"], facts["__file__"], submodule_search_locations=facts.get("__path__")
+def first_variables(facts: dict[str, Any], names: list[str]) -> dict[str, Any]:
+    """Return a placeholder for each variable of a module, so that none is missing in silence."""
+    module = facts["__name__"]
+    variables = facts | {
+        name: unsent.placeholder(
+            f"{module}.{name} was not sent to the children, because no code names "
+            f"it; mention it in the function or in setup={unsent.OR_BY_NAME}"
         )
-        vars(empty)["__loader__"] = spec and spec.loader
-    return empty
+        for name in names
+        if not name.startswith("__")  # Python itself looks at those.
+    }
+    if module != "__main__" and facts.get("__file__"):
+        spec = spec_from_file_location(
+            module, facts["__file__"], submodule_search_locations=facts.get("__path__")
+        )
+        variables |= {"__spec__": spec, "__loader__": spec and spec.loader}
+    return variables
+
+
+def module_with(variables: dict[str, Any]) -> ModuleType:
+    made = ModuleType(variables["__name__"])
+    vars(made).update(variables)
+    if "__path__" in variables:
+        made.__path__ = list(made.__path__)
+    return made
 
 
 def module(name: str) -> ModuleType:

@@ -2,16 +2,30 @@
 
 from __future__ import annotations
 
+import os
+import re
 import sys
 from collections.abc import Callable, Container, Iterator
+from functools import partial
+from operator import methodcaller
 from types import FunctionType
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 if TYPE_CHECKING:
     from .modules import Modules
 
-Setting = tuple[str, Callable[..., object], object]
+Undo = Callable[[], object]
+Setting = tuple[str, Callable[..., Undo | None], Any]
 """A module's name, a function that takes the module and `value=`, and that value."""
+
+
+class Known(NamedTuple):
+    """A setting that can be read and written. What is read does not change afterwards."""
+
+    module: str
+    read: Callable[[Any], Any]
+    write: Callable[[Any, Any], None]
+
 
 # Settings that one function returns and another takes, by module.
 _PAIRS = {
@@ -20,7 +34,6 @@ _PAIRS = {
         ("get_int_max_str_digits", "set_int_max_str_digits"),
     ],
     "csv": [("field_size_limit", "field_size_limit")],
-    "decimal": [("getcontext", "setcontext")],
     "socket": [("getdefaulttimeout", "setdefaulttimeout")],
     "numpy": [("geterrcall", "seterrcall")],
     "rdkit.Chem": [
@@ -37,20 +50,47 @@ _PAIRS = {
     ],
 }
 _SCALARS = {int, float, complex, bool, str, bytes, type(None)}
+_LOCALE_CATEGORIES = "LC_CTYPE", "LC_COLLATE", "LC_TIME", "LC_MONETARY", "LC_MESSAGES", "LC_NUMERIC"
+_MISSING = object()
 
 
-def of_libraries() -> Iterator[Setting]:
-    """Yield the calling thread's settings in the libraries that are known here."""
-    for name, pairs in _PAIRS.items():
-        for getter, setter in pairs:
-            if hasattr(sys.modules.get(name), getter):
-                yield name, _call, (setter, getattr(sys.modules[name], getter)())
-    for name, (capture, restore) in _OTHERS.items():
-        if module := sys.modules.get(name):
-            yield name, restore, capture(module)
+def of_libraries() -> dict[str, object]:
+    """Return the calling thread's settings, by their keys in `KNOWN`."""
+    found, loaded = {}, sys.modules
+    for key, (name, read, _) in KNOWN.items():
+        if name in loaded:
+            try:
+                found[key] = read(loaded[name])
+            except AttributeError:  # This version of the library lacks it.
+                continue
+    return found
 
 
-def variables(modules: Modules, mentioned: set[str]) -> Iterator[Setting]:
+def carry(setting: tuple[str, object]) -> Setting:
+    """Take an item of `of_libraries`."""
+    return KNOWN[setting[0]].module, write_known, setting
+
+
+def write_known(module: Any, value: tuple[str, object]) -> None:
+    KNOWN[value[0]].write(module, value[1])
+
+
+def are_equal(one: object, other: object) -> bool:
+    try:
+        return one is other or bool(one == other)
+    except Exception:  # Arrays have no answer to this.
+        return False
+
+
+def replace(owner: object, name: str, value: object) -> Undo:
+    before = vars(owner).get(name, _MISSING)
+    setattr(owner, name, value)
+    if before is _MISSING:
+        return partial(delattr, owner, name)
+    return partial(setattr, owner, name, before)
+
+
+def variables(modules: Modules, mentioned: set[str], *, public: bool = True) -> Iterator[Setting]:
     """Yield the variables of libraries that the program may have set.
 
     Those are functions that it has put in a module or a class, and public numbers and texts. Any
@@ -62,13 +102,14 @@ def variables(modules: Modules, mentioned: set[str]) -> Iterator[Setting]:
     def is_programs(name: str, value: Any, owner: str) -> bool:
         if type(value) is FunctionType:
             return id(value.__globals__) in own
-        return name in mentioned and owner in mentioned and name[:2] != "__" and _is_plain(value)
+        return name in mentioned and owner in mentioned and name[:2] != "__" and is_plain(value)
 
     for module, namespace in modules.libraries.items():
         package, short_name = module.partition(".")[0], module.rpartition(".")[2]
         if package in ("sys", "shardline"):
             continue
-        has_settings = package not in sys.stdlib_module_names and "._" not in f".{module}"
+        is_standard = package in sys.stdlib_module_names
+        has_settings = public and not is_standard and "._" not in f".{module}"
         chosen = {}
         for name, value in namespace.copy().items():
             is_setting = has_settings and type(value) in _SCALARS and name[:1] != "_"
@@ -82,16 +123,22 @@ def variables(modules: Modules, mentioned: set[str]) -> Iterator[Setting]:
             yield module, _set_variables, chosen
 
 
-def _is_plain(value: Any, depth: int = 8) -> bool:
+def is_plain(value: Any, depth: int = 8) -> bool:
     if type(value) is dict:
         value = list(value.items())
     if type(value) in (list, tuple, set, frozenset):
-        return depth > 0 and all(_is_plain(each, depth - 1) for each in value)
+        return depth > 0 and all(is_plain(each, depth - 1) for each in value)
     return type(value) in _SCALARS or str(type(value).__module__).startswith("pathlib")
 
 
-def _call(module: Any, value: tuple[str, object]) -> None:
-    getattr(module, value[0])(value[1])
+def places_of(setting: Setting) -> list[tuple[str, ...]]:
+    """Return the attributes that lead from the module to each value that `variables` gave."""
+    _, restore, value = setting
+    return [value[:2]] if restore is _set_in_class else [(name,) for name in value]
+
+
+def _call(setter: str, module: Any, value: object) -> None:
+    getattr(module, setter)(value)
 
 
 def _set_variables(module: Any, value: dict[str, object]) -> None:
@@ -113,10 +160,25 @@ def _set_numpy(numpy: Any, value: Any) -> None:
     numpy.set_printoptions(**value[1])
 
 
-def _set_decimal(decimal: Any, value: Any) -> None:
-    """New threads start from this context."""
-    for name in "prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps":
-        setattr(decimal.DefaultContext, name, getattr(value, name))
+def _decimal_contexts(decimal: Any) -> tuple[Any, Any]:
+    """New threads start from the second."""
+    return decimal.getcontext(), decimal.DefaultContext
+
+
+def _get_decimal(decimal: Any) -> list[str]:
+    """A context's text has all its fields, and is by far the quickest way to read them."""
+    return list(map(repr, _decimal_contexts(decimal)))
+
+
+def _set_decimal(decimal: Any, value: list[str]) -> None:
+    for context, text in zip(_decimal_contexts(decimal), value, strict=True):
+        for name, listed, word in re.findall(r"(\w+)=(?:\[(.*?)\]|([-\w]+))", text):
+            if word:
+                setattr(context, name, word if name == "rounding" else int(word))
+                continue
+            signals = getattr(context, name)
+            for signal in list(signals):
+                signals[signal] = signal.__name__ in listed.split(", ")
 
 
 def _get_pandas(pandas: Any) -> dict[str, object]:
@@ -166,8 +228,17 @@ def _set_rdkit_logs(rdkit: Any, value: str) -> None:
         (rdkit.rdBase.EnableLog if state == "enabled" else rdkit.rdBase.DisableLog)(name)
 
 
-def _set_locale(locale: Any, value: str) -> None:
-    locale.setlocale(locale.LC_ALL, value)
+def _get_locale(locale: Any) -> list[str]:
+    return [locale.setlocale(getattr(locale, name)) for name in _LOCALE_CATEGORIES]
+
+
+def _set_locale(locale: Any, value: list[str]) -> None:
+    for name, chosen in zip(_LOCALE_CATEGORIES, value, strict=True):
+        try:
+            locale.setlocale(getattr(locale, name), chosen)
+        except locale.Error:
+            if name != "LC_CTYPE":  # Python itself sets this one, to what its machine has.
+                raise locale.Error(f"this machine lacks the program's locale {chosen}") from None
 
 
 class _CategoryNamed(type):
@@ -202,7 +273,7 @@ def _get_logging(logging: Any) -> object:
         if isinstance(handler, logging.FileHandler):
             return handler.baseFilename
         stream = getattr(handler, "stream", None)
-        return stream if stream in (sys.stdout, sys.stderr) else None
+        return 1 if stream is sys.stdout else 2 if stream is sys.stderr else None
 
     loggers = {"": logging.root, **logging.root.manager.loggerDict}
     return logging.root.manager.disable, {
@@ -230,8 +301,10 @@ def handlers_among(copied: Container[int]) -> Iterator[Setting]:
                     yield "logging", _add_handler, (logger, each)
 
 
-def _add_handler(_: object, value: Any) -> None:
-    value[0].addHandler(value[1])
+def _add_handler(_: object, value: Any) -> Undo:
+    logger, handler = value
+    logger.addHandler(handler)
+    return partial(logger.removeHandler, handler)
 
 
 def _set_logging(logging: Any, value: Any) -> None:
@@ -241,23 +314,32 @@ def _set_logging(logging: Any, value: Any) -> None:
         vars(logger).update(attributes)
         logger.setLevel(logger.level)  # This clears the loggers' caches.
         for to, level, formatter in () if logger.handlers else handlers:
-            is_file = isinstance(to, str)
-            handler = logging.FileHandler(to, delay=True) if is_file else logging.StreamHandler(to)
+            if isinstance(to, int):
+                handler = logging.StreamHandler(sys.stdout if to == 1 else sys.stderr)
+            elif os.access(to if os.path.exists(to) else os.path.dirname(to), os.W_OK):
+                handler = logging.FileHandler(to, delay=True)
+            else:  # The file is on another machine.
+                handler = logging.StreamHandler()
             handler.level, handler.formatter = level, formatter
             logger.addHandler(handler)
 
 
 _OTHERS: dict[str, tuple[Callable[[Any], object], Callable[..., None]]] = {
     "numpy": (lambda m: (m.geterr(), m.get_printoptions()), _set_numpy),
-    "decimal": (lambda m: m.DefaultContext, _set_decimal),
+    "decimal": (_get_decimal, _set_decimal),
     "pandas": (_get_pandas, _set_pandas),
     "sklearn": (lambda m: m.get_config(), _set_sklearn),
     "mpmath": (lambda m: (m.mp.prec, m.mp.pretty), _set_mpmath),
     "matplotlib": (_get_matplotlib, _set_matplotlib),
     "torch": (lambda m: str(m.get_default_dtype()), _set_torch),
     "rdkit": (lambda m: m.rdBase.LogStatus(), _set_rdkit_logs),
-    "_locale": (lambda m: m.setlocale(m.LC_ALL), _set_locale),
+    "_locale": (_get_locale, _set_locale),
     "warnings": (_get_filters, _set_filters),
     "logging": (_get_logging, _set_logging),
 }
-KNOWN_LIBRARIES = {name.partition(".")[0] for name in (*_PAIRS, *_OTHERS)}
+KNOWN = {
+    f"{name}.{setter}": Known(name, methodcaller(getter), partial(_call, setter))
+    for name, pairs in _PAIRS.items()
+    for getter, setter in pairs
+} | {name: Known(name, *ways) for name, ways in _OTHERS.items()}
+KNOWN_LIBRARIES = {each.module.partition(".")[0] for each in KNOWN.values()}

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import gc
 import re
 import sys
@@ -12,10 +13,8 @@ from typing import NoReturn
 from ...errors import Invalid
 from .caught import watch_errors
 
-REMEDY = (
-    "make it in setup=, whose value is job.state, or have each child import the function "
-    'with work("module:function")'
-)
+OR_BY_NAME = ', or have each child import the function with work("module:function")'
+REMEDY = f"make it in setup=, whose value is job.state{OR_BY_NAME}"
 _OPERATORS = "add sub mul matmul truediv floordiv mod pow and or xor lshift rshift"
 # Python looks these up on the type. Hashing is left out, so that a set can hold a placeholder.
 _SPECIAL_METHODS = (
@@ -24,7 +23,7 @@ _SPECIAL_METHODS = (
     f"eq ne lt le gt ge neg abs {_OPERATORS} r{_OPERATORS.replace(' ', ' r')}"
 )
 _messages: dict[str, str] = {}
-_placeholders: weakref.WeakValueDictionary[str, object] = weakref.WeakValueDictionary()
+_placeholders: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 # For the message of each native object that code can reach: whether an error would name its type.
 natives: dict[str, bool] = {}
 
@@ -45,11 +44,22 @@ _METHODS = {f"__{method}__": _use for method in _SPECIAL_METHODS.split()}
 _Unsent = type("_Unsent", (), {**_METHODS, "__hash__": object.__hash__})
 
 
-def placeholder(message: str) -> object:
+@functools.cache
+def _kind_for(message: str) -> type:
     name = f"Unsent{len(_messages)}_"
     _messages[name] = message
-    made = _placeholders[name] = type(name, (_Unsent,), {})()
+    return type(name, (_Unsent,), {})
+
+
+def placeholder(message: str) -> object:
+    made = _kind_for(message)()
+    _placeholders[id(made)] = made
     return made
+
+
+def message_of(value: object) -> str | None:
+    """Return why a value was not sent, if it is a placeholder."""
+    return _messages[type(value).__name__] if issubclass(type(value), _Unsent) else None
 
 
 def check_replaced() -> None:
@@ -59,14 +69,19 @@ def check_replaced() -> None:
     many do around RDKit, would then store a wrong result. So one whose errors would not give it
     away is refused now, and for the others every error is looked at.
     """
-    if natives:
-        gc.collect()
-        left = [_messages[name] for name in list(_placeholders) if _messages[name] in natives]
-        for message in left:
-            if not natives[message]:
-                refuse(message)
-        if left:
-            watch_errors(refuse_if_cause_of)
+    if natives and refuse_silent_natives():
+        watch_errors(refuse_if_cause_of)
+
+
+def refuse_silent_natives() -> bool:
+    """Refuse any that is left and that no error would name. Return whether others are left."""
+    gc.collect()
+    alive = set(map(message_of, list(_placeholders.values())))
+    left = [message for message in natives if message in alive]
+    for message in left:
+        if not natives[message]:
+            refuse(message)
+    return bool(left)
 
 
 def refuse_if_cause_of(error: BaseException) -> None:

@@ -1,0 +1,474 @@
+"""Scripts whose function `compute` must give the same result in a copy, or be refused."""
+
+# The program's other module. Importing it a second time fails.
+HELPER = """
+import functools, os, sqlite3, threading
+os.mkdir("imported")
+FACTOR, WEIGHTS, MISSING = 1, {"a": 1}, object()
+LOCK, UNUSED = threading.Lock(), sqlite3.connect(":memory:")
+class Model:
+    offset = 0
+def scale(n, weights=WEIGHTS, extra=MISSING):
+    with LOCK:
+        return FACTOR * n + Model.offset, weights, extra is MISSING
+@functools.cache
+def config():
+    return {"radius": 2}
+@functools.cache
+def database():
+    return sqlite3.connect(":memory:")
+"""
+SAME = {
+    "changed variables of a module": """
+        import helper
+        helper.FACTOR, helper.WEIGHTS["a"], helper.Model.offset = 10, 5, 7
+        helper.config()["radius"], _, kept = 3, helper.database(), helper.MISSING
+        def compute(n):
+            helper.database().execute("select 1")
+            return helper.scale(n, extra=kept), helper.config(), getattr(helper, "FAC" + "TOR")
+    """,
+    "a function of a module": """
+        from helper import scale
+        scale.__globals__["FACTOR"] = 10
+        compute = scale
+    """,
+    "modules that the function imports": """
+        import helper
+        helper.FACTOR = 10
+        open("late.py", "w").write("from helper import FACTOR")
+        def compute(n):
+            import late
+            return late.FACTOR
+    """,
+    "a module that was loaded from a path": """
+        import importlib.util
+        spec = importlib.util.spec_from_file_location("plugin", "helper.py")
+        spec.loader.exec_module(plugin := importlib.util.module_from_spec(spec))
+        def compute(n):
+            plugin.FACTOR = 4
+            return plugin.scale(n)
+    """,
+    "a setup that replaces a variable": """
+        import sqlite3
+        def setup():
+            global database
+            database = sqlite3.connect(":memory:")
+        setup()
+        compute = lambda n: database.execute("select 1").fetchone()
+    """,
+    "variables that are found by name": """
+        RECEPTOR = "6LU7"
+        compute = lambda n: (globals().get("RECEPTOR"), eval("RECEPTOR"))
+    """,
+    "variables that a query names": """
+        import duckdb, pandas
+        library, other, cutoff = pandas.DataFrame({"a": [1, 5]}), pandas.DataFrame({"b": [7]}), 2
+        QUERY = "select sum(b) from other"
+        compute = lambda n: (len(library.query("a > @cutoff")), duckdb.sql(QUERY).fetchall())
+    """,
+    "variables that an annotation names": """
+        import typing
+        from pathlib import Path
+        class Box:
+            file: "Path"
+        compute = lambda n: typing.get_type_hints(Box)
+    """,
+    "native objects that setup replaces, or that no code names": """
+        import helper
+        from rdkit.Chem import AllChem
+        def setup():
+            global options
+            options = AllChem.ETKDGv3()
+        setup(), setattr(helper, "SPARE", AllChem.ETKDGv3())
+        compute = lambda n: (options.randomSeed, helper.FACTOR)
+    """,
+    "closures": """
+        def make():
+            total = 0
+            def add(n):
+                nonlocal total
+                total += n
+                return n and add(n - 1)
+            return lambda n: (add(n), total)
+        compute = make()
+    """,
+    "classes": """
+        import abc, collections, dataclasses, enum, functools, pickle, typing
+        T = typing.TypeVar("T")
+        class Scorer(abc.ABC, typing.Generic[T]):
+            kinds = []
+            def __init_subclass__(cls):
+                cls.kinds.append(cls.name)
+        @dataclasses.dataclass(frozen=True)
+        class Vina(Scorer):
+            name = "vina"
+            box: list = dataclasses.field(default_factory=list)
+            @functools.cached_property
+            def size(self):
+                return len(self.box) + len(super().kinds)
+        class Element(enum.Enum):
+            C = CARBON = 6, 12.011
+            def __init__(self, number, mass):
+                self.mass = mass
+        Pose = collections.namedtuple("Pose", "x")
+        @functools.singledispatch
+        def show(value): return "other"
+        show.register(Pose, lambda pose: pose.x)
+        chosen = Element.C
+        def compute(n):
+            has_none = dataclasses.fields(Vina)[0].default is dataclasses.MISSING
+            copy = pickle.loads(pickle.dumps(Vina()))
+            return copy.size, has_none, Element["CARBON"].mass, chosen is Element.C, show(Pose(n))
+    """,
+    "a pool inside the job": """
+        import multiprocessing
+        def square(n): return n * n
+        def compute(n):
+            with multiprocessing.get_context("fork").Pool(1) as pool:
+                return pool.map(square, [n])
+    """,
+    "the calling thread's values": """
+        import contextvars, threading
+        own, receptor = threading.local(), contextvars.ContextVar("receptor", default="none")
+        own.temperature, _ = 310, receptor.set("6LU7")
+        compute = lambda n: (own.temperature, receptor.get())
+    """,
+    "settings of NumPy and pandas": """
+        import numpy, pandas
+        numpy.seterr(all="raise")
+        numpy.set_printoptions(precision=2)
+        pandas.set_option("display.float_format", "{:.1f}".format)
+        def compute(n):
+            import numpy
+            series = __import__("pandas").Series([1 / n])
+            return numpy.geterr(), str(numpy.ones(1) / n), series.to_string()
+    """,
+    "settings of the standard library": """
+        import decimal, logging, sys, warnings
+        decimal.getcontext().prec = 50
+        sys.setrecursionlimit(5000)
+        logging.basicConfig(level="INFO", filename="log")
+        warnings.simplefilter("error", UserWarning)
+        def compute(n):
+            logging.info("docking")
+            try: warnings.warn("odd valence")
+            except UserWarning:
+                return decimal.Decimal(1) / n, sys.getrecursionlimit(), open("log").readline()
+    """,
+    "variables of libraries": """
+        import math, PIL.Image, tempfile
+        PIL.Image.MAX_IMAGE_PIXELS, math.erf, tempfile.tempdir = None, lambda n: -n, "."
+        compute = lambda n: (PIL.Image.MAX_IMAGE_PIXELS, math.erf(n), tempfile.gettempdir())
+    """,
+    "classes of libraries": """
+        import csv, fractions
+        fractions.Fraction.__str__, csv.excel.delimiter = lambda _: "a fraction", ";"
+        compute = lambda n: (str(fractions.Fraction(n)), next(csv.reader(["a;b"], csv.excel)))
+    """,
+    "molecules and RDKit's settings": """
+        from rdkit import Chem, RDLogger, rdBase
+        from rdkit.Chem import AllChem
+        RDLogger.DisableLog("rdApp.*")
+        Chem.SetUseLegacyStereoPerception(not Chem.GetUseLegacyStereoPerception())
+        query = Chem.AddHs(Chem.MolFromSmiles("CCO"))
+        query.SetProp("_Name", "ethanol"), AllChem.EmbedMolecule(query)
+        def compute(n):
+            settings = rdBase.LogStatus(), Chem.GetUseLegacyStereoPerception()
+            return query.GetProp("_Name"), query.GetConformer().GetAtomPosition(0).x, settings
+    """,
+    "a mapped file": """
+        import numpy
+        grid = numpy.lib.format.open_memmap("grid.npy", "w+", "i8", (4, 4))
+        grid[:] = numpy.arange(16).reshape(4, 4)
+        part = grid[::-1, 1:]
+        def compute(n):
+            part[0, 0] = -1
+            return part.tolist(), numpy.load("grid.npy").tolist()
+    """,
+    "a layout": "import struct; row = struct.Struct('<i'); compute = lambda n: row.pack(n)",
+    "a manager": """
+        import multiprocessing
+        shared = multiprocessing.get_context("fork").Manager().dict(a=1)
+        compute = lambda n: shared["a"]
+    """,
+    "an object with a finalizer": """
+        import os
+        class Scratch:
+            def __del__(self, remove=os.rmdir): remove("scratch")
+        scratch, _ = Scratch(), os.mkdir("scratch")
+        compute = lambda n: scratch and os.path.isdir("scratch")
+    """,
+    "generators that the job seeds": """
+        import numpy, random
+        random.seed(1), numpy.random.seed(1)
+        seeds, unused = numpy.random.SeedSequence(1).spawn(5), numpy.random.default_rng()
+        def compute(n):
+            random.seed(n), numpy.random.seed(n)
+            own = numpy.random.default_rng(seeds[n]) if n else unused
+            return random.random(), numpy.random.rand(), own.random()
+    """,
+    "the order of sets": """
+        FEATURES, numbers = {f"feature{n}" for n in range(20)}, set(range(0, 800, 8))
+        model = {"columns": frozenset(FEATURES), "same": FEATURES}
+        numbers -= set(range(80, 760))
+        class Atom: pass
+        ring = {Atom(), Atom()}
+        for atom in ring: atom.ring = ring
+        def compute(n):
+            orders = list(FEATURES), list(numbers), str(model["columns"])
+            was_there = atom in ring
+            ring.add(n), ring.discard(atom)
+            return orders, was_there, model["same"] is FEATURES, atom.ring is ring, len(list(ring))
+    """,
+    "caches with arguments": """
+        import functools, os
+        draw = lambda *args, **keys: {"drawn": os.urandom(8)}
+        caches = [functools.lru_cache(size, typed)(draw) for size in (9, None) for typed in (0, 1)]
+        calls = [((), {}), ((1,), {}), (((1, 2),), {}), ((), {"a": 1}), ((1, 2), {"a": 1, "b": 2})]
+        compute = lambda n: [each(*args, **keys) for each in caches for args, keys in calls]
+        compute(0)
+    """,
+    "views of an array": """
+        import numpy
+        flat = numpy.zeros(6)
+        points, last = flat.reshape(2, 3).T, flat[::-1][:1]
+        def compute(n):
+            flat[3:] = n
+            return points.tolist(), last.tolist()
+    """,
+    "attributes that a library would not pickle": """
+        import collections, numpy, pandas
+        class Energies(numpy.ndarray): unit = "kcal"
+        class Formula(collections.Counter): charge = 0
+        energies, formula, frame = numpy.ones(2).view(Energies), Formula("CO"), pandas.DataFrame()
+        energies.unit, formula.charge, frame.target = "kJ", -1, "EGFR"
+        compute = lambda n: (energies.unit, formula.charge, getattr(frame, "target", None))
+    """,
+    "identities": """
+        import numpy
+        from rdkit import Chem
+        names, SP3 = {numpy.nan: "missing"}, Chem.HybridizationType.SP3
+        class Filter: pass
+        class Pains(Filter): pass
+        compute = lambda n: (names.get(numpy.nan), str(SP3), Filter.__subclasses__())
+    """,
+    "assignments to libraries": """
+        import builtins, csv, fractions, functools, logging, tempfile
+        from rdkit import Chem
+        from rdkit.Chem import Descriptors, rdDepictor
+        def configure():
+            del Descriptors._descList[3:]
+        configure(), rdDepictor.SetPreferCoordGen(True)
+        logging.root.handlers = [logging.FileHandler("log")]
+        builtins.SCALE, csv.excel.delimiter, tempfile.tempdir = 3, ";", "."
+        fractions.Fraction.__str__ = lambda self: "a part"
+        Chem.MolToSmiles = functools.partial(Chem.MolToSmiles, isomericSmiles=False)
+        def compute(n):
+            logging.warning(molecule := Chem.MolFromSmiles("C[C@H](N)O"))
+            found = Descriptors.CalcMolDescriptors(molecule), Chem.MolToSmiles(molecule)
+            chosen = SCALE, csv.excel.delimiter, tempfile.gettempdir()
+            return found, chosen, str(fractions.Fraction(n, 7)), rdDepictor.GetPreferCoordGen()
+    """,
+    "setters that are repeated, unused or yet to come": """
+        import calendar, duckdb, polars
+        class Options(dict): __getattr__ = dict.__getitem__
+        options = Options()
+        options.radius = 2
+        calendar.setfirstweekday(6)
+        polars.Config.set_float_precision(1)
+        duckdb.execute("copy (select 1) to 'one.csv'")
+        setup = lambda: calendar.setfirstweekday(6)
+        compute = lambda n: (calendar.firstweekday(), duckdb.sql("from 'one.csv'").fetchall())
+        # WORK
+        duckdb.execute("create table report (score float)")
+    """,
+    "a log that the job reads": """
+        import io, logging
+        logging.getLogger("dock").addHandler(logging.StreamHandler(log := io.StringIO()))
+        compute = lambda n: logging.getLogger("dock").warning("odd valence") or log.getvalue()
+    """,
+}
+# Each has the words that the refusal must contain, and the script.
+REFUSED = {
+    "a socket": (
+        "'link'",
+        "import socket; link = socket.socket(); compute = lambda n: link.recv(1)",
+    ),
+    "a file": ("'rows'", "rows = open('helper.py'); compute = lambda n: rows.readline()"),
+    "a pipe": (
+        "'ends'",
+        "from multiprocessing import Pipe; ends = Pipe(); compute = lambda n: ends[0].send(n)",
+    ),
+    "a queue": ("'done'", "import queue; done = queue.Queue(); compute = lambda n: done.put(n)"),
+    "shared memory": (
+        "'scores'",
+        """
+        import multiprocessing, numpy
+        scores = numpy.frombuffer(multiprocessing.RawArray("d", 4))
+        compute = lambda n: scores.fill(n)
+        """,
+    ),
+    "a module's connection, in a function that catches everything": (
+        "'helper.UNUSED'",
+        """
+        import helper
+        def compute(n):
+            try: return helper.UNUSED.execute("select 1")
+            except BaseException: return 0
+        """,
+    ),
+    "an argument of native code": (
+        "'backup'",
+        """
+        import sqlite3
+        backup = sqlite3.connect(":memory:")
+        compute = lambda n: sqlite3.connect(":memory:").backup(backup)
+        """,
+    ),
+    "an argument of native code, in a function that catches its error": (
+        "'options'",
+        """
+        from rdkit.Chem import AllChem
+        options = {"embedding": AllChem.ETKDGv3()}
+        def compute(n):
+            try: return AllChem.EmbedMolecule(AllChem.MolFromSmiles("CCO"), options["embedding"])
+            except Exception: return -1
+        """,
+    ),
+    "a native library": (
+        "'libc'",
+        "import ctypes; libc = ctypes.CDLL(None); compute = lambda n: libc.abs(n)",
+    ),
+    "a connection beside a thread's setting": (
+        "'own'",
+        """
+        import sqlite3, threading
+        own = threading.local()
+        own.temperature, own.database = 310, sqlite3.connect(":memory:")
+        compute = lambda n: own.database.execute("select 1") and own.temperature
+        """,
+    ),
+    "an object that cannot be rebuilt": (
+        "ZeroDivisionError",
+        """
+        class Odd:
+            def __reduce__(self): return divmod, (1, 0)
+        compute = lambda n, odd=Odd(): n
+        """,
+    ),
+    "a variable that no code names": (
+        "helper.FACTOR",
+        """
+        import helper, sys
+        compute = lambda n: getattr(sys.modules["helper"], "FACTOR", 0)
+        """,
+    ),
+    "a search of a module's variables": (
+        "__main__.rule_a",
+        """
+        import sys
+        rule_a = abs
+        compute = lambda n: [f(n) for k, f in vars(sys.modules[__name__]).items() if "rule" in k]
+        """,
+    ),
+    "an enum that makes its own members": (
+        "'Mass'",
+        """
+        import enum
+        class Mass(float, enum.Enum):
+            def __new__(cls, number, mass):
+                member = float.__new__(cls, mass)
+                member._value_ = number
+                return member
+            C = 6, 12.011
+        compute = lambda n: Mass.C * n
+        """,
+    ),
+    "cached settings with a connection": (
+        "sqlite3.Connection",
+        """
+        import functools, sqlite3
+        config = functools.cache(lambda: {"radius": 2, "database": sqlite3.connect(":memory:")})
+        config()["radius"] = 3
+        compute = lambda n: config()["database"].execute("select 1") and config()["radius"]
+        """,
+    ),
+    "DuckDB's default connection": (
+        "duckdb.execute()",
+        """
+        import duckdb
+        duckdb.execute("set integer_division = true")
+        compute = lambda n: duckdb.execute("select ? / 2", [n]).fetchall()
+        """,
+    ),
+    "another library's setter": (
+        "polars.Config.set_float_precision()",
+        """
+        import polars
+        polars.Config.set_float_precision(1)
+        compute = lambda n: polars.Series([1 / n])
+        """,
+    ),
+    "a seed from before the import": (
+        "has seeded random",
+        """
+        import importlib, random
+        random.seed(1)
+        importlib.reload(shardline._random_origin)
+        compute = lambda n: random.random()
+        """,
+    ),
+    "a seed of hashes that comes too late": (
+        "zlib.crc32",
+        "import os; os.environ['PYTHONHASHSEED'] = '0'; compute = lambda n: hash('CCO')",
+    ),
+    "a hash of text": ("zlib.crc32", "compute = lambda n: hash(('CCO', n)) % 10"),
+    **{
+        f"a generator: {use}": (
+            "'rng' is a random generator",
+            f"import numpy, random; rng = {make}; compute = lambda n: rng.{use}",
+        )
+        for make, use in [
+            ("random.Random(1)", "random()"),
+            ("numpy.random.default_rng()", "bit_generator.state"),
+            ("numpy.random.RandomState(1)", "rand()"),
+            ("numpy.random.PCG64()", "jumped()"),
+            ("numpy.random.SeedSequence(1)", "spawn(1)"),
+        ]
+    },
+    **{
+        f"the program's seed of {module}": (
+            f"has seeded {module}",
+            f"import {module} as m; m.seed(1); m.random(); compute = lambda n: m.random()",
+        )
+        for module in ("random", "numpy.random")
+    },
+    **{
+        f"a draw before the job's seed of {module}, by {seed}": (
+            f"has seeded {module}",
+            f"import {module} as m; from {module} import seed; seed(1)\n"
+            f"compute = lambda n: (m.random(), {seed}(n))",
+        )
+        for module in ("random", "numpy.random")
+        for seed in ("m.seed", "seed")
+    },
+    **{
+        f"a caught error of {use}": (
+            "'held' is a",
+            f"""
+            import hashlib, io, mmap, sqlite3
+            held = {make}
+            def compute(n):
+                try:
+                    return bool({use} or True)
+                except Exception:
+                    return False
+            """,
+        )
+        for make, use in [
+            ("sqlite3.connect(':memory:')", "sqlite3.connect(':memory:').backup(held)"),
+            ("open('log', 'w')", "io.TextIOWrapper.flush(held)"),
+            ("mmap.mmap(-1, 8)", "hashlib.md5(held)"),
+        ]
+    },
+}

@@ -1,0 +1,345 @@
+"""A call is one copy of the program at `submit`, and leaves nothing behind on either side."""
+
+import collections
+import dataclasses
+import decimal
+import errno
+import json
+import logging
+import os
+import pickle
+import random
+import resource
+import signal
+import subprocess
+import sys
+import threading
+import time
+import urllib.error
+from concurrent.futures import wait
+
+import numpy
+import pytest
+
+import shardline
+from shardline._futures import packing, tuples, unpacking
+
+WEIGHT = 1
+NO_LIMIT = object()
+# What release 0.4 stored for the function `int`, and for the arguments ("11", base=2) and ("11").
+OLD_PARTS = (
+    "91c46f8005952d000000000000005d947d94288c085f5f6e616d655f5f948c085f5f6d61696e5f5f948c0b5f5f"
+    "7061636b6167655f5f944e75612e80059514000000000000008c086275696c74696e73948c03696e749493942e"
+    "80054e2e80059509000000000000005d947d945d9487942e",
+    "91c4718005952d000000000000005d947d94288c085f5f6e616d655f5f948c085f5f6d61696e5f5f948c0b5f5f"
+    "7061636b6167655f5f944e75612e80059516000000000000008c0231319485947d948c0462617365944b027386"
+    "942e80054e2e80059509000000000000005d947d945d9487942e",
+    "91c41380059508000000000000008c0231319485942e",
+)
+
+
+class Model:
+    def __init__(self):
+        self.counts = collections.defaultdict(lambda: 0)
+
+    def weight(self):
+        return WEIGHT
+
+
+class NoPose(Exception):
+    def __init__(self, ligand):
+        super().__init__(f"no pose for {ligand}")
+        self.ligand = ligand
+
+
+class NoReceptor(ValueError, FileNotFoundError):
+    def __init__(self, name):
+        FileNotFoundError.__init__(self, errno.ENOENT, "no receptor", f"{name}.pdb")
+
+
+@dataclasses.dataclass
+class Clash(Exception):
+    __slots__ = ("atom",)
+    atom: int
+
+
+@pytest.fixture(autouse=True)
+def cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("SHARDLINE_CACHE", str(tmp_path / "cache"))
+
+
+@pytest.fixture
+def call(space):
+    """Return the result of a call. One child runs them all."""
+    with space.executor(processes=1) as executor:
+        yield lambda *args, **keys: executor.submit(*args, **keys).result(60)
+
+
+@pytest.fixture
+def with_library(run, tmp_path):
+    """Run a script that has `call`, and can import an installed library `lab`."""
+
+    def with_library(library, script):
+        (tmp_path / "site-packages").mkdir()
+        (tmp_path / "site-packages/lab.py").write_text(library)
+        (tmp_path / "site-packages/uses_lab.py").write_text("from lab import get")
+        run(f"""
+        import os, sys, pytest
+        sys.path.append(os.path.abspath("site-packages"))
+        executor = space.executor("calls", processes=1)
+        call = lambda *args: executor.submit(*args).result(60)
+        {script}""")
+
+    return with_library
+
+
+def test_a_result_refers_to_the_program_s_classes_and_leaves_them_alone(call, monkeypatch):
+    class Local(Model):
+        made = 0
+
+    def make(kind):
+        Local.made += 1
+        return kind(), Model.weight
+
+    for kind in Model, Local:
+        made, method = call(make, kind)
+        assert (type(made), method, made.counts["new"]) == (kind, Model.weight, 0)
+    monkeypatch.setitem(globals(), "WEIGHT", 2)
+    assert (Model().weight(), Local.made) == (2, 0)
+
+
+def test_a_later_program_reads_a_result_whose_class_has_no_name(space, run):
+    run("""
+        def main():
+            class Pose: score = -7
+            with space.executor("sweep", processes=1) as executor: executor.submit(Pose)
+        main()
+    """)
+    with space.executor("sweep") as executor:
+        assert [future.result().score for future in executor.futures()] == [-7]
+
+
+def test_the_modules_that_a_call_imports_do_not_outlast_it(run, tmp_path):
+    (tmp_path / "mylab").mkdir()
+    (tmp_path / "mylab/__init__.py").write_text("CUTOFF = 0")
+    run("""
+        import mylab, pathlib
+        def score():
+            import mylab.scoring
+            return mylab.scoring.found
+        with space.executor(processes=1) as executor:
+            for n in range(3):
+                mylab.CUTOFF, text = n, f"from . import CUTOFF; found = CUTOFF, {10 ** n}"
+                pathlib.Path("mylab/scoring.py").write_text(text)
+                assert executor.submit(score).result() == (n, 10 ** n)
+    """)
+
+
+def test_a_function_that_is_submitted_again_is_as_it_is_now(run, tmp_path):
+    (tmp_path / "config.py").touch()
+    run("""
+        import config, decimal
+        def get(n=1):
+            return n, getattr(config, "SCALE", 1), vars(get), decimal.getcontext().prec
+        edits = [
+            "pass",
+            "get.__defaults__ = (2,)",
+            "config.SCALE = 5",
+            "decimal.getcontext().prec = 9",
+            "get.__code__ = (lambda n: (-n, vars(get))).__code__",
+            "get.unit = 'kJ'",
+        ]
+        with space.executor(processes=1) as executor:
+            for edit in edits:
+                exec(edit)
+                assert [executor.submit(get).result() for _ in range(2)] == [get()] * 2, edit
+    """)
+
+
+def test_what_a_function_and_its_arguments_share_stays_shared(call):
+    def fill(view):
+        view[:] = 1
+        return grid.sum()
+
+    grid, rng = numpy.zeros(4).reshape(2, 2), random.Random(1)
+    assert call(lambda limit: limit is NO_LIMIT, NO_LIMIT)
+    assert call(fill, grid[0]) == 2
+    assert call(lambda own: (own or rng).random(), rng) == rng.random()
+
+
+def test_a_call_leaves_nothing_in_its_process(call, tmp_path):
+    def meddle():
+        os.chdir(tmp_path)
+        os.environ["LIGAND"], decimal.getcontext().prec = "CCO", 3
+        sys.path.append("elsewhere")
+        numpy.seterr(all="raise")
+        logging.getLogger("dock").setLevel(5)
+        random.seed(1)
+        numpy.random.seed(1)
+
+    def look():
+        settings = decimal.getcontext().prec, numpy.geterr(), logging.getLogger("dock").level
+        return os.getpid(), os.getcwd(), os.getenv("LIGAND"), sys.path, settings
+
+    before, drawn = call(look), set()
+    for _ in range(2):
+        call(meddle)
+        assert call(look) == before
+        drawn.update(call(lambda: (random.random(), numpy.random.random())))
+    assert len(drawn) == 4
+
+
+def test_a_library_has_the_program_s_assignments_only_in_its_calls(with_library):
+    with_library(
+        "KEY, LIMIT, CACHE = '', 1, {}\nget = lambda: KEY + '!'",
+        """
+        import lab, subprocess, uses_lab
+        def count():
+            lab.CACHE["calls"] = lab.CACHE.get("calls", 0) + 1
+            return lab.CACHE["calls"]
+        assert [call(count), call(count)] == [1, 2]
+
+        lab.KEY = "secret"
+        with pytest.raises(shardline.Invalid, match="import lab in the function"):
+            call(lambda: uses_lab.get())
+        assert b"secret" not in repr(list(space.scan(str, bytes))).encode()
+        setattr(lab, "LIMIT", 2)
+        assert call(lambda: (lab.get(), lab.LIMIT)) == ("secret!", 2)
+        other = f"import shardline; e = shardline.connect(space={space.name!r}).executor()"
+        other += "; assert e.submit(lambda: __import__('lab').LIMIT).result() == 1"
+        subprocess.run([sys.executable, "-c", other], check=True)
+        """,
+    )
+
+
+def test_what_a_library_s_import_sets_holds_in_every_call_that_imports_it(with_library):
+    with_library(
+        "import decimal, os; decimal.getcontext().prec, os.environ['LAB'] = 99, 'ready'",
+        """
+        import decimal
+        def look():
+            import lab
+            return decimal.getcontext().prec, os.environ["LAB"]
+        assert [call(look), call(look)] == [(99, "ready")] * 2
+        assert call(lambda: decimal.getcontext().prec) == 28
+        """,
+    )
+
+
+def test_a_lost_setter_refuses_the_calls_that_use_its_library_and_no_others(with_library):
+    with_library(
+        "import os\nget, set_mask = lambda: os.umask(0), lambda mask: os.umask(mask)",
+        """
+        import lab, uses_lab
+        lab.set_mask(7)
+        for _ in range(2):
+            assert call(lambda: (lab.set_mask(7), lab.get())[1]) == 7
+            with pytest.raises(shardline.Invalid, match="call it in the function too"):
+                call(lambda: uses_lab.get())
+            assert call(abs, -1) == 1
+        """,
+    )
+
+
+def test_a_mapped_array_must_be_read_only_and_unchanged(space, tmp_path):
+    path = tmp_path / "grid.npy"
+    numpy.save(path, [1, 2])
+    with space.executor() as executor:
+        with pytest.raises(shardline.Invalid, match='mode="r"'):
+            executor.submit(sum, numpy.load(path, mmap_mode="r+")).cancel()
+        stale = executor.submit(sum, numpy.load(path, mmap_mode="r"))
+        numpy.save(path, [3, 4, 5])
+        fresh = executor.submit(sum, numpy.load(path, mmap_mode="r"))
+        with space.executor(processes=1):
+            wait([stale, fresh])
+    assert "is not the file that the program had mapped" in str(stale.exception())
+    assert fresh.result() == 12
+
+
+def test_an_exception_keeps_its_type_its_message_and_its_attributes(call):
+    def fail(make):
+        raise make()
+
+    def facts(error):
+        names = "args", "ligand", "errno", "filename", "atom", "code", "pos", "returncode"
+        return type(error), str(error), [getattr(error, name, None) for name in names]
+
+    for make in (
+        lambda: NoPose("lig8"),
+        lambda: NoReceptor("6LU7"),
+        lambda: Clash(atom=3),
+        lambda: OSError(errno.ENOENT, "gone", "file"),
+        lambda: urllib.error.HTTPError("url", 404, "gone", None, None),
+        lambda: json.JSONDecodeError("odd", "{", 1),
+        lambda: subprocess.CalledProcessError(returncode=2, cmd="vina"),
+    ):
+        with pytest.raises(type(make())) as raised:
+            call(fail, make)
+        assert facts(raised.value) == facts(make()) == facts(call(lambda error: error, make()))
+    with pytest.raises(NoPose, match="no pose for <unlocked"):
+        call(fail, lambda: NoPose(threading.Lock()))
+
+
+def test_copies_with_finalizers_do_not_fill_a_child(space):
+    class Booster:
+        weights = bytearray(16 << 20)
+
+        def __del__(self):
+            pass
+
+    def predict(_, model=Booster()):  # noqa: B008
+        return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+
+    with space.executor(processes=1) as executor:
+        peaks = list(executor.map(predict, range(40)))
+    assert (max(peaks) - peaks[0]) * unpacking._RUSAGE_UNIT_BYTES < 400 << 20
+
+
+def test_a_call_that_release_0_4_stored_still_runs(space, call):
+    function, *arguments = map(bytes.fromhex, OLD_PARTS)
+    for number, expected in enumerate([3, 11]):
+        space.out(tuples.CALL, "old", number, function, arguments[number])
+        outcome = space.take(tuples.outcomes_of("old"), number, tuples.RETURNED, bytes, timeout=60)
+        assert pickle.loads(*tuples.split(outcome[3])) == expected
+
+
+def test_a_worker_with_another_python_fails_the_try(call, monkeypatch):
+    monkeypatch.setattr(unpacking, "PYTHON", "cpython 3.0")
+    monkeypatch.setattr(packing.Packer, "_program", None)
+    with pytest.raises(shardline.Crashed, match=r"comes from cpython 3\.0.*the program's Python"):
+        call(abs, -1)
+
+
+def test_an_error_before_the_function_starts_is_not_its_outcome(call, tmp_path):
+    def load():
+        if not (tmp_path / "tried").exists():
+            (tmp_path / "tried").touch()
+            raise MemoryError
+        return -1
+
+    class Huge:
+        def __reduce__(self):
+            return load, ()
+
+    assert call(abs, Huge()) == 1
+
+
+def test_an_exit_that_a_signal_caused_is_not_a_call_s_outcome(call, tmp_path):
+    def train():
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+        if not (tmp_path / "tried").exists():
+            (tmp_path / "tried").touch()
+            signal.raise_signal(signal.SIGTERM)
+        return "trained"
+
+    assert call(train) == "trained"
+
+
+def test_a_result_after_a_handled_signal_is_held_until_the_worker_would_have_its_own(call):
+    def train():
+        before = signal.signal(signal.SIGTERM, handler := lambda *_: None)
+        signal.raise_signal(signal.SIGTERM)
+        assert signal.signal(signal.SIGTERM, before) is handler
+        return time.time()
+
+    assert call(train) + 0.9 < time.time()
