@@ -27,7 +27,7 @@ func TestFiles(t *testing.T) {
 		"drain after a full disk": drainAfterFullDisk, "drain replays old answers": drainReplaysOldAnswers,
 		"files agree": filesAgree, "concurrent loads share no number": concurrentLoadsShareNoNumber, "interrupted again": interruptedAgain,
 		"paused pipe": pausedPipe, "pipe without a name": pipeWithoutName, "silent pipe": silentPipe,
-		"ints beside floats": intsBesideFloats, "signals to a take": signalsToATake,
+		"ints beside floats": intsBesideFloats, "signals to a take": signalsToATake, "abandon": abandonSparesARunningLoad,
 	})
 }
 
@@ -128,9 +128,19 @@ func concurrentLoadsShareNoNumber(s *shell) {
 
 // killAfterTwoBatches runs a load through a relay, which keeps all its later batches from the cluster.
 func (s *shell) killAfterTwoBatches(args ...string) {
+	s.relayed(func(p *process, batch int) {
+		if batch > 2 {
+			_ = p.Process.Kill()
+			<-s.Context().Done()
+		}
+	}, args...).exits(-1)
+}
+
+// relayed starts a load, and calls before with the number of each batch, from 1, before that is passed on.
+func (s *shell) relayed(before func(p *process, batch int), args ...string) *process {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(s, err)
-	defer func() { _ = listener.Close() }()
+	s.Cleanup(func() { _ = listener.Close() })
 	p := s.start(append(args, "--addr", listener.Addr().String())...)
 	client, err := listener.Accept()
 	require.NoError(s, err)
@@ -141,12 +151,30 @@ func (s *shell) killAfterTwoBatches(args ...string) {
 		if r.Op != wire.OpOut || r.Area != wire.Waiting {
 			return
 		}
-		if batches++; batches > 2 {
-			_ = p.Process.Kill()
-			<-s.Context().Done()
-		}
+		batches++
+		before(p, batches)
 	}, func(r *wire.Reply) { r.Addrs = nil }) // Advice would lead around the relay.
-	p.exits(-1)
+	return p
+}
+
+func abandonSparesARunningLoad(s *shell) {
+	s.startPipedLoad().kill()
+	writing, abandoned := make(chan bool, 1), make(chan bool)
+	load := s.relayed(func(_ *process, batch int) {
+		if batch == 1 {
+			writing <- true
+			<-abandoned
+		}
+	}, "load", s.write("a.csv", rows(0, 3)), "--as", "job")
+	s.until(func() bool { return len(writing) > 0 })
+	s.ok("load", "--abandon", "--as", "job")
+	status := s.ok("status", "--json")
+	close(abandoned)
+	load.exits(0)
+	require.Contains(s, status, `a.csv"}]`)
+	require.NotContains(s, status, `"unfinished_loads":[{"as":"job","file":"stdin"}`)
+	s.prints("3", "cancel", jobs)
+	s.ok("wait", jobs)
 }
 
 func interruptedAgain(s *shell) {

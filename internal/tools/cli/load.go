@@ -222,9 +222,9 @@ func abandonLoads(cmd *cobra.Command, flags *clientFlags, name string, paths []s
 		if err != nil && found {
 			return stoppedPartway(err, "some loads were given up; run it again for the rest")
 		} else if err == nil && !found && name == "" {
-			return errors.New("no load without a name is unfinished; --abandon takes --as for the others")
+			return errors.New("no load without a name was interrupted; --abandon takes --as for the others")
 		} else if err == nil && !found {
-			cmd.PrintErrf("no load of %q tuples is unfinished\n", name)
+			cmd.PrintErrf("no load of %q tuples was interrupted\n", name)
 		}
 		return err
 	})

@@ -21,15 +21,17 @@ const namelessPatience = 5 * time.Second
 // is for every name at first, and for one as soon as the first two rows of a slow pipe agree on that.
 // The function that it returns ends the guessing, and returns the marker, if there is one.
 func (l *load) markEarly(ctx context.Context) (end func() *runMarker, err error) {
-	first := l.files[0]
-	var marker *runMarker
 	if l.name == "" {
-		marker, err = startMarker(ctx, l.space, admin.AnyName, l.input, l.files)
+		if l.marker, err = startMarker(ctx, l.space, admin.AnyName, l.input); err == nil {
+			err = l.openFiles(ctx)
+		}
 	}
-	if marker == nil || first.source.copy == nil {
+	marker := l.marker
+	if err != nil || marker == nil || l.files[0].source.copy == nil {
 		return func() *runMarker { return marker }, err
 	}
-	files, options := l.files, l.tableOptions(first)
+	first := l.files[0]
+	options := l.tableOptions(first)
 	guessing, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
 	go func() {
@@ -46,7 +48,7 @@ func (l *load) markEarly(ctx context.Context) (end func() *runMarker, err error)
 			}
 			known = len(head)
 			if name := guessName(head, options); name != marker.name {
-				if better, err := startMarker(ctx, l.space, name, l.input, files); err == nil {
+				if better, err := startMarker(ctx, l.space, name, l.input); err == nil {
 					_ = marker.stop(ctx) // a cluster that cannot be reached fails the load
 					marker = better
 				}

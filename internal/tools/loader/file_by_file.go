@@ -26,6 +26,9 @@ func (l *load) writeFileByFile(ctx context.Context) (began bool, err error) {
 	if err := l.mark(ctx); err != nil {
 		return false, err
 	}
+	if err := l.openFiles(ctx); err != nil {
+		return false, err
+	}
 	surveying, stop := context.WithCancel(ctx)
 	passed, surveyed := make(chan *file, len(l.files)), make(chan error, 1)
 	surveyor := *l

@@ -18,10 +18,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
+	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -85,8 +84,11 @@ type load struct {
 	settled *shape
 	// owned holds the earlier plans that its files start with.
 	owned map[string]bool
-	// input names all the files in a marker.
-	input string
+	// given are the user's paths, and sources and results those of all their files. The results fill in as the load goes.
+	given   []string
+	sources []*source
+	results []Result
+	input   *input
 	// run is shared by the plans that the load makes.
 	run string
 
@@ -100,42 +102,49 @@ type load struct {
 	movedIn uint64
 }
 
-// newLoad opens the files. The results fill in as the load goes, and release frees the copies of pipes.
-func newLoad(given []string, o Options) (l *load, results []Result, release func(), err error) {
-	l = &load{Options: o, name: o.As, run: rand.Text(), progress: io.Discard, owned: map[string]bool{}}
-	paths, err := l.list(given)
-	if err := cmp.Or(err, o.checkFileByFile()); err != nil {
-		return nil, nil, nil, err
+func newLoad(given []string, o Options) *load {
+	l := &load{Options: o, given: given, name: o.As, run: rand.Text(), progress: io.Discard, owned: map[string]bool{}}
+	l.input = newInput(l.run, given)
+	return l
+}
+
+// openFiles lists and opens the files, unless it has done so.
+func (l *load) openFiles(ctx context.Context) error {
+	if l.results != nil {
+		return nil
 	}
-	results = make([]Result, len(paths))
-	var sources []*source
-	release = func() {
-		for _, s := range sources {
-			s.close()
-		}
+	paths, err := l.list(l.given)
+	if err := cmp.Or(err, l.checkFileByFile()); err != nil {
+		return err
 	}
+	l.results = make([]Result, len(paths))
 	for i, path := range paths {
 		s, err := newSource(path)
 		if err != nil {
-			release()
-			return nil, nil, nil, err
+			return err
 		}
 		if path == "-" {
 			path = pipeName
 		}
-		sources, results[i].Path = append(sources, s), path
-		if l.files = append(l.files, &file{path: path, source: s, result: &results[i], isOpened: make(chan struct{})}); i > 0 {
+		l.sources, l.results[i].Path = append(l.sources, s), path
+		if l.files = append(l.files, &file{path: path, source: s, result: &l.results[i], isOpened: make(chan struct{})}); i > 0 {
 			l.files[i].before = l.files[i-1]
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
 	l.findPartitions()
-	// A folder is the same input once a bad file has been taken out, so only what the user gave is counted.
-	l.input = andMore(append([]string{sources[0].name}, given[1:]...))
-	if paths[0] != given[0] {
-		whole, _ := filepath.Abs(given[0]) // newSource has found the working folder
-		l.input += " and the rest of " + strings.ToValidUTF8(whole, "?")
+	l.input.noteOpened(l.sources)
+	l.marker.renew(ctx)
+	return nil
+}
+
+// close frees the copies of pipes.
+func (l *load) close() {
+	for _, s := range l.sources {
+		s.close()
 	}
-	return l, results, release, nil
 }
 
 // stage starts the display of a stage's progress, and returns the function that ends it.
@@ -197,11 +206,11 @@ func (l *load) surveyAll(ctx context.Context, named func() error) error {
 
 // Preview checks files as Load does, and passes their tuples to visit instead of an empty space.
 func Preview(ctx context.Context, paths []string, o Options, visit func(encoded []byte) error) ([]Result, error) {
-	l, results, release, err := newLoad(paths, o)
-	if err != nil {
+	l := newLoad(paths, o)
+	defer l.close()
+	if err := l.openFiles(ctx); err != nil {
 		return nil, err
 	}
-	defer release()
 	l.ledger, l.earlier = newLedger("", nil), newLedger("", nil)
 	if err := l.surveyAll(ctx, func() error { return nil }); err != nil {
 		return nil, err
@@ -228,18 +237,21 @@ func Preview(ctx context.Context, paths []string, o Options, visit func(encoded 
 			return nil, f.fault(err)
 		}
 	}
-	return results, nil
+	return l.results, nil
 }
 
 // Load loads files, folders and patterns, of which "-" is standard input. Unless its
 // error is Unfinished, a load that fails has written no row.
 func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]Result, error) {
-	l, results, release, err := newLoad(paths, o)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
+	l := newLoad(paths, o)
+	defer l.close()
 	l.space = space
+	// One file is opened at once, so that even its first marker has its fingerprint.
+	if info, err := os.Stat(paths[0]); len(paths) == 1 && (paths[0] == "-" || err == nil && !info.IsDir()) {
+		if err := l.openFiles(ctx); err != nil {
+			return nil, err
+		}
+	}
 	write := l.writeAtOnce
 	if o.FileByFile {
 		write = l.writeFileByFile
@@ -251,7 +263,7 @@ func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]R
 		if err := l.conclude(ctx); err != nil {
 			return nil, Unfinished{err}
 		}
-		return results, nil
+		return l.results, nil
 	case err == nil || l.marker == nil:
 	case unfinished || ctx.Err() != nil || !errcode.From(err).Code.Refusal():
 		l.marker.leave()
@@ -260,10 +272,10 @@ func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]R
 		l.marker.leave()
 		return nil, Unfinished{Refused{err}}
 	}
-	if err = cmp.Or(err, l.marker.stop(ctx)); err == nil && l.marker != nil {
-		err = l.marker.clearDead(ctx) // an input without rows also completes an interrupted load
+	if err = cmp.Or(err, l.unmark(ctx)); err == nil && l.marker != nil {
+		err = l.clearDead(ctx) // an input without rows also completes an interrupted load
 	}
-	return results, err
+	return l.results, err
 }
 
 // writeAtOnce writes nothing until all the files have their plans. It reports whether it may have changed anything.
@@ -272,9 +284,8 @@ func (l *load) writeAtOnce(ctx context.Context) (began bool, err error) {
 		return false, err
 	}
 	if err = l.openRuns(ctx); err == nil {
-		err = l.marker.stop(ctx) // those of the runs take over
-	}
-	if err == nil {
+		l.input.isPlanned.Store(true)
+		l.marker.renew(ctx)
 		err = l.write(ctx)
 	}
 	if err != nil {
@@ -285,13 +296,23 @@ func (l *load) writeAtOnce(ctx context.Context) (began bool, err error) {
 
 // mark gives a load that knows its name its marker, in place of one for a guessed name, and reads the earlier plans.
 func (l *load) mark(ctx context.Context) error {
-	marker, err := startMarker(ctx, l.space, l.name, l.input, l.files)
+	marker, err := startMarker(ctx, l.space, l.name, l.input)
 	if err != nil {
 		return err
 	}
 	guessed := l.marker
 	l.marker, l.ledger, l.earlier = marker, newLedger(l.name, nil), newLedger(l.name, nil)
 	return cmp.Or(guessed.stop(ctx), l.earlier.read(ctx, l.space))
+}
+
+// unmark removes the load's marker, if it has one, and the record of its input, even if ctx has ended.
+func (l *load) unmark(ctx context.Context) error {
+	if err := l.marker.stop(ctx); err != nil || l.marker == nil {
+		return err
+	}
+	last, cancel := pace.Outlive(ctx, lastCallWait)
+	defer cancel()
+	return forgetInput(last, l.space, l.run)
 }
 
 // prepare checks the files, and records the plans for those that have rows.
@@ -308,6 +329,9 @@ func (l *load) prepare(ctx context.Context) error {
 		return l.mark(ctx)
 	}
 	if err = mark(); err == nil {
+		err = l.openFiles(ctx)
+	}
+	if err == nil {
 		err = l.surveyAll(ctx, mark)
 	}
 	if l.ledger == nil {
@@ -483,7 +507,10 @@ func (l *load) openRuns(ctx context.Context) error {
 				f.result.Notes = append(f.result.Notes, fmt.Sprintf("an earlier load stored a last row that had no line end and has changed since; "+
 					"if it was cut short, cancel the job of %s", cut.Unended.Text))
 			}
-			if err := l.ledger.open(ctx, l.space, part.run(), l.marker.path); err != nil {
+			if err := l.input.recordRun(ctx, l.space, part.run()); err != nil {
+				return err
+			}
+			if err := l.ledger.open(ctx, l.space, part.run(), l.input.opened.Load().label); err != nil {
 				return err
 			}
 		}
@@ -493,7 +520,7 @@ func (l *load) openRuns(ctx context.Context) error {
 
 // conclude removes the markers. Those of the runs go last, since they are what tells an interrupted Again from a finished one.
 func (l *load) conclude(ctx context.Context) error {
-	if err := l.marker.stop(ctx); err != nil {
+	if err := l.unmark(ctx); err != nil {
 		return err
 	}
 	met := map[string]bool{}
@@ -502,7 +529,7 @@ func (l *load) conclude(ctx context.Context) error {
 			met[p.run()] = true
 		}
 	}
-	if err := l.marker.clearDead(ctx); err != nil {
+	if err := l.clearDead(ctx); err != nil {
 		return err
 	}
 	return l.ledger.closeSettled(ctx, l.space, met)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -443,37 +442,4 @@ func rerunWithoutRows(l lab) {
 	require.NoError(l, putNote(l.Context(), l.space, markerTag, l.name, "run N@elsewhere.1:0 "+path))
 	l.mustLoad(path, header())
 	require.False(l, l.pending())
-}
-
-func TestWhichMarkersAPipeSupersedes(t *testing.T) {
-	piped := func(text string) *runMarker {
-		file, err := os.Create(filepath.Join(t.TempDir(), "copy"))
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = file.Close() })
-		_, err = file.WriteString(text)
-		require.NoError(t, err)
-		return &runMarker{path: pipeName, sources: []*source{{copy: file}}}
-	}
-	of := func(process, given string) string {
-		m := piped(given)
-		return strings.Replace(m.newText(givenBy(m.sources)), thisProcess(), process, 1)
-	}
-	rows := strings.Repeat("1,CCO\n", 1000)
-	m := piped(rows)
-	for _, given := range []string{"", rows[:9], rows[:5000]} {
-		require.True(t, m.supersedes(of("elsewhere.1", given)), len(given))
-	}
-	require.False(t, m.supersedes(of("elsewhere.1", "2,CCN\n")))
-	require.True(t, m.supersedes("run NONCE: stdin"), "a marker of 0.2")
-
-	child := exec.Command("sleep", "600")
-	require.NoError(t, child.Start())
-	defer func() { _, _ = child.Process.Kill(), child.Wait() }()
-	marker := of(nameOf(child.Process.Pid), rows)
-	require.True(t, m.supersedes(of(nameOf(child.Process.Pid)+"0", rows)), "another process had that ID")
-	require.False(t, m.supersedes(marker))
-	if _, err := os.Stat("/proc/self/status"); err == nil {
-		require.NoError(t, child.Process.Kill())
-		require.Eventually(t, func() bool { return m.supersedes(marker) }, time.Minute, time.Millisecond)
-	}
 }

@@ -1,11 +1,12 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -17,9 +18,9 @@ import (
 
 // markerTag starts the ("loading", name, text) tuples that hold back "wait". The text
 // is "plan RUN PATH" from the first row of a run's plans until all are done, by whichever
-// loader. Until a loader has read its whole input it has no plan, and the text is
-// "run NONCE@PROCESS:FINGERPRINT PATH". The next load of the same input removes the marker of a loader that has
-// ended. On one machine the process tells that. Elsewhere the nonce does, which a live loader changes every beat.
+// loader. Each loader also has "run NONCE@PROCESS:FINGERPRINT PATH" from its start to its end. A load that has
+// covered the input of one that has ended removes its marker (dead_markers.go). On one machine the process tells
+// whether it has ended. Elsewhere the nonce does, which starts with the loader's run, and which it changes every beat.
 const markerTag, planKind = "loading", "plan"
 
 const (
@@ -39,39 +40,53 @@ func parseMarker(text string) (kind, id, path string) {
 
 // runMarker is a running loader's marker.
 type runMarker struct {
-	space      bulk.Space
-	name, path string
-	sources    []*source
-	stopped    bool
-	run        string // starts each of its nonces
-	cancel     context.CancelFunc
-	done       chan struct{}
+	space   bulk.Space
+	name    string
+	input   *input
+	stopped bool
+	run     string // starts each of its nonces
+	cancel  context.CancelFunc
+	done    chan struct{}
+
+	mu   sync.Mutex
+	text string
 }
 
-func startMarker(ctx context.Context, space bulk.Space, name, input string, files []*file) (*runMarker, error) {
-	m := &runMarker{space: space, name: name, path: input, run: rand.Text(), done: make(chan struct{})}
-	for _, f := range files {
-		m.sources = append(m.sources, f.source)
-	}
-	given := givenBy(m.sources)
-	text := m.newText(given)
-	if err := putNote(ctx, space, markerTag, name, text); err != nil {
+func startMarker(ctx context.Context, space bulk.Space, name string, in *input) (*runMarker, error) {
+	m := &runMarker{space: space, name: name, input: in, run: in.run + "-" + rand.Text(), done: make(chan struct{})}
+	given := in.given()
+	m.text = m.newText(given)
+	if err := putNote(ctx, space, markerTag, name, m.text); err != nil {
 		return nil, err
 	}
 	// A beat is never cut short, so that no marker can arrive after stop.
 	steady := context.WithoutCancel(ctx)
-	ctx, m.cancel = context.WithCancel(ctx)
+	beating, cancel := context.WithCancel(ctx)
+	m.cancel = cancel
 	go func() {
 		defer close(m.done)
-		for m.awaitBeat(ctx, given) {
-			given = givenBy(m.sources)
-			if next := m.newText(given); putNote(steady, space, markerTag, name, next) == nil {
-				_ = removeNote(steady, space, markerTag, name, text) // stop removes what this misses
-				text = next
-			}
+		for m.awaitBeat(beating, given) {
+			given = in.given()
+			m.renew(steady)
 		}
 	}()
+	if err := in.record(ctx, space); err != nil {
+		return nil, cmp.Or(err, m.stop(ctx))
+	}
 	return m, nil
+}
+
+// renew replaces the marker, if there is one, with one that says what is known by now. If that fails, the old one stands.
+func (m *runMarker) renew(ctx context.Context) {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if next := m.newText(m.input.given()); putNote(ctx, m.space, markerTag, m.name, next) == nil {
+		_ = removeNote(ctx, m.space, markerTag, m.name, m.text) // stop removes what this misses
+		m.text = next
+	}
 }
 
 // awaitBeat ends early at a pipe's first bytes, since only they tell its marker from that of another pipe.
@@ -80,7 +95,7 @@ func (m *runMarker) awaitBeat(ctx context.Context, given int) bool {
 		return pace.Sleep(ctx, beat)
 	}
 	for end := time.Now().Add(beat); pace.Sleep(ctx, firstBytesPoll); {
-		if givenBy(m.sources) > 0 || time.Now().After(end) {
+		if m.input.given() > 0 || time.Now().After(end) {
 			return true
 		}
 	}
@@ -88,7 +103,13 @@ func (m *runMarker) awaitBeat(ctx context.Context, given int) bool {
 }
 
 func (m *runMarker) newText(given int) string {
-	return "run " + m.run + rand.Text() + "@" + thisProcess() + ":" + fingerprintOf(m.sources, given) + " " + m.path
+	opened, fingerprint := m.input.opened.Load(), ""
+	if m.input.isPlanned.Load() {
+		fingerprint = plannedFingerprint
+	} else if opened.sources != nil {
+		fingerprint = fingerprintOf(opened.sources, min(given, givenBy(opened.sources)))
+	}
+	return "run " + m.run + rand.Text() + "@" + thisProcess() + ":" + fingerprint + " " + opened.label
 }
 
 // leave lets the marker stand, as a killed loader does.
@@ -113,46 +134,6 @@ func (m *runMarker) stop(ctx context.Context) error {
 	_, err := removeMarkers(last, m.space, m.name, func(text string) bool { return strings.Contains(text, m.run) })
 	m.stopped = err == nil
 	return err
-}
-
-// supersedes reports whether a marker is that of an earlier load of the same input, provided that it stands still.
-// All pipes have one path, so a pipe whose loader is not known to have ended must also have started alike.
-func (m *runMarker) supersedes(text string) bool {
-	kind, id, path := parseMarker(text)
-	id, fingerprint, _ := strings.Cut(id, ":")
-	_, process, namesProcess := strings.Cut(id, "@") // releases before 0.3 go by the path alone
-	ended, known := fateOf(process)
-	if kind == planKind || known && !ended {
-		return false
-	}
-	_, length, partial := strings.Cut(fingerprint, "/")
-	given, err := strconv.Atoi(length)
-	if err != nil || given < 0 {
-		given = pipeFingerprintBytes
-	}
-	alike := fingerprint == fingerprintOf(m.sources, given)
-	return alike && !partial || path == m.path && (alike || ended || !namesProcess || !strings.HasPrefix(path, pipeName))
-}
-
-// clearDead removes the markers of loaders that were interrupted while they checked the same input, also before they knew its name.
-func (m *runMarker) clearDead(ctx context.Context) error {
-	var suspects []note
-	for _, name := range namesHolding(m.name) {
-		markers, err := readNotes(ctx, m.space, markerTag, name)
-		if err != nil {
-			return err
-		}
-		suspects = append(suspects, slices.DeleteFunc(markers, func(marker note) bool { return !m.supersedes(marker.text) })...)
-	}
-	if len(suspects) > 0 && !pace.Sleep(ctx, staleAfter) {
-		return ctx.Err()
-	}
-	for _, marker := range suspects { // a live loader has replaced its own by now
-		if err := removeNote(ctx, m.space, markerTag, marker.name, marker.text); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // namesHolding returns the names of the markers that hold back a wait for name.
@@ -185,18 +166,6 @@ func ListPending(ctx context.Context, space bulk.Space) (pending []Pending, err 
 		}
 	}
 	return pending, err
-}
-
-// Abandon stops "wait" from waiting for the interrupted loads of one name and those that never
-// learned theirs, and reports whether there were any. They can still be resumed.
-func Abandon(ctx context.Context, space bulk.Space, name string) (found bool, err error) {
-	for _, name := range namesHolding(name) {
-		removed, err := removeMarkers(ctx, space, name, func(string) bool { return true })
-		if found = found || removed > 0; err != nil {
-			return found, err
-		}
-	}
-	return found, nil
 }
 
 // note is a (tag, name, text) tuple of the loading area.

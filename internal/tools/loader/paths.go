@@ -24,6 +24,8 @@ type listing struct {
 	leftOut []string
 }
 
+var errNoFile = errors.New("no file")
+
 // list replaces each folder or pattern among paths with its files, in the order of their names.
 func (l *load) list(paths []string) (files []string, err error) {
 	tables := versionedTables{format: l.Format, checked: map[string]bool{}}
@@ -80,7 +82,7 @@ func (l *listing) addMatches(pattern string) error {
 	}
 	slices.Sort(l.files)
 	if l.files = slices.Compact(l.files); len(l.files) == 0 {
-		return fmt.Errorf("no file matches %s", pattern)
+		return fmt.Errorf("%w matches %s", errNoFile, pattern)
 	}
 	l.leftOut = slices.DeleteFunc(l.leftOut, func(path string) bool {
 		_, matched := slices.BinarySearch(l.files, path)
@@ -122,7 +124,7 @@ func (l *listing) addFolder(folder string) error {
 // checkOneFormat refuses a folder with several, since that is mostly a table beside its copy or its description.
 func (l *listing) checkOneFormat(folder string) error {
 	if len(l.files) == 0 {
-		return fmt.Errorf("%s is a folder with no file whose name shows a table's format; give --format, or name the files", folder)
+		return fmt.Errorf("%s is a folder with %w whose name shows a table's format; give --format, or name the files", folder, errNoFile)
 	}
 	first, _ := tabular.FormatOf(l.files[0])
 	for _, path := range l.files {

@@ -41,9 +41,8 @@ func TestAFileThatWasRewrittenInPlaceIsNotCutAtItsOldSize(t *testing.T) {
 	head := strings.Repeat("CCO\n", fingerprintBytes)
 	for content, want := range map[string]error{"c1ccccc1\n" + head: tabular.ErrChanged, head: tabular.ErrChanged, head + "CCC\nCCN\n": nil} {
 		listed := saveCopies(t, head+"CCN\n", "a.smi")[0]
-		l, _, release, err := newLoad([]string{listed}, Options{As: "job"})
-		require.NoError(t, err)
-		t.Cleanup(release)
+		l := newLoad([]string{listed}, Options{As: "job"})
+		require.NoError(t, l.openFiles(t.Context()))
 		l.earlier = newLedger("job", nil)
 		require.NoError(t, os.WriteFile(listed, []byte(content), 0o600))
 		if require.ErrorIs(t, l.survey(t.Context(), l.files[0], nil), want); want == nil {

@@ -37,15 +37,18 @@ const pipeName = "stdin"
 // fingerprintBytes is how much of a file's head goes into its fingerprint. That of a pipe covers up to pipeFingerprintBytes.
 const fingerprintBytes, pipeFingerprintBytes = 64 << 10, 4 << 10
 
+// fullPath returns an absolute path, or pipeName.
+func fullPath(path string) string {
+	if dir := filepath.Dir(path); path == "-" || dir == "/dev" || dir == "/dev/fd" {
+		return pipeName
+	}
+	whole, _ := filepath.Abs(path) // Without a working folder, no such file can be opened either.
+	return cmp.Or(whole, path)
+}
+
 // newSource takes "-" for standard input.
 func newSource(path string) (s *source, err error) {
-	s, input := &source{name: pipeName, path: path}, os.Stdin
-	if dir := filepath.Dir(path); path != "-" && dir != "/dev" && dir != "/dev/fd" {
-		if s.name, err = filepath.Abs(path); err != nil {
-			return nil, err
-		}
-		s.name = strings.ToValidUTF8(s.name, "?")
-	}
+	s, input := &source{name: strings.ToValidUTF8(fullPath(path), "?"), path: path}, os.Stdin
 	info, err := input.Stat()
 	if path != "-" {
 		input = nil
