@@ -51,11 +51,6 @@ Each figure is one run, on three local nodes with 64 shards that shared a few bu
 
 ## Left
 
-- While shard 0 is down, each shard goes by what it last heard, so an `out` on many shards can pass the quota. After shard 0's election, a shard that stays down keeps the others from hearing that the space has shrunk.
+- Bookings were not logged at first, so outages lifted the quota. See `bugs/997-quota-passed-in-outages.md`.
 - Every leader books all its spaces four times a second once any has a quota. That has not been measured with thousands of spaces or shards.
 - The simulation's first run failed in 9 of 300 seeds, because its account left out the tuples of the overload fault. It now audits and removes those first.
-
-## An open failure of the fault check
-
-On 22cd8c6b, the wide cluster of `TestShortForm` failed with seed 4055279269: a space with room for 20 tuples took 21. That was five seconds after all nodes had lost power, during the fault `recover`.
-A leader stops enforcing quotas once shard 0 has not answered for two seconds, which the manual says and the check does not allow. That is the likely cause, but it was not traced. Neither the product nor the check was changed.

@@ -82,6 +82,11 @@ func (v *View) WasSpace(id uint64) bool {
 	return !exists && id >= 1 && id <= v.state.LastSpace
 }
 
+// Precedes reports whether only a later version can have a space with this ID. v may be nil.
+func (v *View) Precedes(id uint64) bool {
+	return v != nil && id > v.state.LastSpace && v.byID[id].ID == 0
+}
+
 // Heir returns the present ID of a space that has been emptied since it had this one. name may be empty.
 func (v *View) Heir(id uint64, name string) (uint64, bool) { return v.state.Heir(id, name) }
 

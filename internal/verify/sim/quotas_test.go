@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -57,5 +58,85 @@ func TestALoweredQuotaRefusesNothingThatFits(t *testing.T) {
 		t.Sleep(time.Second, time.Second)
 		q.setQuota(t, c, 10<<20)
 		t.Sleep(time.Second, time.Second)
+	})
+}
+
+// Two nodes stay down while the others restart, so no leader remembers what was booked.
+func TestAQuotaHoldsWhileShardsAreDown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		_, err := perform(seed, nil, func(s *simulation, t *world.Task) {
+			o, operator := s.newOutage(t)
+			q := &quotaRun{simulation: s, limited: operator.createSpace(t, admin.Space{Name: "limited"})}
+			q.setQuota(t, operator, quotaBytes)
+			servers := s.servers[:5]
+			for _, v := range servers {
+				v.Kill()
+			}
+			for _, v := range servers[:3] {
+				v.start()
+			}
+			t.Sleep(5*time.Second, 5*time.Second)
+			c := s.newClientAt(servers[0])
+			for bag := range 100 {
+				o.waiting = append(o.waiting, c.start(wire.Request{Op: wire.OpOut, Space: q.limited.ID, Tuples: encode(bag, make([]byte, 396))}, forever))
+			}
+			t.Sleep(5*time.Second, 5*time.Second)
+			for _, v := range servers[3:] {
+				v.start()
+			}
+			for _, out := range o.waiting {
+				q.awaitOut(t, out)
+			}
+			isFull := q.bytes >= quotaBytes-quotaBytes/50 && q.bytes <= quotaBytes+quotaBytes/limits.QuotaWriteMargin
+			s.require(isFull, fmt.Sprint("outs have stored ", q.bytes, " bytes"), s.openCalls)
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+func TestADrainedSpaceRunsWhileShardsAreDown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		_, err := perform(seed, nil, func(s *simulation, t *world.Task) {
+			o, operator := s.newOutage(t)
+			q := &quotaRun{simulation: s, limited: admin.Space{Name: "keyed"}}
+			for key := range 60 {
+				o.serve(operator, wire.Request{Op: wire.OpOut, Tuples: append(encode("k", key, make([]byte, 20_000)), encode("k", key, "job")...)})
+			}
+			q.setQuota(t, operator, 900_000)
+			o.begin()
+			c := s.newClientAt(o.gateway)
+			var drains, claims []*call
+			for key := range 60 {
+				drains = append(drains, c.start(wire.Request{Op: wire.OpInp, Space: s.space, Pattern: encode("k", key, tuple.Bytes)}, time.Second))
+			}
+			t.Sleep(4*time.Second, 4*time.Second)
+			for key := range drains {
+				claims = append(claims, c.start(wire.Request{Op: wire.OpClaim, Space: s.space, Pattern: encode("k", key, "job"), Lease: new(wire.Lease)}, time.Second))
+			}
+			t.Sleep(time.Second, time.Second)
+			for _, claim := range claims {
+				s.require(claim.open() || !isOverQuota(claim.reply), "a drained space refuses claims", s.openCalls)
+			}
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+func TestAnEmptiedSpaceHasItsQuotaAndItsPauseAtOnce(t *testing.T) {
+	playQuotaScript(t, 6, func(q *quotaRun, t *world.Task, c *client) {
+		q.setQuota(t, c, quotaBytes)
+		job := encode("b", 1)
+		c.admin(t, admin.Pause, admin.PauseChange{Name: q.limited.Name, Pattern: encode("b", tuple.Int)})
+		for range 10 {
+			c.admin(t, admin.EmptySpace, q.limited)
+			q.limited, _ = c.findSpace(t, q.limited.Name)
+			large := c.start(wire.Request{Op: wire.OpOut, Space: q.limited.ID, Tuples: encode("c", make([]byte, 2*quotaBytes))}, forever)
+			claim := c.start(wire.Request{Op: wire.OpClaim, Space: q.limited.ID, Pattern: job, Lease: new(wire.Lease)}, 200*time.Millisecond)
+			q.succeeded("an out", c.do(t, wire.Request{Op: wire.OpOut, Space: q.limited.ID, Tuples: job}), false)
+			q.require(isOverQuota(large.wait(t)), "an emptied space has passed its quota", q.openCalls)
+			q.require(len(claim.wait(t).Claims) == 0, "a paused job was claimed", q.openCalls)
+		}
 	})
 }

@@ -50,6 +50,7 @@ const (
 	KindRenumber    Kind = 50
 	KindPause       Kind = 56
 	KindCountOn     Kind = 63
+	KindBooking     Kind = 21
 	KindSetCap      Kind = 37
 	KindTrim        Kind = 38
 	KindBeginTenure Kind = 39
@@ -154,6 +155,7 @@ var kinds = [Kinds]struct {
 	KindRenumber:    {empty[Renumber], wire.Version3},
 	KindPause:       {empty[Pause], wire.Version4},
 	KindCountOn:     {empty[CountOn], wire.Version4},
+	KindBooking:     {empty[Booking], wire.Version5},
 	KindSetCap:      {empty[SetCap], wire.Version4},
 	KindTrim:        {empty[Trim], wire.Version4},
 	KindBeginTenure: {empty[BeginTenure], wire.Version4},

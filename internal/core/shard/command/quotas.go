@@ -1,10 +1,10 @@
 package command
 
-// These commands need cluster version 4. See leader/quotas.go.
+// These commands need cluster version 4, and Booking needs 5. See leader/quotas.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple CountOn Measure Book Size
+//msgp:tuple CountOn Measure Book Size Booking Booked Total
 
 // CountOn counts about so many more Bytes of the tuples that a space had before cluster version 4.
 type CountOn struct {
@@ -20,6 +20,38 @@ type Measure struct{ Catalog uint64 }
 type Book struct {
 	Shard uint32
 	Sizes Sizes
+}
+
+// Booking takes the place of Book, and is logged if it changes anything. Its Sizes have every space that the shard knows
+// to have a quota, even an empty one. The answer's Body is a Booked. If a later Booking has come, the answer is Missed,
+// and its Count is that one's Term.
+type Booking struct {
+	Shard uint32
+	// Term is that of the shard's leader, and Serial counts its bookings.
+	Term, Serial uint64
+	Sizes        Sizes
+}
+
+// IsBefore reports whether another of the same shard replaces c.
+func (c *Booking) IsBefore(other *Booking) bool {
+	return c.Term < other.Term || c.Term == other.Term && c.Serial < other.Serial
+}
+
+// Booked answers a Booking.
+type Booked struct {
+	// Totals are in the order of its Sizes.
+	Totals []Total
+	// Silent are the shards that have not been heard lately.
+	Silent []uint32
+}
+
+// Total is what the other shards have booked for one space.
+type Total struct {
+	Bytes, Ahead int64
+	// IsPartial says that some shard has never booked for the space.
+	IsPartial bool
+	// Silent is the part of Bytes whose shards have not been heard lately. The rest was confirmed within AgeMillis.
+	Silent, AgeMillis int64
 }
 
 // Sizes are of different spaces. As an answer, they are its Body.
@@ -39,3 +71,4 @@ type Size struct {
 func (*CountOn) Kind() Kind { return KindCountOn }
 func (*Measure) Kind() Kind { return KindMeasure }
 func (*Book) Kind() Kind    { return KindBook }
+func (*Booking) Kind() Kind { return KindBooking }

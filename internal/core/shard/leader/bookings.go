@@ -10,12 +10,10 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-const (
-	// The leader of bookingShard adds up what all shards have booked. See quotas.go.
-	bookingShard = 0
-	// gatherBookings is how long it waits for a first word from every shard, before it answers without some.
-	gatherBookings = time.Second
-)
+// Until cluster version 5, the leader of bookingShard keeps the bookings only in its memory. From then on, see ledger.go.
+
+// gatherBookings is how long it waits for a first word from every shard, before it answers without some.
+const gatherBookings = time.Second
 
 // countedBytes is how much of the tuples from before cluster version 4 a node's leaders count in a tick.
 var countedBytes = threshold.Of[uint32](512<<10, 64)
@@ -40,6 +38,10 @@ func (b *bookings) add(sizes command.Sizes, sign int64) {
 }
 
 func (l *leader) serveBook(c *call, asked *command.Book) {
+	if l.logVersion() >= wire.Version5 { // The other shards no longer book here.
+		c.answer(command.Outcome{Status: command.Missed})
+		return
+	}
 	b := &l.bookings
 	if b.byShard == nil {
 		b.byShard, b.totals, b.firstAt = map[uint32]command.Sizes{}, map[uint64]command.Size{}, l.now()
@@ -89,7 +91,7 @@ func (l *leader) sizes() (sizes command.Sizes) {
 }
 
 func (l *leader) answerMeasure(c *call, asked *command.Measure) {
-	l.followQuotas()
+	l.followSettings()
 	if all := &l.quotas; asked.Catalog > 0 && (all.view.Version < asked.Catalog || len(all.bySpace) > 0 && all.bookedFor < asked.Catalog) {
 		c.answer(command.Outcome{Status: command.Missed})
 		return

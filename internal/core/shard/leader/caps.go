@@ -12,8 +12,6 @@ import (
 // under an older cap than the home had when it gave the order. The replicas do the dropping (machine/caps.go).
 
 type caps struct {
-	// view is the catalog whose caps have been followed.
-	view *topology.View
 	// setting are the SetCap calls that wait for their bags to be trimmed.
 	setting []*call
 	// isTrimmed is false while a bag may have tuples that its cap has not ranked.
@@ -23,12 +21,7 @@ type caps struct {
 // trimmedAtOnce is how many tuples one Trim ranks, which takes about a millisecond.
 var trimmedAtOnce = threshold.Of[uint32](4096, 3)
 
-func (l *leader) followCaps() {
-	view := l.host.links.View()
-	if view == nil || view == l.caps.view {
-		return
-	}
-	l.caps.view = view
+func (l *leader) followCaps(view *topology.View) {
 	for _, record := range view.Bags() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
 		if record.Cap.Serial > l.machine.Cap(keyOf(bag)).Serial && l.isHomeOf(bag) {
@@ -59,7 +52,7 @@ func (l *leader) trimApplied(*call, result) {
 }
 
 func (l *leader) tickCaps() {
-	if l.followCaps(); !l.caps.isTrimmed {
+	if !l.caps.isTrimmed {
 		l.trimNext()
 	}
 }

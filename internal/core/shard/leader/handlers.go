@@ -119,7 +119,8 @@ func init() {
 
 		// Quotas
 		command.KindMeasure: {serve: l.confirm, confirmed: typed(l.answerMeasure)},
-		command.KindBook:    {serve: typed(l.serveBook)},
+		command.KindBook:    {serve: l.confirm, confirmed: typed(l.serveBook)},
+		command.KindBooking: {serve: typed(l.serveBooking), confirmed: typed(l.bookingConfirmed), applied: l.bookingApplied},
 		// Large values
 		command.KindBeginPut:    {serve: l.propose, diskFull: l.refuseForRoom},
 		command.KindPutPiece:    {serve: l.propose, diskFull: l.refuseForRoom},

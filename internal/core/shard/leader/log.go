@@ -78,6 +78,9 @@ func (l *leader) propose(c *call) {
 		l.withholdJobs(c)
 	}
 	if len(l.quotas.bySpace) > 0 {
+		if l.awaitsRoom(c) {
+			return
+		}
 		l.withholdForQuota(c)
 	}
 	if l.host.diskFull(l.shard) {

@@ -47,6 +47,7 @@ func init() {
 		command.KindVersion:   plain(m.reachVersion),
 		command.KindPause:     plain(m.pause),
 		command.KindCountOn:   plain(func(m m, c *command.CountOn) { m.store.CountOn(c.Space, int(c.Bytes)) }),
+		command.KindBooking:   plain(m.book),
 		command.KindRenumber:  plain(m.renumber),
 
 		command.KindResolve: plain(m.resolve),

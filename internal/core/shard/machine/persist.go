@@ -78,6 +78,8 @@ type ledger struct {
 	parts map[store.BagKey]Part
 	// pauses are by space.
 	pauses map[uint64]command.Pause
+	// bookings are by shard.
+	bookings map[uint32]command.Booking
 	// respanned is the Base of the last Respan.
 	respanned uint64
 	// updated has the bits of WasUpdated.
@@ -111,6 +113,7 @@ func (m *Machine) Save() {
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
 	record.Untallied = m.untalliedSpaces()
 	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
+	record.Bookings = m.Bookings()
 	record.Capped = m.saveCaps()
 	record.Moves, record.Tenures = m.moveCounters(), slices.Clone(m.ledger.tenures)
 	record.Reports = slices.Clone(m.ledger.reports)
@@ -222,6 +225,7 @@ func (m *Machine) loadLedger() {
 	m.loadMoves(record.Moves)
 	m.ledger.tenures = record.Tenures
 	m.loadPauses(record.Pauses)
+	m.loadBookings(record.Bookings)
 	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced

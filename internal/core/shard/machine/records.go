@@ -145,6 +145,8 @@ type ledgerRecord struct {
 	// Usage and Pauses are empty before version 4.
 	Pauses []command.Pause `msg:"ps,omitempty"`
 	Usage  []usageRecord   `msg:"us,omitempty"`
+	// Bookings is empty before version 5, and on every shard but the first.
+	Bookings []command.Booking `msg:"bk,omitempty"`
 }
 
 // usageRecord is the store.Usage of a space.

@@ -1304,8 +1304,8 @@ func (z groupRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1426,6 +1426,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
+	}
+	if z.Bookings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1822,6 +1826,18 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Usage[za0035].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Usage", za0035)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "bk"
+			o = append(o, 0xa2, 0x62, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
+			for za0036 := range z.Bookings {
+				o, err = z.Bookings[za0036].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Bookings", za0036)
 					return
 				}
 			}
@@ -2815,6 +2831,25 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "bk":
+			var zb0054 uint32
+			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bookings")
+				return
+			}
+			if cap(z.Bookings) >= int(zb0054) {
+				z.Bookings = (z.Bookings)[:zb0054]
+			} else {
+				z.Bookings = make([]command.Booking, zb0054)
+			}
+			for za0036 := range z.Bookings {
+				bts, err = z.Bookings[za0036].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bookings", za0036)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2923,6 +2958,10 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	s += 3 + msgp.ArrayHeaderSize
 	for za0035 := range z.Usage {
 		s += z.Usage[za0035].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0036 := range z.Bookings {
+		s += z.Bookings[za0036].Msgsize()
 	}
 	return
 }

@@ -54,3 +54,14 @@ func (m *Machine) loadUsage(records []usageRecord) {
 		m.store.SetUsage(r.Space, store.Usage{Bytes: r.Bytes, IsPartial: r.IsPartial, Bag: store.BagKey(r.Bag), From: r.From, End: r.End})
 	}
 }
+
+// PostedBytes is the size of a space's messages in the outbox for a shard.
+func (m *Machine) PostedBytes(shard uint32, space uint64) (bytes int64) {
+	messages := m.outbox(shard).messages
+	for i := range messages {
+		if message := &messages[i].Message; message.Space == space {
+			bytes += int64(message.Size())
+		}
+	}
+	return bytes
+}

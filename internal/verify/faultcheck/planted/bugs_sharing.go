@@ -35,7 +35,7 @@ var sharingBugs = []Bug{
 	},
 	{
 		Name:  "outs-are-not-booked",
-		edits: []edit{{leaderDir + "quotas.go", "wanted += bytes", "_ = bytes"}},
+		edits: []edit{{leaderDir + "booking.go", "Bytes: room, Ahead", "Bytes: room - q.forWrites, Ahead"}},
 		test:  quotaSimulation("past its quota"),
 	},
 	{

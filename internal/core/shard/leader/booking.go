@@ -1,0 +1,147 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// This is how a leader books room for its spaces (quotas.go). A shard that grows books a little ahead, so that most writes do not wait.
+
+const (
+	// bookEvery is how often a leader books, and so hears of the others, if nothing calls for that sooner.
+	bookEvery = 250 * time.Millisecond
+	// All shards together book at most 1/aheadShare of a quota ahead.
+	aheadShare = 64
+)
+
+type booker struct {
+	// booking is the unanswered call, or nil. isDue asks for another as soon as possible.
+	booking  *link.Call
+	bookedAt time.Duration
+	isDue    bool
+	// term and serial order the bookings of this shard.
+	term, serial uint64
+	// listsSpaces is set if the last booking did. One more must then say that their quotas have ended.
+	listsSpaces bool
+	// bookedFor is the version of the catalog with which the last answered call was made.
+	bookedFor uint64
+	// silent are the shards that the last answer listed.
+	silent []uint32
+}
+
+func (l *leader) aheadBytes(q *quota) int64 {
+	return q.limit / aheadShare / int64(l.quotas.view.Shards)
+}
+
+// awaitedShard is the one that waiting writes most likely wait for.
+func (l *leader) awaitedShard() uint32 {
+	if all := &l.quotas; len(all.silent) > 0 {
+		return all.silent[0]
+	}
+	return bookingShard
+}
+
+func (l *leader) bookIfChanged(space uint64) {
+	if q := l.quotas.bySpace[space]; q != nil {
+		own := l.ownSize(q)
+		l.quotas.isDue = l.quotas.isDue || own > q.booked || own < q.booked-2*l.aheadBytes(q)
+	}
+}
+
+func (l *leader) bookIfDue() {
+	all := &l.quotas
+	if !all.isDue || all.booking != nil || len(all.bySpace) == 0 && !all.listsSpaces {
+		return
+	}
+	var listed []*quota
+	var sizes command.Sizes
+	for _, space := range all.view.SpacesWithQuotas() {
+		q := all.bySpace[space.ID]
+		listed, sizes = append(listed, q), append(sizes, l.roomToBook(q))
+	}
+	all.isDue, all.bookedAt, all.listsSpaces = false, l.now(), len(listed) > 0
+	version := all.view.Version
+	all.booking = l.book(sizes, func(totals []command.Total) {
+		all.booking, all.bookedFor = nil, version
+		for i, total := range totals {
+			if q := listed[i]; all.bySpace[q.space] == q {
+				q.booked, q.elsewhere, q.confirmedAt = sizes[i].Bytes, total, all.bookedAt-time.Duration(total.AgeMillis)*time.Millisecond
+				l.endWaits(q)
+				l.handOverRoom(q)
+				l.bookIfChanged(q.space)
+			}
+		}
+		l.markDirty()
+	})
+}
+
+// roomToBook leaves out the writes that are known not to fit, whose room would only get other writes refused.
+func (l *leader) roomToBook(q *quota) command.Size {
+	wanted := l.ownSize(q)
+	for _, w := range q.waiting {
+		if q.mayBook(wanted, w.bytes) {
+			wanted += w.bytes
+		}
+	}
+	room := wanted
+	if q.forWrites = wanted - l.ownSize(q); wanted > q.lastWanted || q.forWrites > 0 {
+		room += l.aheadBytes(q)
+	}
+	q.lastWanted, q.covered, q.booked = wanted, len(q.waiting), min(q.booked, room)
+	return command.Size{Space: q.space, Bytes: room, Ahead: room - wanted}
+}
+
+func (q *quota) mayBook(own, bytes int64) bool {
+	return !q.elsewhere.IsPartial && q.fits(q.most(own), bytes)
+}
+
+// book gives done no totals if this leader has been replaced.
+func (l *leader) book(sizes command.Sizes, done func([]command.Total)) *link.Call {
+	all := &l.quotas
+	if all.view.ClusterVersion < wire.Version5 {
+		return l.bookInMemory(sizes, done)
+	}
+	all.serial++
+	booking := &command.Booking{Shard: l.shard, Term: all.term, Serial: all.serial, Sizes: sizes}
+	return l.host.links.Call(bookingShard, booking, func(a *command.Answer) {
+		if a.Outcome.Status == command.Missed {
+			l.passLaterTerm(a.Outcome.Count)
+		}
+		var booked command.Booked
+		_, _ = booked.UnmarshalMsg(a.Body) // a leader has encoded it, or has sent none
+		all.silent = booked.Silent
+		done(booked.Totals)
+	})
+}
+
+// passLaterTerm has this leader book above a term that it has heard of, if it then proves to lead all the same.
+// That term is from before a restore.
+func (l *leader) passLaterTerm(term uint64) { l.afterBarrier(l.newCall(&command.Booking{Term: term})) }
+
+// bookInMemory is book before cluster version 5. It adds all other spaces, so that a new quota finds their sizes known.
+func (l *leader) bookInMemory(sizes command.Sizes, done func([]command.Total)) *link.Call {
+	unlimited := slices.DeleteFunc(l.sizes(), func(size command.Size) bool { return l.quotas.bySpace[size.Space] != nil })
+	return l.host.links.Call(bookingShard, &command.Book{Shard: l.shard, Sizes: append(unlimited, sizes...)}, func(a *command.Answer) {
+		var others command.Sizes
+		_, _ = others.UnmarshalMsg(a.Body) // a leader has encoded it, or has sent none
+		elsewhere := map[uint64]command.Size{}
+		for _, size := range others {
+			elsewhere[size.Space] = size
+		}
+		totals := make([]command.Total, len(sizes))
+		for i, own := range sizes {
+			totals[i] = command.Total{Bytes: elsewhere[own.Space].Bytes, Ahead: elsewhere[own.Space].Ahead, IsPartial: a.Outcome.Status != command.Done}
+		}
+		done(totals)
+	})
+}
+
+func (l *leader) stopBooking() {
+	if l.quotas.booking != nil {
+		l.host.links.Withdraw(l.quotas.booking, nil)
+	}
+}

@@ -1,0 +1,72 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// An out of groups passes members on to other shards. The sender goes on booking those until their receiver does.
+
+// postedRoom is the size of a space's tuples in the messages up to a receipt.
+type postedRoom struct {
+	command.Receipt
+	bytes int64
+	// arrivedAt is zero until they are known to be stored.
+	arrivedAt time.Duration
+}
+
+func (q *quota) post(receipt command.Receipt, bytes int64) {
+	if bytes > 0 {
+		q.posted, q.postedBytes = append(q.posted, postedRoom{Receipt: receipt, bytes: bytes}), q.postedBytes+bytes
+	}
+}
+
+func (q *quota) notePosted(out *command.Out, receipts []command.Receipt) {
+	if len(receipts) == 0 {
+		return
+	}
+	bytes := map[uint32]int64{}
+	for _, run := range out.Parcel.Runs {
+		bytes[run.FanIn.Home] += int64(tuple.RowBytes(run.Tuples))
+	}
+	for _, receipt := range receipts {
+		q.post(receipt, bytes[receipt.Shard])
+	}
+}
+
+// inheritPosted counts what was in the outboxes before this leader enforced the quota.
+func (l *leader) inheritPosted(q *quota) {
+	for _, shard := range l.machine.Destinations() {
+		_, posted := l.machine.Outbox(shard)
+		q.post(command.Receipt{Shard: shard, Position: posted}, l.machine.PostedBytes(shard, q.space))
+	}
+}
+
+// arrivedBytes is the part of postedBytes that the receivers may have booked too.
+func (l *leader) arrivedBytes(q *quota) (bytes int64) {
+	for i := range q.posted {
+		p := &q.posted[i]
+		if p.arrivedAt == 0 && l.sender(p.Shard).arrived >= p.Position {
+			p.arrivedAt = l.now()
+		}
+		if p.arrivedAt != 0 {
+			bytes += p.bytes
+		}
+	}
+	return bytes
+}
+
+// handOverRoom stops booking what the receivers have had time to book, unless they are silent.
+func (l *leader) handOverRoom(q *quota) {
+	all := &l.quotas
+	q.posted = slices.DeleteFunc(q.posted, func(p postedRoom) bool {
+		isBooked := p.arrivedAt != 0 && all.bookedAt >= p.arrivedAt+bookEvery*all.view.TimeoutScale() && !slices.Contains(all.silent, p.Shard)
+		if isBooked {
+			q.postedBytes -= p.bytes
+		}
+		return isBooked
+	})
+}
