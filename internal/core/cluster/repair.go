@@ -15,7 +15,7 @@ import (
 // all repairs are made while it opens. Each keeps what is sound:
 //
 //	A small file  Its copy is read (folder.go).
-//	The store     The groups that can be read whole are copied to a new one.
+//	The store     The groups that can be read whole go on in a new one, which shares the sound tables.
 //	The log       The damaged records are skipped.
 //
 // Package consensus then has the affected replicas copied from the others. Only if none

@@ -79,13 +79,17 @@ func newDisk(fs vfs.FS, dir string, t tuning, log *slog.Logger) *disk {
 
 func openDisk(fs vfs.FS, dir string, t tuning, log *slog.Logger) (*disk, error) {
 	d := newDisk(fs, dir, t, log)
-	if err := d.openPebble(dir); err != nil {
-		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	return d, d.openForWriting()
+}
+
+func (d *disk) openForWriting() error {
+	if err := d.openPebble(d.dir); err != nil {
+		return fmt.Errorf("open the store in %s: %w", d.dir, err)
 	}
-	if err := errors.Join(d.err(), fs.RemoveAll(d.staging), fs.MkdirAll(d.staging, 0o755)); err != nil {
-		return nil, errors.Join(err, d.close())
+	if err := errors.Join(d.err(), d.fs.RemoveAll(d.staging), d.fs.MkdirAll(d.staging, 0o755)); err != nil {
+		return errors.Join(err, d.close())
 	}
-	return d, nil
+	return nil
 }
 
 func (d *disk) openPebble(dir string) (err error) {

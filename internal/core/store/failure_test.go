@@ -216,18 +216,3 @@ type smallDisk struct {
 func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: d.free, TotalBytes: 1 << 30}, nil
 }
-
-func TestSalvageCopiesOnlyIfThereIsRoom(t *testing.T) {
-	r := memoryRig(t, 1<<20)
-	r.fillResults(2000, resultsPerJob)
-	want, saved := readAll(r.shard, resultKey), uint64(r.engine.SavedBytes())
-	require.NoError(t, r.engine.Close())
-	require.NoError(t, r.fs.Rename("store", "damaged"))
-	for free, tuples := range map[uint64]string{saved / 2: "", 1 << 30: want} {
-		_, err := Salvage(&testEnv{fs: smallDisk{r.fs, free}}, "damaged", Options{Dir: "store", MemoryBytes: 1 << 20})
-		require.NoError(t, err)
-		_, got, _, err := readBack(t, r.fs)
-		require.NoError(t, err)
-		require.True(t, tuples == got, "with %d bytes free", free)
-	}
-}

@@ -2,9 +2,6 @@ package folder
 
 import (
 	"errors"
-	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/sys/durable"
 )
@@ -63,11 +60,7 @@ func (f *Folder) LinkFiles(from, to string) error {
 		path := f.FS.PathJoin(from, name)
 		info, err := f.FS.Stat(path)
 		if err == nil && !info.IsDir() {
-			// Unlike vfs.LinkOrCopy, this also copies after EPERM, which a file system without hard links reports.
-			kept := f.FS.PathJoin(to, name)
-			if err = f.FS.Link(path, kept); err != nil && !errors.Is(err, fs.ErrExist) {
-				err = vfs.Copy(f.FS, path, kept)
-			}
+			err = durable.LinkOrCopy(f.FS, path, f.FS.PathJoin(to, name))
 		}
 		if err != nil {
 			return err
