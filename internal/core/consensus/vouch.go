@@ -85,7 +85,7 @@ func (h *Host) AcceptedByPeers() bool {
 func (h *Host) KnownOlder() (count int) {
 	count = len(h.lost)
 	for _, r := range h.replicas {
-		if r.state.Doubt == doubtOlder {
+		if r.state.Doubt == doubtOlder || r.state.Doubt != trusted && h.starts.mending {
 			count++
 		}
 	}

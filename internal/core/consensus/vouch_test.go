@@ -321,3 +321,25 @@ func TestASilentLeaderCannotCommitOnAForgottenAcknowledgement(t *testing.T) {
 	w.drop = nil
 	w.write(0, 1, 100)
 }
+
+func TestADiskThatLacksAWitnessedStartIsKnownToBeOlder(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	w.write(0, 1, 100)
+	older := w.nodes[1]
+	backup := older.backup()
+	older.cutPower()
+	older.start()
+	w.until("the vouching", 3*time.Second, func() bool { return older.host.Unvouched() == 0 })
+	w.nodes[2].host.LearnStart(older.id, older.host.StartOf(older.id))
+	w.nodes[2].host.HearVouched(older.id)
+	w.write(0, 1, 100)
+	w.nodes[0].kill()
+	w.isolate(older)
+	older.restore(backup, true)
+	w.run(time.Second)
+	older.cutPower() // Its start is now later than the one that it lacks.
+	older.start()
+	w.heal()
+	w.run(3 * time.Second)
+	require.Equal(t, 1, older.host.KnownOlder())
+}
