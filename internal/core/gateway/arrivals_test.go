@@ -61,7 +61,7 @@ type listener struct {
 	latest wire.Reply
 }
 
-func (l *listener) Reply(reply *wire.Reply) { l.latest = *reply }
+func (l *listener) Reply(_ *wire.Request, reply *wire.Reply) { l.latest = *reply }
 
 func TestAPingListsFurtherClaimsAndAsksWhichHaveEnded(t *testing.T) {
 	r := newRig(t, wire.Version3)

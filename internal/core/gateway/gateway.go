@@ -26,7 +26,7 @@ import (
 // Conn is a client's connection.
 type Conn interface {
 	// Reply is called on the loop. It never blocks, and may keep the reply's slices, which never change.
-	Reply(*wire.Reply)
+	Reply(to *wire.Request, reply *wire.Reply)
 }
 
 // Cluster is what a gateway needs of the cluster. *cluster.Cluster is one.

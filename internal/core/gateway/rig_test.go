@@ -179,7 +179,7 @@ func (r *rig) connect(id uint64) *worker {
 	return w
 }
 
-func (w *worker) Reply(reply *wire.Reply) { w.replies = append(w.replies, *reply) }
+func (w *worker) Reply(_ *wire.Request, reply *wire.Reply) { w.replies = append(w.replies, *reply) }
 
 func (w *worker) send(request wire.Request) {
 	request.Space, request.Seq = 1, w.last.Seq+1

@@ -346,7 +346,7 @@ func (conn *connection) holdBack(duration time.Duration) {
 		s.After(after, func() {
 			conn.life.Post(func() {
 				s.counts["receipts"]++
-				conn.Reply(&wire.Reply{Receipt: true})
+				conn.Reply(nil, &wire.Reply{Receipt: true})
 			})
 		})
 	}
@@ -389,7 +389,7 @@ func (conn *connection) write(request *wire.Request) {
 }
 
 // Reply is part of gateway.Conn.
-func (conn *connection) Reply(reply *wire.Reply) {
+func (conn *connection) Reply(_ *wire.Request, reply *wire.Reply) {
 	frame := wire.Append(nil, reply)
 	conn.life.Emit(func() {
 		conn.client.s.Note(xxhash.Sum64(frame))

@@ -26,7 +26,7 @@ func (l *leaseScript) keepBusy() {
 // moveRecorder is the connection of a client that notes when it is sent elsewhere.
 type moveRecorder struct{ moved *bool }
 
-func (m moveRecorder) Reply(reply *wire.Reply) { *m.moved = *m.moved || reply.Move }
+func (m moveRecorder) Reply(_ *wire.Request, reply *wire.Reply) { *m.moved = *m.moved || reply.Move }
 
 func TestALeaderThatIsCutOffCostsAWaitingTakerLittleTime(t *testing.T) {
 	t.Parallel()

@@ -15,7 +15,7 @@ import (
 // suspended is the connection of a client that reads nothing.
 type suspended struct{}
 
-func (suspended) Reply(*wire.Reply) {}
+func (suspended) Reply(*wire.Request, *wire.Reply) {}
 
 func (s *simulation) suspendTaker(v *server, pattern []byte) { s.startOn(v, suspended{}, pattern) }
 
