@@ -11,7 +11,7 @@ import (
 )
 
 func TestFoldersOnWhichTheLastReleaseAcceptedALossOpenWhole(t *testing.T) {
-	released, present := build(t, lastRelease.source(t), "./cmd/shardline"), clustertest.Binary(t)
+	released, present := build(t, release03.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	f.mustRun(released, "out", `("before", 1)`)
 	var rollBacks []func()

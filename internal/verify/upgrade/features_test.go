@@ -1,15 +1,18 @@
 package upgrade
 
 import (
+	"context"
 	"os"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// requireNewFeaturesRefused asks the first node for each feature that needs the latest version. Whichever release
+// requireNewFeaturesRefused asks the first node for each feature that needs version 4. Whichever release
 // that node runs, the refusal must be the one that names the remedy.
 func (f *fleet) requireNewFeaturesRefused(present string) {
 	const bag = `("new", ?int)`
@@ -32,4 +35,16 @@ func (f *fleet) requireNewFeaturesRefused(present string) {
 		f.mustRun("env", "SHARDLINE_BIN="+present, python, "testdata/features.py", wire.ErrNeedsUpgrade.Message)
 	}
 	require.Equal(f.t, "1", strings.TrimSpace(f.mustRun(present, "cancel", bag)), "a refused worker hands its job back")
+}
+
+// requireEachNodeListsClaims has gateways and leaders of both releases read each other's answers.
+func (f *fleet) requireEachNodeListsClaims() {
+	for _, addr := range f.Addrs() {
+		ctx, cancel := context.WithTimeout(f.t.Context(), maxWait)
+		pattern, err := tuple.Append(nil, shardline.Any, shardline.Any)
+		require.NoError(f.t, err)
+		_, err = dial(f.t, addr).Call(ctx, &wire.Request{Op: wire.OpHeld, Space: 1, Pattern: pattern})
+		cancel()
+		require.NoError(f.t, err, addr)
+	}
 }

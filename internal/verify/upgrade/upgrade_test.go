@@ -11,22 +11,34 @@ import (
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
-func TestARollingUpgradeFromTheLastRelease(t *testing.T) {
-	source := lastRelease.source(t)
+func TestARollingUpgrade(t *testing.T) {
+	for _, from := range rollingReleases {
+		t.Run(from.name, func(t *testing.T) { upgradeInTurn(t, from) })
+	}
+}
+
+func upgradeInTurn(t *testing.T, from release) {
+	source := from.source(t)
 	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	c := startCampaign(t, f.Addrs(), 0, map[string]string{"released": source, "present": absolute(t, checkout)})
 	c.startWorker("released command", source, "sh", "testdata/worker.sh", released)
 	c.startWorker("present command", source, "sh", "testdata/worker.sh", present)
 	c.awaitProgress("on the release")
-	f.requireRefusal(wire.ErrNeedsUpgrade.Message, present, "bag", "show", `("job", ?int)`) // A new node can answer this.
-	f.requireNewFeaturesRefused(present)
+	if from.version < wire.Version4 {
+		f.requireRefusal(wire.ErrNeedsUpgrade.Message, present, "bag", "show", `("job", ?int)`) // A new node can answer this.
+		f.requireNewFeaturesRefused(present)
+	}
 
 	require.NoError(t, f.replace(0, present))
 	c.awaitProgress("with one node upgraded")
-	f.requireNewFeaturesRefused(present)
+	if from.version < wire.Version4 {
+		f.requireNewFeaturesRefused(present)
+	}
+	f.requireEachNodeListsClaims()
 	require.NoError(t, f.replace(1, present))
 	c.awaitProgress("with two nodes upgraded")
+	f.requireEachNodeListsClaims()
 
 	// A new gateway keeps what later versions add from the released replica.
 	require.NoError(t, c.client.Out(t.Context(), shardline.Tuple{"canary"}))
@@ -38,7 +50,7 @@ func TestARollingUpgradeFromTheLastRelease(t *testing.T) {
 	require.NoError(t, f.replace(1, released))
 	c.awaitProgress("after one node went back")
 	require.NoError(t, f.replace(2, present))
-	require.Equal(t, lastRelease.version, holder.ClusterVersion())
+	require.Equal(t, from.version, holder.ClusterVersion())
 	require.NoError(t, f.replace(1, present))
 	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.LatestVersion }, maxWait, poll, "a connected client learns of the raise")
 	c.awaitProgress("at the latest version")
@@ -50,8 +62,8 @@ func TestARollingUpgradeFromTheLastRelease(t *testing.T) {
 	require.Equal(t, wire.Note{Losses: 2}, note)
 	require.NoError(t, holder.Close())
 
-	require.ErrorContains(t, f.replace(2, released), "identity has format 4, and this build reads format")
-	f.requireRefusal("it has cluster version 4", released,
+	require.ErrorContains(t, f.replace(2, released), "identity has format 5, and this build reads format")
+	f.requireRefusal("it has cluster version 5", released,
 		"serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", f.Addrs()[2], "--join", f.Addrs()[0])
 	c.awaitProgress("after the release was refused")
 	c.finish()
@@ -68,7 +80,7 @@ func (f *fleet) checkBackups(released, present string) {
 	output, err := f.run(present, "backup", backup)
 	require.NoError(t, err, output)
 	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
-	f.requireRefusal("the backup has format 4", released, "restore", backup, "--data", options.DataDir(0))
+	f.requireRefusal("the backup has format 5", released, "restore", backup, "--data", options.DataDir(0))
 	output, err = f.run(present, "restore", backup, "--data", options.DataDir(0), "--replicas", "1")
 	require.NoError(t, err, output)
 	note, holder := claimShared(t, clustertest.Start(t, options).Addrs()[0])
