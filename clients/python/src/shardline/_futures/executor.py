@@ -17,7 +17,7 @@ from typing import Any, ParamSpec, TypeVar
 
 from .._requests.fields import Tuple
 from .._requests.operations import check_name
-from .._threads import start_thread
+from .._threads import call_back, start_thread
 from .._transport import lifecycle
 from .._values import new_transfer
 from .._work.imports import after_import
@@ -51,6 +51,9 @@ class Future(concurrent.futures.Future[T]):
         if not self.done():
             self._executor._cancel(self._number)
         return self.cancelled()
+
+    def add_done_callback(self, fn: Callable[[Future[T]], object]) -> None:
+        super().add_done_callback(partial(call_back, fn))
 
     def _mark_cancelled(self) -> None:
         super().cancel()

@@ -20,7 +20,7 @@ from .._jobs import blame
 from .._jobs.campaign import PARKED_REMEDY, Options
 from .._log import warn
 from .._requests.schedule import tuples_of
-from .._threads import start_thread
+from .._threads import call_back, start_thread
 from .._transport import lifecycle
 from .._transport.lifecycle import Client
 from .._transport.wire import Message
@@ -224,7 +224,7 @@ class Launcher:
             code = "outcome_unknown" if outcome == "unknown" else event.get("code", "closed")
             error = errors.from_code(code, text or "the worker was stopped first")
         try:
-            self._on_finish(Finish(event["tuple"], tuples_of(event["outs"]), error))
+            call_back(self._on_finish, Finish(event["tuple"], tuples_of(event["outs"]), error))
         except BaseException as raised:
             self._ask_to_stop(raised)
 
