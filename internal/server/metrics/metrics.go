@@ -17,7 +17,26 @@ import (
 const prefix = "shardline_"
 
 // Scrape is a node's metrics at one moment.
-type Scrape struct{ metrics []prometheus.Metric }
+type Scrape struct {
+	histograms []prometheus.Metric
+	// series go by their name and labels.
+	series map[string]*series
+}
+
+type series struct {
+	desc  *prometheus.Desc
+	kind  prometheus.ValueType
+	value float64
+}
+
+// add sums the values of a repeated series, for which Prometheus would refuse the whole page. Users' patterns may differ and yet print alike.
+func (s *Scrape) add(desc *prometheus.Desc, kind prometheus.ValueType, value float64) {
+	key := desc.String()
+	if s.series[key] == nil {
+		s.series[key] = &series{desc: desc, kind: kind}
+	}
+	s.series[key].value += value
+}
 
 const (
 	concurrentScrapes = 8
@@ -71,13 +90,16 @@ type collector func(*Scrape) error
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (fill collector) Collect(out chan<- prometheus.Metric) {
-	var scrape Scrape
+	scrape := Scrape{series: map[string]*series{}}
 	if err := fill(&scrape); err != nil {
 		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
-	for _, metric := range scrape.metrics {
+	for _, metric := range scrape.histograms {
 		out <- metric
+	}
+	for _, s := range scrape.series {
+		out <- prometheus.MustNewConstMetric(s.desc, s.kind, s.value)
 	}
 }
 
@@ -92,7 +114,7 @@ func describe(name, help string, labels []string) *prometheus.Desc {
 
 // Gauge adds a value that goes up and down. labels are names and values in turn.
 func (s *Scrape) Gauge(name, help string, value float64, labels ...string) {
-	s.metrics = append(s.metrics, prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value))
+	s.add(describe(name, help, labels), prometheus.GaugeValue, value)
 }
 
 // Flag adds a gauge that is 1 or 0.
@@ -106,7 +128,7 @@ func (s *Scrape) Flag(name, help string, set bool) {
 
 // Counter adds a total. labels are names and values in turn.
 func (s *Scrape) Counter(name, help string, value uint64, labels ...string) {
-	s.metrics = append(s.metrics, prometheus.MustNewConstMetric(describe(name+"_total", help, labels), prometheus.CounterValue, float64(value)))
+	s.add(describe(name+"_total", help, labels), prometheus.CounterValue, float64(value))
 }
 
 // Durations adds a histogram, in seconds.
@@ -117,5 +139,5 @@ func (s *Scrape) Durations(name, help string, d *Durations, labels ...string) {
 		buckets[bound.Seconds()] = count
 	}
 	count += d.counts[len(bounds)]
-	s.metrics = append(s.metrics, prometheus.MustNewConstHistogram(describe(name+"_seconds", help, labels), count, d.seconds, buckets))
+	s.histograms = append(s.histograms, prometheus.MustNewConstHistogram(describe(name+"_seconds", help, labels), count, d.seconds, buckets))
 }

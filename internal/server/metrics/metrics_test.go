@@ -35,3 +35,15 @@ func TestScrapersThatStopReadingKeepNobodyOut(t *testing.T) {
 	require.Equal(t, http.StatusOK, page.Code)
 	require.Contains(t, page.Body.String(), "go_goroutines")
 }
+
+func TestSeriesThatPrintAlikeAreAddedUp(t *testing.T) {
+	page := httptest.NewRecorder()
+	Handler(func(out *Scrape, _ *http.Request) error {
+		out.Gauge("workers", "Workers.", 2, "bag", "(1)")
+		out.Gauge("workers", "Workers.", 3, "bag", "(1)")
+		out.Gauge("workers", "Workers.", 7, "bag", "(2)")
+		return nil
+	}).ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	require.Contains(t, page.Body.String(), `workers{bag="(1)"} 5`)
+	require.Contains(t, page.Body.String(), `workers{bag="(2)"} 7`)
+}
