@@ -15,6 +15,7 @@ import (
 const pullLinger = 2 * time.Second
 
 // Pulls may fill 1/pullShare of the core's memory. Those without a reader go when half of that is full.
+// A client that reads no more than an equal part of that share may go on until they fill it twice.
 const pullShare = 16
 
 type pulls struct {
@@ -22,6 +23,8 @@ type pulls struct {
 	// idle has those without a reader, the oldest first.
 	idle  list.List
 	bytes int
+	// clients has the size of the calls that each client's watches read.
+	clients map[*Client]int
 	// due are the watches that have news.
 	due []*watch
 }
@@ -48,7 +51,7 @@ type pull struct {
 // joinPull adds a reader to the pull with this key, and reports whether that is new. It returns nil if there is no room for it.
 func (g *Gateway) joinPull(key pullKey, reader *watch) (p *pull, place *list.Element, isNew bool) {
 	if p = g.pulls.byKey[key]; p == nil {
-		if g.trimPulls(); g.pulls.bytes > g.memory/pullShare {
+		if g.trimPulls(); !g.hasRoomForPull(reader.client) {
 			return nil, nil, false
 		}
 		p, isNew = g.startPull(key, reader.Pattern), true
@@ -57,16 +60,24 @@ func (g *Gateway) joinPull(key pullKey, reader *watch) (p *pull, place *list.Ele
 		g.pulls.idle.Remove(p.idlePlace)
 		p.idlePlace = nil
 	}
+	g.pulls.clients[reader.client] += key.callBytes()
 	return p, p.readers.PushBack(reader), isNew
 }
 
+func (g *Gateway) hasRoomForPull(c *Client) bool {
+	s, share := &g.pulls, g.memory/pullShare
+	return s.bytes <= share || s.bytes <= 2*share && s.clients[c]*max(len(s.clients), 2) <= share
+}
+
+func (k *pullKey) callBytes() int { return fannedBytes(1, len(k.pattern)+len(k.position)) }
+
 func (g *Gateway) startPull(key pullKey, pattern []byte) *pull {
 	if g.pulls.byKey == nil {
-		g.pulls.byKey = map[pullKey]*pull{}
+		g.pulls.byKey, g.pulls.clients = map[pullKey]*pull{}, map[*Client]int{}
 	}
 	p := &pull{pullKey: key}
 	g.pulls.byKey[key] = p
-	g.pulls.weigh(p, fannedBytes(1, len(key.pattern)+len(key.position)))
+	g.pulls.weigh(p, key.callBytes())
 	follow := &command.Follow{
 		Query: command.Query{Space: key.space, Pattern: pattern}, At: command.Instant{Tenure: key.tenure}, Position: []byte(key.position), Max: key.max, Bytes: key.bytes,
 	}
@@ -87,7 +98,11 @@ func (g *Gateway) startPull(key pullKey, pattern []byte) *pull {
 func (s *pulls) weigh(p *pull, weight int) { s.bytes, p.weight = s.bytes+weight-p.weight, weight }
 
 func (g *Gateway) leavePull(p *pull, place *list.Element) {
-	switch p.readers.Remove(place); {
+	client := p.readers.Remove(place).(*watch).client
+	if g.pulls.clients[client] -= p.callBytes(); g.pulls.clients[client] == 0 {
+		delete(g.pulls.clients, client)
+	}
+	switch {
 	case p.readers.Len() > 0:
 	case g.pulls.byKey[p.pullKey] == p:
 		p.idlePlace, p.idleSince = g.pulls.idle.PushBack(p), g.env.Now()

@@ -91,3 +91,19 @@ func TestWatchesAndCapsNeedVersion4(t *testing.T) {
 		r.expectNoCall()
 	}
 }
+
+func TestAClientWhoseWatchesFillTheirMemoryGetsNoOtherRefused(t *testing.T) {
+	r := newRig(t, wire.Version4)
+	r.gateway.memory = pullShare * 8 * shardBytesHeld
+	heavy := r.connect(1)
+	for slot := range 9 {
+		heavy.send(wire.Request{Op: wire.OpWatch, Slot: uint32(slot), Pattern: encode("hit", slot)})
+		_, greeting := expectCall[*command.Follow](r)
+		greeting.answer(followed(1, nil))
+		r.endTurn()
+		r.calls = nil
+	}
+	require.EqualValues(t, errcode.Overloaded, heavy.expectReply().Code)
+	r.beginWatch(watchOfHits, 2, 1).expectNoReply()
+	expectCall[*command.Follow](r)
+}
