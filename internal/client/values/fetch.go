@@ -49,7 +49,7 @@ func (c Client) fetchPieces(ctx context.Context, ref valueref.Ref, hashed chan<-
 	var inFlight []session.Awaited
 	hash, count := sha256.New(), wire.Pieces(ref.Size)
 	for next, asked := uint64(0), uint64(0); next < count; next++ {
-		for ; asked < min(count, next+PiecesInFlight); asked++ {
+		for ; asked < min(count, next+uint64(c.window())); asked++ {
 			request := ref.Request(wire.OpGetPiece)
 			request.Value.Piece = uint32(asked)
 			inFlight = append(inFlight, session.InBackground(func() (wire.Reply, error) { return c.read(ctx, request) }))

@@ -97,7 +97,7 @@ func (p *put) read() (*bytes.Buffer, error) {
 func (p *put) sendLaterPieces(ctx context.Context) error {
 	name := wire.Value{Shard: p.value.Shard, Serial: p.value.Serial}
 	senders, sending := errgroup.WithContext(ctx)
-	senders.SetLimit(PiecesInFlight)
+	senders.SetLimit(p.window())
 	go func() {
 		for pace.Sleep(sending, touchEvery) {
 			_, _ = p.send(sending, wire.OpPutPiece, &name, nil) // The pieces meet any error too.

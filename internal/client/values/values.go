@@ -2,6 +2,7 @@
 package values
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"time"
@@ -23,7 +24,11 @@ type Client struct {
 	Session *session.Session
 	// MaxWait bounds each request, unless it is 0.
 	MaxWait time.Duration
+	// Window takes the place of PiecesInFlight, unless it is 0.
+	Window int
 }
+
+func (c Client) window() int { return cmp.Or(c.Window, PiecesInFlight) }
 
 // call waits out overload, since one refused piece would waste all the others. A job also waits for room, as its finish would.
 func (c Client) call(ctx context.Context, request wire.Request) (wire.Reply, error) {

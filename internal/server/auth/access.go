@@ -45,7 +45,7 @@ func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 	case r.Op == wire.OpSetBag && g.Role != Admin:
 		return errcode.New(errcode.Forbidden, "a bag's settings need an admin token, and %q is %s", g.Name, g.Role)
 	case (r.Op.Writes() || r.Op == wire.OpPing) && !g.mayWrite():
-		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
+		return g.errReadOnly()
 	case r.IsInquiry(): // It concerns only the client's own request.
 		return nil
 	case r.ToSpace != 0:
@@ -53,6 +53,21 @@ func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 	default:
 		return g.checkID(r.Space, catalog)
 	}
+}
+
+// CheckUse is the part of Check that needs only an operation and the name of its space, if it has one.
+func (g *Grant) CheckUse(op wire.Op, space string) error {
+	switch {
+	case op.Writes() && !g.mayWrite():
+		return g.errReadOnly()
+	case space != "":
+		return g.checkName(space)
+	}
+	return nil
+}
+
+func (g *Grant) errReadOnly() error {
+	return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
 }
 
 func (g *Grant) checkName(space string) error {
@@ -120,7 +135,7 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 func (g *Grant) checkPause(r *wire.Request) error {
 	var change admin.PauseChange
 	if !g.mayWrite() {
-		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
+		return g.errReadOnly()
 	} else if err := json.Unmarshal(r.Body, &change); err != nil {
 		return errcode.New(errcode.Invalid, "%s: %v", r.Name, err)
 	}

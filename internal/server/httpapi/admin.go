@@ -52,7 +52,7 @@ func serveSpaces(x *exchange) error {
 
 func createSpace(x *exchange) error {
 	space := admin.Space{Name: x.r.PathValue("space")}
-	err := x.readBody(func(m *members) { m.decode("keys", &space.Keys, `an object such as {"job":1}`) })
+	err := x.readBody(wire.OpAdmin, func(m *members) { m.decode("keys", &space.Keys, `an object such as {"job":1}`) })
 	if err == nil {
 		err = x.admin(admin.CreateSpace, space, &space)
 	}
@@ -62,7 +62,7 @@ func createSpace(x *exchange) error {
 func setSpace(x *exchange) error {
 	var space admin.Space
 	change := admin.SpaceChange{Name: x.r.PathValue("space")}
-	err := x.readBody(func(m *members) {
+	err := x.readBody(wire.OpAdmin, func(m *members) {
 		m.decode("max_bytes", &change.MaxBytes, "a whole number")
 		m.decode("share", &change.Share, "a whole number")
 	})
@@ -78,7 +78,7 @@ func unpause(x *exchange) error { return x.changePause(admin.Unpause) }
 func (x *exchange) changePause(command string) error {
 	var space admin.Space
 	change := admin.PauseChange{Name: x.r.PathValue("space")}
-	err := x.readBody(func(m *members) { change.Pattern = m.pattern() })
+	err := x.readBody(wire.OpAdmin, func(m *members) { change.Pattern = m.pattern() })
 	if err == nil {
 		err = x.admin(command, change, &space)
 	}
@@ -90,7 +90,7 @@ func emptySpace(x *exchange) error { return x.endSpace(admin.EmptySpace) }
 
 func (x *exchange) endSpace(command string) error {
 	// A body such as {"pattern":…} shows that the caller expects less to be deleted.
-	if err := x.readBody(func(*members) {}); err != nil {
+	if err := x.readBody(wire.OpAdmin, func(*members) {}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTimeout)

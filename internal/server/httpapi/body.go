@@ -17,11 +17,11 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // smallBodyBytes is the most that a request may send without taking a turn among the uploads.
@@ -29,51 +29,22 @@ const smallBodyBytes = 64 << 10
 
 var errBodyTooLarge = errcode.New(errcode.TooLarge, "the body is over the limit of %d bytes", limits.HTTPBodyBytes)
 
-// uploads is the room for large bodies. A request keeps its room until its tuples are stored.
-type uploads struct {
-	room  *semaphore.Weighted
-	bytes int64
-}
-
-func (x *exchange) beginUpload() error {
+func (x *exchange) beginUpload(ctx context.Context, op wire.Op) error {
+	if err := x.authorize(op); err != nil {
+		return err
+	}
 	if x.r.ContentLength < 0 {
-		return x.takeUploadRoom(limits.HTTPBodyBytes)
+		return x.takeRoom(ctx, x.handler.rooms.bodies, limits.HTTPBodyBytes)
 	}
-	return x.takeUploadRoom(x.r.ContentLength)
+	return x.takeRoom(ctx, x.handler.rooms.bodies, x.r.ContentLength)
 }
 
-func (x *exchange) takeUploadRoom(size int64) error {
-	u := &x.handler.uploads
-	size = min(size, u.bytes)
-	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTransfer)
-	defer cancel()
-	if u.room.Acquire(ctx, size) != nil {
-		return errcode.New(errcode.Overloaded, "other large bodies fill their share of this node's memory")
-	}
-	x.uploadBytes = size
-	return nil
-}
-
-// endUpload may be repeated.
-func (x *exchange) endUpload() {
-	if x.uploadBytes > 0 {
-		x.handler.uploads.room.Release(x.uploadBytes)
-		x.uploadBytes = 0
-	}
-}
-
-// readBody reads the whole body, which lets the server notice a hang-up from then
-// on, and hands its members to parse. An empty body is an empty object.
-func (x *exchange) readBody(parse func(*members)) error {
-	if x.r.ContentLength > limits.HTTPBodyBytes {
-		return errBodyTooLarge
-	}
+func (x *exchange) receive(ctx context.Context, op wire.Op, body *bytes.Buffer) error {
 	control := http.NewResponseController(x.w)
 	_ = control.SetReadDeadline(time.Now().Add(limits.HTTPTransfer)) // a closed connection fails below
-	var body bytes.Buffer
 	_, err := body.ReadFrom(io.LimitReader(x.r.Body, smallBodyBytes))
 	if err == nil && body.Len() == smallBodyBytes {
-		if err := x.beginUpload(); err != nil {
+		if err := x.beginUpload(ctx, op); err != nil {
 			return err
 		}
 		_ = control.SetReadDeadline(time.Now().Add(limits.HTTPTransfer))
@@ -88,6 +59,19 @@ func (x *exchange) readBody(parse func(*members)) error {
 		return errcode.New(errcode.Invalid, "the body did not arrive whole: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
+	return nil
+}
+
+// readBody reads the whole body, which lets the server notice a hang-up from then
+// on, and hands its members to parse. An empty body is an empty object.
+func (x *exchange) readBody(op wire.Op, parse func(*members)) error {
+	if x.r.ContentLength > limits.HTTPBodyBytes {
+		return errBodyTooLarge
+	}
+	var body bytes.Buffer
+	if err := x.unlessRevoked(func(ctx context.Context) error { return x.receive(ctx, op, &body) }); err != nil {
+		return err
+	}
 	switch {
 	case !utf8.Valid(body.Bytes()):
 		return errcode.New(errcode.Invalid, "the body is not UTF-8")

@@ -13,8 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -27,7 +25,8 @@ var openAPI []byte
 type Handler struct {
 	mux       *http.ServeMux
 	sessions  *pool
-	uploads   uploads
+	rooms     rooms
+	authorize Authorize
 	waiters   waiters
 	unwritten *Unwritten
 }
@@ -40,8 +39,8 @@ type exchange struct {
 	handler *Handler
 	// waiting is the request's context, or a narrower one while it waits for a match.
 	waiting context.Context
-	// uploadBytes is the room that the request holds among the uploads.
-	uploadBytes int64
+	// giveBackRoom is set while the request holds room.
+	giveBackRoom func()
 }
 
 // endpoint sends its own reply, unless it returns an error.
@@ -50,8 +49,8 @@ type endpoint func(*exchange) error
 // New returns a handler that reaches its node through dial, which must give a
 // connection that speaks the client protocol from the preamble on. Large bodies take
 // turns, so that they have at most uploadBytes together, or one is alone. Large replies are counted in unwritten.
-func New(dial func(ctx context.Context) (net.Conn, error), uploadBytes int64, unwritten *Unwritten) *Handler {
-	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), waiters: newWaiters(), uploads: uploads{semaphore.NewWeighted(uploadBytes), uploadBytes}}
+func New(dial func(ctx context.Context) (net.Conn, error), authorize Authorize, uploadBytes int64, unwritten *Unwritten) *Handler {
+	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), waiters: newWaiters(), rooms: newRooms(uploadBytes), authorize: authorize}
 	h.unwritten = unwritten
 	allowed := map[string][]string{}
 	for route, serve := range endpoints() {
@@ -115,7 +114,7 @@ func (h *Handler) withSession(serve endpoint) http.HandlerFunc {
 			ctx, leave := endWith(r.Context(), h.sessions.life)
 			defer leave()
 			x := &exchange{w: w, r: r.WithContext(ctx), session: borrowed.session, handler: h, waiting: ctx}
-			defer x.endUpload()
+			defer x.leaveRoom()
 			err = serve(x)
 			err = explainEnding(x.waiting, err)
 		}

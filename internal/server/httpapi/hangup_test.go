@@ -88,7 +88,7 @@ func TestThePoolIsBoundedAndMakesRoomByClosingIdleSessions(t *testing.T) {
 }
 
 func TestAClosedHandlerIsUnavailable(t *testing.T) {
-	h, reply := New(nil, 1, NewUnwritten(16<<20)), httptest.NewRecorder()
+	h, reply := New(nil, allowAll, 1, NewUnwritten(16<<20)), httptest.NewRecorder()
 	require.NoError(t, h.Close())
 	h.ServeHTTP(reply, post(t.Context(), "count", `{`+anyJob+`}`))
 	require.Equal(t, http.StatusServiceUnavailable, reply.Code)
@@ -125,7 +125,7 @@ func TestABodyOverTheLimitIsRefusedWithOrWithoutALength(t *testing.T) {
 		h.ServeHTTP(reply, request)
 		require.Equal(t, http.StatusRequestEntityTooLarge, reply.Code)
 	}
-	require.True(t, h.uploads.room.TryAcquire(h.uploads.bytes))
+	require.True(t, h.rooms.bodies.all.TryAcquire(uploadBytes))
 }
 
 func TestLargeBodiesTakeTurnsWithinTheirRoom(t *testing.T) {
@@ -136,13 +136,13 @@ func TestLargeBodiesTakeTurnsWithinTheirRoom(t *testing.T) {
 		h.ServeHTTP(reply, post(ctx, "out", body))
 		return reply.Code
 	}
-	require.True(t, h.uploads.room.TryAcquire(h.uploads.bytes-smallBodyBytes))
+	require.True(t, h.rooms.bodies.all.TryAcquire(uploadBytes-smallBodyBytes))
 	brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	require.Equal(t, http.StatusTooManyRequests, status(brief, body))
 	require.Equal(t, http.StatusOK, status(t.Context(), `{"tuple":["job",1]}`))
-	h.uploads.room.Release(h.uploads.bytes - smallBodyBytes)
-	require.Equal(t, http.StatusOK, status(t.Context(), body+strings.Repeat(" ", int(h.uploads.bytes))))
+	h.rooms.bodies.all.Release(uploadBytes - smallBodyBytes)
+	require.Equal(t, http.StatusOK, status(t.Context(), body+strings.Repeat(" ", uploadBytes)))
 }
 
 func TestASessionThatMayHaveToUndoATakeIsNotEvicted(t *testing.T) {

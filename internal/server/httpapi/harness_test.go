@@ -17,6 +17,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
@@ -47,7 +48,7 @@ func firstNodeOf(t *testing.T, cluster *localcluster.Cluster) *api {
 
 // handler returns a Handler in the test's own process that is a client of the node.
 func (a *api) handler() *Handler {
-	h := New(func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", a.addr) }, 1<<20, NewUnwritten(16<<20))
+	h := New(func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", a.addr) }, allowAll, uploadBytes, NewUnwritten(16<<20))
 	a.t.Cleanup(func() { _ = h.Close() })
 	return h
 }
@@ -118,3 +119,7 @@ type job struct {
 	Failures uint32
 	Error    string
 }
+
+const uploadBytes = 1 << 20
+
+func allowAll(string, wire.Op, string) error { return nil }

@@ -72,7 +72,7 @@ func (o operation) serve(x *exchange) error {
 	request := &wire.Request{Op: o.op}
 	var timeout time.Duration
 	var exact, strictTypes bool
-	err := x.readBody(func(m *members) {
+	err := x.readBody(o.op, func(m *members) {
 		for _, read := range o.read {
 			read(m, request)
 		}
@@ -98,7 +98,7 @@ func (o operation) serve(x *exchange) error {
 	}
 	ctx := x.r.Context()
 	if waitsForMatch(o.op) {
-		x.endUpload()
+		x.leaveRoom()
 		var leave func()
 		ctx, leave = x.handler.waiters.join(ctx)
 		defer leave()

@@ -30,16 +30,25 @@ func (x *exchange) currentSpace() (uint64, error) {
 	return x.session.LookUpSpace(ctx, x.r.PathValue("space"))
 }
 
-// beginTransfer takes room among the uploads for the pieces that a value of this size has in memory. A negative size is unknown.
-func (x *exchange) beginTransfer(size int64) error {
-	const most = (values.PiecesInFlight + 2) * limits.PieceBytes
-	if size < 0 || size > most {
-		size = most
+// beginTransfer takes room for the pieces that a value of this size has in memory, and returns a client that keeps to it.
+// A negative size is unknown.
+func (x *exchange) beginTransfer(ctx context.Context, size int64) (values.Client, error) {
+	const sparePieces = 2 // These are being read or written beside those in flight.
+	rooms, client := &x.handler.rooms, x.values()
+	switch {
+	case size < 0:
+		size = limits.ValueBytes
+	case size <= smallBodyBytes:
+		return client, nil
+	case size <= limits.PieceBytes:
+		return client, x.takeRoom(ctx, rooms.smallValues, size)
 	}
-	if size <= smallBodyBytes {
-		return nil
+	var isFast bool
+	if x.giveBackRoom, isFast = rooms.fastValues.takeIfFree(BearerToken(x.r), min(size, (values.PiecesInFlight+sparePieces)*limits.PieceBytes)); isFast {
+		return client, nil
 	}
-	return x.takeUploadRoom(size)
+	client.Window = 1
+	return client, x.takeRoom(ctx, rooms.slowValues, min(size, (1+sparePieces)*limits.PieceBytes))
 }
 
 // transfer is a body that may take any time, as long as it keeps moving.
@@ -86,23 +95,34 @@ func putValue(x *exchange) error {
 		}
 		claim = &handle.Claim
 	}
-	if err := x.beginTransfer(x.r.ContentLength); err != nil {
+	if err := x.authorize(wire.OpBeginPut); err != nil {
 		return err
 	}
-	ref, err := x.values().Put(x.r.Context(), space, claim, &transfer{exchange: x, control: http.NewResponseController(x.w)})
+	var ref valueref.Ref
+	err = x.unlessRevoked(func(ctx context.Context) error {
+		client, err := x.beginTransfer(ctx, x.r.ContentLength)
+		if err == nil {
+			ref, err = client.Put(ctx, space, claim, &transfer{exchange: x, control: http.NewResponseController(x.w)})
+		}
+		return err
+	})
 	return x.reply(object{"ref": ref.String(), "size": ref.Size}, err)
 }
 
 func getValue(x *exchange) error {
 	ref, err := valueref.Parse(x.r.PathValue("ref"))
-	if err == nil {
-		err = x.beginTransfer(int64(ref.Size))
-	}
 	if err != nil {
 		return err
 	}
 	body := &transfer{exchange: x, control: http.NewResponseController(x.w), size: ref.Size}
-	if err = x.values().Fetch(x.r.Context(), ref, body); body.hasBegun {
+	err = x.unlessRevoked(func(ctx context.Context) error {
+		client, err := x.beginTransfer(ctx, int64(ref.Size))
+		if err == nil {
+			err = client.Fetch(ctx, ref, body)
+		}
+		return err
+	})
+	if body.hasBegun {
 		return nil // A body that is short of its length tells the caller of the failure.
 	}
 	return err

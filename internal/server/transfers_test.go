@@ -1,0 +1,71 @@
+package server_test
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// beginRequest sends a request's head and so much of its body, and returns what waits for the head of the reply.
+// That wait is shorter than the node's patience with a silent caller.
+func (f *fixture) beginRequest(line, token string, size, sent int) (status func() int) {
+	c := f.dial(0, f.tls)
+	c.write(fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+		line, f.Addrs()[0], token, size, strings.Repeat(" ", sent)))
+	return func() int {
+		require.NoError(f.t, c.SetReadDeadline(time.Now().Add(limits.HTTPTransfer/2)))
+		reply, err := http.ReadResponse(bufio.NewReader(c.Conn), nil) //nolint:bodyclose // Closing would read it.
+		require.NoError(f.t, err)
+		return reply.StatusCode
+	}
+}
+
+func TestATokenThatMayNotWriteIsRefusedBeforeItsBodyArrives(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 1)
+	for _, token := range []string{f.newToken("reader", "--role", "read-only"), f.newToken("stranger", "--space", "other")} {
+		require.Equal(t, http.StatusForbidden, f.beginRequest("POST /v1/spaces/default/values", token, 3*mebibyte, 1)())
+		require.Equal(t, http.StatusForbidden, f.beginRequest("POST /v1/spaces/default/out", token, 3*mebibyte, 64<<10)())
+	}
+}
+
+func TestOneTokensSlowUploadsHoldUpNoOtherAndEndWhenItIsRevoked(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 1, smallNode...)
+	token := f.newToken("slow")
+	var uploads []func() int
+	for range 12 {
+		uploads = append(uploads, f.beginRequest("POST /v1/spaces/default/values", token, 3*mebibyte, 1),
+			f.beginRequest("POST /v1/spaces/default/out", token, 3*mebibyte, 64<<10))
+	}
+	require.Equal(t, http.StatusOK, f.beginRequest("POST /v1/spaces/default/values", f.token, mebibyte, mebibyte)())
+	require.Equal(t, http.StatusBadRequest, f.beginRequest("POST /v1/spaces/default/out", f.token, 100_000, 100_000)(), "blanks are no JSON")
+	f.mustRun("token", "revoke", "slow")
+	for _, status := range uploads {
+		require.Equal(t, http.StatusUnauthorized, status())
+	}
+}
+
+func TestStalledDownloadsHoldUpNeitherTuplesNorSmallValues(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 1, smallNode...)
+	large, err := f.connect().Put(f.ctx, bytes.NewReader(make([]byte, 32*mebibyte)))
+	require.NoError(t, err)
+	small, err := f.connect().Put(f.ctx, bytes.NewReader(make([]byte, 100_000)))
+	require.NoError(t, err)
+	for i := range 30 {
+		if status := f.beginRequest("GET /v1/values/"+large, f.token, 0, 0); i < 6 {
+			require.Equal(t, http.StatusOK, status())
+		}
+	}
+	require.Equal(t, http.StatusOK, f.beginRequest("GET /v1/values/"+small, f.token, 0, 0)())
+	require.Equal(t, http.StatusBadRequest, f.beginRequest("POST /v1/spaces/default/finish", f.token, 100_000, 100_000)(), "blanks are no JSON")
+}
