@@ -31,3 +31,9 @@ A tester who had not written the argument looked for an input other than the fil
 | Park the row, or ask on a terminal | Every file with a header would end its campaign with exit code 5, and a script has no terminal. |
 
 So the argument stands for the kind, though any one row could be moved to the refusals. The row does not vanish unseen, since `load` prints it as the columns' names.
+
+## Its twin, a header of numbers
+
+`herb,2019` and `excipient,24,48,72` became jobs. Such a row is now refused if its numbers are years or rise in even steps, and those of no row below it do (`tabular.TestAHeaderOfYearsOrStepsMakesNoJob`). A header such as `herb,5,10` is still taken for data.
+
+Asking for a flag whenever only likely words prove a header was not built. It would refuse `solvent,yield` and `catalyst,ee`, which `TestOrdinaryHeadersNeedNoFlag` requires to load, and `ligand` above `receptor` would still be dropped.

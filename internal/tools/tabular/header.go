@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -143,6 +144,8 @@ func judgeHeader(row sampled, body []sampled) verdict {
 	// An export starts each row with the name of its tuples, and has quotes around text that looks like a number.
 	exported := !isValue(row.cell(0)) && share(body, 0, func(cell string) bool { return cell == row.cell(0) }) == 1
 	switch {
+	case !exported && seen.certain == 0 && hasNumbersForNames(row, body) && seen.against == "":
+		return unsure
 	case seen.certain > 0 && seen.sure == 0, seen.values > 0 && (seen.certain > 0 || exported), len(seen.fitting) > 0 && seen.against == "":
 		return isData
 	case seen.certain > 0, exported && len(body[0].quoted) > 0:
@@ -152,6 +155,36 @@ func judgeHeader(row sampled, body []sampled) verdict {
 	default:
 		return unsure
 	}
+}
+
+// hasNumbersForNames reports whether a row is a word and then years, or numbers that rise in even steps, as
+// in herb,2019 or excipient,24,48,72, while no row below it has such numbers.
+func hasNumbersForNames(row sampled, body []sampled) bool {
+	wholeNumbers := func(r sampled) (numbers []int) {
+		for i := 1; i < len(r.cells); i++ {
+			if n, err := strconv.Atoi(r.cell(i)); err == nil {
+				numbers = append(numbers, n)
+			} else if isValue(r.cell(i)) {
+				return nil
+			}
+		}
+		return numbers
+	}
+	areYears := func(r sampled) bool {
+		n := wholeNumbers(r)
+		return len(n) > 0 && slices.Min(n) >= 1900 && slices.Max(n) <= 2100
+	}
+	riseEvenly := func(r sampled) bool {
+		n := wholeNumbers(r)
+		for i := 2; i < len(n); i++ {
+			if n[i]-n[i-1] != n[1]-n[0] {
+				return false
+			}
+		}
+		return len(n) > 2 && n[1] > n[0]
+	}
+	return len(body) > 0 && !hasDigit(row.cell(0)) && !isMolecule(row.cell(0)) &&
+		(areYears(row) && !slices.ContainsFunc(body, areYears) || riseEvenly(row) && !slices.ContainsFunc(body, riseEvenly))
 }
 
 // withoutRepeats leaves out the copies of row, since files that were joined end to end repeat their header.

@@ -444,3 +444,13 @@ func TestDamagedParquetIsRefusedOrKeepsItsRowCount(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeaderOfYearsOrStepsMakesNoJob(t *testing.T) {
+	checkOutcomes(t, []outcome{
+		{file: "herb,2019\nmint,12\nsage,7\n", refusal: askHeader},
+		{file: "excipient,24,48,72\nlactose,3,9,11\nstarch,2,4,9\n", refusal: askHeader},
+		{file: "mint,2019\nsage,2007\n", rows: `("mint", 2019)("sage", 2007)`},
+		{file: "mint,1,2,3\nsage,4,5,6\n", rows: `("mint", 1, 2, 3)("sage", 4, 5, 6)`},
+		{file: "lig1,2019\nlig2,7\n", rows: `("lig1", 2019)("lig2", 7)`},
+	})
+}
