@@ -73,6 +73,9 @@ type bagSet struct {
 	cap admin.Cap
 	// lastSerial is the highest on the bag's shards.
 	lastSerial uint64
+	// bar is what the shards have been sent, or nil. It must stay if the cap mayBeRecorded.
+	bar           *command.BarClaims
+	mayBeRecorded bool
 }
 
 func (o *bagSet) check(*preparer) error {
@@ -105,8 +108,10 @@ func (o *bagSet) record(next func()) {
 	// Copies of the request may find different serials, so those are no part of its identity.
 	o.Body, _ = json.Marshal(o.choice) // plain data
 	body := fmt.Appendf(bytes.TrimSuffix(o.identifiedBody(), []byte("}")), `,"after":%d}`, o.lastSerial)
+	o.mayBeRecorded = true
 	o.ask(admin.SetBag, body, func(_ []byte, err error) {
 		if err != nil {
+			o.mayBeRecorded = !errcode.From(err).Code.Refusal()
 			o.fail(err)
 		} else {
 			next()

@@ -137,15 +137,17 @@ func deleteValue(x *exchange) error {
 	return x.reply(object{"deleted": existed}, err)
 }
 
-func listValues(x *exchange) (err error) {
-	var after valueref.Ref
-	if text := x.r.FormValue("after"); text != "" {
+func listValues(x *exchange) error {
+	space, err := x.currentSpace()
+	after := valueref.Ref{Space: space}
+	if text := x.r.FormValue("after"); text != "" && err == nil {
 		after, err = valueref.Parse(text)
-	} else {
-		after.Space, err = x.currentSpace()
 	}
 	if err != nil {
 		return err
+	}
+	if after.Space != space {
+		return errcode.New(errcode.NoSpace, "the reference in `after` is from another space than %.64q, or from before it was emptied", x.r.PathValue("space"))
 	}
 	page, err := x.values().Page(x.r.Context(), after)
 	listed := make([]object, len(page))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/valueref"
 )
 
 func exerciseValues(a *api) {
@@ -25,6 +26,10 @@ func exerciseValues(a *api) {
 	require.True(a.t, pose == call("GET", path, ""))
 	require.Equal(a.t, []value{stored}, list(""))
 	require.Empty(a.t, list("?after="+stored.Ref))
+	foreign, err := valueref.Parse(stored.Ref)
+	require.NoError(a.t, err)
+	foreign.Space++
+	a.refused("GET", inDefault+"values?after="+foreign.String(), "", 404, "no_space", "from another space")
 	require.Equal(a.t, `{"deleted":true}`, call("DELETE", path, ""))
 	require.Equal(a.t, `{"deleted":false}`, call("DELETE", path, ""))
 	a.refused("GET", path, "", 404, "no_value", "no such value")

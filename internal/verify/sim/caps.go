@@ -19,7 +19,7 @@ import (
 func RunCaps(seed uint64, log io.Writer) (Report, error) {
 	return perform(seed, log, func(s *simulation, t *world.Task) {
 		steady, lifted := newBoard(s, "board"), newBoard(s, "lifted")
-		s.playWide(t, []wideWorkload{{steady.start, steady.audit}, repeating(lifted.liftAndFill, 1)})
+		s.playWide(t, []wideWorkload{{steady.start, steady.audit}, repeating(lifted.liftAndFill, 1), repeating((*simulation).raceCapAndClaim, 1)})
 	})
 }
 
@@ -148,4 +148,23 @@ func (b *board) takeAll(t *world.Task, c *client) (count int) {
 		count, more = count+taken, taken > 0
 	}
 	return count
+}
+
+// raceCapAndClaim checks that no bag is both capped and claimed from, although its job has been released.
+func (s *simulation) raceCapAndClaim(t *world.Task, c *client) {
+	b := newBoard(s, fmt.Sprint("contested ", s.Rand.Int64()))
+	c.mustInsist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: append(encode(b.name, 1), encode(b.name, 2)...)})
+	body, _ := json.Marshal(admin.BagChoice{Keep: 1, Confirm: true}) // plain data
+	set := wire.Request{Op: wire.OpSetBag, Space: s.space, Pattern: b.pattern(), Body: body}
+	first := c.start(set, forever)
+	t.Sleep(0, 10*time.Millisecond)
+	lease := &wire.Lease{Millis: uint64(forever.Milliseconds()), Detached: true}
+	job := c.do(t, wire.Request{Op: wire.OpClaim, Space: s.space, Pattern: b.pattern(), Lease: lease})
+	isCapped := first.wait(t).Code == ""
+	if job.Code == "" {
+		c.insist(t, wire.Request{Op: wire.OpRelease, Space: s.space, Claim: &job.Claims[0]})
+		s.require(!isCapped && c.do(t, set).Code != "" && b.takeAll(t, c) == 2, "a bag of jobs has got a cap", s.openCalls)
+		s.counts["caps that lost to a claim"]++
+	}
+	t.Sleep(0, 500*time.Millisecond)
 }

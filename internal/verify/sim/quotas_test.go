@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -137,6 +138,40 @@ func TestAnEmptiedSpaceHasItsQuotaAndItsPauseAtOnce(t *testing.T) {
 			q.succeeded("an out", c.do(t, wire.Request{Op: wire.OpOut, Space: q.limited.ID, Tuples: job}), false)
 			q.require(isOverQuota(large.wait(t)), "an emptied space has passed its quota", q.openCalls)
 			q.require(len(claim.wait(t).Claims) == 0, "a paused job was claimed", q.openCalls)
+		}
+	})
+}
+
+func TestAQuotaRefusesJustTheUpdatesThatGrow(t *testing.T) {
+	playQuotaScript(t, 12, func(q *quotaRun, t *world.Task, c *client) {
+		const rows = 30
+		bag := encode("b", tuple.Int, tuple.Bytes)
+		width, _ := json.Marshal(admin.BagChoice{Width: world.Pick(q.World, admin.Wide, admin.Wide, admin.Ordered)})
+		c.mustInsist(t, wire.Request{Op: wire.OpSetBag, Space: q.space, Pattern: bag, Body: width})
+		for key := range rows {
+			c.mustInsist(t, wire.Request{Op: wire.OpOut, Space: q.space, Tuples: encode("b", key, make([]byte, 20))})
+		}
+		setAll := func(first, bytes int, mayBeOver bool) {
+			var sets []*call
+			for key := first; key < first+rows; key++ {
+				row := encode("b", key, make([]byte, bytes))
+				set := wire.Update{Kind: wire.Set, Pattern: encode("b", key, tuple.Bytes), Operand: row, Initial: row}
+				sets = append(sets, c.start(wire.Request{Op: wire.OpUpdate, Space: q.space, Updates: []wire.Update{set}}, forever))
+			}
+			for _, set := range sets {
+				q.succeeded("an update", set.wait(t), mayBeOver)
+			}
+			size := 0
+			for _, row := range c.scan(t, "b", tuple.Int, tuple.Bytes) {
+				size += len(encode(row...))
+			}
+			q.require(size <= quotaBytes+quotaBytes/limits.QuotaWriteMargin && (size > quotaBytes/2 || !mayBeOver), fmt.Sprint("updates have left ", size, " bytes"), q.openCalls)
+		}
+		for _, first := range []int{0, rows} { // They enlarge rows, and then create some.
+			q.setQuota(t, c, quotaBytes)
+			setAll(first, 700, true)
+			q.setQuota(t, c, 1)
+			setAll(0, 20, false)
 		}
 	})
 }

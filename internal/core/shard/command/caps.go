@@ -4,7 +4,7 @@ package command
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Cap SetCap Trim Describe
+//msgp:tuple Cap SetCap Trim Describe BarClaims
 
 // Cap has a shard keep only the best Keep waiting tuples of a bag: those whose Field is highest, or else Lowest. A Keep of zero keeps all.
 type Cap struct {
@@ -26,6 +26,16 @@ type Trim struct {
 	Max uint32
 }
 
+// BarClaims has a shard refuse the claims of a bag that is about to get a cap, until it hears of one with a Serial above
+// After. It is Missed if the bag has been claimed from. It needs cluster version 5.
+type BarClaims struct {
+	Bag
+	After uint64
+	// Attempt names the bar, and Lifts takes it away again.
+	Attempt uint64
+	Lifts   bool
+}
+
 // Describe is answered with a Description.
 type Describe struct{ Bag }
 
@@ -40,6 +50,7 @@ type Description struct {
 
 //revive:disable:exported
 
-func (*SetCap) Kind() Kind   { return KindSetCap }
-func (*Trim) Kind() Kind     { return KindTrim }
-func (*Describe) Kind() Kind { return KindDescribe }
+func (*SetCap) Kind() Kind    { return KindSetCap }
+func (*Trim) Kind() Kind      { return KindTrim }
+func (*Describe) Kind() Kind  { return KindDescribe }
+func (*BarClaims) Kind() Kind { return KindBarClaims }

@@ -7,6 +7,64 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BarClaims) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Bag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendUint64(o, z.Attempt)
+	o = msgp.AppendBool(o, z.Lifts)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BarClaims) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Bag.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.After, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.Attempt, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Attempt")
+		return
+	}
+	z.Lifts, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lifts")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BarClaims) Msgsize() (s int) {
+	s = 1 + z.Bag.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Cap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4

@@ -51,6 +51,7 @@ const (
 	KindPause       Kind = 56
 	KindCountOn     Kind = 63
 	KindBooking     Kind = 21
+	KindBarClaims   Kind = 22
 	KindSetCap      Kind = 37
 	KindTrim        Kind = 38
 	KindBeginTenure Kind = 39
@@ -156,6 +157,7 @@ var kinds = [Kinds]struct {
 	KindPause:       {empty[Pause], wire.Version4},
 	KindCountOn:     {empty[CountOn], wire.Version4},
 	KindBooking:     {empty[Booking], wire.Version5},
+	KindBarClaims:   {empty[BarClaims], wire.Version5},
 	KindSetCap:      {empty[SetCap], wire.Version4},
 	KindTrim:        {empty[Trim], wire.Version4},
 	KindBeginTenure: {empty[BeginTenure], wire.Version4},

@@ -137,9 +137,10 @@ func init() {
 		command.KindBeginTenure: {applied: l.tenureBegun},
 
 		// Caps
-		command.KindDescribe: {serve: l.confirm, confirmed: typed(l.describeBag)},
-		command.KindSetCap:   {serve: typed(l.serveSetCap), applied: l.capSet},
-		command.KindTrim:     {applied: l.trimApplied},
+		command.KindDescribe:  {serve: l.confirm, confirmed: typed(l.describeBag)},
+		command.KindSetCap:    {serve: typed(l.serveSetCap), applied: l.capSet},
+		command.KindBarClaims: {serve: l.propose},
+		command.KindTrim:      {applied: l.trimApplied},
 		// Paused bags
 		command.KindPause:      {serve: typed(l.servePause)},
 		command.KindReserveJob: {serve: typed(l.serveReserveJob)},

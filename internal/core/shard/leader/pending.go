@@ -96,6 +96,7 @@ func (l *leader) tryApplied(c *call, r result) {
 	answer := command.Answer{Outcome: r.outcome}
 	if r.outcome.Status == command.Done {
 		_, answer.Others = l.machine.LastTry(c.Command.(*command.Try))
+		c.explainRefusals(answer.Others)
 	}
 	c.reply(&answer)
 }

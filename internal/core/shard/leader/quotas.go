@@ -159,7 +159,7 @@ func (l *leader) endWaits(q *quota) {
 		case q.mayBook(own, w.bytes) && w.bytes <= q.forWrites:
 			q.forWrites -= w.bytes
 			w.call.takeRoom(q, w.bytes)
-			l.run(handlers[w.call.Kind].serve, w.call)
+			l.serveWithRoom(w.call)
 		case !q.fits(certain, w.bytes):
 			l.refuseWrite(w.call, q.refusal(certain, "these tuples do not fit"))
 		default:
@@ -170,7 +170,17 @@ func (l *leader) endWaits(q *quota) {
 	}
 }
 
+func (l *leader) serveWithRoom(c *call) {
+	if !c.holdsRoomOnly {
+		l.run(handlers[c.Kind].serve, c)
+	}
+}
+
 func (l *leader) refuseWrite(c *call, refusal string) {
+	if try, isTry := c.Command.(*command.Try); isTry {
+		l.refuseGrowingTrials(c, try, refusal)
+		return
+	}
 	if out, isOut := c.Command.(*command.Out); isOut && out.Attempt > 0 && out.Parcel.Shard != l.shard { // Its bag's home refuses it.
 		l.proposeEnding(c, command.Missed)
 		return
@@ -193,19 +203,15 @@ func (q *quota) refusal(size int64, effect string) string {
 // known whether an update grows.
 func (l *leader) awaitsRoom(c *call) bool {
 	q := l.quotas.bySpace[c.Space]
-	asked, isUpdate := c.Command.(*command.Update)
-	if q == nil || !isUpdate || c.quota != nil {
+	if q == nil || c.quota != nil || c.refusal != "" {
 		return false
 	}
-	grows, _ := l.machine.UpdateGrows(c.Space, &asked.Update, &c.Decision)
-	if !grows || l.admitsAtOnce(c, q, mostGrowth(&asked.Update)) {
+	if bytes := l.updateGrowth(c); bytes == 0 || l.admitsAtOnce(c, q, bytes) {
 		return false
 	}
 	c.Decision = command.Decision{}
 	return true
 }
-
-func mostGrowth(u *wire.Update) int64 { return int64(max(len(u.Operand), len(u.Initial))) }
 
 // withholdForQuota changes a call that is about to be logged, if it would claim far above its space's limit.
 // A Settle then only ends its claims.
@@ -268,7 +274,7 @@ func (l *leader) followQuotas() {
 	for _, space := range slices.Sorted(maps.Keys(before)) {
 		for _, w := range before[space].waiting {
 			if !w.call.endsIfWithdrawn() {
-				l.run(handlers[w.call.Kind].serve, w.call)
+				l.serveWithRoom(w.call)
 			}
 		}
 	}

@@ -23,6 +23,8 @@ type family struct {
 	rounds []*round
 	// tries has the call to each part, until its answer has been applied.
 	tries map[uint32]*link.Call
+	// creators hold room under a quota, by the number of their pending update.
+	creators map[uint64]*call
 	// mayOweTries is set if the log may have sent updates to other parts.
 	mayOweTries bool
 	// isStuck has further calls wait for a tick, since they would probably end as the last did.
@@ -48,7 +50,7 @@ func (l *leader) advanceRounds() {
 	for _, bag := range l.machine.PendingBags() {
 		f := l.updates.families[bag]
 		if f == nil {
-			f = &family{bag: bag, tries: map[uint32]*link.Call{}, mayOweTries: true}
+			f = &family{bag: bag, tries: map[uint32]*link.Call{}, creators: map[uint64]*call{}, mayOweTries: true}
 			l.updates.families[bag] = f
 		}
 		if l.logFindings(f); !f.isStuck {
@@ -131,7 +133,7 @@ func (l *leader) logFindings(f *family) {
 	ready := map[command.Sought]*round{}
 	for _, r := range f.rounds {
 		isAhead := func(other *round) bool { return other.resolve != nil && other.Shard == r.Shard }
-		if r.hasFound && r.resolve == nil && (r.Shard == l.shard || f.tries[r.Shard] == nil && !slices.ContainsFunc(f.rounds, isAhead)) {
+		if r.hasFound && r.resolve == nil && (r.Shard == l.shard || f.tries[r.Shard] == nil && !slices.ContainsFunc(f.rounds, isAhead)) && l.hasRoomToCreate(f, r) {
 			ready[r.Sought] = r
 		}
 	}
@@ -175,6 +177,7 @@ func (l *leader) resolveApplied(c *call, _ result) {
 	f := l.updates.families[keyOf(resolve.Bag)]
 	f.mayOweTries = true
 	l.endRounds(f, func(r *round) bool { return r.resolve == resolve })
+	l.endCreators(f)
 	l.followPending()
 }
 
@@ -251,6 +254,7 @@ func (l *leader) tickRounds() {
 	for _, f := range l.families() {
 		queue := l.machine.Pending(f.bag)
 		oldest := oldestOfEach(queue)
+		l.endCreators(f)
 		l.endRounds(f, func(r *round) bool {
 			number, isWanted := oldest[r.Sought]
 			return r.resolve == nil && (!isWanted || number > r.Through || r.hasFound && l.hasStalled(r.foundAt))

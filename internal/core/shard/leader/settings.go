@@ -59,7 +59,7 @@ func (l *leader) tickSettings() {
 
 // allowWithdrawal is for a call that waits before it is served. Only one that may go on to wait for a match needs that.
 func (c *call) allowWithdrawal() {
-	if c.Kind == command.KindUpdate || c.Kind == command.KindShip || c.Kind == command.KindTake || c.Kind == command.KindReserveJob {
+	if c.Kind == command.KindUpdate && !c.holdsRoomOnly || c.Kind == command.KindShip || c.Kind == command.KindTake || c.Kind == command.KindReserveJob {
 		c.ticket.Await(c)
 	}
 }

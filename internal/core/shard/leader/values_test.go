@@ -22,3 +22,14 @@ func TestAFullDiskRefusesPiecesAndStillDeletesValues(t *testing.T) {
 	require.Less(t, len(r.log[len(r.log)-1]), 200, "a refused piece is not logged")
 	require.True(t, r.do(r.request(&command.DeleteValue{Value: &stored})).Outcome.Changed)
 }
+
+func TestAReferenceWithAWrongSizeDeletesNothing(t *testing.T) {
+	r := newRig(t, 1)
+	r.reach(wire.Version5)
+	stored := wire.Value{Serial: r.do(r.request(&command.BeginPut{Data: []byte("pose")})).Outcome.Count, Size: 4, Hash: make([]byte, 32)}
+	r.do(r.request(&command.SealPut{Value: stored}))
+	damaged := stored
+	damaged.Size++
+	require.False(t, r.do(r.request(&command.DeleteValue{Value: &damaged})).Outcome.Changed)
+	require.True(t, r.do(r.request(&command.DeleteValue{Value: &stored})).Outcome.Changed)
+}

@@ -78,7 +78,7 @@ func (m *Machine) capped(bag store.BagKey) *cappedBag {
 
 // HasJobs reports whether a bag's tuples are known to have been claimed here.
 func (m *Machine) HasJobs(bag store.BagKey) bool {
-	return m.Claimed(bag) > 0 || m.FinishedIn(bag) > 0 || m.Live(bag.In(wire.Parked)) > 0 || m.HasRetries(bag)
+	return m.jobBags.has(bag) || m.Claimed(bag) > 0 || m.FinishedIn(bag) > 0 || m.Live(bag.In(wire.Parked)) > 0 || m.HasRetries(bag)
 }
 
 var errCappedJobs = errcode.New(errcode.Invalid,
@@ -86,15 +86,15 @@ var errCappedJobs = errcode.New(errcode.Invalid,
 
 // picksCapped reports whether a pick has tuples of a capped bag, which nobody may claim.
 func (m *Machine) picksCapped(space uint64, pick *command.Pick) bool {
-	if len(m.caps.byBag) == 0 {
+	if len(m.caps.byBag)+len(m.jobBags.bars) == 0 {
 		return false
 	}
 	for _, more := range pick.More {
-		if m.capped(m.bag(space, wire.Waiting, more.Signature)) != nil {
+		if m.refusesClaims(m.bag(space, wire.Waiting, more.Signature)) {
 			return true
 		}
 	}
-	return m.capped(m.bag(space, wire.Waiting, pick.Signature)) != nil
+	return m.refusesClaims(m.bag(space, wire.Waiting, pick.Signature))
 }
 
 // setCap has a home give its parts new orders, which carry the cap.
@@ -105,6 +105,10 @@ func (m *Machine) setCap(c *command.SetCap) {
 		return
 	}
 	b := newCappedBag(key, c.Cap)
+	if m.jobBags.has(key) { // Another owner's choice has ended the bar too early.
+		b.Keep = 0
+	}
+	m.jobBags.endBars(key, c.Cap.Serial)
 	m.caps.byBag[key] = b
 	m.easeInheritedCaps(key, before, c.Cap)
 	for bag := range m.EachPriority(key) {
@@ -270,6 +274,7 @@ func (m *Machine) dropLosers(b *cappedBag, losers []place) {
 }
 
 func (m *Machine) dropCaps(space uint64) {
+	m.jobBags.dropSpace(space)
 	maps.DeleteFunc(m.caps.byBag, func(bag store.BagKey, _ *cappedBag) bool { return bag.Space() == space })
 }
 

@@ -52,6 +52,7 @@ func (m *Machine) ClaimedBags() iter.Seq[store.BagKey] { return maps.Keys(m.clai
 func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m.ledger.finished) }
 
 func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, haul *command.Outcome) {
+	m.noteClaimed(bag)
 	m.claims.add(haul.Secret, m.originOf(client), bag, lease, int(haul.Count), haul.Tuples)
 	for _, note := range haul.Notes {
 		claim := m.claims.get(haul.Secret + uint64(note.Index))

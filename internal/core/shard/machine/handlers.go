@@ -65,8 +65,9 @@ func init() {
 		command.KindClosePart: plain(m.closePart),
 		command.KindRespan:    plain(m.respan),
 
-		command.KindSetCap: plain(m.setCap),
-		command.KindTrim:   plain(m.trim),
+		command.KindSetCap:    plain(m.setCap),
+		command.KindBarClaims: answered(m.barClaims),
+		command.KindTrim:      plain(m.trim),
 
 		command.KindBeginTenure: plain(m.beginTenure),
 		command.KindBeginPut:    recorded(m.beginPut),

@@ -57,6 +57,7 @@ type Machine struct {
 	takenBack takenBack
 	pending   pending
 	caps      caps
+	jobBags   jobBags
 	puts      puts
 	pieces    pieces
 	lengths   map[store.BagKey]*jobLengths

@@ -114,6 +114,7 @@ func (m *Machine) Save() {
 	record.Untallied = m.untalliedSpaces()
 	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
 	record.Bookings = m.Bookings()
+	m.jobBags.save(&record)
 	record.Capped = m.saveCaps()
 	record.Moves, record.Tenures = m.moveCounters(), slices.Clone(m.ledger.tenures)
 	record.Reports = slices.Clone(m.ledger.reports)
@@ -226,6 +227,7 @@ func (m *Machine) loadLedger() {
 	m.ledger.tenures = record.Tenures
 	m.loadPauses(record.Pauses)
 	m.loadBookings(record.Bookings)
+	m.jobBags.load(&record)
 	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced

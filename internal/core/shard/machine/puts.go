@@ -163,7 +163,11 @@ func (m *Machine) endPutsOf(claim uint64, isFinished bool) (ended bool) {
 	return len(serials) > 0
 }
 
-// deleteValue wants a sealed value's hash, so that a reference from another history deletes nothing.
+func (m *Machine) isSameValue(sealed, named *wire.Value) bool {
+	return bytes.Equal(sealed.Hash, named.Hash) && (sealed.Size == named.Size || m.Version() < wire.Version5)
+}
+
+// deleteValue wants a sealed value's hash and size, so that a damaged reference, or one from another history, deletes nothing.
 func (m *Machine) deleteValue(c *command.DeleteValue, _ *command.Pick) command.Outcome {
 	if c.Value == nil {
 		outcome := command.Outcome{Status: command.Done}
@@ -180,7 +184,7 @@ func (m *Machine) deleteValue(c *command.DeleteValue, _ *command.Pick) command.O
 		decode(record, &p.Value)
 		p.Spread = spreadOf(p.Value.Size)
 	}
-	if p == nil || p.IsDoomed || p.Space != c.Space || p.isSealed() && !bytes.Equal(p.Value.Hash, c.Value.Hash) {
+	if p == nil || p.IsDoomed || p.Space != c.Space || p.isSealed() && !m.isSameValue(&p.Value, c.Value) {
 		return command.Outcome{Status: command.Done}
 	}
 	if isPut {

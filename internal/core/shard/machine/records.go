@@ -147,6 +147,24 @@ type ledgerRecord struct {
 	Usage  []usageRecord   `msg:"us,omitempty"`
 	// Bookings is empty before version 5, and on every shard but the first.
 	Bookings []command.Booking `msg:"bk,omitempty"`
+	// JobBags and Bars are empty before version 5.
+	JobBags []jobBagsRecord `msg:"jb,omitempty"`
+	Bars    []barRecord     `msg:"bc,omitempty"`
+}
+
+// jobBagsRecord is the bags of one space and shape that have been claimed from.
+type jobBagsRecord struct {
+	Space uint64 `msg:"s"`
+	Shape string `msg:"p"`
+	// Hashes are those of their signatures, in order. None stands for all bags.
+	Hashes []uint64 `msg:"h"`
+}
+
+// barRecord is a BarClaims that is in force.
+type barRecord struct {
+	Bag     string `msg:"b"`
+	After   uint64 `msg:"s"`
+	Attempt uint64 `msg:"a"`
 }
 
 // usageRecord is the store.Usage of a space.

@@ -533,6 +533,76 @@ func (z *bagValues) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z barRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "b"
+	o = append(o, 0x83, 0xa1, 0x62)
+	o = msgp.AppendString(o, z.Bag)
+	// string "s"
+	o = append(o, 0xa1, 0x73)
+	o = msgp.AppendUint64(o, z.After)
+	// string "a"
+	o = append(o, 0xa1, 0x61)
+	o = msgp.AppendUint64(o, z.Attempt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *barRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "b":
+			z.Bag, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bag")
+				return
+			}
+		case "s":
+			z.After, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		case "a":
+			z.Attempt, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attempt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z barRecord) Msgsize() (s int) {
+	s = 1 + 2 + msgp.StringPrefixSize + len(z.Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *bucketRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1301,11 +1371,97 @@ func (z groupRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *jobBagsRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "s"
+	o = append(o, 0x83, 0xa1, 0x73)
+	o = msgp.AppendUint64(o, z.Space)
+	// string "p"
+	o = append(o, 0xa1, 0x70)
+	o = msgp.AppendString(o, z.Shape)
+	// string "h"
+	o = append(o, 0xa1, 0x68)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0001 := range z.Hashes {
+		o = msgp.AppendUint64(o, z.Hashes[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *jobBagsRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "s":
+			z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Space")
+				return
+			}
+		case "p":
+			z.Shape, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shape")
+				return
+			}
+		case "h":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes")
+				return
+			}
+			if cap(z.Hashes) >= int(zb0002) {
+				z.Hashes = (z.Hashes)[:zb0002]
+			} else {
+				z.Hashes = make([]uint64, zb0002)
+			}
+			for za0001 := range z.Hashes {
+				z.Hashes[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hashes", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *jobBagsRecord) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.Shape) + 2 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(39)
+	var zb0001Mask uint64 /* 39 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1430,6 +1586,14 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Bookings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
+	}
+	if z.JobBags == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
+	}
+	if z.Bars == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1840,6 +2004,35 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Bookings", za0036)
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "jb"
+			o = append(o, 0xa2, 0x6a, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
+			for za0037 := range z.JobBags {
+				o, err = z.JobBags[za0037].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "JobBags", za0037)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "bc"
+			o = append(o, 0xa2, 0x62, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
+			for za0038 := range z.Bars {
+				// map header, size 3
+				// string "b"
+				o = append(o, 0x83, 0xa1, 0x62)
+				o = msgp.AppendString(o, z.Bars[za0038].Bag)
+				// string "s"
+				o = append(o, 0xa1, 0x73)
+				o = msgp.AppendUint64(o, z.Bars[za0038].After)
+				// string "a"
+				o = append(o, 0xa1, 0x61)
+				o = msgp.AppendUint64(o, z.Bars[za0038].Attempt)
 			}
 		}
 	}
@@ -2850,6 +3043,79 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "jb":
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "JobBags")
+				return
+			}
+			if cap(z.JobBags) >= int(zb0055) {
+				z.JobBags = (z.JobBags)[:zb0055]
+			} else {
+				z.JobBags = make([]jobBagsRecord, zb0055)
+			}
+			for za0037 := range z.JobBags {
+				bts, err = z.JobBags[za0037].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "JobBags", za0037)
+					return
+				}
+			}
+		case "bc":
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bars")
+				return
+			}
+			if cap(z.Bars) >= int(zb0056) {
+				z.Bars = (z.Bars)[:zb0056]
+			} else {
+				z.Bars = make([]barRecord, zb0056)
+			}
+			for za0038 := range z.Bars {
+				var zb0057 uint32
+				zb0057, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bars", za0038)
+					return
+				}
+				for zb0057 > 0 {
+					zb0057--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Bars", za0038)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "b":
+						z.Bars[za0038].Bag, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Bars", za0038, "Bag")
+							return
+						}
+					case "s":
+						z.Bars[za0038].After, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Bars", za0038, "After")
+							return
+						}
+					case "a":
+						z.Bars[za0038].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Bars", za0038, "Attempt")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Bars", za0038)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2962,6 +3228,14 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	s += 3 + msgp.ArrayHeaderSize
 	for za0036 := range z.Bookings {
 		s += z.Bookings[za0036].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0037 := range z.JobBags {
+		s += z.JobBags[za0037].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0038 := range z.Bars {
+		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0038].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	}
 	return
 }

@@ -32,7 +32,10 @@ func (m *Machine) reachVersion(c *command.Version) {
 	if m.ledger.version < wire.Version4 && c.Number >= wire.Version4 {
 		m.loadUsage(nil)
 	}
-	m.ledger.version = max(m.ledger.version, c.Number)
+	reaches5 := m.ledger.version < wire.Version5 && c.Number >= wire.Version5
+	if m.ledger.version = max(m.ledger.version, c.Number); reaches5 {
+		m.noteEarlierClaims()
+	}
 }
 
 func (m *Machine) usageRecords() (records []usageRecord) {
