@@ -178,7 +178,7 @@ func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run
 		r.parcels = append(r.parcels, command.Parcel{Shard: shard})
 	}
 	runs := &r.parcels[last.parcel].Runs
-	if last.signature == string(signature) && last.schedule == run.Schedule && run.FanIn.ID == 0 {
+	if last.signature == string(signature) && last.schedule == run.Schedule && !run.Schedule.IsLastJob() && run.FanIn == (*runs)[len(*runs)-1].FanIn {
 		joined := &(*runs)[len(*runs)-1]
 		joined.Count, joined.Tuples = joined.Count+run.Count, append(joined.Tuples, run.Tuples...)
 		return

@@ -131,6 +131,8 @@ const (
 const (
 	// One write may take a space 1/QuotaWriteMargin above its quota, and claims are refused from 1/QuotaClaimMargin above it.
 	QuotaWriteMargin, QuotaClaimMargin = 10, 4
+	// A space refuses writes while its named takes keep KeptQuotas times its quota, and at least LeastKeptBytes.
+	KeptQuotas, LeastKeptBytes = 2, 64 << 20
 	QuotaBytes                         = 1_000_000_000 << 30
 	Share                              = 1000
 	WorkerSpaces                       = 64

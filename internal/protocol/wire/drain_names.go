@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -18,6 +19,23 @@ func DrainOf(name string) string {
 	rest, hasPrefix := strings.CutPrefix(name, drainPrefix)
 	if drain, _, hasNumber := strings.Cut(rest, "/"); hasPrefix && hasNumber {
 		return drain
+	}
+	return ""
+}
+
+// PutBackName is the request ID of the out with which a drain stores a take's tuples again.
+func PutBackName(drain string, take uint64) string {
+	return fmt.Sprintf("%s%s/back/%d", drainPrefix, drain, take)
+}
+
+// TakeOfPutBack returns the DrainName that goes with a PutBackName, or "" for any other request ID.
+func TakeOfPutBack(name string) string {
+	drain := DrainOf(name)
+	if drain == "" {
+		return ""
+	}
+	if take, _ := strconv.ParseUint(name[strings.LastIndexByte(name, '/')+1:], 10, 64); name == PutBackName(drain, take) {
+		return DrainName(drain, take)
 	}
 	return ""
 }

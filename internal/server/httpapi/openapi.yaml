@@ -76,6 +76,28 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/acknowledge:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: acknowledge
+      summary: Free the tuples that an `in` or `inp` with an ID keeps for its repeats. Give that take's arguments.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern, id]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: object, additionalProperties: false}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/rd:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:

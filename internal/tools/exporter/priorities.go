@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 
 	"golang.org/x/sync/errgroup"
@@ -92,7 +91,7 @@ func (d *drain) putBack(ctx context.Context, take *wire.Reply, save func() error
 		return err
 	}
 	take.Tuples = tuple.Rows(take.Tuples) // A repeat must have the same bytes.
-	_, err := d.Space.Call(ctx, wire.Request{Op: wire.OpOut, Tuples: take.WriteBack(), Name: fmt.Sprintf("drain/%s/back/%d", d.state.ID, d.state.Take)})
+	_, err := d.Space.Call(ctx, wire.Request{Op: wire.OpOut, Tuples: take.WriteBack(), Name: wire.PutBackName(d.state.ID, d.state.Take)})
 	d.state.Returning = err != nil
 	return err
 }

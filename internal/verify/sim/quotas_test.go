@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,4 +175,100 @@ func TestAQuotaRefusesJustTheUpdatesThatGrow(t *testing.T) {
 			setAll(0, 20, false)
 		}
 	})
+}
+
+func TestGroupsOnTheirWayKeepTheirRoom(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		_, err := perform(seed, nil, func(s *simulation, t *world.Task) {
+			o, operator := s.newOutage(t)
+			q := &quotaRun{simulation: s, limited: operator.createSpace(t, admin.Space{Name: "limited", Keys: map[string]int{"k": 1}})}
+			s.space = q.limited.ID
+			q.setQuota(t, operator, quotaBytes)
+			heal := o.begin()
+			member := encode("k", o.down[0], make([]byte, 394))
+			for range 3 {
+				c := s.newClientAt(s.servers[5])
+				for range 30 {
+					group := wire.Schedule{}.AppendGroup(nil, encode("k", o.up[0]), member)
+					o.waiting = append(o.waiting, c.start(wire.Request{Op: wire.OpOut, Space: s.space, Tuples: group}, forever))
+				}
+				t.Sleep(3*time.Second, 3*time.Second)
+				for _, v := range s.servers[:5] { // Each leader loses its place.
+					join := s.Net.Isolate(v.Machine)
+					t.Sleep(2*time.Second, 2*time.Second)
+					join()
+				}
+			}
+			heal()
+			for _, out := range o.waiting {
+				q.awaitOut(t, out)
+			}
+			stored := int(operator.must(t, wire.Request{Op: wire.OpCount, Pattern: member}).Count) * len(member)
+			s.require(stored > 0 && stored <= quotaBytes+quotaBytes/limits.QuotaWriteMargin, fmt.Sprint("groups have stored ", stored, " bytes"), s.openCalls)
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+func TestARefusalNamesTheQuotaThatCausedIt(t *testing.T) {
+	playQuotaScript(t, 4, func(q *quotaRun, t *world.Task, c *client) {
+		for range 8 {
+			q.Spawn(func(t *world.Task) {
+				for c := q.newClient(); !q.stopped; {
+					q.require(!strings.Contains(q.startOut(c).wait(t).Message, "TiB"), "a refusal blames a quota that has room", q.openCalls)
+				}
+			})
+		}
+		for range 6 {
+			q.setQuota(t, c, 1)
+			q.setQuota(t, c, 1<<40)
+		}
+	})
+}
+
+func TestOnlyADrainsOwnTuplesPassAQuota(t *testing.T) {
+	playQuotaScript(t, 8, func(q *quotaRun, t *world.Task, c *client) {
+		row := encode("b", 1, make([]byte, 100))
+		isRefused := func(name string, row []byte) bool {
+			out := wire.Request{Op: wire.OpOut, Space: q.space, Tuples: wire.Schedule{Priority: 1}.Before(row), Name: name}
+			return !q.succeeded("an out", c.do(t, out), true)
+		}
+		isRefused("", row)
+		c.must(t, wire.Request{Op: wire.OpInp, Pattern: anyRow, Name: wire.DrainName("d", 7)})
+		q.setQuota(t, c, 1)
+		q.require(isRefused("drain/d/back/6", row) && isRefused("drain/d/back/07", row) && isRefused("drain/d/x", row), "an out without a take has passed", q.openCalls)
+		q.require(isRefused("drain/d/back/7", encode("c", 1, make([]byte, 100))), "other tuples have passed", q.openCalls)
+		q.require(!isRefused("drain/d/back/7", row), "a drain cannot put its tuples back", q.openCalls)
+	})
+}
+
+func TestNamedTakesKeepOnlySoMuchUnderAQuota(t *testing.T) {
+	t.Parallel()
+	_, err := perform(0, nil, func(s *simulation, t *world.Task) {
+		s.shape = shape{nodes: 1, replicas: 1, shards: 4, logBytes: 64 << 20, rebuildAfter: time.Hour}
+		s.startServers()
+		s.mend(t)
+		c := s.newClient()
+		q := &quotaRun{simulation: s, limited: c.createSpace(t, admin.Space{Name: "limited"})}
+		s.space = q.limited.ID
+		q.setQuota(t, c, 4<<20)
+		const rowBytes = 1_000_000
+		takeOf := func(op wire.Op, n int) wire.Request {
+			return wire.Request{Op: op, Pattern: encode(n, tuple.Bytes), Name: fmt.Sprint(n)}
+		}
+		isStored := func(n int) bool {
+			return q.succeeded("an out", c.do(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode(n, make([]byte, rowBytes))}), true)
+		}
+		for n := range limits.LeastKeptBytes/rowBytes + 1 {
+			s.require(isStored(n), "a drained space refuses an out", s.openCalls)
+			c.must(t, takeOf(wire.OpInp, n))
+		}
+		t.Sleep(time.Second, time.Second)
+		s.require(!isStored(0), "nothing bounds what named takes keep", s.openCalls)
+		c.must(t, takeOf(wire.OpAcknowledge, 0))
+		t.Sleep(time.Second, time.Second)
+		s.require(isStored(0), "an acknowledgement has freed nothing", s.openCalls)
+	})
+	require.NoError(t, err)
 }

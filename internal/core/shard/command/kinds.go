@@ -81,6 +81,7 @@ const (
 	KindReport      Kind = 79
 	KindUrgency     Kind = 80
 	KindSupply      Kind = 81
+	KindFindTake    Kind = 82
 	KindStarved     Kind = 85
 	KindAwaitRuns   Kind = 87
 	KindCarryOn     Kind = 88
@@ -179,6 +180,7 @@ var kinds = [Kinds]struct {
 	KindInquire:     {empty[Inquire], wire.Version4},
 	KindHeartbeat:   {empty[Heartbeat], wire.Version4},
 	KindReport:      {empty[Report], wire.Version4},
+	KindFindTake:    {empty[FindTake], wire.Version5},
 	KindStarved:     {empty[Starved], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindSupply:      {empty[Supply], wire.Version4},

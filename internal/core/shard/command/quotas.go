@@ -1,10 +1,16 @@
 package command
 
-// These commands need cluster version 4, and Booking needs 5. See leader/quotas.go.
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// These commands need cluster version 4, and Booking and FindTake need 5. See leader/quotas.go.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple CountOn Measure Book Size Booking Booked Total
+//msgp:tuple CountOn Measure Book Size Booking Booked Total FindTake
 
 // CountOn counts about so many more Bytes of the tuples that a space had before cluster version 4.
 type CountOn struct {
@@ -54,6 +60,27 @@ type Total struct {
 	Silent, AgeMillis int64
 }
 
+// FindTake is answered with Done if the shard keeps a named take's tuples, and they have this SumOfRows. Otherwise it gets None.
+type FindTake struct {
+	Space uint64
+	Name  string
+	Sum   uint64
+}
+
+// SumOfRows is a hash of a mixed batch's tuples. That of several batches is the sum of theirs.
+func SumOfRows(batch []byte) (sum uint64) {
+	for rest := tuple.Rows(batch); len(rest) > 0; {
+		var row []byte
+		row, rest = tuple.Cut(rest)
+		sum += xxhash.Sum64(row)
+	}
+	return sum
+}
+
+// NotesOn is the Space of the second Size that a Booking has for each space. Its Bytes are what named takes keep. Its
+// Ahead is the part of the first Size that has gone to other shards, which may have booked it too.
+func NotesOn(space uint64) uint64 { return space | 1<<63 }
+
 // Sizes are of different spaces. As an answer, they are its Body.
 type Sizes []Size
 
@@ -68,7 +95,8 @@ type Size struct {
 
 //revive:disable:exported
 
-func (*CountOn) Kind() Kind { return KindCountOn }
-func (*Measure) Kind() Kind { return KindMeasure }
-func (*Book) Kind() Kind    { return KindBook }
-func (*Booking) Kind() Kind { return KindBooking }
+func (*CountOn) Kind() Kind  { return KindCountOn }
+func (*Measure) Kind() Kind  { return KindMeasure }
+func (*Book) Kind() Kind     { return KindBook }
+func (*Booking) Kind() Kind  { return KindBooking }
+func (*FindTake) Kind() Kind { return KindFindTake }

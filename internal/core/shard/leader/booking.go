@@ -61,15 +61,18 @@ func (l *leader) bookIfDue() {
 	var sizes command.Sizes
 	for _, space := range all.view.SpacesWithQuotas() {
 		q := all.bySpace[space.ID]
-		listed, sizes = append(listed, q), append(sizes, l.roomToBook(q))
+		notes := command.Size{Space: command.NotesOn(q.space), Bytes: l.machine.KeptBytes(q.space), Ahead: l.arrivedBytes(q)}
+		listed, sizes = append(listed, q), append(sizes, l.roomToBook(q), notes)
 	}
 	all.isDue, all.bookedAt, all.listsSpaces = false, l.now(), len(listed) > 0
 	version := all.view.Version
 	all.booking = l.book(sizes, func(totals []command.Total) {
 		all.booking, all.bookedFor = nil, version
-		for i, total := range totals {
-			if q := listed[i]; all.bySpace[q.space] == q {
-				q.booked, q.elsewhere, q.confirmedAt = sizes[i].Bytes, total, all.bookedAt-time.Duration(total.AgeMillis)*time.Millisecond
+		for i, q := range listed[:len(totals)/2] {
+			if total, notes := totals[2*i], totals[2*i+1]; all.bySpace[q.space] == q {
+				q.booked, q.elsewhere, q.keptElsewhere = sizes[2*i].Bytes, total, max(0, notes.Bytes-notes.Silent)
+				q.elsewhere.Silent += notes.Ahead // That is just as uncertain.
+				q.confirmedAt = all.bookedAt - time.Duration(total.AgeMillis)*time.Millisecond
 				l.endWaits(q)
 				l.handOverRoom(q)
 				l.bookIfChanged(q.space)
@@ -141,6 +144,7 @@ func (l *leader) bookInMemory(sizes command.Sizes, done func([]command.Total)) *
 }
 
 func (l *leader) stopBooking() {
+	l.withdrawAll(l.quotas.finding)
 	if l.quotas.booking != nil {
 		l.host.links.Withdraw(l.quotas.booking, nil)
 	}

@@ -118,9 +118,10 @@ func init() {
 		command.KindCarryOn:   {serve: typed(l.serveCarryOn)},
 
 		// Quotas
-		command.KindMeasure: {serve: l.confirm, confirmed: typed(l.answerMeasure)},
-		command.KindBook:    {serve: l.confirm, confirmed: typed(l.serveBook)},
-		command.KindBooking: {serve: typed(l.serveBooking), confirmed: typed(l.bookingConfirmed), applied: l.bookingApplied},
+		command.KindMeasure:  {serve: l.confirm, confirmed: typed(l.answerMeasure)},
+		command.KindBook:     {serve: l.confirm, confirmed: typed(l.serveBook)},
+		command.KindFindTake: {serve: l.confirm, confirmed: typed(l.findTake)},
+		command.KindBooking:  {serve: typed(l.serveBooking), confirmed: typed(l.bookingConfirmed), applied: l.bookingApplied},
 		// Large values
 		command.KindBeginPut:    {serve: l.propose, diskFull: l.refuseForRoom},
 		command.KindPutPiece:    {serve: l.propose, diskFull: l.refuseForRoom},

@@ -59,11 +59,11 @@ func (l *leader) arrivedBytes(q *quota) (bytes int64) {
 	return bytes
 }
 
-// handOverRoom stops booking what the receivers have had time to book, unless they are silent.
+// handOverRoom stops booking what arrived so long ago that its receiver has either booked it or counts as silent.
 func (l *leader) handOverRoom(q *quota) {
 	all := &l.quotas
 	q.posted = slices.DeleteFunc(q.posted, func(p postedRoom) bool {
-		isBooked := p.arrivedAt != 0 && all.bookedAt >= p.arrivedAt+bookEvery*all.view.TimeoutScale() && !slices.Contains(all.silent, p.Shard)
+		isBooked := p.arrivedAt != 0 && all.bookedAt >= p.arrivedAt+(bookingSilence+bookEvery)*all.view.TimeoutScale() && !slices.Contains(all.silent, p.Shard)
 		if isBooked {
 			q.postedBytes -= p.bytes
 		}

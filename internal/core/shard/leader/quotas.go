@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -30,6 +31,8 @@ type quotas struct {
 	bySpace map[uint64]*quota
 	view    *topology.View
 	booker
+	// finding are the calls of put_backs.go that may be unanswered.
+	finding []*link.Call
 }
 
 type quota struct {
@@ -39,7 +42,9 @@ type quota struct {
 	// booked is how much this shard may hold without asking again, and elsewhere what the others have booked.
 	booked    int64
 	elsewhere command.Total
-	// confirmedAt is a time since which all of those have been heard, other than the silent ones.
+	// keptElsewhere is what named takes keep on the other shards that are heard.
+	keptElsewhere int64
+	// confirmedAt is a time since which all shards that have booked room have been heard, other than the silent ones.
 	confirmedAt time.Duration
 	// lastWanted is what it held or had writes for at the last booking.
 	lastWanted int64
@@ -101,18 +106,21 @@ func (c *call) growth() (space uint64, bytes int64) {
 	return 0, 0
 }
 
-// isExemptFromQuota reports whether an Out puts back what a drain has taken, or is a record of a load that has begun.
+// isExemptFromQuota reports whether an Out is a record of a load that has begun.
 func isExemptFromQuota(out *command.Out) bool {
-	if out.Area == wire.Loading {
-		return !slices.ContainsFunc(out.Parcel.Runs, func(run command.Run) bool { return beginsLoad.Matches(tuple.FirstRow(run.Tuples)) })
-	}
-	return wire.DrainOf(out.Name) != ""
+	return out.Area == wire.Loading && !slices.ContainsFunc(out.Parcel.Runs, func(run command.Run) bool { return beginsLoad.Matches(tuple.FirstRow(run.Tuples)) })
 }
 
 var beginsLoad = tuple.MustParsePattern(loadMarkers.Pattern())
 
 // serveWithinQuota serves a call that has just arrived, once its space has room for it.
 func (l *leader) serveWithinQuota(c *call) {
+	if l.quotas.bySpace[c.Space] == nil || !l.servesPutBack(c) {
+		l.serveGrowth(c)
+	}
+}
+
+func (l *leader) serveGrowth(c *call) {
 	space, bytes := c.growth()
 	if q := l.quotas.bySpace[space]; q == nil || l.admitsAtOnce(c, q, bytes) {
 		l.run(handlers[c.Kind].serve, c)
@@ -121,7 +129,7 @@ func (l *leader) serveWithinQuota(c *call) {
 
 // admitsAtOnce gives a write room that is booked already, or else has it wait for the next booking.
 func (l *leader) admitsAtOnce(c *call, q *quota, bytes int64) bool {
-	if own := l.ownSize(q) + bytes; bytes > 0 && len(q.waiting) == 0 && q.isGranted(own) && q.most(own) <= q.limit {
+	if own := l.ownSize(q) + bytes; bytes > 0 && len(q.waiting) == 0 && q.isGranted(own) && q.most(own) <= q.limit && !l.keepsTooMuch(q) {
 		c.takeRoom(q, bytes)
 		return true
 	}
@@ -129,6 +137,13 @@ func (l *leader) admitsAtOnce(c *call, q *quota, bytes int64) bool {
 	q.waiting, l.quotas.isDue = append(q.waiting, waitingWrite{call: c, bytes: bytes, since: l.now()}), true
 	l.markDirty()
 	return false
+}
+
+func (l *leader) keptBytes(q *quota) int64 { return l.machine.KeptBytes(q.space) + q.keptElsewhere }
+
+// keepsTooMuch is a bound of its own, since a space that named takes have drained must have room again.
+func (l *leader) keepsTooMuch(q *quota) bool {
+	return l.keptBytes(q) >= max(limits.KeptQuotas*q.limit, limits.LeastKeptBytes)
 }
 
 func (q *quota) isGranted(own int64) bool { return own <= q.booked && !q.elsewhere.IsPartial }
@@ -156,6 +171,9 @@ func (l *leader) endWaits(q *quota) {
 		}
 		switch {
 		case w.call.endsIfWithdrawn():
+		case l.keepsTooMuch(q):
+			l.refuseWrite(w.call, fmt.Sprintf("the space %q has a quota of %s, and its takes with request IDs keep %s for their retries; acknowledge those takes, or have the quota raised",
+				q.name, humanize.IBytes(uint64(q.limit)), humanize.IBytes(uint64(l.keptBytes(q)))))
 		case q.mayBook(own, w.bytes) && w.bytes <= q.forWrites:
 			q.forWrites -= w.bytes
 			w.call.takeRoom(q, w.bytes)

@@ -320,6 +320,7 @@ func (m *Machine) drop(space uint64) {
 	maps.DeleteFunc(m.ledger.removed, inSpace)
 	m.ledger.past.dropSpace(space)
 	delete(m.ledger.pauses, space)
+	delete(m.ledger.kept, space)
 	m.dropNotes(space)
 	m.dropPriorities(space)
 	m.dropDelays(space)

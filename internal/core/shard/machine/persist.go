@@ -78,6 +78,8 @@ type ledger struct {
 	parts map[store.BagKey]Part
 	// pauses are by space.
 	pauses map[uint64]command.Pause
+	// kept has each space's KeptBytes.
+	kept map[uint64]uint64
 	// bookings are by shard.
 	bookings map[uint32]command.Booking
 	// respanned is the Base of the last Respan.
@@ -113,7 +115,7 @@ func (m *Machine) Save() {
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
 	record.Untallied = m.untalliedSpaces()
 	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
-	record.Bookings = m.Bookings()
+	record.Bookings, record.Kept = m.Bookings(), m.keptCounters()
 	m.jobBags.save(&record)
 	record.Capped = m.saveCaps()
 	record.Moves, record.Tenures = m.moveCounters(), slices.Clone(m.ledger.tenures)
@@ -227,6 +229,7 @@ func (m *Machine) loadLedger() {
 	m.ledger.tenures = record.Tenures
 	m.loadPauses(record.Pauses)
 	m.loadBookings(record.Bookings)
+	m.loadKept(record.Kept)
 	m.jobBags.load(&record)
 	m.ledger.respanned = record.Respanned
 	m.loadMarks(record.Marks)

@@ -1460,8 +1460,8 @@ func (z *jobBagsRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(39)
-	var zb0001Mask uint64 /* 39 bits */
+	zb0001Len := uint32(40)
+	var zb0001Mask uint64 /* 40 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1594,6 +1594,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
+	}
+	if z.Kept == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2033,6 +2037,17 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "a"
 				o = append(o, 0xa1, 0x61)
 				o = msgp.AppendUint64(o, z.Bars[za0038].Attempt)
+			}
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "ka"
+			o = append(o, 0xa2, 0x6b, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
+			for za0039 := range z.Kept {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Kept[za0039].Space)
+				o = msgp.AppendUint64(o, z.Kept[za0039].Value)
 			}
 		}
 	}
@@ -3116,6 +3131,40 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "ka":
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kept")
+				return
+			}
+			if cap(z.Kept) >= int(zb0058) {
+				z.Kept = (z.Kept)[:zb0058]
+			} else {
+				z.Kept = make([]spaceCounter, zb0058)
+			}
+			for za0039 := range z.Kept {
+				var zb0059 uint32
+				zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Kept", za0039)
+					return
+				}
+				if zb0059 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0059}
+					return
+				}
+				z.Kept[za0039].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Kept", za0039, "Space")
+					return
+				}
+				z.Kept[za0039].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Kept", za0039, "Value")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3237,6 +3286,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0038 := range z.Bars {
 		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0038].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	}
+	s += 3 + msgp.ArrayHeaderSize + (len(z.Kept) * (13 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

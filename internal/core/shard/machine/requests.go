@@ -105,6 +105,7 @@ func (m *Machine) runAndRecord(logged *command.Logged, c *command.Request, slot 
 	} else if outcome.Status != command.Undecided || logged.Command.Kind() == command.KindKeep {
 		m.recordWithTrace(c, slot, &outcome, logged.Command.Kind())
 	}
+	m.countKept(logged.Command, &outcome)
 	return outcome
 }
 
@@ -252,6 +253,7 @@ func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 	case errcode.Code(named.Code) == errcode.IDMismatch:
 		return named
 	case len(named.Tuples) > 0:
+		m.uncountKept(c.Space, &named)
 		refusal := acknowledged()
 		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))
 	case named.Status == command.Undecided || named.Status == command.Missed:

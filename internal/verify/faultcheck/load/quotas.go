@@ -19,7 +19,11 @@ func startQuotas(r *Run) (audit func()) {
 		return owner.SetSpace(ctx, owner.space, shardline.SpaceSettings{MaxBytes: new(int64(quotaTuples * quotaTupleBytes))})
 	})
 	r.repeat(r.OpsPerSecond/1000, func() { pick(r.plain).in(owner.space).fillToQuota() })
-	return drop
+	dropSpread := startSpreadQuota(r)
+	return func() {
+		drop()
+		dropSpread()
+	}
 }
 
 // ownSpace makes a space for one workload.

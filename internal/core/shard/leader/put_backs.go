@@ -1,0 +1,59 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A quota never refuses the tuples that a drain puts back. Any client can use such a request ID, so some shard must
+// still keep just those tuples for the take that it names. With a wide bag, that may be any shard.
+
+// servesPutBack reports whether it has taken the call.
+func (l *leader) servesPutBack(c *call) bool {
+	out, isOut := c.Command.(*command.Out)
+	if !isOut || wire.TakeOfPutBack(out.Name) == "" {
+		return false
+	}
+	all := &l.quotas
+	if all.view.ClusterVersion < wire.Version5 {
+		l.serveOut(c, out)
+		return true
+	}
+	find := &command.FindTake{Space: out.Space, Name: wire.TakeOfPutBack(out.Name)}
+	for _, run := range out.Parcel.Runs {
+		find.Sum += command.SumOfRows(run.Tuples)
+	}
+	calls, unanswered := make([]*link.Call, all.view.Shards), all.view.Shards
+	for shard := range unanswered {
+		calls[shard] = l.host.links.Call(shard, find, func(a *command.Answer) {
+			if unanswered--; a.Outcome.Status == command.Done {
+				l.withdrawAll(calls)
+				l.serveOut(c, out)
+			} else if unanswered == 0 {
+				l.serveGrowth(c)
+			}
+		})
+	}
+	all.finding = append(slices.DeleteFunc(all.finding, func(call *link.Call) bool { return !call.Waiting() }), calls...)
+	return true
+}
+
+func (l *leader) withdrawAll(calls []*link.Call) {
+	for _, call := range calls {
+		l.host.links.Withdraw(call, nil)
+	}
+}
+
+func (l *leader) findTake(c *call, asked *command.FindTake) {
+	l.store.GetLater(asked.Space, machine.NameKey(asked.Name), func(record []byte) {
+		if tuples := machine.TuplesOfName(record); len(tuples) > 0 && command.SumOfRows(tuples) == asked.Sum {
+			c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}})
+		} else {
+			c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.None}})
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package machine
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A named take's record keeps its tuples until it is acknowledged. From version 5 on the ledger adds up their sizes, so that a quota can bound them.
+
+// KeptBytes is the size of the tuples that a space's named takes keep on this shard.
+func (m *Machine) KeptBytes(space uint64) int64 { return int64(m.ledger.kept[space]) }
+
+func (m *Machine) countKept(c command.Command, outcome *command.Outcome) {
+	if take, isTake := c.(*command.Take); isTake && take.Name != "" && take.Lease == nil && len(outcome.Tuples) > 0 && m.Version() >= wire.Version5 {
+		m.ledger.kept[take.Space] += uint64(outcome.RowBytes())
+	}
+}
+
+// uncountKept may get a take from before version 5, which was never counted.
+func (m *Machine) uncountKept(space uint64, outcome *command.Outcome) {
+	if bytes := uint64(outcome.RowBytes()); bytes < m.ledger.kept[space] {
+		m.ledger.kept[space] -= bytes
+	} else {
+		delete(m.ledger.kept, space)
+	}
+}
+
+func (m *Machine) keptCounters() (counters []spaceCounter) {
+	for _, space := range slices.Sorted(maps.Keys(m.ledger.kept)) {
+		counters = append(counters, spaceCounter{space, m.ledger.kept[space]})
+	}
+	return counters
+}
+
+func (m *Machine) loadKept(counters []spaceCounter) {
+	m.ledger.kept = map[uint64]uint64{}
+	for _, counter := range counters {
+		m.ledger.kept[counter.Space] = counter.Value
+	}
+}
+
+// NameKey is the key of a named request's record.
+func NameKey(name string) string { return namePrefix + name }
+
+// TuplesOfName returns the mixed batch that such a record keeps. The record may be nil.
+func TuplesOfName(record []byte) []byte {
+	var named namedRecord
+	if record != nil {
+		decode(record, &named)
+	}
+	return named.Outcome.Tuples
+}

@@ -1,0 +1,71 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+)
+
+// growth is a way to store one row.
+type growth func(ctx context.Context, c *client, row shardline.Tuple) error
+
+var growths = map[string]growth{
+	"out": func(ctx context.Context, c *client, row shardline.Tuple) error { return c.Out(ctx, row) },
+	"group": func(ctx context.Context, c *client, row shardline.Tuple) error {
+		return c.OutGroup(ctx, shardline.Group{Members: []shardline.Tuple{row}, Then: shardline.Tuple{"q", -1, []byte{}}})
+	},
+	"set": func(ctx context.Context, c *client, row shardline.Tuple) error {
+		_, _, err := c.Update(ctx, shardline.Set(shardline.Pattern{"q", row[1], shardline.Bytes}, row))
+		return err
+	},
+}
+
+// startSpreadQuota fills a space on all shards and in several ways at once, and drains it again.
+func startSpreadQuota(r *Run) (drop func()) {
+	owner, drop := r.ownSpace("spread-quota", map[string]int{"q": 1})
+	owner.insist("set space", owner.space, func(ctx context.Context) (any, error) {
+		return owner.SetSpace(ctx, owner.space, shardline.SpaceSettings{MaxBytes: new(int64(quotaTuples * quotaTupleBytes))})
+	})
+	r.repeat(r.OpsPerSecond/1000, func() { r.raceToQuota(owner.space) })
+	return drop
+}
+
+func (r *Run) raceToQuota(space string) {
+	const most = quotaTuples + quotaTuples/limits.QuotaWriteMargin
+	var keys, stored atomic.Int64
+	store := func(op string) (isFull bool) {
+		c, row := pick(r.plain).in(space), shardline.Tuple{"q", keys.Add(1), payload(0, quotaTupleBytes-6)}
+		c.insist(op, row[:2], func(ctx context.Context) (any, error) {
+			err := growths[op](ctx, c, row)
+			if isFull = errors.Is(err, shardline.ErrDiskFull) && strings.Contains(err.Error(), "quota"); isFull {
+				return err, nil
+			} else if err == nil {
+				stored.Add(1)
+			}
+			return nil, err
+		})
+		return isFull
+	}
+	if store("out") {
+		r.Violate(verdict.WithinQuota, "a space that was drained refused an out")
+	}
+	var writers sync.WaitGroup
+	for op := range growths {
+		writers.Go(func() {
+			for isFull := false; !isFull && stored.Load() <= most; {
+				isFull = store(op)
+			}
+		})
+	}
+	if writers.Wait(); stored.Load() > most {
+		r.Violate(verdict.WithinQuota, "a space with room for %d tuples took %d on many shards", most, stored.Load())
+	}
+	pick(r.plain).in(space).drain(shardline.Pattern{"q", shardline.Int, shardline.Bytes}, func(shardline.Tuple, span) {})
+	r.Add("spaces filled on many shards", 1)
+}
