@@ -191,9 +191,12 @@ func TestGroupsOnTheirWayKeepTheirRoom(t *testing.T) {
 				c := s.newClientAt(s.servers[5])
 				for range 30 {
 					group := wire.Schedule{}.AppendGroup(nil, encode("k", o.up[0]), member)
-					o.waiting = append(o.waiting, c.start(wire.Request{Op: wire.OpOut, Space: s.space, Tuples: group}, forever))
+					c.start(wire.Request{Op: wire.OpOut, Space: s.space, Tuples: group}, forever)
 				}
 				t.Sleep(3*time.Second, 3*time.Second)
+				c.die()
+				s.servers[5].Kill() // It would send the groups to the next leader too.
+				s.servers[5].start()
 				for _, v := range s.servers[:5] { // Each leader loses its place.
 					join := s.Net.Isolate(v.Machine)
 					t.Sleep(2*time.Second, 2*time.Second)
@@ -201,11 +204,9 @@ func TestGroupsOnTheirWayKeepTheirRoom(t *testing.T) {
 				}
 			}
 			heal()
-			for _, out := range o.waiting {
-				q.awaitOut(t, out)
-			}
+			t.Sleep(10*time.Second, 10*time.Second)
 			stored := int(operator.must(t, wire.Request{Op: wire.OpCount, Pattern: member}).Count) * len(member)
-			s.require(stored > 0 && stored <= quotaBytes+quotaBytes/limits.QuotaWriteMargin, fmt.Sprint("groups have stored ", stored, " bytes"), s.openCalls)
+			s.require(stored <= quotaBytes+quotaBytes/limits.QuotaWriteMargin, fmt.Sprint("groups have stored ", stored, " bytes"), s.openCalls)
 		})
 		require.NoError(t, err, "seed %d", seed)
 	}
