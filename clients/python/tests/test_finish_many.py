@@ -28,6 +28,7 @@ def test_one_lost_claim_changes_nothing_and_the_others_stay_held(either_api, spa
         either_api.finish_many(jobs, [("result", 9)])
     assert either_api.count("job", int) == (1, 2, 0)
     assert either_api.try_read("result", int) is None
+    jobs[1].out("result", 1)
     either_api.finish_many(jobs[1:])
     assert either_api.count("job", int) == (1, 0, 0)
 
@@ -59,3 +60,19 @@ def test_a_job_that_is_listed_twice_is_refused(either_api, jobs):
     with pytest.raises(shardline.Invalid, match="twice"):
         either_api.finish_many([*jobs, jobs[0]])
     assert either_api.count("job", int) == (0, 3, 0)
+
+
+def test_a_result_is_refused_while_the_finish_is_on_its_way(space, behind_proxy, proxy):
+    space.out("job", 1)
+    job, refused = behind_proxy.claim("job", int), []
+
+    def add_result(request):
+        if request.get("op") == wire.SETTLE:
+            try:
+                job.out("late")
+            except shardline.Invalid:
+                refused.append(True)
+
+    proxy.answer = add_result
+    behind_proxy.finish_many([job])
+    assert refused

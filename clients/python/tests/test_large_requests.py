@@ -59,3 +59,18 @@ def add_models_to_job_0(job):
     for part in range(0 if job.tuple[1] else 8):
         job.update(shardline.set(("model", part, bytes), ("model", part, bytes(400_000))))
     job.out("result", job.tuple[1])
+
+
+def test_a_long_out_many_stays_in_the_space_of_its_first_request(space, behind_proxy, proxy):
+    outs = []
+
+    def empty_before_the_second(request):
+        if request.get("op") == wire.OUT and request["seq"] not in outs:
+            outs.append(request["seq"])
+            if len(outs) == 2:
+                space.empty_space(space.name)
+
+    proxy.answer = empty_before_the_second
+    with pytest.raises(shardline.OutcomeUnknown):
+        behind_proxy.out_many([("job",)] * (wire.MAX_REQUEST_TUPLES + 1))
+    assert space.try_read("job") is None

@@ -39,3 +39,12 @@ def test_asyncio_loses_nothing_when_a_wait_is_cancelled(space, shardline_cluster
                 return found
 
     assert asyncio.run(main()) == ("hit", 2)
+
+
+@pytest.mark.parametrize("has_cursor", [False, True])
+def test_a_watch_begins_in_the_space_that_has_the_name_now(space, behind_proxy, has_cursor):
+    space.empty_space(space.name)
+    space.out_many([("result", 0), ("result", 1)])
+    next(earlier := space.watch("result", int))
+    watch = behind_proxy.watch("result", int, since=earlier.cursor if has_cursor else None)
+    assert next(watch) == ("result", int(has_cursor))

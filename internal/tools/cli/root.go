@@ -30,6 +30,9 @@ const (
 // errorCodeFlag is for the Python library, which runs load and export and raises their errors as its own.
 const errorCodeFlag = "error-code"
 
+// successVariable has a line to print after success. A parent that ignores SIGCHLD gets no exit code.
+const successVariable = "SHARDLINE_SUCCESS_LINE"
+
 // exitError gives err an exit code of its own. With a nil err, nothing is printed.
 type exitError struct {
 	code int
@@ -59,6 +62,9 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	defer flushLog(root)
 	err := root.ExecuteContext(ctx)
 	if err == nil {
+		if line := os.Getenv(successVariable); line != "" {
+			root.PrintErrln(line)
+		}
 		return 0
 	}
 	exit, ok := errors.AsType[exitError](err)

@@ -51,7 +51,9 @@ func (t *Table) openArrow(r io.Reader) (_ rowReader, err error) {
 	var header []string
 	for _, field := range s.batches.Schema().Fields() {
 		column := arrowColumn(field.Type)
-		if _, isExtension := field.Metadata.GetValue(ipc.ExtensionTypeKeyName); isExtension && column.kind == tuple.Int { // such as a period of pandas
+		// Such an int may be a period of pandas, and such bytes a big number in DuckDB's own layout.
+		if name, isExtension := field.Metadata.GetValue(ipc.ExtensionTypeKeyName); isExtension && column.kind == tuple.Int ||
+			name == "arrow.opaque" && column.kind == tuple.Bytes {
 			column.kind = tuple.Any
 		}
 		header, s.columns = append(header, field.Name), append(s.columns, column)

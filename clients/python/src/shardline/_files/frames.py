@@ -26,6 +26,11 @@ def is_in_memory(frame: object) -> bool:
     return _is_a(frame, "polars") or _is_a(frame, "pandas") or _is_a(frame, "pyarrow", "Table")
 
 
+def is_labelled(row: Any) -> bool:
+    """Return whether it is a pandas Series whose labels name columns. Numbers are positions."""
+    return _is_a(row, "pandas", "Series") and row.index.inferred_type != "integer"
+
+
 def write_frame(frame: Any, sink: IO[bytes]) -> None:
     """Write the frame once. If it is in memory, repeat it until the program has ended."""
     if _is_a(frame, "polars"):  # which needs no pyarrow
@@ -56,10 +61,10 @@ def _batch_rows(rows: int, size: int) -> int:
 
 
 def _prepared_in_polars(frame: Any) -> Any:
-    """Cut the frame into batches. Arrow lacks 128-bit ints, so they get another refused type."""
+    """Cut the frame into batches. Arrow lacks objects and 128-bit ints: they get a refused type."""
     polars = sys.modules["polars"]
-    wide = [name for name, kind in frame.schema.items() if str(kind).endswith("Int128")]
-    frame = frame.with_columns(polars.lit(None, polars.Date).alias(name) for name in wide)
+    odd = [name for name, kind in frame.schema.items() if str(kind).endswith(("Int128", "Object"))]
+    frame = frame.with_columns(polars.lit(None, polars.Date).alias(name) for name in odd)
     step = _batch_rows(frame.height, frame.estimated_size())
     return polars.concat([*frame.iter_slices(step)] or [frame], rechunk=False)
 

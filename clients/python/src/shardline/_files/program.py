@@ -10,6 +10,7 @@ import math
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
@@ -24,7 +25,7 @@ from .._requests.ranges import Range
 from .._transport import lifecycle
 from .._transport.call import seconds
 from .._transport.lifecycle import Client
-from .streams import Streams
+from .streams import SUCCESS_LINE, Streams
 
 T = TypeVar("T")
 Feed = Callable[[IO[bytes]], object]
@@ -95,7 +96,7 @@ class Command:
         self._lock = threading.RLock()
         self._process: subprocess.Popen[bytes] | None = None
         self._is_stopped = False
-        self.variables: dict[str, str] = {}
+        self.variables = {"SHARDLINE_SUCCESS_LINE": SUCCESS_LINE}
 
     def interrupt(self) -> None:
         """Tell the program to end. A signal handler may do this, but could not wait for it."""
@@ -139,7 +140,8 @@ class Command:
                 result = use(io.BufferedReader(streams))
             except Exception:
                 # If the output is cut short, the program's own error says why.
-                if not streams.wait(_REFUSAL_SECONDS if streams.has_all_output else 0):
+                status = streams.wait(_REFUSAL_SECONDS if streams.has_all_output else 0)
+                if status is None or not (status or _has_failed_unseen(streams)):
                     raise
         return result, streams.notes().splitlines()
 
@@ -178,7 +180,7 @@ class Command:
                 self.interrupt()
                 streams.wait()  # unread messages could keep it from ending
                 raise
-            if process.returncode != 0:
+            if process.returncode != 0 or _has_failed_unseen(streams):
                 raise self._error(process.returncode, streams.notes())
 
     def _feed(self, feed: Feed, streams: Streams) -> None:
@@ -202,7 +204,8 @@ class Command:
     def _error(self, status: int, notes: str) -> errors.ShardlineError:
         found = _ERROR.search(notes)
         if found is None:
-            return errors.OutcomeUnknown(f"the program ended with status {status}: {notes.strip()}")
+            how = f"with status {status}" if status else "early"
+            return errors.OutcomeUnknown(f"the program ended {how}: {notes.strip()}")
         error = errors.from_code(found[1], found[2].strip())
         has_changed_something = status == _EXIT_FAILED or "stopped partway" in found[2]
         if status == _EXIT_REFUSED or not has_changed_something:
@@ -210,6 +213,15 @@ class Command:
         unknown = errors.OutcomeUnknown(str(error))
         unknown.__cause__ = error
         return unknown
+
+
+def _has_failed_unseen(streams: Streams) -> bool:
+    """Python gives the status 0 for a child that was reaped elsewhere, as if SIGCHLD is ignored."""
+    if streams.reports_success():  # which the program of release 0.4 never does
+        return False
+    return signal.getsignal(signal.SIGCHLD) != signal.SIG_DFL or bool(
+        _ERROR.search(streams.notes())
+    )
 
 
 def kind_name(kind: object) -> str:

@@ -14,6 +14,7 @@ from typing import Any
 # A child that another thread has forked may keep the messages open after the program has ended.
 _LOOK_MILLIS = 100
 _READ_BYTES = 1 << 16
+SUCCESS_LINE = "shardline has succeeded"
 
 
 class Streams(io.RawIOBase):
@@ -64,7 +65,10 @@ class Streams(io.RawIOBase):
         return 0
 
     def notes(self) -> str:
-        return self.messages.decode(errors="replace")
+        return self.messages.decode(errors="replace").replace(f"{SUCCESS_LINE}\n", "")
+
+    def reports_success(self) -> bool:
+        return SUCCESS_LINE.encode() in self.messages.splitlines()
 
     def end_input(self) -> None:
         self._sink.shutdown(socket.SHUT_WR)

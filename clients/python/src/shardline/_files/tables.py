@@ -19,7 +19,7 @@ from .._requests.fields import as_fields, as_value
 from .._requests.operations import Fields, Loaded, check_name
 from .._transport.call import seconds
 from ..errors import Invalid, InvalidField, ScanLost, ShardlineError
-from .frames import import_arrow, is_in_memory, write_frame
+from .frames import import_arrow, is_in_memory, is_labelled, write_frame
 from .own_files import flush_own_files, open_for_writing, path_of_finished
 from .program import Command as Command
 from .program import Feed, duration, field_to_json, kind_name, pattern_from_json, pattern_to_json
@@ -250,10 +250,20 @@ def _write_rows(rows: Iterable[Any], sink: IO[bytes]) -> None:
 def _line(encode: Callable[[object], str], number: int, row: Any) -> str:
     try:
         if isinstance(row, Mapping):
-            return encode(dict(zip(map(str, row), _cells(row.values()), strict=True)))
+            return encode(_by_label(row, row.values()))
+        if is_labelled(row):
+            return encode(_by_label(row.index, row))
         return encode(_cells(as_fields(row)))
     except InvalidField as error:
         raise InvalidField(f"row {number}: {error}") from None
+
+
+def _by_label(labels: Iterable[object], values: Iterable[object]) -> dict[str, object]:
+    cells = _cells(values)
+    row = dict(zip(map(str, labels), cells, strict=True))
+    if len(row) < len(cells):
+        raise InvalidField("two of its cells have the same label")
+    return row
 
 
 def _cells(row: Iterable[object]) -> list[object]:

@@ -221,21 +221,23 @@ def finish_many(
     jobs: Iterable[BaseJob], tuples: Iterable[Fields], updates: Iterable[Update], name: str | None
 ) -> Call[None]:
     """Finish the jobs as one group, with their own results and then the ones given here."""
-    group, results = list(jobs), Results()
+    group, shared, results = list(jobs), Results(), Results()
     operations.positive("the number of jobs", len(group), wire.MAX_BATCH_CLAIMS)
     space, (shard, _) = group[0]._claimed[:2]
     if any(job._claimed.space != space or job._claimed.claim[0] != shard for job in group):
         raise Invalid("jobs that are finished together must come from one claim_many")
     if len({job._claimed.claim for job in group}) < len(group):
         raise Invalid("a job is listed twice, which would write its results twice")
-    for job in group:
-        results._add_all(job)
-    results.out_many(tuples)
+    shared.out_many(tuples)
     for change in updates:
-        results.update(change)
+        shared.update(change)
+    were_open = [job for job in group if not job._is_sent]
+    results._take_over(*group, shared)
 
     def note_finish(reply: Message) -> None:
         for refusal in reply.get("refusals", ()):
+            for job in were_open:
+                job._is_sent = False
             raise from_code(refusal["code"], refusal.get("message", ""))
         for job in group:
             job._note_finish(reply)

@@ -16,6 +16,7 @@ from .._requests.fields import (
     encode_checked,
     encode_plain,
     encode_tuple,
+    refuse_frame,
 )
 from .._requests.operations import Batch, Fields
 from .._transport import lifecycle, wire
@@ -92,6 +93,7 @@ class Results:
         if type(tuples) is list and len(tuples) <= _FEW and (encoded := encode_plain(tuples)):
             self._add(_schedule.enclose(schedule, encoded), len(tuples))
             return
+        refuse_frame(tuples)
         batch = Results()
         add = batch.out
         for fields in tuples:
@@ -155,12 +157,16 @@ class Results:
             MAX_REQUEST_TUPLES - self._encoded_count,
         )
 
-    def _add_all(self, other: Results) -> None:
+    def _take_over(self, *others: Results) -> None:
+        """Add all their results. If those fit, the others take no more."""
         with _lock:
-            tuples = other._tuples
-            self._add(tuples, other._encoded_count)
-            for message in other._updates:
-                self.update(Update(message))
+            for other in others:
+                tuples = other._tuples
+                self._add(tuples, other._encoded_count)
+                for message in other._updates:
+                    self.update(Update(message))
+            for other in others:
+                other._is_sent = True
 
     def _check_open(self) -> None:
         """Raise if a result that is added now would never be written."""

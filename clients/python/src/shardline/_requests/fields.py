@@ -161,6 +161,15 @@ def lists_values(given: Any) -> bool:
     return is_flat and hasattr(given, "__iter__") and not isinstance(given, (Mapping, Set))
 
 
+def refuse_frame(tuples: Any) -> None:
+    """Unlike an array, a data frame iterates over its columns or their labels."""
+    if hasattr(tuples, "columns") and len(getattr(tuples, "shape", ())) > 1:
+        raise InvalidField(
+            f"expected tuples, not a {type(tuples).__name__}; pass its rows, as from "
+            "itertuples(index=False) in pandas or iter_rows() in Polars"
+        )
+
+
 def as_fields(fields: Any) -> Tuple:
     if not lists_values(fields):
         raise InvalidField(f"expected a sequence of fields, not {type(fields).__name__}")

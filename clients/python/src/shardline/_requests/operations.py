@@ -16,7 +16,7 @@ from .._transport.wire import Message
 from ..errors import Invalid, InvalidField, TooLarge, VersionMismatch
 from ..updates import Update
 from . import schedule as _schedule
-from .fields import ANY, Tuple, decode_tuples, encode_pattern, encode_tuple
+from .fields import ANY, Tuple, decode_tuples, encode_pattern, encode_tuple, refuse_frame
 from .progress import Progress
 from .ranges import Range
 
@@ -111,10 +111,10 @@ def out(
 
 def out_many(
     space: str, tuples: Iterable[Fields], name: str | None, priority: int = 0, delay: float = 0
-) -> list[Call[int]]:
+) -> Iterator[Call[int]]:
     """Check every tuple before any is sent, and split them into requests that fit.
 
-    Each call's result is the number of tuples that it stored.
+    Each call's result is the number of tuples that it stored. Run each before asking for the next.
     """
     schedule = _schedule.encode(priority, delay)
     batches = [Batch(schedule)]
@@ -124,10 +124,12 @@ def out_many(
         batches[-1].add(encoded)
     if name is not None and len(batches) > 1:
         raise TooLarge(f"one request ID may cover {Batch.LIMITS}")
-    return [_out_batch(space, batch, name) for batch in batches if batch.count]
+    requests = _Batches(space)
+    return (_out_batch(requests, batch, name) for batch in batches if batch.count)
 
 
 def _encode_each(tuples: Iterable[Fields]) -> Iterator[bytes]:
+    refuse_frame(tuples)
     for index, fields in enumerate(tuples):
         try:
             yield encode_tuple(fields)
@@ -152,8 +154,8 @@ def group(space: str, batch: Batch, name: str | None) -> Call[None]:
     return new_call(space, {"op": wire.OUT, "tuples": batch.encoded}, ignore, name)
 
 
-def _out_batch(space: str, batch: Batch, name: str | None) -> Call[int]:
-    return new_call(space, {"op": wire.OUT, "tuples": batch.encoded}, lambda _: batch.count, name)
+def _out_batch(requests: _Batches, batch: Batch, name: str | None) -> Call[int]:
+    return requests.call({"op": wire.OUT, "tuples": batch.encoded}, lambda _: batch.count, name)
 
 
 def match(space: str, op: int, pattern: Fields, name: str | None = None) -> Call[Tuple]:
@@ -326,10 +328,12 @@ class _Batches:
         self._space = space
         self._first: Call[Any] | None = None
 
-    def call(self, request: Message, parse: Callable[[Message], T]) -> Call[T]:
+    def call(
+        self, request: Message, parse: Callable[[Message], T], name: str | None = None
+    ) -> Call[T]:
         if self._first is not None and self._first.reply is not None:
-            return new_call(None, request | {"space": self._first.request["space"]}, parse)
-        self._first = first = new_call(self._space, dict(request), parse)
+            return new_call(None, request | {"space": self._first.request["space"]}, parse, name)
+        self._first = first = new_call(self._space, dict(request), parse, name)
         return first
 
 

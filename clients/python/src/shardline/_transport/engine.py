@@ -416,7 +416,9 @@ class Engine:
             if self._space_ids.get(call.space) == request["space"]:
                 del self._space_ids[call.space]
             # The name may now stand for a new space, and nothing can have run in the old one.
-            if call.cached_space and not (call.resent or call.given_up or "cursor" in request):
+            # Only a watch's cursor says which space it is from.
+            is_bound = "cursor" in request and request["op"] != wire.WATCH
+            if call.cached_space and not (call.resent or call.given_up or is_bound):
                 self._free_slot(call)
                 self._queue.remove(call)
                 if call.yields_slot:

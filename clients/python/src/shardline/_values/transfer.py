@@ -5,6 +5,7 @@ from __future__ import annotations
 import hashlib
 import io
 import os
+import re
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -26,6 +27,8 @@ _PIECES_IN_FLIGHT = 8
 # A piece comes as a tuple of one field.
 _PIECE_HEAD_BYTES = 6
 _TOUCH_SECONDS = 5.0
+# In a buffer's format, these are the names of fields, and the codes of objects and other pointers.
+_FIELD_NAME, _POINTER = re.compile(":[^:]*:"), re.compile("[OPXz&]|Z(?![efdg])")
 
 
 class Transfer(Calls):
@@ -145,9 +148,12 @@ def _open(source: Source) -> Iterator[tuple[_Pieces, bool]]:
             yield _read_pieces(file), file.seekable()
         return
     try:
-        view = memoryview(source).cast("B")
-    except TypeError:
+        typed = memoryview(source)
+        view = typed.cast("B")
+    except (TypeError, ValueError):
         raise Invalid(f"put takes bytes or a file's path, not {source!r:.80}") from None
+    if _POINTER.search(_FIELD_NAME.sub("", typed.format)):
+        raise Invalid("this array holds only the addresses of its objects; encode or pickle them")
     _check_size(len(view))
     yield (view[start : start + size] for start in range(0, len(view), size)), True
 

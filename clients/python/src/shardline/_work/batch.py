@@ -105,9 +105,9 @@ class WorkBatch(Sequence[BatchJob], InSlot):
             job._close()
 
     def _has_written(self) -> bool:
-        jobs = self._jobs.values()
-        have_all_failed = sum(job._failure is not None for job in jobs) == len(self)
-        return bool(self._rows) or have_all_failed or any(job._has_written() for job in jobs)
+        sound = [job for job in self._jobs.values() if job._failure is None]
+        have_all_failed = len(self._jobs) - len(sound) == len(self)
+        return bool(self._rows) or have_all_failed or any(job._has_written() for job in sound)
 
     def _answers(self, n: int) -> Iterator[Message]:
         """Yield what comes before the batch's own `done`."""
