@@ -343,3 +343,14 @@ def test_a_result_after_a_handled_signal_is_held_until_the_worker_would_have_its
         return time.time()
 
     assert call(train) + 0.9 < time.time()
+
+
+def test_many_crashing_calls_leave_their_worker_running(space):
+    class Missing:
+        def __reduce__(self):
+            return __import__, ("a_missing_library",)
+
+    with space.executor(processes=1) as executor:
+        futures = [executor.submit(id, Missing()) for _ in range(20)]
+        assert {type(future.exception(90)) for future in futures} == {shardline.Crashed}
+        assert executor.submit(abs, -1).result() == 1

@@ -1,11 +1,14 @@
-"""`space.work` as process 1 of a container."""
+"""The orphans of `space.work`: in a container whose process 1 it is, and after a crash."""
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 
 import pytest
+
+from support import eventually, is_running
 
 CONTAINER = ["unshare", "--map-current-user", "--pid", "--fork", "--mount-proc", "--kill-child"]
 PROGRAM = """
@@ -40,3 +43,15 @@ def test_orphans_are_collected_and_the_programs_own_processes_are_not(
     )
     assert ran.stdout == "1 [7, 7]\n", ran.stderr
     assert "TimeoutExpired" not in ran.stderr
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="others know only the programs of a survey")
+def test_a_crash_stops_a_job_s_programs_in_other_sessions(space, tmp_path):
+    def dock(job):
+        tool = subprocess.Popen(["sleep", "60"], start_new_session=True)
+        (tmp_path / "pid").write_text(str(tool.pid))
+        signal.raise_signal(signal.SIGKILL)
+
+    space.out("job")
+    space.work(dock, "job", tries=1, until_done=True, allow_parked=True)
+    eventually(lambda: not is_running((tmp_path / "pid").read_text()))

@@ -80,6 +80,8 @@ type Verdict struct {
 // Record is one worker's history. It is safe for concurrent use.
 type Record struct {
 	slots int
+	// servesCalls is set for a worker of Python's futures; see calls.go.
+	servesCalls bool
 
 	mu sync.Mutex
 	// provenRuns is how many runs there had been when the worker last finished a job.
@@ -198,9 +200,9 @@ func (r *Record) judge(f Failure, times int, c *Census) Verdict {
 	if c != nil {
 		left, stalled := c.Waiting+c.Claimed, r.observe(c, times)
 		switch {
-		case s.disproved(left+c.Own-1, c.Parked): // the worker's other jobs may have just finished
+		case !r.servesCalls && s.disproved(left+c.Own-1, c.Parked): // the worker's other jobs may have just finished
 			broken = true
-		case stalled && (known || left <= r.allowance()):
+		case stalled && (known || left <= r.allowance() || r.isBadCall(f, times, c)):
 			return Verdict{CostsTry: true}
 		default:
 			broken = stalled && repeated && !blocksOthers && r.runs-r.provenRuns-s.uncounted >= left
@@ -208,7 +210,7 @@ func (r *Record) judge(f Failure, times int, c *Census) Verdict {
 	}
 	verdict := Verdict{Pause: r.pause()}
 	switch {
-	case broken || int64(len(s.jobs)-s.knownJobs) >= longestStreak+r.allowance():
+	case !r.servesCalls && (broken || int64(len(s.jobs)-s.knownJobs) >= longestStreak+r.allowance()):
 		s.broken, verdict = true, Verdict{Broken: true}
 	case blocksOthers:
 		if !known {
@@ -263,9 +265,12 @@ func (r *Record) observe(c *Census, times int) (stalled bool) {
 	if r.provenRuns == 0 {
 		maxWait = unprovenTimeout
 	}
+	return r.isAlone(c, times) || c.At.Sub(s.progressAt) >= max(maxWait, 2*r.longestRun)
+}
+
+func (r *Record) isAlone(c *Census, times int) bool {
 	// Waiting workers are served in order, so another gets the job once each of this one's slots has had it.
-	alone := c.Claimed <= c.Own && (!c.OthersWait || times > r.slots)
-	return alone || c.At.Sub(s.progressAt) >= max(maxWait, 2*r.longestRun)
+	return c.Claimed <= c.Own && (!c.OthersWait || times > r.slots)
 }
 
 func (r *Record) allowance() int64 {
@@ -290,7 +295,7 @@ func (r *Record) Broken() bool {
 func (r *Record) Disproved(left, parked int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.streak.disproved(left, parked)
+	return !r.servesCalls && r.streak.disproved(left, parked)
 }
 
 // Streak returns how many different jobs the worker has failed since it last finished one.

@@ -129,7 +129,7 @@ func Run(ctx context.Context, space *Space, config Config) error {
 func newLoop(space *Space, config Config) *loop {
 	l := &loop{
 		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
-		health: health.NewRecord(config.Slots), slotHealth: health.NewSlots(config.Slots), spread: &losses.Spread{Slots: config.Slots},
+		health: health.NewRecordFor(config.Pattern, config.Slots), slotHealth: health.NewSlots(config.Slots), spread: &losses.Spread{Slots: config.Slots},
 		deferredRoom: semaphore.NewWeighted(deferredBytes), readPatterns: config.Reads.Patterns(),
 	}
 	l.meter.since = make([]atomic.Int64, l.Slots)

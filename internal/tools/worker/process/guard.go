@@ -2,6 +2,7 @@ package process
 
 import (
 	"bufio"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 // No system call signals a session, so its members must be looked for among all processes.
@@ -48,7 +51,7 @@ func StartGuard(command []string) (*Guard, error) {
 }
 
 // start runs a program, and has the guard watch its session.
-func (g *Guard) start(program *exec.Cmd) error {
+func (g *Guard) start(program *exec.Cmd, withDescendants bool) error {
 	label := "SHARDLINE_RUN=" + rand.Text()
 	program.Env = append(program.Env, label)
 	g.tell(aboutToStart, label)
@@ -56,12 +59,18 @@ func (g *Guard) start(program *exec.Cmd) error {
 		g.tell(notStarted, label)
 		return err
 	}
+	if withDescendants {
+		label += " " + andDescendants
+	}
 	g.tell(program.Process.Pid, label)
 	return nil
 }
 
 // These stand in place of a leader in the guard's news. No program has the process ID 1.
 const aboutToStart, notStarted = 0, -1
+
+// andDescendants follows the label in news that holds for the sessions below a program too.
+const andDescendants = "+"
 
 // tell says that the session of a leader has begun or, with the leader negated, ended.
 func (g *Guard) tell(leader int, label string) {
@@ -79,6 +88,16 @@ func RunGuard(news io.Reader) {
 	var mu sync.Mutex
 	running, ended := map[int]bool{}, map[int]bool{}
 	starting := map[string]bool{}
+	followed := lineage{labels: map[int]string{}}
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	go func() {
+		for pace.Sleep(ctx, surveyEvery) {
+			mu.Lock()
+			followed.survey()
+			mu.Unlock()
+		}
+	}()
 	sweep := func() {
 		mu.Lock()
 		defer mu.Unlock()
@@ -89,6 +108,7 @@ func RunGuard(news io.Reader) {
 	}
 	for lines := bufio.NewScanner(news); lines.Scan(); {
 		number, label, _ := strings.Cut(lines.Text(), " ")
+		label, scope, _ := strings.Cut(label, " ")
 		leader, _ := strconv.Atoi(number) // the worker wrote it
 		delete(starting, label)
 		if leader == aboutToStart {
@@ -97,7 +117,14 @@ func RunGuard(news io.Reader) {
 		mu.Lock()
 		if leader > 0 {
 			running[leader] = true
+			if scope == andDescendants {
+				followed.labels[leader] = label
+			}
 		} else if running[-leader] {
+			if scope == andDescendants {
+				killSessions(followed.orphansOf(map[int]bool{-leader: true}))
+			}
+			delete(followed.labels, -leader)
 			delete(running, -leader)
 			ended[-leader] = true
 			if len(ended) == 1 {
@@ -109,7 +136,10 @@ func RunGuard(news io.Reader) {
 	if len(starting) > 0 {
 		maps.Copy(running, sessionsLabelled(starting))
 	}
+	mu.Lock()
 	killSessions(running)
+	killSessions(followed.orphansOf(running))
+	mu.Unlock()
 	sweep()
 }
 

@@ -45,7 +45,7 @@ func (g *Guard) Start(program *exec.Cmd, withDescendants bool) (*Session, error)
 	})
 	program.SysProcAttr, program.WaitDelay = processAttributes(), KillGrace
 	program.Cancel = func() error { s.terminate(); return nil }
-	return s, g.start(program)
+	return s, g.start(program, withDescendants)
 }
 
 // HasExited reports whether the program itself has ended, even if it has not been collected.
@@ -56,14 +56,17 @@ func (s *Session) HasExited() bool {
 // End kills what a program has left. If it was cut short, they first get SIGTERM and their grace, and are gone when
 // End returns, so that the job's next try cannot meet them.
 func (s *Session) End(wasCutShort bool) {
-	leader := s.program.Process.Pid
+	leader, scope := s.program.Process.Pid, ""
 	if wasCutShort {
+		if s.leaders == nil { // it has crashed, so only the guard knows its descendants
+			scope = " " + andDescendants
+		}
 		killAt := s.terminate()
 		awaitSessions(s.leaders, killAt)
 		killSessions(s.leaders)
 	}
 	_ = syscall.Kill(-leader, syscall.SIGKILL) // the group is usually empty by now
-	s.guard.tell(-leader, "")
+	s.guard.tell(-leader, scope)
 }
 
 // addDescendants adds the sessions of the members' children, and so on down. A daemon has left its parent, and so is not found.
