@@ -282,6 +282,16 @@ SAME = {
         # WORK
         duckdb.execute("create table report (score float)")
     """,
+    "what calls have changed in pure Python libraries": """
+        import gettext, mimetypes
+        from xml.etree import ElementTree
+        mimetypes.add_type("chemical/x-pose", ".pose")
+        gettext.textdomain("docking")
+        ElementTree.register_namespace("cml", "urn:cml")
+        def compute(n):
+            text = ElementTree.tostring(ElementTree.Element("{urn:cml}atom"))
+            return mimetypes.guess_type("best.pose"), gettext._current_domain, text
+    """,
     "a log that the job reads": """
         import io, logging
         logging.getLogger("dock").addHandler(logging.StreamHandler(log := io.StringIO()))

@@ -89,7 +89,10 @@ class Program:
         ]
 
     def _assigned(self, copied: pickler.Pickler) -> Iterator[settings.Setting]:
-        for change in self._changes.stored():
+        for change in (
+            *self._changes.stored(),
+            *self._changes.caused(copied.functions, copied.names),
+        ):
             package, value = change.package, change.value
             if change.statement.function in copied.functions and change.may_fill_a_cache:
                 continue

@@ -6,10 +6,22 @@ import gc
 import io
 import os
 import stat
+import sys
 import weakref
+from itertools import chain
 from typing import Any
 
+from .._log import warn
+
 _WRITERS = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
+# These write their end only as they are closed.
+_ARCHIVES = {"tarfile": "TarFile", "zipfile": "ZipFile"}
+_COMPRESSORS = {
+    "gzip": "GzipFile",
+    "bz2": "BZ2File",
+    "lzma": "LZMAFile",
+    "compression.zstd": "ZstdFile",
+}
 _LAST_STANDARD_STREAM = 2
 
 
@@ -17,13 +29,44 @@ class OpenFiles(list["weakref.ref[Any]"]):
     """The files that are open for writing now."""
 
     def __init__(self) -> None:
-        found = (each for each in gc.get_objects() if issubclass(type(each), _WRITERS))
-        super().__init__(map(weakref.ref, filter(_writes_to_a_file, found)))
+        found = _instances(*_WRITERS), _instances(*_loaded(_COMPRESSORS))
+        super().__init__(map(weakref.ref, filter(_writes_to_a_file, chain(*found))))
 
     def flush(self) -> None:
         for reference in self:
             if (file := reference()) is not None and _is_open(file):
                 file.flush()
+
+
+def close_compressed(pid: int) -> None:
+    """Close them outermost first, in the process with this ID. Python's exit has no such order."""
+    kinds = _loaded(_ARCHIVES | _COMPRESSORS)
+    if pid != os.getpid() or not (found := kinds and _instances(*kinds)):
+        return
+    members = _instances(*_loaded({"zipfile": "_ZipWriteFile"}))
+    texts = [
+        each for each in _instances(io.TextIOWrapper) if _is_open(each) and each.buffer in members
+    ]
+    files: list[Any] = [
+        *texts,
+        *members,
+        *(each for kind in kinds for each in found if isinstance(each, kind)),
+    ]
+    for step in OpenFiles().flush, *(each.close for each in files):
+        try:
+            step()
+        except Exception as error:
+            warn(f"a file could not be closed: {error}")
+
+
+def _loaded(classes: dict[str, str]) -> list[type]:
+    return [
+        getattr(sys.modules[each], name) for each, name in classes.items() if each in sys.modules
+    ]
+
+
+def _instances(*kinds: type) -> list[Any]:
+    return [each for each in gc.get_objects() if issubclass(type(each), kinds)] if kinds else []
 
 
 def _is_open(file: Any) -> bool:

@@ -16,6 +16,7 @@ first use stops the worker.
 | `caches` | Reads the values of cached functions. |
 | `sets` | Keeps the order of a set. |
 | `changes` | Finds the program's statements that change a library. |
+| `effects` | Finds the variables that a library's own function changes. |
 | `settings` | Carries the settings of libraries. |
 | `unsent` | The placeholder. |
 """

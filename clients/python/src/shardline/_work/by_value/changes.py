@@ -17,10 +17,11 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import lru_cache, partial, reduce
 from inspect import getattr_static
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from . import unsent
+from . import effects, unsent
+from .bytecode import uses_of
 from .modules import Modules, Namespace
 from .settings import KNOWN_LIBRARIES, Setting, Undo, is_plain, replace
 
@@ -100,6 +101,11 @@ class Changes:
         self._calls = [each for each in found if each[0].statement.action == "call"]
         self._stores = [each for each in found if each[0].statement.action != "call"]
         self._setters = [each for each in self._calls if _is_setter(each[0])]
+        self._with_effects = [
+            (change, namespace)
+            for change, namespace in self._calls
+            if not _is_setter(change) and _targets_of(change, modules)
+        ]
 
     def _now(self, found: list[tuple[Change, Namespace]]) -> Iterator[Change]:
         """Yield the changes whose targets exist, without the calls that cannot have run yet."""
@@ -124,8 +130,22 @@ class Changes:
             elif statement.action == "assign" or type(value) in _CONTAINERS:
                 yield change
 
-    def copied(self) -> Iterator[Setting]:
-        return (change.setting for change in self.stored())
+    def caused(self, sent: set[str], in_setup: set[str]) -> Iterator[Change]:
+        """Yield what the program's calls have changed in libraries, unless a child repeats them.
+
+        A call's targets are all copied or none is, since a part of them might contradict the rest.
+        """
+        for call in self._now(self._with_effects):
+            if call.statement.function in sent or call.statement.names[-1] in in_setup:
+                continue
+            found = [
+                Change(each._replace(function=call.statement.function), module, each.names, value)
+                for module, each in _targets_of(call, self.modules)
+                if (value := _stored_at(sys.modules.get(module), each.names)) is not _MISSING
+                and (each.action == "assign" or type(value) in _CONTAINERS)
+            ]
+            if effects.is_data([each.value for each in found]):
+                yield from found
 
     def calls(self, function: object) -> bool:
         """Return whether a statement outside any function calls this one."""
@@ -159,6 +179,37 @@ def _is_setter(change: Change) -> bool:
     is_known = package in sys.stdlib_module_names or package in KNOWN_LIBRARIES
     setter = _SETTERS.get(package, "" if is_known else _SETTER)
     return bool(re.fullmatch(setter, ".".join(change.path)))
+
+
+def _targets_of(call: Change, modules: Modules) -> list[tuple[str, _Statement]]:
+    """Return the statements by which a pure Python library's function changes its modules."""
+    if call.package in KNOWN_LIBRARIES or type(call.value) is not FunctionType:
+        return []
+    return [] if modules.has_native_code(call.package) else _stores_of(call.value)
+
+
+@lru_cache(1024)
+def _stores_of(called: FunctionType) -> list[tuple[str, _Statement]]:
+    found: dict[tuple[str, tuple[str, ...]], _Statement] = {}
+    for function in effects.reached_from(called):
+        namespace, code = function.__globals__, function.__code__
+        variables = uses_of(code).variables
+        stores = [
+            each
+            for source in _sources(namespace)
+            for each in _statements(source)
+            if each.function == code.co_name
+            and each.action in ("assign", "mutate")
+            and each.names[0] in variables
+            and type(namespace.get(each.names[0])) is not ModuleType
+        ]
+        stores += [_Statement("assign", (name,), "", 0) for name in effects.assigned_by(code)]
+        found |= {(namespace["__name__"], each.names): each for each in stores}
+    return [(module, each) for (module, _), each in sorted(found.items())]
+
+
+def _stored_at(value: object, path: tuple[str, ...]) -> object:
+    return reduce(lambda owner, name: _attributes(owner).get(name, _MISSING), path, value)
 
 
 def _callers() -> dict[str, dict[str, int]]:

@@ -59,6 +59,10 @@ class Modules:
             return str(home), str(name)
         return self.library_variables.get(id(value))
 
+    def has_native_code(self, package: str) -> bool:
+        files = (_location(self.libraries[name]) for name, _ in self.by_package.get(package, ()))
+        return any(file.endswith(tuple(EXTENSION_SUFFIXES)) for file in files)
+
     def is_own(self, name: str, module: object) -> bool:
         """Return whether a module that has been loaded since is a part of the program."""
         return self._is_own(name, location_of(module))

@@ -83,7 +83,9 @@ def _dump(pickler: Pickler, function: object, setup: object, changes: Changes) -
             in_setup = {*pickler.names, getattr(_unwrapped(setup), "__name__", "")}
             pickler.dump(function)
             if callable(function):
-                carried += [*changes.copied(), *settings.handlers_among(pickler.copied)]
+                made = *changes.stored(), *changes.caused(pickler.functions, in_setup)
+                carried += [each.setting for each in made]
+                carried += settings.handlers_among(pickler.copied)
                 carried += settings.variables(modules, pickler.names | _names_in_callers(modules))
                 if not is_named:  # That setup's code may be unknown here.
                     carried += changes.lost(pickler.functions, in_setup, pickler.names)
