@@ -56,7 +56,7 @@ func (o workOptions) campaign(p Pattern) (loop.Campaign, error) {
 	return c, nil
 }
 
-// CheckNoneLeft returns [ErrJobsLeft] if a tuple is waiting that differs from p only by int
+// CheckNoneLeft returns [ErrJobsLeft] if a tuple is waiting or delayed that differs from p only by int
 // against float, as when a script printed -11 among scores such as -7.5.
 func (c *Client) CheckNoneLeft(ctx context.Context, p Pattern) error {
 	wanted, err := parsePattern(p)

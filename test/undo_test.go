@@ -64,6 +64,18 @@ func TestACancelThatWasCutOffIsNotUndone(t *testing.T) {
 	s.requireCounts(jobs, sl.Counts{})
 }
 
+func TestAClaimWhoseReadFailsNeverSaysThatNothingChanged(t *testing.T) {
+	s, jobs := newSpace(t, nil), sl.Pattern{"job", sl.Int}
+	s.out("job", 1)
+	s.out("param", strings.Repeat("large", limits.ReadBytes)) // so that the library has to read it
+	_, line, _ := s.loseAnswer("large", func(ctx context.Context, s *space) error {
+		_, err := s.Claim(ctx, jobs, sl.WithReads(sl.Pattern{"param", sl.String}))
+		return err
+	})
+	line.mend()
+	require.NoError(t, s.claim(jobs).Finish(s.ctx, sl.Effects{}))
+}
+
 func TestANamedClaimWhoseReadFailsStandsForItsRetry(t *testing.T) {
 	s, jobs := newSpace(t, nil), sl.Pattern{"job", sl.Int}
 	s.out("job", 1)

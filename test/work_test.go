@@ -109,6 +109,13 @@ func TestWorkIsNotDoneWhileJobsOfTheOtherNumberTypeWait(t *testing.T) {
 	require.NoError(t, s.CheckNoneLeft(s.ctx, sl.Pattern{"job", sl.Float}))
 }
 
+func TestWorkIsNotDoneBesideADelayedJobOfTheOtherNumberType(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out("job", 0)
+	require.NoError(t, s.Out(s.ctx, sl.Tuple{"job", 2.0}, sl.WithDelay(time.Hour)))
+	require.ErrorIs(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()), sl.ErrJobsLeft)
+}
+
 func TestAHandlerCannotEndItsClaimButCanAbortTheLoop(t *testing.T) {
 	s := newSpace(t, nil)
 	s.out("job", 0)

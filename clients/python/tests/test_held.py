@@ -62,3 +62,11 @@ def test_a_hosts_name_stays_text_on_the_command_line(
         printed = subprocess.check_output([program, "held", '("job", ?int)', *place], text=True)
         job.finish()
     assert printed.splitlines()[1].startswith(r'"a\x1b[2J\tb\nc" ')
+
+
+def test_a_named_claim_of_a_wide_bag_has_its_holder(space):
+    space.set_bag("job", int, width="wide")
+    space.out("job", 1)
+    with space.claim("job", int, id="mine"):
+        [held] = space.held("job", int)
+        assert held.process == os.getpid()

@@ -181,6 +181,13 @@ def test_no_loop_ends_as_done_beside_jobs_of_the_other_number_type(
         list(either_api.jobs(*pattern, idle_timeout=0.01))
 
 
+def test_no_loop_ends_as_done_beside_a_delayed_job_of_the_other_number_type(space):
+    space.out("job", 1)
+    space.out("job", 2.0, delay=3600)
+    with pytest.raises(shardline.JobsLeft):
+        run(space, ("job", int))
+
+
 def test_other_tuples_do_not_hold_up_the_end(space):
     space.out_many([("job", 1, 3), ("job", "2", 3), ("job", True, 3), ("job", 2.0, 4.0)])
     run(space, ("job", int, 3))

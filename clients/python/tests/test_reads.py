@@ -70,9 +70,11 @@ def test_a_claim_whose_read_times_out_hands_its_job_back(behind_proxy, proxy, sp
         return "claims" in reply or "tuples" not in reply
 
     proxy.on_reply = lose_reads
-    with pytest.raises(shardline.Timeout):
+    oldest = space.read("job", int, int)
+    with pytest.raises(shardline.OutcomeUnknown):
         behind_proxy.claim("job", 1, int, reads=[PARAMETER], timeout=0.5)
     assert space.count("job", int, int) == (3, 0, 0)
+    assert space.claim("job", int, int).tuple == oldest
 
 
 def test_a_reply_may_repeat_an_earlier_read():

@@ -19,10 +19,26 @@ func (c *Job) FinishAndClaim(ctx context.Context, effects Effects, wait bool) (*
 		return nil, err
 	}
 	if c.Terms.CompleteReads(ctx, wire.OpRdp, []Job{*next}) != nil {
-		c.Terms.Session.Abandon(c.Terms.Space, []wire.ClaimID{next.ID})
+		c.Terms.ReturnUnstarted(ctx, []wire.ClaimID{next.ID})
 		return nil, nil //nolint:nilerr // The finish succeeded.
 	}
 	return next, nil
+}
+
+// returnWait is how long ReturnUnstarted waits, before it leaves the claims for the session to release.
+const returnWait = time.Second
+
+// ReturnUnstarted puts the jobs of one reply back at the front of their bag, even if ctx has ended.
+func (t *Terms) ReturnUnstarted(ctx context.Context, claims []wire.ClaimID) {
+	brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), returnWait)
+	defer cancel()
+	request := wire.Request{Op: wire.OpSettle, Space: t.Space}
+	for _, claim := range claims {
+		request.Shard, request.Groups = claim.Shard, append(request.Groups, Effects{}.Group(wire.EndReturn, []uint64{claim.Secret}))
+	}
+	if _, err := t.Session.Call(brief, &request); err != nil {
+		t.Session.Abandon(t.Space, claims)
+	}
 }
 
 // FinishAndClaimUnread leaves the reads that the node did not make to its caller.

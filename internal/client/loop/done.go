@@ -171,7 +171,7 @@ func (s *Space) pastOfPart(ctx context.Context, stage *tuple.Pattern) uint8 {
 	return s.PastOf(ctx, tuple.MustParsePattern(tuple.AppendFields(nil, fields)))
 }
 
-// CheckNoneLeft returns [ErrJobsLeft] if a tuple is waiting that differs from a pattern only by int
+// CheckNoneLeft returns [ErrJobsLeft] if a tuple is waiting or delayed that differs from a pattern only by int
 // against float. It is given the pattern both as values and parsed.
 func (s *Space) CheckNoneLeft(ctx context.Context, pattern []any, wanted *tuple.Pattern) error {
 	for _, loose := range mismatch.NumberPatterns(pattern) {
@@ -179,12 +179,14 @@ func (s *Space) CheckNoneLeft(ctx context.Context, pattern []any, wanted *tuple.
 		if err != nil {
 			return err
 		}
-		for job, err := range s.scan(ctx, wire.Waiting, encoded) {
-			if err != nil {
-				return err
-			}
-			if mismatch.DiffersByNumberType(wanted, job) {
-				return fmt.Errorf("%w, such as %.200s. A ? in that field of %s matches both", ErrJobsLeft, notation.Text(job), notation.Text(wanted.Encoded))
+		for _, area := range [...]wire.Area{wire.Delayed, wire.Waiting} { // A tuple passes through them in this order.
+			for job, err := range s.scan(ctx, area, encoded) {
+				if err != nil {
+					return err
+				}
+				if mismatch.DiffersByNumberType(wanted, job) {
+					return fmt.Errorf("%w, such as %.200s. A ? in that field of %s matches both", ErrJobsLeft, notation.Text(job), notation.Text(wanted.Encoded))
+				}
 			}
 		}
 	}

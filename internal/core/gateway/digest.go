@@ -31,6 +31,18 @@ func (r *Request) setDigests(view *topology.View) {
 	if r.Name == "" {
 		return
 	}
+	digests := r.digestsAsSent(view)
+	if one := r.withNaNs(goNaN); one != nil {
+		others := slices.Concat(one.digestsAsSent(view), r.withNaNs(pythonNaN).digestsAsSent(view))
+		if view.ClusterVersion >= wire.Version5 { // An older node tries only the digests of the request as it was sent.
+			digests, others = others, digests
+		}
+		digests = append(digests, others...)
+	}
+	r.digest, r.otherDigests = digests[0], digests[1:]
+}
+
+func (r *Request) digestsAsSent(view *topology.View) []uint64 {
 	second := arguments{op: r.Op, reads: r.Reads, tuples: r.Tuples, groups: r.Groups}
 	if r.move != nil {
 		second.move = wire.Append(nil, r.move)
@@ -47,7 +59,7 @@ func (r *Request) setDigests(view *topology.View) {
 	if third, differs := r.argumentsInVersion3(second, view); differs {
 		digests = slices.Insert(digests, 0, r.digestOf(&third))
 	}
-	r.digest, r.otherDigests = digests[0], digests[1:]
+	return digests
 }
 
 // argumentsInVersion3 covers what the request means, however its client has encoded that.

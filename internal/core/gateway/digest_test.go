@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -88,4 +89,27 @@ func TestTheDigestsOfEarlierReleasesAreStillTried(t *testing.T) {
 	latest := digestOf(t, claim)
 	require.Equal(t, []uint64{latest, withReads, withoutReads}, digestsIn(t, 2, claim))
 	require.Contains(t, digestsIn(t, 2, wire.Request{Op: wire.OpMove, Pattern: claim.Pattern, ToSpace: 2}), uint64(move))
+}
+
+func TestARequestWithANaNCanBeRepeatedInAnotherLanguage(t *testing.T) {
+	digests := func(bits uint64, request func(nan float64) wire.Request) []uint64 {
+		named := request(math.Float64frombits(bits))
+		named.Space, named.Name = 1, "n"
+		state := catalog.State{Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default"}}, ClusterVersion: wire.Version5}
+		r := Prepare(&named, topology.NewView(&state))
+		return append([]uint64{r.digest}, r.otherDigests...)
+	}
+	for _, request := range []func(float64) wire.Request{
+		func(nan float64) wire.Request { return wire.Request{Op: wire.OpOut, Tuples: encode("a", 1, nan)} },
+		func(nan float64) wire.Request {
+			return wire.Request{Op: wire.OpIn, Pattern: encode("a", tuple.Int, nan)}
+		},
+		func(nan float64) wire.Request {
+			return wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Set, Pattern: encode("a", tuple.Float), Operand: encode("a", nan)}}}
+		},
+	} {
+		require.Equal(t, digests(goNaN, request)[0], digests(pythonNaN|1<<63, request)[0])
+		require.NotEqual(t, digests(goNaN, request)[0], digests(math.Float64bits(math.Inf(1)), request)[0])
+		require.Contains(t, digests(goNaN, request), digestOf(t, request(math.Float64frombits(pythonNaN))), "as release 0.4 recorded it")
+	}
 }

@@ -59,9 +59,11 @@ type Gateway struct {
 	// heavyClients counts those that may be refused for the sake of requests.
 	heavyClients int
 
-	clients      list.List
-	pools        map[queryKey]*reservationPool
-	probes       map[queryKey]*probeQueue
+	clients list.List
+	pools   map[queryKey]*reservationPool
+	probes  map[queryKey]*probeQueue
+	// contests counts the updates that queue among takers.
+	contests     int
 	stockTables  map[queryKey]*stockTable
 	headStarts   headStarts
 	backlogLimit int

@@ -72,8 +72,8 @@ type openTake struct {
 	isDry, isOverdue bool
 	// hasHeardWide is set if its bag is wide, which the gateway may have yet to learn.
 	hasHeardWide bool
-	// stock is set for an unnamed claim.
-	stock *stockTable
+	// stock is set for an unnamed claim. Any other take may have urgency, until it has looked there.
+	stock, urgency *stockTable
 }
 
 func (t *openTake) start() {
@@ -82,11 +82,17 @@ func (t *openTake) start() {
 	if t.Op == wire.OpClaim {
 		t.stock = t.gateway.stockTableFor(&t.Request)
 	}
+	if t.stock == nil {
+		t.urgency = t.gateway.urgencyTableFor(&t.Request)
+	}
 	switch {
 	case t.Name != "":
 		t.callHome(readingHome, &command.Home{Request: t.namedIdentity()}, nil)
 	case t.stock != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
 		t.startClaim()
+	case t.Attempt != nil && t.Fresh && !t.Cancel && t.urgency != nil && t.urgency.moreUrgent(t.urgency.stocks[t.Attempt.Shard]) != nil:
+		t.attempt = t.Attempt.Number // See startClaim.
+		t.listen()
 	case t.Attempt != nil:
 		t.commit(*t.Attempt)
 	default:
@@ -168,6 +174,9 @@ func (t *openTake) listen() {
 		t.giveUp(command.Refused)
 		return
 	}
+	if t.triesUrgent() {
+		return
+	}
 	if t.waitsAlone() {
 		t.reserveAlone()
 		return
@@ -177,6 +186,21 @@ func (t *openTake) listen() {
 	if t.Name != "" {
 		t.pollHome(t.attempt)
 	}
+}
+
+// triesUrgent makes a take's first attempt on the shard with the highest priority, if any is known to have one.
+func (t *openTake) triesUrgent() bool {
+	table := t.urgency
+	if t.urgency = nil; table == nil {
+		return false
+	}
+	k := table.moreUrgent(nil)
+	if k == nil || t.gateway.links.IsStuck(k.shard) {
+		return false
+	}
+	table.spend(k.shard, t.Max)
+	t.offer(k.shard, 0)
+	return true
 }
 
 func (t *openTake) stopListening() {
@@ -225,6 +249,9 @@ func (t *openTake) commit(attempt wire.Attempt) {
 	take := t.takeCommand()
 	take.IfNone, take.Attempt, take.Token = command.Once, attempt.Number, attempt.Reservation
 	if t.Name != "" {
+		if take.Lease != nil && t.gateway.clusterVersion() >= wire.Version5 {
+			take.Lease.Holder = take.Client
+		}
 		take.Client = 0
 	}
 	asked := t.sendable(take)

@@ -191,7 +191,7 @@ func (r *Request) lease() (terms wire.Lease) {
 	if r.Lease != nil {
 		terms = *r.Lease
 	}
-	terms.Ahead = terms.Ahead && r.Op == wire.OpSettle
+	terms.Ahead, terms.Holder = terms.Ahead && r.Op == wire.OpSettle, 0
 	return terms
 }
 

@@ -383,7 +383,8 @@ func (p *reservationPool) tick() {
 func (p *reservationPool) awaitsTour() bool {
 	key := p.key
 	key.isForJobs = false
-	return p.gateway.stockTables[key] != nil
+	s := p.gateway.stockTables[key]
+	return s != nil && s.isForWorkers
 }
 
 func (p *reservationPool) close() {

@@ -71,6 +71,8 @@ type sharedProbe struct {
 	// unchecked counts the answers whose change of epoch has yet to be explained. none waits for that.
 	unchecked int
 	none      *command.Outcome
+	// aside waits for a match on any shard while a home is silent.
+	aside probeSeat
 	// It starts only once it has a place.
 	place place
 }
@@ -218,6 +220,23 @@ func (p *sharedProbe) startRounds() {
 	}
 	p.unchecked, p.none = 0, nil
 	p.rounds.Start()
+	if p.key.mode == probeOnce && len(p.stages[0].span.Homes()) > 0 {
+		p.watchHomes(p.rounds)
+	}
+}
+
+// watchHomes keeps a silent home from hiding the matches on parts that the gateway has not heard of. "None" still needs that home.
+func (p *sharedProbe) watchHomes(rounds *probe.Probe) {
+	g := p.gateway
+	g.after(homePollEvery, func() {
+		switch {
+		case p.rounds != rounds || p.aside.probe != nil:
+		case slices.ContainsFunc(p.stages[0].span.Homes(), g.links.IsStuck):
+			g.probeFor(&p.aside, p.probeScope, probeUntilMatch, p.finish)
+		default:
+			p.watchHomes(rounds)
+		}
+	})
 }
 
 func (p *sharedProbe) refreshStages() {
@@ -243,6 +262,7 @@ func (p *sharedProbe) stopRounds() {
 		p.follower.Stop()
 	}
 	p.rounds, p.follower = nil, nil
+	p.aside.leave()
 }
 
 // pace begins with the shard that last had work, since a wait asks again and again while there is some.

@@ -39,6 +39,8 @@ type stockTable struct {
 	plan   plan
 	// isWholeBag says that a shard counts the pattern's matches at once.
 	isWholeBag bool
+	// isForWorkers is set once an unnamed claim has used it, and isReused once a second request has. A lone take is not worth a call to every shard.
+	isForWorkers, isReused bool
 	// seed makes gateways choose differently.
 	seed uint64
 	// stays counts the requests of workers that had no need to move.
@@ -70,12 +72,31 @@ type stock struct {
 // stockTableFor returns the table for a request that claims with its pattern. It is nil unless
 // that pattern is open or its bag is wide, the request has no name, and there is room for the table.
 func (g *Gateway) stockTableFor(r *Request) *stockTable {
-	if r.route == nil || r.Name != "" || r.isNarrow() {
+	if r.Name != "" {
+		return nil
+	}
+	s := g.stockTableWithin(r, g.stocked.limit)
+	if s != nil {
+		s.isForWorkers = true
+	}
+	return s
+}
+
+// urgencyTableFor returns the table for any other take, which goes by it only to urgent tuples. Such tables leave half the room to workers.
+func (g *Gateway) urgencyTableFor(r *Request) *stockTable {
+	if r.Area != wire.Waiting || r.Op != wire.OpIn && r.Op != wire.OpInp && r.Op != wire.OpClaim {
+		return nil
+	}
+	return g.stockTableWithin(r, g.stocked.limit/2)
+}
+
+func (g *Gateway) stockTableWithin(r *Request, limit int) *stockTable {
+	if r.route == nil || r.isNarrow() {
 		return nil
 	}
 	s := g.stockTables[r.queryKey()]
 	if s == nil {
-		if g.stocked.used >= g.stocked.limit {
+		if g.stocked.used >= limit {
 			return nil
 		}
 		s = &stockTable{gateway: g, key: r.queryKey(), stocks: map[uint32]*stock{}, seed: g.env.Random(), madeAt: g.env.Now()}
@@ -85,6 +106,8 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 		s.turn = int(s.seed % uint64(s.span.Len()))
 		g.stockTables[s.key] = s
 		g.after(stockTick, s.tick)
+	} else {
+		s.isReused = true
 	}
 	s.uses++
 	return s

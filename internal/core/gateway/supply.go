@@ -19,6 +19,8 @@ const (
 	reportLife = 250 * time.Millisecond
 	// At most watchingTables keep such calls. While workers are busy with long jobs, they last for watchLinger.
 	watchingTables, watchLinger = 64, time.Hour
+	// takerLinger is watchLinger for a table that only other takes have used.
+	takerLinger = 10 * time.Minute
 	// watchersPerShard is how many gateways watch a shard on average, where not all do.
 	watchersPerShard = 4
 	// windowMoves is how many of their windows move at each tick, since each move may need a new connection.
@@ -56,7 +58,7 @@ type urgency struct {
 // startWatching starts the table's calls, if it has none and the gateway has room for them.
 func (s *stockTable) startWatching() {
 	g := s.gateway
-	if s.watching || g.watchingTables >= watchingTables {
+	if s.watching || g.watchingTables >= watchingTables || !s.isForWorkers && (!s.isReused || g.watchingTables >= watchingTables/2) {
 		return
 	}
 	s.watching = true
@@ -160,7 +162,11 @@ func (s *stockTable) unwatch(shard uint32) {
 
 // isAwaited reports whether an unused table is still worth its calls, because a worker may come back from a long job.
 func (s *stockTable) isAwaited() bool {
-	return s.watching && s.gateway.env.Now()-s.usedAt < watchLinger && (s.anyAbove(0) || s.gateway.holdsClaims())
+	unused := s.gateway.env.Now() - s.usedAt
+	if !s.isForWorkers { // Nothing tells whether a taker is still at work.
+		return s.isWholeBag && unused < takerLinger
+	}
+	return s.watching && unused < watchLinger && (s.anyAbove(0) || s.gateway.holdsClaims())
 }
 
 func (s *stockTable) anyAbove(priority uint8) bool {

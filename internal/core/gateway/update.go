@@ -17,6 +17,9 @@ type update struct {
 	// seat is taken while a wide bag has no match. waits counts the times that it has had none.
 	seat  probeSeat
 	waits int
+	// sightings counts the matches that have ended those waits. contest may be nil.
+	sightings int
+	contest   *contest
 }
 
 // An update that waits for a match in a wide bag is sent again after resendUpdateAfter, and then after twice as long each
@@ -56,12 +59,15 @@ func (o *update) awaitMatch() {
 	waits := o.waits
 	resend := func() {
 		if o.waits == waits && len(o.calls) == 0 {
-			o.leave()
+			o.seat.leave()
 			o.start()
 		}
 	}
 	o.after(resendUpdateAfter<<min(waits-1, mostDoublings), resend)
-	o.gateway.probeFor(&o.seat, o.probeScope(), probeUntilMatch, func(*command.Outcome) { resend() })
+	o.gateway.probeFor(&o.seat, o.probeScope(), probeUntilMatch, func(*command.Outcome) {
+		o.contend()
+		resend()
+	})
 }
 
 func (o *update) cancel() {
@@ -69,7 +75,10 @@ func (o *update) cancel() {
 	o.blocking.cancel()
 }
 
-func (o *update) leave() { o.seat.leave() }
+func (o *update) leave() {
+	o.seat.leave()
+	o.endContest()
+}
 
 func (o *update) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }
 

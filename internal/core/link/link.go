@@ -51,6 +51,7 @@ type Links struct {
 	servers  map[uint32]*Server
 	early    map[uint32][]greeting
 	sessions []*session // those with something to send
+	tunnels  map[topology.NodeID]tunnel
 	// local holds batches that this node has sent to itself.
 	local [][]byte
 }
@@ -59,6 +60,7 @@ type Links struct {
 func New(e env.Env, router Router) *Links {
 	return &Links{
 		env: e, router: router, Clock: newClock(e), servers: map[uint32]*Server{}, early: map[uint32][]greeting{},
+		tunnels: map[topology.NodeID]tunnel{},
 		callers: callers{stalls: map[Stall]int{}, nodeWindows: map[topology.NodeID]*window{}},
 	}
 }
@@ -97,6 +99,8 @@ func (l *Links) Receive(from topology.NodeID, batch []byte) {
 	switch {
 	case h.Flags&isForRelay != 0:
 		l.forward(from, h, batch)
+	case h.Flags&isTunnel == isTunnel:
+		l.receiveWrapped(sender, batch[headerBytes:])
 	case h.Flags&isMemo != 0:
 		if l.OnMemo != nil {
 			l.OnMemo(from, batch[headerBytes:])
@@ -200,9 +204,12 @@ func (l *Links) sendWithTail(to route, h header, b buffer, tail []byte) buffer {
 		h.Flags, h.Far, next = h.Flags|isForRelay, to.node, to.via
 	}
 	h.put(b)
-	if next == l.router.Self() && h.Flags&isGateways == 0 {
+	switch {
+	case next == l.router.Self() && h.Flags&isGateways == 0:
 		l.local = append(l.local, slices.Concat(b, tail))
-	} else {
+	case to.via != 0:
+		l.sendRelayed(next, b, tail)
+	default:
 		l.router.Send(next, b, tail)
 	}
 	if cap(b) <= ownBufferBytes {

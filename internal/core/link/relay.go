@@ -74,6 +74,7 @@ func (l *Links) tickRoute(s *stream) {
 		for _, via := range l.relaysFor(s) {
 			l.send(route{s.leader.party, via}, echo, nil)
 		}
+		l.echoThroughTunnels(s, echo)
 	}
 }
 
@@ -82,7 +83,11 @@ func (l *Links) forward(from topology.NodeID, h header, batch []byte) {
 	to := h.Far
 	h.Flags, h.Far = h.Flags&^isForRelay, from
 	h.put(batch)
-	l.router.Send(to, batch, nil)
+	if h.Flags&isTunnel == isTunnel { // Tunnels within tunnels could go round in circles.
+		l.router.Send(to, batch, nil)
+	} else {
+		l.sendRelayed(to, batch, nil)
+	}
 }
 
 func (l *Links) receiveEcho(from route, h *header) {

@@ -311,6 +311,8 @@ type Lease struct {
 	MaxAgeMillis uint64 `msg:"max_age_ms,omitempty"`
 	// Tries is how many failed tries park the job.
 	Tries uint32 `msg:"tries,omitempty"`
+	// Holder is the client of a named attempt, whose request has none. Only nodes set it, from cluster version 5 on.
+	Holder uint64 `msg:"holder,omitempty"`
 }
 
 // UpdateKind says how an update changes its match.

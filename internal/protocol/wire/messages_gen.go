@@ -770,8 +770,8 @@ func (z *Holding) Msgsize() (s int) {
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Millis == 0 {
 		zb0001Len--
@@ -796,6 +796,10 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Tries == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Holder == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -831,6 +835,11 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "tries"
 			o = append(o, 0xa5, 0x74, 0x72, 0x69, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Tries)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "holder"
+			o = append(o, 0xa6, 0x68, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+			o = msgp.AppendUint64(o, z.Holder)
 		}
 	}
 	return
@@ -890,6 +899,12 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tries")
 				return
 			}
+		case "holder":
+			z.Holder, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -904,7 +919,7 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 6 + msgp.Uint32Size
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
 	return
 }
 

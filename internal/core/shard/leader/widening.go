@@ -71,9 +71,10 @@ type widening struct {
 	paces    map[store.BagKey]pace
 	// grown are the bags whose size is due to be looked at.
 	grown []store.BagKey
-	// jobsTo counts this period's finishes that have posted to each shard. jobsFrom has those that others have reported
-	// in this period, and jobsFromBefore in the last.
-	jobsTo, jobsFrom, jobsFromBefore map[uint32]uint64
+	// jobsTo counts this period's finishes that have posted to each bag on each shard. jobsFrom has those that others have reported
+	// in this period, and jobsFromBefore in the last. unsampled has those that are not yet credited to a bag.
+	jobsTo, jobsFrom, jobsFromBefore map[partID]uint64
+	unsampled                        map[uint32]uint64
 	// emptySince has the open parts that were empty when they were last looked at, and have stored nothing since.
 	emptySince map[store.BagKey]time.Duration
 	periodEnd  time.Duration
@@ -81,7 +82,8 @@ type widening struct {
 
 func newWidening() widening {
 	return widening{
-		inflows: map[store.BagKey]*inflow{}, jobsTo: map[uint32]uint64{}, jobsFrom: map[uint32]uint64{}, emptySince: map[store.BagKey]time.Duration{},
+		inflows: map[store.BagKey]*inflow{}, jobsTo: map[partID]uint64{}, jobsFrom: map[partID]uint64{}, unsampled: map[uint32]uint64{},
+		emptySince: map[store.BagKey]time.Duration{},
 	}
 }
 
@@ -121,11 +123,23 @@ func (l *leader) noteInflow(bag store.BagKey, count uint64) {
 // watchedBags is about the most bags whose inflow a leader keeps.
 const watchedBags = 256
 
-// noteFinishes is for a Settle that has been applied.
+// A bag that is just busy is sampled paceSamples times in a period. Each sample counts at most sampledRuns runs of a message.
+const paceSamples, sampledRuns = 20, 16
+
+// noteFinishes is for a Settle that has been applied. Opening messages takes time, so a sample of them stands for all.
 func (l *leader) noteFinishes(c *command.Settle, receipts []command.Receipt) {
 	for i, receipt := range receipts {
-		if i == 0 || receipt.Shard != receipts[i-1].Shard {
-			l.widening.jobsTo[receipt.Shard] += uint64(len(c.Claims))
+		if i > 0 && receipt.Shard == receipts[i-1].Shard {
+			continue
+		}
+		w := &l.widening
+		if w.unsampled[receipt.Shard] += uint64(len(c.Claims)); w.unsampled[receipt.Shard] >= l.host.widthRules.jobs/paceSamples {
+			for _, bag := range l.machine.BagsPosted(c, receipt.Shard, sampledRuns) {
+				if id := (partID{bag: bag, shard: receipt.Shard}); len(w.jobsTo) < watchedBags || w.jobsTo[id] > 0 {
+					w.jobsTo[id] += w.unsampled[receipt.Shard]
+				}
+			}
+			delete(w.unsampled, receipt.Shard)
 		}
 	}
 }
@@ -156,13 +170,14 @@ func (l *leader) endPeriod() {
 		l.judge(bag, w.inflows[bag])
 	}
 	clear(w.inflows)
-	for _, shard := range slices.Sorted(maps.Keys(w.jobsTo)) {
-		if !l.host.links.IsStuck(shard) {
-			l.host.links.Call(shard, &command.PartReport{Shard: l.shard, Jobs: w.jobsTo[shard]}, nil)
+	inOrder := func(a, b partID) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.bag, b.bag)) }
+	for _, id := range slices.SortedFunc(maps.Keys(w.jobsTo), inOrder) {
+		if !l.host.links.IsStuck(id.shard) {
+			l.host.links.Call(id.shard, &command.PartReport{Bag: bagOf(id.bag), Shard: l.shard, Jobs: w.jobsTo[id]}, nil)
 		}
 	}
 	clear(w.jobsTo)
-	w.jobsFrom, w.jobsFromBefore = map[uint32]uint64{}, w.jobsFrom
+	w.jobsFrom, w.jobsFromBefore = map[partID]uint64{}, w.jobsFrom
 	l.reportIdleParts()
 }
 
@@ -180,7 +195,8 @@ func (l *leader) measurePaces() {
 	for bag, in := range w.inflows {
 		var jobs uint64
 		for shard, tuples := range in.fromShards {
-			jobs += min(tuples, cmp.Or(w.jobsFrom[shard], w.jobsFromBefore[shard]))
+			own, all := partID{bag: bag, shard: shard}, partID{bag: keyOf(command.Bag{}), shard: shard} // Release 0.4 names no bag.
+			jobs += min(tuples, cmp.Or(w.jobsFrom[own], w.jobsFromBefore[own], w.jobsFrom[all], w.jobsFromBefore[all]))
 		}
 		if jobs >= least {
 			w.paces[bag] = pace{before[bag].streak + jobs/least, l.machine.FinishedIn(bag)}

@@ -64,6 +64,10 @@ func (p *policyRig) parts(order command.Order) (shards []uint32) {
 
 // finishFor has a shard finish this many jobs each second, each with ten results for bag A, which are taken at once.
 func (p *policyRig) finishFor(seconds int, shard uint32, jobs int) {
+	p.finishInto("a", seconds, shard, jobs, 10)
+}
+
+func (p *policyRig) finishInto(results string, seconds int, shard uint32, jobs, each int) {
 	const batch = 500
 	runOf := func(name string, count int) []command.Run {
 		return []command.Run{{Count: uint32(count), Tuples: slices.Repeat(encode(name, 1, 1), count)}}
@@ -76,12 +80,23 @@ func (p *policyRig) finishFor(seconds int, shard uint32, jobs int) {
 			for i := uint64(1); i < claim.Count; i++ {
 				settle.Claims, settle.Groups[0].Claims = append(settle.Claims, claim.Secret+i), uint32(i+1)
 			}
-			settle.Messages = []command.Message{command.Seal(space, &command.Parcel{Shard: p.home, Runs: runOf("a", 10*batch)})}
+			settle.Messages = []command.Message{command.Seal(space, &command.Parcel{Shard: p.home, Runs: runOf(results, each*batch)})}
 			require.Equal(p.t, command.Done, p.at(shard, p.request(settle)).Outcome.Status)
 			p.at(p.home, attempt(1, p.request(&command.Take{Pattern: anyA, Max: 10 * batch, IfNone: command.Once})))
 		}
-		p.pass(time.Second)
+		if results == "a" {
+			p.pass(time.Second)
+		}
 	}
+}
+
+func TestTheJobsOfAnotherCampaignWidenNoBag(t *testing.T) {
+	p := newPolicyRig(t)
+	for range 6 {
+		p.finishInto("other", 1, (p.home+1)%4, 5000, 1)
+		p.finishFor(1, (p.home+1)%4, 500)
+	}
+	require.Empty(t, p.parts(command.Open))
 }
 
 func TestABagOfResultsWidensByItsJobsAndNarrowsWhenIdle(t *testing.T) {

@@ -101,7 +101,7 @@ func (l *leader) servePartReport(c *call, asked *command.PartReport) {
 		asked.IsIdle && isOpen && l.widths.chosen[keyOf(bag)] != admin.Wide:
 		l.drain(bag, []uint32{asked.Shard})
 	case asked.Jobs > 0:
-		l.widening.jobsFrom[asked.Shard] = asked.Jobs
+		l.widening.jobsFrom[partID{bag: keyOf(bag), shard: asked.Shard}] = asked.Jobs
 	}
 	c.answer(command.Outcome{Status: command.Done})
 }

@@ -173,6 +173,22 @@ func (m *Machine) postMessages(s *settling) []command.Receipt {
 	return s.receipts
 }
 
+// BagsPosted returns the bags of the first runs in each of a Settle's messages for a shard.
+func (m *Machine) BagsPosted(c *command.Settle, shard uint32, runs int) (bags []store.BagKey) {
+	for _, message := range slices.Concat(c.Messages, c.Local) {
+		if message.Shard != shard {
+			continue
+		}
+		parcel := m.open(&message)
+		for _, run := range parcel.Runs[:min(runs, len(parcel.Runs))] {
+			if bag := m.BagOf(message.Space, wire.Waiting, run.Tuples); !slices.Contains(bags, bag) {
+				bags = append(bags, bag)
+			}
+		}
+	}
+	return bags
+}
+
 // Diverts reports whether a Settle's Local message is for a wide bag that has no open part here.
 func (m *Machine) Diverts(local *command.Message) bool {
 	signature, _ := local.Beside()

@@ -83,7 +83,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Lease != nil:
 		haul.Secret = pick.Secret
-		m.addClaims(bag, c.Client, c.Lease, &haul)
+		m.addClaims(bag, max(c.Client, c.Lease.Holder), c.Lease, &haul)
 		m.noteClaimingPattern(c.Space, c.Pattern)
 	default:
 		m.tallyRemoval(bag, haul.Count)

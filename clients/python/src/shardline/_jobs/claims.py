@@ -168,11 +168,23 @@ def _complete_reads(
         raise
     except BaseException as error:
         if "name" not in call.request:
-            for job in jobs:
-                yield from BaseJob(job)._hand_back()
+            yield from _return_unstarted(jobs)
+            if isinstance(error, (Timeout, Unavailable)):  # those promise that nothing changed
+                raise OutcomeUnknown("a read got no answer, so the job was handed back") from error
         elif isinstance(error, ShardlineError):
             raise OutcomeUnknown(f"the claim stands for a retry, but a read: {error}") from error
         raise
+
+
+def _return_unstarted(jobs: list[Claimed]) -> Steps[None]:
+    """Put one claim's jobs back at the front of their bag, without waiting long."""
+    groups = [{"end": wire.END_RETURN, "claims": [job.claim[1]]} for job in jobs]
+    where = {"op": wire.SETTLE, "space": jobs[0].space, "shard": jobs[0].claim[0]}
+    for start in range(0, len(groups), wire.MAX_SETTLE_GROUPS):
+        call = Call({**where, "groups": groups[start : start + wire.MAX_SETTLE_GROUPS]}, ignore)
+        call.timeout, call.must_be_sent = _HAND_BACK_SECONDS, True
+        with suppress(ShardlineError):
+            yield call
 
 
 def _renew_each(jobs: list[Claimed], timeout: float) -> Steps[None]:

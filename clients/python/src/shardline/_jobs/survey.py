@@ -29,21 +29,24 @@ def count(space: str, pattern: bytes) -> Call[Counts]:
 
 
 def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
-    """Return a waiting tuple that differs from pattern only by int against float."""
+    """Return a waiting or delayed tuple that differs from pattern only by int against float."""
     wanted = decode_pattern(pattern)
     if not any(_kind(field) in _NUMBERS for field in wanted):
         return None
     for loosened in itertools.product(*_spellings(wanted)):
-        twin = yield from _find(space, loosened, partial(_is_twin, wanted))
-        if twin is not None:
-            return twin
+        for area in (wire.DELAYED, wire.WAITING):  # a tuple passes through them in this order
+            twin = yield from _find(space, loosened, area, partial(_is_twin, wanted))
+            if twin is not None:
+                return twin
     return None
 
 
-def _find(space: str, pattern: Fields, fits: Callable[[Tuple], bool]) -> Steps[Tuple | None]:
+def _find(
+    space: str, pattern: Fields, area: int, fits: Callable[[Tuple], bool]
+) -> Steps[Tuple | None]:
     cursor: bytes | None = b""
     while cursor is not None:
-        call = operations.scan(space, pattern, wire.WAITING)
+        call = operations.scan(space, pattern, area)
         if cursor:
             call.request["cursor"] = cursor
         page = yield call

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/rule"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+// wideScript is a calm cluster in which bags of a name and an int are wide.
+type wideScript struct {
+	*simulation
+	task     *world.Task
+	operator *client
+}
+
+func playWideScript(t *testing.T, nodes int, names []string, script func(*wideScript)) {
+	t.Parallel()
+	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+		s.shape = shape{nodes: nodes, replicas: 3, shards: 12, logBytes: 1 << 20, rebuildAfter: time.Hour}
+		s.startServers()
+		s.mend(task)
+		task.Sleep(5*time.Second, 5*time.Second)
+		s.space = 1
+		w := &wideScript{s, task, s.newClientAt(s.servers[0])}
+		for _, name := range names {
+			w.operator.must(task, wire.Request{Op: wire.OpSetBag, Pattern: encode(name, tuple.Int), Body: []byte(`{"width":"wide"}`)})
+		}
+		task.Sleep(time.Second, time.Second)
+		script(w)
+	})
+	require.NoError(t, err)
+}
+
+func (w *wideScript) within(limit time.Duration, c *client, request wire.Request) {
+	request.Space = w.space
+	call := c.start(request, forever)
+	w.require(w.task.Await(limit, func() bool { return !call.open() }), "a request is stuck", w.openCalls)
+	if call.reply.Code != "" || len(call.reply.Tuples) == 0 {
+		w.unexpected("a request on a wide bag", call.reply)
+	}
+}
+
+func (w *wideScript) spread(name string, count int) {
+	for number := range count {
+		w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: encode(name, number), Attempt: &wire.Attempt{Number: 1, Shard: uint32(number % 12)}})
+	}
+}
+
+func someNames(count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprint("bag", i))
+	}
+	return names
+}
+
+func TestPlainTakesAndNamedClaimsGetUrgentJobsFirst(t *testing.T) {
+	playWideScript(t, 3, []string{"job"}, func(w *wideScript) {
+		w.spread("job", 600)
+		for _, op := range []wire.Op{wire.OpIn, wire.OpClaim} {
+			take := func() *wire.Reply {
+				request := wire.Request{Op: op, Pattern: encode("job", tuple.Int)}
+				if op == wire.OpClaim {
+					request.Name = w.newName()
+				}
+				return w.operator.must(w.task, request)
+			}
+			take()
+			take()
+			for range 5 {
+				w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{Priority: 9}.Before(encode("job", -1))})
+			}
+			w.task.Sleep(20*time.Second, 20*time.Second)
+			for range 5 {
+				if reply := take(); reply.Priority != 9 {
+					w.unexpected("a take beside urgent jobs", reply)
+				}
+			}
+		}
+	})
+}
+
+func TestABlockedUpdateOfAWideBagGetsItsTurnAmongTakers(t *testing.T) {
+	playWideScript(t, 3, []string{"hot"}, func(w *wideScript) {
+		w.spread("hot", 1)
+		for range 4 {
+			c := w.newClient()
+			w.Spawn(func(t *world.Task) {
+				for {
+					taken := c.must(t, wire.Request{Op: wire.OpIn, Pattern: encode("hot", tuple.Int)})
+					t.Sleep(20*time.Millisecond, 20*time.Millisecond)
+					c.must(t, wire.Request{Op: wire.OpOut, Tuples: taken.Tuples})
+				}
+			})
+		}
+		add := wire.Update{Kind: wire.Add, Pattern: encode("hot", tuple.Int), Field: 1, Operand: encode(1)}
+		for range 5 {
+			w.task.Sleep(time.Second, time.Second)
+			w.within(5*time.Second, w.operator, wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{add}})
+		}
+	})
+}
+
+func TestUpdatesOfWideBagsGetThroughAChainOfNodes(t *testing.T) {
+	playWideScript(t, 4, someNames(20), func(w *wideScript) {
+		for _, cut := range [][2]int{{0, 2}, {0, 3}, {1, 3}} {
+			w.Net.Split([]*world.Machine{w.servers[cut[0]].Machine}, []*world.Machine{w.servers[cut[1]].Machine})
+		}
+		w.task.Sleep(10*time.Second, 10*time.Second)
+		c := w.newClientAt(w.servers[1])
+		for _, name := range someNames(20) {
+			w.within(5*time.Second, c, wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{rule.Update(wire.Add, 1, tuple.Fields(encode(name, 1), nil))}})
+		}
+	})
+}
+
+func TestAProbeOfAWideBagFindsAMatchWhileItsHomeIsDown(t *testing.T) {
+	playWideScript(t, 5, someNames(1), func(w *wideScript) {
+		w.spread("bag0", 24)
+		view := w.servers[0].node.Cluster().View()
+		placement := tuple.Placement{Space: w.space, Shards: view.Shards}
+		homes, _ := placement.Candidates(tuple.MustParsePattern(encode("bag0", tuple.Int)))
+		var reader *client
+		for _, v := range w.servers {
+			if slices.Contains(view.Replicas(homes[0])[:2], v.id) {
+				v.outages++
+				v.Kill()
+			} else {
+				reader = w.newClientAt(v)
+			}
+		}
+		w.within(10*time.Second, reader, wire.Request{Op: wire.OpRdp, Pattern: encode("bag0", tuple.Int)})
+	})
+}
