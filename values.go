@@ -18,7 +18,9 @@ type ValueInfo struct {
 	Stored time.Time `json:"stored"`
 }
 
-func (c *Client) values() values.Client { return values.Client{Session: c.space.Session} }
+func (c *Client) values() values.Client {
+	return values.Client{Session: c.space.Session, AwaitLoops: c.space.AwaitFinishes}
+}
 
 // Put stores all that r has as a large value, and returns its reference, which a tuple can hold.
 // The value stays until it is deleted, or its space is emptied. A put that is cut short leaves nothing.

@@ -107,6 +107,9 @@ type streak struct {
 	pass time.Duration
 	// parkedBefore is how many jobs are known to have been parked before the streak began.
 	parkedBefore int64
+	// removals is the last tally, by which excused of the streak's jobs may have been removed.
+	removals *Removals
+	excused  int64
 	// unfinished is the last census's total, and progressAt is when that last fell.
 	unfinished int64
 	progressAt time.Time
@@ -280,8 +283,42 @@ func (r *Record) allowance() int64 {
 	return provenAllowance + r.provenRuns/runsPerAllowedJob + int64(len(r.known))
 }
 
-func (s *streak) disproved(left, parked int64) bool {
-	return int64(len(s.jobs))-left-max(0, parked-s.parkedBefore) >= disproofs
+func (s *streak) disproved(left, parked int64) bool { return s.vanished(left, parked) >= disproofs }
+
+// vanished is how many of the streak's jobs have left the campaign at least, and were not removed.
+func (s *streak) vanished(left, parked int64) int64 {
+	return int64(len(s.jobs)) - left - max(0, parked-s.parkedBefore) - s.excused
+}
+
+// Removals is the cluster's tally of the jobs that were dropped, cancelled or moved, in the space with this ID.
+type Removals struct {
+	Space uint64
+	Jobs  int64
+}
+
+// ExcuseRemoved keeps removed jobs from passing for ones that others have finished. It calls tally at a streak's
+// first census, and when rule 3 might apply. Tally returns nil if the cluster did not answer.
+func (r *Record) ExcuseRemoved(c *Census, tally func() *Removals) {
+	r.mu.Lock()
+	s := &r.streak
+	id, isNeeded := s.id, s.removals == nil || s.disproved(c.Waiting+c.Claimed, c.Parked)
+	r.mu.Unlock()
+	if !isNeeded {
+		return
+	}
+	now := tally()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case now == nil || s.id != id:
+		return
+	case s.removals == nil:
+	case s.removals.Space != now.Space: // It was emptied.
+		s.excused = int64(len(s.jobs))
+	default:
+		s.excused = min(s.excused+max(now.Jobs-s.removals.Jobs, 0), int64(len(s.jobs)))
+	}
+	s.removals = now
 }
 
 // Broken reports whether a verdict has found the worker broken, and no job has finished since.

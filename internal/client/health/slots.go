@@ -27,6 +27,8 @@ type Slots struct {
 type slotStreak struct {
 	id   uint64
 	jobs map[uint64]bool // false once another slot has done the job
+	// failures counts runs and not jobs, since different jobs may be equal tuples.
+	failures int
 	// quick is 0 until another slot succeeds beside a streak that is too long to trust. Then it is
 	// the longest run for which this slot is doubted: a slower one takes few jobs, and they may hang.
 	quick time.Duration
@@ -49,7 +51,7 @@ func (s *Slots) Succeeded(slot int, took time.Duration, job func() uint64) {
 	delete(s.streaks, slot)
 	s.failing.Store(len(s.streaks) > 0)
 	for _, streak := range s.streaks {
-		if len(streak.jobs) < trustedFailures {
+		if streak.failures < trustedFailures {
 			continue
 		}
 		streak.outdone, streak.quick = true, max(streak.quick, quickFailure, 2*took)
@@ -72,6 +74,7 @@ func (s *Slots) Failed(slot int, took time.Duration, job uint64) (verdict Verdic
 		s.failing.Store(true)
 	}
 	_, repeated := streak.jobs[job]
+	streak.failures++
 	if len(streak.jobs) < longestStreak {
 		streak.jobs[job] = true
 	}

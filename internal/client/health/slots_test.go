@@ -53,3 +53,13 @@ func TestASlotIsBrokenInABagTooDeepForItsJobsToComeBack(t *testing.T) {
 		require.Equal(t, round == longestStreak-1, verdict.Broken)
 	}
 }
+
+func TestASlotIsDoubtedAlthoughAllJobsAreEqual(t *testing.T) {
+	s := NewSlots(2)
+	var verdict Verdict
+	for range trustedFailures + disproofs {
+		verdict, _ = s.Failed(1, time.Millisecond, 7)
+		succeed(s, 0, 7)
+	}
+	require.True(t, verdict.Broken)
+}

@@ -66,14 +66,30 @@ func (l *loop) serveBatches(slot *Slot) {
 	}
 	for l.prepare(slot) && l.crew.awaitOpen(l.claiming) && l.awaitRoomForBatch() {
 		if jobs := l.gatherBatch(l.claiming, func() bool { return true }); len(jobs) > 0 {
-			l.concludeBatch(l.runBatch(slot, jobs))
+			l.concludeBatch(l.runBatch(slot, jobs, func(bool) {}))
 		}
 	}
 }
 
-func (l *loop) runBatch(slot *Slot, jobs []*claimed.Job) (health.Verdict, error) {
+// runBatch calls endTurn once it no longer needs the slot, and says whether it must now wait.
+func (l *loop) runBatch(slot *Slot, jobs []*claimed.Job, endTurn func(mustWait bool)) (health.Verdict, error) {
 	b := batch{loop: l, slot: slot, seat: seat{room: &l.room}}
-	return b.run(jobs)
+	verdict, err := b.run(jobs)
+	awaitsReads := len(b.unready) > 0 && !b.hasRun && err == nil && verdict == health.Verdict{}
+	if endTurn(awaitsReads || verdict.Pause > 0 || verdict.Broken); !awaitsReads {
+		l.ahead.handBack(b.unready...)
+		return verdict, err
+	}
+	// No job could run, so the first waits as it would alone. It then joins a new batch.
+	first := b.unready[0]
+	l.ahead.handBack(b.unready[1:]...)
+	if err := l.beforeAged(func(ctx context.Context) error { return (&Slot{loop: l}).awaitReads(ctx, first) }); err != nil {
+		return l.blame(first, jobRun{started: clock()}, err, "its reads were refused")
+	}
+	l.slowReads.Add(1)
+	l.ahead.handBack(first)
+	l.drain(l.claiming)
+	return verdict, nil
 }
 
 func (l *loop) concludeBatch(verdict health.Verdict, err error) {
@@ -108,6 +124,9 @@ type batch struct {
 	parts [][]*claimed.Job
 	// judged counts the jobs that have finished or failed.
 	judged int
+	hasRun bool
+	// unready lack a match for some read.
+	unready []*claimed.Job
 }
 
 // run ends every job's claim. It hands the rest back as soon as the slot must pause or stop.
@@ -137,19 +156,35 @@ func (b *batch) run(jobs []*claimed.Job) (verdict health.Verdict, err error) {
 		cancel()
 	}
 	for len(b.parts) > 0 && err == nil && verdict.Pause == 0 && !verdict.Broken {
-		if b.Prepare != nil {
-			err = b.Prepare(b.starting, b.slot)
-		}
+		err = b.prepareWithin(b.slot, max(b.timeToStart(jobs[0]), lateClaimWait), b.handBackAged)
 		if b.starting.Err() != nil {
 			return verdict, nil
 		}
-		if err == nil {
+		if b.Lease.MaxAgeMillis > 0 && b.hasRun && b.timeToStart(jobs[0]) < 0 {
+			b.handBackAged()
+		}
+		if err == nil && len(b.parts) > 0 {
 			part := b.parts[len(b.parts)-1]
 			b.parts = b.parts[:len(b.parts)-1]
 			verdict, err = b.runPart(part)
 		}
 	}
 	return verdict, err
+}
+
+// timeToStart is how much longer a job with a maximum age has time for a whole run.
+func (b *batch) timeToStart(job *claimed.Job) time.Duration {
+	return job.Arrived + fromMillis(b.Lease.MaxAgeMillis) - b.runLimit - clock()
+}
+
+// handBackAged returns the parts before their shard charges them all. The next batch is as small as the next part, so that halving goes on.
+func (b *batch) handBackAged() {
+	if len(b.parts) > 0 {
+		slices.Reverse(b.parts)
+		b.pool.nextSize.Store(int64(len(b.parts[0])))
+		b.ahead.handBack(slices.Concat(b.parts...)...)
+		b.parts = nil
+	}
 }
 
 // firstParts runs each job that has failed before by itself, since it would probably spoil its batch again.
@@ -170,27 +205,32 @@ func firstParts(jobs []*claimed.Job) (parts [][]*claimed.Job) {
 
 // runPart ends the claims of some jobs, and adds the others to the parts.
 func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error) {
-	first, run := jobs[0], jobRun{started: clock()}
-	if b.Lease.MaxAgeMillis > 0 && run.started-first.Arrived+b.runLimit > fromMillis(b.Lease.MaxAgeMillis) && b.judged > 0 {
-		b.ahead.handBack(jobs...) // its shard would charge them all
+	switch err := b.beforeAged(func(ctx context.Context) error { return b.ready(ctx, jobs) }); {
+	case errors.Is(err, errReadsWait):
+		b.unready = append(b.unready, jobs...)
+		return verdict, nil
+	case reactionTo(err) == failsJob && b.split(jobs):
+		return verdict, nil
+	case err != nil:
+		b.ahead.handBack(jobs[1:]...)
+		return b.blame(jobs[0], jobRun{started: clock()}, err, "its reads were refused")
+	}
+	if jobs = b.setUnreadyAside(jobs); len(jobs) == 0 {
 		return verdict, nil
 	}
-	if err := b.beforeAged(func(ctx context.Context) error { return b.ready(ctx, jobs) }); err != nil {
-		if reactionTo(err) == failsJob && b.split(jobs) {
-			return verdict, nil
-		}
-		b.ahead.handBack(jobs[1:]...)
-		return b.blame(first, run, err, "its reads were refused")
-	}
-	b.slot.defers = false
+	b.slot.defers, b.hasRun = false, true
+	run := jobRun{started: clock()}
 	answers, err := b.call(jobs)
 	if run.took = clock() - run.started; err != nil {
 		b.meter.waste(run.took)
-		if len(jobs) > 1 && b.isChargeable(err) && b.discardValues(jobs) != nil {
+		switch isRepeated := errors.Is(err, ErrRunAgain); {
+		case len(jobs) > 1 && (isRepeated || b.isChargeable(err)) && b.discardValues(jobs) != nil:
 			b.ahead.handBack(jobs...)
 			return verdict, nil
-		}
-		if b.isChargeable(err) && b.split(jobs) {
+		case isRepeated:
+			b.parts = append(b.parts, jobs)
+			return verdict, nil
+		case b.isChargeable(err) && b.split(jobs):
 			return verdict, nil
 		}
 		b.ahead.handBack(jobs[1:]...)
@@ -217,19 +257,30 @@ func (b *batch) split(jobs []*claimed.Job) bool {
 	return len(jobs) > 1
 }
 
-// ready waits until jobs may start, and gives them fresh reads. The first is the oldest, so its claim speaks for all.
+// ready waits until jobs may start, and gives them fresh reads where there is a match.
 func (b *batch) ready(ctx context.Context, jobs []*claimed.Job) error {
 	if err := b.admit(ctx, jobs[0], &b.seat); err != nil || len(b.readPatterns) == 0 {
 		return err
 	}
-	return b.insist(ctx, func() error {
-		copies, now := make([]claimed.Job, len(jobs)), clock()
-		for i, job := range jobs {
-			copies[i] = *job
-			copies[i].Unread = b.slot.missingReads(job, now)
+	if err := b.slot.awaitOwnResults(ctx); err != nil {
+		return err
+	}
+	return b.readInTurn(ctx, func(ctx context.Context) error { return b.slot.read(ctx, wire.OpRdp, jobs) })
+}
+
+// setUnreadyAside returns the jobs that have all their reads.
+func (b *batch) setUnreadyAside(jobs []*claimed.Job) (ready []*claimed.Job) {
+	if !slices.ContainsFunc(jobs, lacksRead) {
+		return jobs
+	}
+	for _, job := range jobs {
+		if lacksRead(job) {
+			b.unready = append(b.unready, job)
+		} else {
+			ready = append(ready, job)
 		}
-		return jobs[0].Terms.CompleteReads(ctx, wire.OpRd, copies)
-	})
+	}
+	return ready
 }
 
 // call turns a panic into an error until it is one job's.

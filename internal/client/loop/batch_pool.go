@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -19,9 +20,14 @@ import (
 // lateClaimWait bounds each further claim once a batch has waited long enough.
 const lateClaimWait = time.Second
 
+// uncountedClaims is how many such claims a batch makes before it settles for the jobs that are then in the bag.
+const uncountedClaims = 2
+
 // batchPool is the jobs that have been claimed for the waiting slots.
 type batchPool struct {
 	waiting atomic.Int64
+	// nextSize bounds the next batch, unless it is 0.
+	nextSize atomic.Int64
 	// turn is held while a slot fills its batch.
 	turn sync.Mutex
 	mu   sync.Mutex
@@ -36,7 +42,7 @@ func (l *loop) gatherBatch(patient context.Context, begin func() bool) (jobs []*
 	pool.turn.Lock()
 	defer pool.turn.Unlock()
 	allowed := l.leftOfLimit()
-	size, bytes := min(l.Batches.Size, allowed), 0
+	size, bytes := min(cmp.Or(int(pool.nextSize.Swap(0)), l.Batches.Size), allowed), 0
 	isFull := func() bool {
 		pool.mu.Lock()
 		defer pool.mu.Unlock()
@@ -54,7 +60,13 @@ func (l *loop) gatherBatch(patient context.Context, begin func() bool) (jobs []*
 		pool.add(l.claimUpTo(l.claiming, wanted()))
 	}
 	mayRun := len(jobs) > 0 && begin()
-	for goesOn := mayRun; goesOn && !isFull() && l.claiming.Err() == nil; {
+	for goesOn, late := mayRun, 0; goesOn && !isFull() && l.claiming.Err() == nil; {
+		if clock()-jobs[0].Arrived >= l.Batches.Wait || patient.Err() != nil {
+			if late++; late == uncountedClaims+1 { // A trickle of jobs must not hold the batch back.
+				size = len(jobs) + l.countWaiting(size-len(jobs))
+				continue
+			}
+		}
 		var claims []claimed.Job
 		claims, goesOn = l.claimMore(patient, wanted(), l.Batches.Wait-(clock()-jobs[0].Arrived))
 		pool.add(claims)
@@ -95,6 +107,17 @@ func (l *loop) claimMore(patient context.Context, wanted int, patience time.Dura
 	}
 	claims = l.claimUpTo(ctx, wanted)
 	return claims, !isLate || len(claims) > 0
+}
+
+// countWaiting returns how many jobs are in the bag, up to most. Only a large bag takes long to count.
+func (l *loop) countWaiting(most int) int {
+	ctx, cancel := context.WithTimeout(l.claiming, lateClaimWait)
+	defer cancel()
+	counts, err := l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
+	if err != nil {
+		return most
+	}
+	return int(min(counts.Count, uint64(most)))
 }
 
 func (l *loop) returnPool() {

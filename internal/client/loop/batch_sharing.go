@@ -16,11 +16,11 @@ func (l *loop) serveSharedBatches() {
 	for l.awaitRoomForBatch() && l.awaitTurn(turn) && l.crew.awaitOpen(l.claiming) {
 		if slot, jobs := l.gatherInTurn(turn); len(jobs) > 0 {
 			began := clock()
-			verdict, err := l.runBatch(slot, jobs)
-			if turn.EndJob(clock() - began); verdict.Pause > 0 || verdict.Broken { // Only this space must wait.
-				turn.Leave()
-			}
-			l.concludeBatch(verdict, err)
+			l.concludeBatch(l.runBatch(slot, jobs, func(mustWait bool) {
+				if turn.EndJob(clock() - began); mustWait { // Only this space must.
+					turn.Leave()
+				}
+			}))
 		}
 		if !l.hasRoomForBatch() {
 			turn.Leave()

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -123,26 +124,55 @@ func (c *chain) makeReady() bool {
 		c.fault = c.postpone(c.job)
 		return false
 	}
-	c.started = clock()
-	err := c.beforeAged(func(ctx context.Context) error {
-		return c.insist(ctx, func() error { return c.slot.awaitReads(ctx, c.job, c.started) })
-	})
-	if err != nil {
-		c.verdict, c.fault = c.blame(c.job, jobRun{started: c.started}, err, "its reads were refused")
-		c.spread.Leave(c.job.Losses)
-		return false
+	var err error
+	if len(c.readPatterns) > 0 && (c.slot.hasFedReads || c.slot.missingReads(c.job, clock()) != 0) {
+		err = c.beforeAged(c.readInSlot)
 	}
-	c.lost = c.job.Losses
-	return true
+	if c.started = clock(); err == nil {
+		c.lost = c.job.Losses
+		return true
+	}
+	if c.spread.Leave(c.job.Losses); errors.Is(err, errReadsWait) {
+		c.leave()
+		c.turn.Leave()
+		if err = c.beforeAged(func(ctx context.Context) error { return c.slot.awaitReads(ctx, c.job) }); err == nil {
+			c.slowReads.Add(1)
+			c.takeSlot()
+			return c.job != nil && c.makeReady()
+		}
+	}
+	c.verdict, c.fault = c.blame(c.job, jobRun{started: c.started}, err, "its reads were refused")
+	return false
+}
+
+func (c *chain) readInSlot(ctx context.Context) error {
+	if err := c.slot.awaitOwnResults(ctx); err != nil {
+		return err
+	}
+	return c.readInTurn(ctx, func(ctx context.Context) error { return c.slot.awaitReads(ctx, c.job) })
 }
 
 func (c *chain) endJob(results Results, err error) {
-	run := jobRun{started: c.started, took: c.slot.lengthOf(clock() - c.started)}
-	c.slot.noteTry(run, c.job)
-	if c.turn != nil {
-		c.slot.isOwed = c.turn.EndJob(run.took) || c.slot.isOwed
+	if errors.Is(err, ErrRunAgain) {
+		c.prepareAgain()
+	} else {
+		run := jobRun{started: c.started, took: c.slot.lengthOf(clock() - c.started)}
+		c.slot.noteTry(run, c.job)
+		if c.turn != nil {
+			c.slot.isOwed = c.turn.EndJob(run.took) || c.slot.isOwed
+		}
+		c.job, c.verdict, c.fault = c.endRun(c.job, c.slot, run, results, err)
 	}
-	c.job, c.verdict, c.fault = c.endRun(c.job, c.slot, run, results, err)
 	c.spread.Leave(c.lost)
 	c.lost = 0
+}
+
+// prepareAgain keeps the job at hand while its slot is prepared, unless that would use up its maximum age.
+func (c *chain) prepareAgain() {
+	handBack := func() { c.fault, c.job = c.returnUnstarted(c.job), nil }
+	err := c.prepareWithin(c.slot, c.patience, handBack)
+	if c.job != nil && (err != nil || c.starting.Err() != nil) {
+		handBack()
+	}
+	c.fault = cmp.Or(err, c.fault)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -62,6 +63,15 @@ func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdi
 		return verdict, l.passOver(claim, cause, verdict)
 	}
 	return verdict, l.failAfterGrace(claim, run, cause, l.delay(max(l.backOff(claim), verdict.Delay)))
+}
+
+// endPanicked ends the claim of a job whose panic will end the loop, so that no streak can form. A worker that has done no
+// job may be a broken one that is started again and again. Its job goes to the back of the bag, and its shard counts how often.
+func (l *loop) endPanicked(claim *claimed.Job, cause error) error {
+	if l.hasSucceeded.Load() {
+		return l.fail(claim, cause, 0)
+	}
+	return l.interrupt(claim, cause)
 }
 
 // passOver hands a failed job back at no cost.
@@ -125,7 +135,23 @@ func (l *loop) census() *health.Census {
 	c := &health.Census{Waiting: int64(counts.Count), Claimed: int64(counts.Claimed), Parked: int64(counts.Parked), At: time.Now()}
 	c.Own = max(own, l.hold(0)) + int64(counts.Delayed)
 	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.othersWait(ctx)
+	l.health.ExcuseRemoved(c, func() *health.Removals { return l.removals(ctx) })
 	return c
+}
+
+// removals asks how many jobs have left the loop's bags without being finished, or returns nil.
+func (l *loop) removals(ctx context.Context) *health.Removals {
+	bags, space, err := l.space.listBags(ctx)
+	if err != nil {
+		return nil
+	}
+	removals := &health.Removals{Space: space}
+	for _, bag := range bags.Bags {
+		if bag.Space == space && overlap(tuple.Fields(bag.Pattern, nil), l.jobs.Fields) {
+			removals.Jobs += int64(bag.Removed + bag.Dropped)
+		}
+	}
+	return removals
 }
 
 // othersWait reports whether more claims are blocked on the loop's pattern than its own.

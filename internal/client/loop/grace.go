@@ -57,9 +57,7 @@ func (l *loop) finishAfterGrace(own *ending) (*claimed.Job, health.Verdict, erro
 		_, err := l.finish(claim, d.effects, false)
 		return l.concludeInBackground(e, err)
 	}
-	if l.feedsReads(effects) {
-		defer func() { slot.readsFrom = clock() }()
-	} else if l.deferInBackground(slot, claim, d, run, finish) {
+	if l.deferInBackground(slot, claim, d, run, finish) {
 		if l.ahead != nil {
 			l.ahead.update(func(time.Duration) { l.ahead.planner.Succeeded(run.took, claim.Size+effects.Size()) })
 			slot.awaitRoom()
@@ -70,11 +68,6 @@ func (l *loop) finishAfterGrace(own *ending) (*claimed.Job, health.Verdict, erro
 		return nil, health.Verdict{}, l.releaseOnStop(claim)
 	}
 	return l.finishInSlot(slot, &ending{claim, wire.EndFinish, effects, run})
-}
-
-// feedsReads reports whether a later job's reads could find these effects. Its slot then waits for them.
-func (l *loop) feedsReads(effects claimed.Effects) bool {
-	return slices.ContainsFunc(l.readPatterns, (&deferral{effects: effects}).writes)
 }
 
 // failAfterGrace counts a failed try. The grace is part of the job's delay.
@@ -153,9 +146,26 @@ func (d *deferral) hides(pattern *tuple.Pattern) bool {
 	return pattern.Matches(job) || d.writes(pattern)
 }
 
-// AwaitVisible is for a call that a job of this slot makes on a connection of its own. It waits until the loop hides nothing
-// that the patterns could match, which is anything if there are none. Any goroutine may call it.
-func (s *Slot) AwaitVisible(ctx context.Context, patterns []*tuple.Pattern, counting bool) error {
+// AwaitVisible is for a call that a job of this slot makes on a connection of its own. It waits until the worker hides nothing
+// that the patterns could match, which is anything if there are none. An empty name is any space. Any goroutine may call it.
+func (s *Slot) AwaitVisible(ctx context.Context, space string, patterns []*tuple.Pattern, counting bool) error {
+	if s.loop.portion == nil {
+		return s.awaitVisible(ctx, patterns, counting)
+	}
+	for _, l := range s.loop.portion.loops {
+		if space == "" || space == l.space.Name {
+			if err := l.portion.slots[s.Index].awaitVisible(ctx, patterns, counting); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Slot) awaitVisible(ctx context.Context, patterns []*tuple.Pattern, counting bool) error {
+	if !s.loop.hasBegun.Load() {
+		return nil
+	}
 	var stored []chan struct{}
 	for key := range s.deferrals.Range {
 		if d := key.(*deferral); len(patterns) == 0 || slices.ContainsFunc(patterns, d.hides) {

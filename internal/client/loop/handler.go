@@ -82,9 +82,10 @@ type Slot struct {
 	// defers is set by Defer, and deferrals has a key for each of the slot's deferred endings; see grace.go.
 	defers    bool
 	deferrals sync.Map
-	// readsFrom is when the slot last stored a deferred result that its jobs' reads could find.
-	readsFrom time.Duration
-	usage     history.Usage
+	// hasFedReads is set from a result that the slot's jobs' reads could find, until readsFrom, when it is known to be stored.
+	hasFedReads bool
+	readsFrom   time.Duration
+	usage       history.Usage
 }
 
 // handling is a handler's context.

@@ -99,6 +99,12 @@ type loop struct {
 	claimsRefused atomic.Bool
 	// resultsStored is set once a finish has succeeded.
 	resultsStored atomic.Bool
+	// readsAreFed is set once a job has written what a later one's reads could find, and hasSucceeded once a handler has.
+	readsAreFed, hasSucceeded atomic.Bool
+	// hasBegun is set once the jobs of the worker's other spaces may use the loop.
+	hasBegun atomic.Bool
+	// slowReads counts the reads in a row that have found their matches only out of turn.
+	slowReads atomic.Int32
 
 	mu   sync.Mutex
 	held int64 // the claims that have not ended
@@ -179,6 +185,7 @@ func (l *loop) run(ctx context.Context) error {
 		defer l.space.pipelines.add(l.ahead)()
 		context.AfterFunc(l.claiming, func() { l.ahead.update(l.ahead.dismiss) })
 	}
+	l.hasBegun.Store(true)
 	l.hold(0)
 	defer l.hold(1) // which stops the idle timer
 	defer l.startSlotReports()()
@@ -258,6 +265,26 @@ func (l *loop) prepare(slot *Slot) bool {
 		l.stopOn(err)
 	}
 	return err == nil
+}
+
+// prepareWithin prepares a slot that holds jobs. If they have a maximum age, it calls handBack once this much time has passed.
+func (l *loop) prepareWithin(slot *Slot, patience time.Duration, handBack func()) error {
+	if l.Prepare == nil || l.starting.Err() != nil {
+		return nil
+	}
+	if l.Lease.MaxAgeMillis > 0 {
+		handed := make(chan struct{})
+		timer := time.AfterFunc(patience, func() { handBack(); close(handed) })
+		defer func() {
+			if !timer.Stop() {
+				<-handed
+			}
+		}()
+	}
+	if err := l.Prepare(l.starting, slot); l.starting.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 // spaceWasEmptied reports whether err only says that the loop's space has a new ID.
@@ -393,14 +420,18 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 		return nil, verdict, err
 	}
 	l.slotHealth.Succeeded(slot.Index, run.took, func() uint64 { return hashJob(claim.Tuple) })
+	if !l.hasSucceeded.Load() {
+		l.hasSucceeded.Store(true)
+	}
 	defer results.Release()
 	e := &ending{claim: claim, kind: wire.EndFinish, run: run}
 	e.effects, err = results.Encoded()
+	slot.hasFedReads = slot.hasFedReads || err == nil && slot.FeedsReads(e.effects)
 	switch e.effects = withRecord(claim, e.effects); {
 	case err != nil:
 		verdict, err = l.conclude(claim, run, err)
 		return nil, verdict, err
-	case slot.defers && (l.SignalGrace > 0 || l.feedsReads(e.effects)):
+	case slot.defers && l.SignalGrace > 0:
 		return l.finishAfterGrace(e)
 	default:
 		return l.store(slot, e)
@@ -434,7 +465,7 @@ func (l *loop) callHandler(claim *claimed.Job, slot *Slot, handle Handler) (Resu
 		l.running.Add(-1)
 		l.leaveCallback()
 		if panicked := recover(); panicked != nil {
-			_ = l.fail(claim, fmt.Errorf("panic: %v\n%.*s", panicked, stackBytes, debug.Stack()), 0) // the lease covers a failure here
+			_ = l.endPanicked(claim, fmt.Errorf("panic: %v\n%.*s", panicked, stackBytes, debug.Stack())) // the lease covers a failure here
 			l.stopWorking()
 			ctx, cancel := context.WithTimeout(l.ending, lastCallWait)
 			defer cancel()

@@ -3,6 +3,7 @@ package loop
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
@@ -26,10 +27,13 @@ const (
 // ErrNotStarted is the error of a handler that has not run its job. The job goes back to the front of its bag, and is not reported.
 var ErrNotStarted = errors.New("the job was not started")
 
+// ErrRunAgain is ErrNotStarted for a job that should be the slot's next, once that has been prepared again.
+var ErrRunAgain = fmt.Errorf("%w, and is run again", ErrNotStarted)
+
 // Queue adds unstarted jobs to those that will follow the running one, and returns them. It may add none.
 func (s *Slot) Queue() []*claimed.Job {
 	p, before := s.loop.ahead, len(s.queue)
-	if p == nil || s.loop.Limit > 0 || s.isOwed || s.loop.Record || before > mostQueued/2 {
+	if p == nil || s.loop.Limit > 0 || s.isOwed || s.loop.Record || s.loop.readsAreFed.Load() || before > mostQueued/2 {
 		return nil
 	}
 	p.mu.Lock()

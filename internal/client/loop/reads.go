@@ -2,10 +2,14 @@ package loop
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 // A job starts with reads that are at most two seconds old. Their age counts from the request,
@@ -15,6 +19,12 @@ const freshReads = oldestStart
 
 // mostRereads is how often a job's reads are made again because making them took too long.
 const mostRereads = 2
+
+// A job's reads may keep a slot from other spaces for readsInTurn. That doubles, up to mostSlowReads times, while reads that have a match take longer.
+const readsInTurn, mostSlowReads = 500 * time.Millisecond, 8
+
+// claimCheck is how often a job that waits for its reads asks whether it is still claimed.
+const claimCheck = limits.DefaultLease
 
 // missingReads returns those that must be made before a job starts at this time.
 func (s *Slot) missingReads(c *claimed.Job, at time.Duration) claimed.ReadSet {
@@ -27,23 +37,112 @@ func (s *Slot) missingReads(c *claimed.Job, at time.Duration) claimed.ReadSet {
 	return missing
 }
 
+// errReadsWait says that a job must wait for its reads where it holds up no other space.
+var errReadsWait = errors.New("the job's reads have to wait")
+
+// awaitOwnResults waits for the slot's unstored results that a job's reads could find, and outdates the reads made so far.
+func (s *Slot) awaitOwnResults(ctx context.Context) error {
+	if !s.hasFedReads {
+		return nil
+	}
+	if err := s.awaitVisible(ctx, s.loop.readPatterns, false); err != nil {
+		return err
+	}
+	s.hasFedReads, s.readsFrom = false, clock()
+	return nil
+}
+
+// FeedsReads reports whether a later job's reads could find these effects. If so, the loop queues no more jobs.
+func (s *Slot) FeedsReads(effects claimed.Effects) bool {
+	if len(s.loop.readPatterns) == 0 || !slices.ContainsFunc(s.loop.readPatterns, (&deferral{effects: effects}).writes) {
+		return false
+	}
+	s.loop.readsAreFed.Store(true)
+	return true
+}
+
+// readInTurn runs read, but returns errReadsWait if that would keep a slot from other spaces for long.
+func (l *loop) readInTurn(ctx context.Context, read func(context.Context) error) error {
+	if l.portion == nil {
+		return read(ctx)
+	}
+	brief, cancel := context.WithTimeout(ctx, readsInTurn<<min(l.slowReads.Load(), mostSlowReads))
+	defer cancel()
+	err := read(brief)
+	if err != nil && brief.Err() != nil {
+		return errReadsWait
+	}
+	l.slowReads.Store(0)
+	return err
+}
+
+// whileClaimed insists on a wait, and ends it if the job's claim turns out to be gone.
+func (l *loop) whileClaimed(ctx context.Context, job *claimed.Job, wait func(context.Context) error) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	defer time.AfterFunc(claimCheck, func() {
+		for goesOn := true; goesOn; goesOn = pace.Sleep(ctx, claimCheck) {
+			if _, err := job.Call(ctx, &wire.Request{Op: wire.OpRenew}); claimIsGone(err) {
+				end(err)
+			}
+		}
+	}).Stop()
+	err := l.insist(ctx, func() error { return wait(ctx) })
+	if cause := context.Cause(ctx); claimIsGone(cause) {
+		return cause
+	}
+	return err
+}
+
 // awaitReads gives a job that is about to start a fresh match for each of its reads.
-func (s *Slot) awaitReads(ctx context.Context, c *claimed.Job, now time.Duration) error {
-	all, readAt := claimed.ReadSet(1<<len(c.Reads)-1), c.Requested+c.Waited
-	c.Unread = s.missingReads(c, now)
-	for round := 0; c.Unread != 0; round++ {
-		asked := c.Unread
-		if asked == all {
-			readAt = clock()
+func (s *Slot) awaitReads(ctx context.Context, job *claimed.Job) error {
+	if s.missingReads(job, clock()) == 0 {
+		return nil
+	}
+	return s.read(ctx, wire.OpRd, []*claimed.Job{job})
+}
+
+// read makes the jobs' missing reads, by rd or rdp. The first job is the oldest, so its claim speaks for all.
+func (s *Slot) read(ctx context.Context, op wire.Op, jobs []*claimed.Job) error {
+	return s.loop.whileClaimed(ctx, jobs[0], func(ctx context.Context) error {
+		// While one read waited, the others may have grown old. On a slow link they always will.
+		rounds := 1 + mostRereads
+		if len(jobs) == 1 && len(jobs[0].Reads) == 1 {
+			rounds = 1
 		}
-		if err := c.Terms.CompleteReads(ctx, wire.OpRd, []claimed.Job{*c}); err != nil {
-			return err
+		for range rounds {
+			if err := s.readOnce(ctx, op, jobs); err != nil {
+				return err
+			}
 		}
-		// While one read waited for a match, the others may have grown old. On a slow link they always will.
-		c.Unread = 0
-		if len(c.Reads) > 1 && round < mostRereads && clock()-readAt > freshReads {
-			c.Unread = all
+		return nil
+	})
+}
+
+func (s *Slot) readOnce(ctx context.Context, op wire.Op, jobs []*claimed.Job) error {
+	var lacking []claimed.Job
+	var renewed []*claimed.Job
+	now := clock()
+	for _, job := range jobs {
+		if job.Unread = s.missingReads(job, now); job.Unread != 0 {
+			lacking = append(lacking, *job)
+		}
+		if job.Unread == 1<<len(job.Reads)-1 {
+			renewed = append(renewed, job)
 		}
 	}
+	if err := jobs[0].Terms.CompleteReads(ctx, op, lacking); err != nil {
+		return err
+	}
+	for _, job := range jobs {
+		job.Unread = 0
+	}
+	for _, job := range renewed {
+		job.Requested, job.Waited = now, 0
+	}
 	return nil
+}
+
+func lacksRead(job *claimed.Job) bool {
+	return slices.ContainsFunc(job.Reads, func(read []any) bool { return read == nil })
 }

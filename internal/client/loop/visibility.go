@@ -59,13 +59,22 @@ func (s *Space) AwaitLoops(ctx context.Context, request *wire.Request) error {
 	if pattern == nil {
 		return nil
 	}
+	return s.awaitLoops(ctx, request, pattern)
+}
+
+// AwaitFinishes is AwaitLoops for a call on large values, which any finish in any space may bring.
+func (s *Space) AwaitFinishes(ctx context.Context) error {
+	return s.awaitLoops(ctx, &wire.Request{}, nil)
+}
+
+func (s *Space) awaitLoops(ctx context.Context, request *wire.Request, pattern []byte) error {
 	pipelines, await := s.pipelines.list(), (*pipeline).awaitVisibleToStranger
 	if h := handlingOf(ctx); h != nil {
-		pipelines, await = []*pipeline{h.loop.ahead}, (*pipeline).awaitVisible // the other loops are other workers
+		pipelines, await = h.loop.pipelinesOfWorker(), (*pipeline).awaitVisible // the other loops are other workers
 		defer h.noteHeldUp()()
 	}
 	for _, p := range pipelines {
-		if p == nil || p.loop.space.Name != s.Name {
+		if p == nil || pattern != nil && p.loop.space.Name != s.Name {
 			continue
 		}
 		if err := await(p, ctx, request, pattern); err != nil {
@@ -73,6 +82,18 @@ func (s *Space) AwaitLoops(ctx context.Context, request *wire.Request) error {
 		}
 	}
 	return nil
+}
+
+func (l *loop) pipelinesOfWorker() (all []*pipeline) {
+	if l.portion == nil {
+		return []*pipeline{l.ahead}
+	}
+	for _, other := range l.portion.loops {
+		if other.hasBegun.Load() {
+			all = append(all, other.ahead)
+		}
+	}
+	return all
 }
 
 // noteHeldUp counts a handler as held up until its last such call has stopped waiting.
@@ -105,14 +126,19 @@ func (p *pipeline) awaitVisibleToStranger(ctx context.Context, request *wire.Req
 
 func (p *pipeline) awaitVisible(ctx context.Context, request *wire.Request, encoded []byte) error {
 	var scratch [8]tuple.Field
-	pattern := tuple.Fields(encoded, scratch[:])
+	var pattern []tuple.Field
+	if encoded != nil {
+		pattern = tuple.Fields(encoded, scratch[:])
+	}
 	onJobs := overlap(pattern, p.loop.jobs.Fields)
 	if onJobs && request.Op != wire.OpCount && request.Op != wire.OpWait {
 		return p.drainQueues(ctx)
 	}
 	var stored []chan struct{}
 	p.update(func(time.Duration) {
-		stored = p.hurry(func(s *settlement) bool { return onJobs || len(request.Reads) > 0 || s.couldMatch(pattern) })
+		stored = p.hurry(func(s *settlement) bool {
+			return onJobs || encoded == nil || len(request.Reads) > 0 || s.couldMatch(pattern)
+		})
 	})
 	return awaitAll(ctx, stored)
 }

@@ -13,7 +13,19 @@ func (s *Session) awaitGate(ctx context.Context, request *wire.Request) error {
 	if s.config.gate == nil || !gate.Concerns(request) {
 		return nil
 	}
-	switch err := s.config.gate.Await(ctx, s.spaceName(request.Space), request); {
+	return s.askGate(ctx, s.spaceName(request.Space), request)
+}
+
+// AwaitEarlierJobs makes a worker's program wait until its slot's earlier jobs are stored, in every space.
+func (s *Session) AwaitEarlierJobs(ctx context.Context) error {
+	if s.config.gate == nil {
+		return nil
+	}
+	return s.askGate(ctx, "", &wire.Request{})
+}
+
+func (s *Session) askGate(ctx context.Context, space string, request *wire.Request) error {
+	switch err := s.config.gate.Await(ctx, space, request); {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:

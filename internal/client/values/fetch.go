@@ -20,7 +20,7 @@ func (c Client) Check(ctx context.Context, ref valueref.Ref) error {
 }
 
 func (c Client) read(ctx context.Context, request wire.Request) (wire.Reply, error) {
-	reply, err := c.call(ctx, request)
+	reply, err := c.find(ctx, request)
 	if errcode.Is(err, errcode.NoSpace) {
 		err = errcode.New(errcode.NoValue, "there is no such value; its space was dropped or emptied")
 	}

@@ -26,6 +26,8 @@ type Client struct {
 	MaxWait time.Duration
 	// Window takes the place of PiecesInFlight, unless it is 0.
 	Window int
+	// AwaitLoops, unless it is nil, waits for the finishes that this process stores in the background.
+	AwaitLoops func(context.Context) error
 }
 
 func (c Client) window() int { return cmp.Or(c.Window, PiecesInFlight) }
@@ -74,6 +76,9 @@ func (c Client) List(ctx context.Context, space uint64) iter.Seq2[Stored, error]
 
 // Page returns some of the values that follow one in its space. It is empty at the end.
 func (c Client) Page(ctx context.Context, after valueref.Ref) (page []Stored, err error) {
+	if err := c.awaitEarlierJobs(ctx); err != nil {
+		return nil, err
+	}
 	reply, err := c.call(ctx, after.Request(wire.OpValues))
 	for _, v := range reply.Values {
 		page = append(page, Stored{valueref.Of(after.Space, v), time.UnixMilli(int64(v.Stamp))})
@@ -83,7 +88,7 @@ func (c Client) Page(ctx context.Context, after valueref.Ref) (page []Stored, er
 
 // Delete reports whether the value existed.
 func (c Client) Delete(ctx context.Context, ref valueref.Ref) (existed bool, err error) {
-	reply, err := c.call(ctx, ref.Request(wire.OpDeleteValue))
+	reply, err := c.find(ctx, ref.Request(wire.OpDeleteValue))
 	if errcode.Is(err, errcode.NoSpace) {
 		return false, nil
 	}

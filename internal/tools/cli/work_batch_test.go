@@ -1,7 +1,10 @@
 package cli_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +18,8 @@ func TestWorkInBatches(t *testing.T) {
 func (s *shell) batchChild(ready, answers string) *process {
 	return s.start("work", jobs, "--persistent", "--batch", "2", "--batch-wait", "1h", "--limit", "2", "--add", "total:1", "--", s.script(`exec <&3 >&3
 echo '{"type":"ready","version":1`+ready+`}'
-read -r batch; read -r first; read -r second
+read -r batch; case $batch in *'"count":1}') echo > halved; esac
+read -r first; read -r second
 printf '%s\n' "$batch" "$second" > got
 printf '%s\n' `+answers+`
 cat`))
@@ -35,14 +39,18 @@ func batchSlips(s *shell) {
 	s.add("a", "b")
 	s.fails(2, "--persistent", "work", jobs, "--batch", "2", "--", "true")
 	s.fails(2, "65536", "work", jobs, "--persistent", "--batch", "0", "--", "true")
+	unable := s.batchChild("", "''")
+	unable.exits(2)
+	require.Contains(s, unable.stderr.String(), "must say batch")
 	for says, child := range map[string][2]string{
-		"must say batch":     {"", "''"},
 		"one tuple for each": {`,"batch":true`, `'{"type":"rows","n":1,"outs":[["result",0]]}'`},
 		"without results":    {`,"batch":true`, `'{"type":"done","n":1,"outs":[["result",0]]}'`},
 		"one done or fail":   {`,"batch":true`, `'{"type":"done","n":2,"outs":[["result",0]]}' '{"type":"done","n":2}'`},
 	} {
 		worker := s.batchChild(child[0], child[1])
-		worker.exits(2)
+		s.awaitFile("halved")
+		worker.signal(syscall.SIGTERM).exits(0)
+		require.NoError(s, os.Remove(filepath.Join(s.dir, "halved")))
 		require.Contains(s, worker.stderr.String(), says)
 	}
 	s.isUntouched(2)

@@ -163,6 +163,8 @@ func runChildsJob(p *peer, job message) message {
 		_ = syscall.Shutdown(3, syscall.SHUT_RD)
 	case "reads":
 		answer["outs"] = []any{[]any{"seen", job["reads"].([]any)[0].([]any)[2], whole(job["priority"])}}
+	case "step":
+		answer["outs"] = []any{[]any{"steps", whole(job["reads"].([]any)[0].([]any)[1]) + 1}}
 	case "schedules":
 		answer["outs"] = []any{message{"priority": 5}, []any{"next", 1}, message{"delay_ms": 3_600_000}, []any{"next", 2}, message{}, []any{"next", 3}}
 	case "best":

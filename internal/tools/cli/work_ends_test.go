@@ -83,3 +83,23 @@ func TestTheLimitOfSeveralSpacesCountsOnlyJobsThatHaveRun(t *testing.T) {
 		require.Contains(s, child{s, "json"}.work("--space", s.andAnother(), "--limit", "6").exits(0), "6 jobs finished")
 	}})
 }
+
+func TestDroppedJobsDoNotShowThatAWorkerIsBroken(t *testing.T) {
+	runAll(t, map[string]func(*shell){"parked drop": func(s *shell) {
+		s.add(append([]string{"good"}, slices.Repeat([]string{"bad"}, 16)...)...)
+		worker := s.start("work", jobs, "--tries", "1", "--signal-grace", "0", "--", s.script(`[ $3 = good ] && echo "('result', $2)"`))
+		s.untilPrints(`"parked":16`, "count", jobs, "--json")
+		s.ok("parked", "drop", jobs)
+		s.ok("out", `("job", 20, "bad")`, `("job", 21, "good")`)
+		s.ok("rd", `("result", 21)`)
+		worker.signal(syscall.SIGTERM).exits(0)
+	}})
+}
+
+func TestAResultThatIsStillToComeIsNotLost(t *testing.T) {
+	runAll(t, map[string]func(*shell){"a forgotten wait": func(s *shell) {
+		s.add("a")
+		s.start("work", jobs, "--until-done", "--tries", "1", "--", s.script(`(sleep 600; echo "('result', $2)") &`)).exits(5)
+		require.Contains(s, s.ok("parked", "list", jobs), "could still print results")
+	}})
+}

@@ -95,11 +95,11 @@ func TestPersistentChildren(t *testing.T) {
 		"large message":         failsOnlyItsJob("large message", "larger than the limit"),
 
 		"abort":             endsTheWorker("", "abort", 2, "no licence"),
-		"noise":             endsTheWorker("", "noise", 2, "docking"),
-		"wrong job":         endsTheWorker("", "wrong job", 2, "answered job 2 when job 1 was next"),
-		"misspelt key":      endsTheWorker("", "misspelt key", 2, `unknown key "out"`),
-		"wrong type":        endsTheWorker("", "wrong type", 2, `"finish" is no type of answer`),
-		"needless skip":     endsTheWorker("", "skip", 2, "has no start_by_ms"),
+		"noise":             failsItsLoneJob("noise", "docking"),
+		"wrong job":         failsItsLoneJob("wrong job", "answered job 2 when job 1 was next"),
+		"misspelt key":      failsItsLoneJob("misspelt key", `unknown key "out"`),
+		"wrong type":        failsItsLoneJob("wrong type", `"finish" is no type of answer`),
+		"needless skip":     failsItsLoneJob("skip", "has no start_by_ms"),
 		"abort at start":    endsTheWorker("abort", "ok", 2, "no licence"),
 		"another version":   endsTheWorker("newer", "ok", 2, "ready has version 2"),
 		"no ready":          endsTheWorker("not ready", "ok", 2, "and not ready"),
@@ -110,7 +110,8 @@ func TestPersistentChildren(t *testing.T) {
 		"reads and schedules": readsAndSchedules, "flags for results": flagsForResults, "large job": largeJob, "large results": largeResults,
 		"leaves between jobs": leavesBetweenJobs, "lingers": lingers, "time limit": childsTimeLimit, "limit": limitOfJobs,
 		"stop": stopsChild, "killed worker": killedWorkerLeavesNoChild, "drain": drains, "held endings": heldEndingsGoBack,
-		"slow job": slowJobKeepsNoOthers, "own calls": childSeesEarlierResults, "queued jobs": childFindsQueuedJobs, "new session": newSessionEndsToo,
+		"own results as reads": childsReadsSeeEarlierResults,
+		"slow job":             slowJobKeepsNoOthers, "own calls": childSeesEarlierResults, "queued jobs": childFindsQueuedJobs, "new session": newSessionEndsToo,
 	})
 }
 
@@ -132,6 +133,15 @@ func failsOnlyItsJob(deed, cause string) func(child) {
 		require.Regexp(c, cause, c.ok("parked", "list", `("job", 1000, ?string)`))
 		c.sameLines(numbered("(\"result\", %d)\n", 0, 1000)+numbered("(\"result\", %d)\n", 1001, 3001), c.ok("scan", childResults))
 		c.prints(`("count", 3000)`, "scan", `("count", ?int)`)
+	}
+}
+
+func failsItsLoneJob(deed, cause string) func(child) {
+	return func(c child) {
+		c.add("ok", deed, "ok")
+		c.work("--until-done", "--tries", "1").exits(5)
+		require.Contains(c, c.ok("parked", "list", `("job", 1, ?string)`), cause)
+		c.counts(childResults, 2, 0, 0)
 	}
 }
 
@@ -161,6 +171,13 @@ func flagsForResults(c child) {
 	c.prints(`("count", 2)`, "scan", `("count", ?int)`)
 	require.Contains(c, c.ok("claim", `("result", 1.0)`, "--json"), `"priority":4`)
 	require.Contains(c, c.ok("parked", "list", jobs), "does not match --results")
+}
+
+func childsReadsSeeEarlierResults(c child) {
+	c.ok("out", `("steps", 0)`)
+	c.add(slices.Concat(amid("ok"), slices.Repeat([]string{"step"}, 20), amid("ok"))...)
+	c.work("--until-done", "--read", `("steps", ?int)`, "--keep-max", "steps:1").exits(0)
+	c.prints(`("steps", 20)`, "scan", `("steps", ?)`)
 }
 
 func largeJob(c child) {

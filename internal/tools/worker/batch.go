@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -29,17 +28,12 @@ func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]lo
 	s := &w.slots[index]
 	c := s.child.Load()
 	if !c.takesJobs() || ctx.Err() != nil {
-		return nil, loop.ErrNotStarted
+		return nil, s.endUnsent(ctx)
 	}
 	if w.Loop.Record {
 		defer s.measure()()
 	}
-	c.sent++
-	c.writer.Begin("batch").Int("n", c.sent).Int("count", int64(len(jobs))).End()
-	for _, job := range jobs {
-		c.addJob(job, time.Time{})
-	}
-	c.flush()
+	c.sendBatch(jobs)
 	said := make([]batchJob, len(jobs))
 	m, err := w.awaitBatch(ctx, c, said)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -54,6 +55,7 @@ type child struct {
 	lastUnqueued int64
 	// startBy is when the last queued job expires.
 	startBy time.Time
+	readyAt time.Time
 
 	mu sync.Mutex
 	// isAhead is set while the child may run a job before the slot has taken in its last answer. The listeners wait for that.
@@ -118,15 +120,50 @@ func (c *child) isWriting() bool { return c.writing != nil && !isClosed(c.writin
 
 // addJob adds a job to what flush will send. StartBy is zero for a job that waits behind no other.
 func (c *child) addJob(job *claimed.Job, startBy time.Time) {
-	c.sent++
-	m := c.writer.Begin("job").Int("n", c.sent).Tuple("tuple", job.Tuple).Tuples("reads", job.Reads).
-		Int("failures", int64(job.Failures)).Int("priority", int64(job.Priority)).Text("claim", job.Handle().String()).Text("space", job.Terms.SpaceName)
-	if startBy.IsZero() {
+	if c.sent++; startBy.IsZero() {
 		c.lastUnqueued = c.sent
-	} else {
+	}
+	writeJob(&c.writer, c.sent, job, startBy)
+}
+
+func writeJob(w *workmsg.Writer, n int64, job *claimed.Job, startBy time.Time) {
+	m := w.Begin("job").Int("n", n).Tuple("tuple", job.Tuple).Tuples("reads", job.Reads).
+		Int("failures", int64(job.Failures)).Int("priority", int64(job.Priority)).Text("claim", job.Handle().String()).Text("space", job.Terms.SpaceName)
+	if !startBy.IsZero() {
 		m.Int("start_by_ms", startBy.UnixMilli())
 	}
 	m.End()
+}
+
+// sendBatch encodes jobs only as fast as the child reads them, since each has its own copy of the reads that they share.
+func (c *child) sendBatch(jobs []*claimed.Job) {
+	const chunkBytes = 1 << 20
+	c.sent++
+	c.writer.Begin("batch").Int("n", c.sent).Int("count", int64(len(jobs))).End()
+	for ; len(jobs) > 0 && len(c.writer.Bytes) < chunkBytes; jobs = jobs[1:] {
+		c.addJob(jobs[0], time.Time{})
+	}
+	if c.flush(); len(jobs) == 0 {
+		return
+	}
+	// The loop may change the jobs as soon as the child has answered.
+	rest, n, w := make([]claimed.Job, len(jobs)), c.sent, workmsg.Writer{IsJSON: c.writer.IsJSON}
+	for i, job := range jobs {
+		rest[i] = *job
+		rest[i].Reads = slices.Clone(job.Reads)
+	}
+	c.sent += int64(len(rest))
+	c.lastUnqueued = c.sent
+	c.writeInBackground(func(file *os.File) {
+		for i := range rest {
+			if writeJob(&w, n+1+int64(i), &rest[i], time.Time{}); len(w.Bytes) >= chunkBytes || i == len(rest)-1 {
+				if _, err := file.Write(w.Bytes); err != nil {
+					return
+				}
+				w.Bytes = w.Bytes[:0]
+			}
+		}
+	})
 }
 
 // flush never waits, since the child may read no more until its own answers have been read, or at all.
@@ -143,14 +180,20 @@ func (c *child) flush() {
 			return
 		}
 	}
+	c.writer.Bytes = nil
+	c.writeInBackground(func(file *os.File) { _, _ = file.Write(unsent) })
+}
+
+// writeInBackground calls write after the earlier writes. That may ignore errors, since receive notices a child that is gone.
+func (c *child) writeInBackground(write func(*os.File)) {
 	file, earlier, written := c.socket.watch(), c.writing, make(chan struct{})
-	c.writer.Bytes, c.writing = nil, written
+	c.writing = written
 	go func() {
 		defer close(written)
 		if earlier != nil {
 			<-earlier
 		}
-		_, _ = file.Write(unsent) // receive notices a child that is gone
+		write(file)
 	}()
 }
 

@@ -18,8 +18,8 @@ import (
 
 // This file is the worker's side of docs/reference/persistent.md.
 
-// mostIdleChildren is how many children in a row may exit without taking a job.
-const mostIdleChildren = 3
+// A worker is broken if mostLeavers children in a row are gone within leastStay of their ready, while a job waits for them.
+const mostLeavers, leastStay = 3, 250 * time.Millisecond
 
 // abort is a child's word that no job can succeed.
 type abort struct{ message, code string }
@@ -33,11 +33,6 @@ func (w *worker) provideChild(ctx context.Context, s *slot) error {
 			return nil
 		}
 		s.dismissChild(process.KillGrace)
-		if s.idleChildren++; c.answered > 0 {
-			s.idleChildren = 0
-		} else if s.idleChildren == mostIdleChildren {
-			return c.brokenStart(fmt.Sprintf("%s without taking a job, %d times in a row", describeExit(c.state), mostIdleChildren))
-		}
 	}
 	c, err := w.startChild(s.inLoop.Load().Index)
 	if err != nil {
@@ -49,7 +44,7 @@ func (w *worker) provideChild(ctx context.Context, s *slot) error {
 	case err == nil && m.Type == "ready" && w.Loop.Batches.Size > 0 && !m.Batch:
 		err = errors.New("with --batch, its ready must say batch")
 	case err == nil && m.Type == "ready":
-		c.writer.IsJSON, c.mayQueue = m.IsJSON, m.Queue
+		c.writer.IsJSON, c.mayQueue, c.readyAt = m.IsJSON, m.Queue, time.Now()
 		return nil
 	case err == nil && m.Type == "abort":
 		return abort{m.Error, m.Code}
@@ -101,7 +96,7 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 	s := &w.slots[index]
 	c := s.child.Load()
 	if c.queued == 0 && (!c.takesJobs() || ctx.Err() != nil) {
-		return nil, loop.ErrNotStarted
+		return nil, s.endUnsent(ctx)
 	}
 	if w.Loop.Record {
 		defer s.measure()()
@@ -114,12 +109,16 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 	if err := s.errorOf(m); err != nil {
 		return nil, err
 	}
-	return w.finishOfAnswer(job, readAnswer(m)), nil
+	f := w.finishOfAnswer(job, readAnswer(m))
+	if c.queued > 0 && s.inLoop.Load().FeedsReads(f.effects) { // The queued jobs have old reads.
+		s.unqueue()
+	}
+	return f, nil
 }
 
 // errorOf heeds an answer's hold, and returns the handler's error for it.
 func (s *slot) errorOf(m *workmsg.Message) error {
-	if m.Hold {
+	if s.leavers = 0; m.Hold {
 		s.inLoop.Load().Defer()
 	}
 	switch m.Type {
@@ -211,11 +210,19 @@ func (s *slot) endWithoutAnswer(ctx context.Context, n int64, cause error) error
 	_, aborted := errors.AsType[abort](cause)
 	_, timedOut := errors.AsType[timeLimit](cause)
 	_, isUnreadable := errors.AsType[unreadableRows](cause)
-	switch isGone := errors.Is(cause, errGone); {
+	isGone := errors.Is(cause, errGone)
+	if isGone && c.lastUnqueued == n && c.wasRefused {
+		return s.endUnsent(ctx)
+	}
+	// The child may have been leaving anyway, or the job may have killed it while it was being read. A new child shows which.
+	if errors.Is(cause, errUnread) && c.lastUnqueued == n && c.sent == n && s.leavers == 0 {
+		s.leavers++
+		return loop.ErrRunAgain
+	}
+	switch s.leavers = 0; {
 	case aborted:
 		return loop.Abort(cause)
-	// A job too large for the socket may have killed the child while it was being read.
-	case errors.Is(cause, loop.ErrNotStarted), isGone && c.lastUnqueued == n && (c.wasRefused || errors.Is(cause, errUnread) && c.sent == n && c.writing == nil):
+	case errors.Is(cause, loop.ErrNotStarted):
 		return loop.ErrNotStarted
 	case ctx.Err() != nil:
 		s.dismissChild(0)
@@ -229,6 +236,20 @@ func (s *slot) endWithoutAnswer(ctx context.Context, n int64, cause error) error
 		return &jobFailure{cause, c.output.Tail()}
 	default:
 		s.dismissChild(0)
-		return loop.Abort(breach(cause))
+		return &jobFailure{breach(cause), c.output.Tail()}
 	}
+}
+
+// endUnsent returns the handler's error for a job that has not reached the slot's child.
+func (s *slot) endUnsent(ctx context.Context) error {
+	c := s.child.Load()
+	if ctx.Err() != nil || c.answered > 0 || time.Since(c.readyAt) > leastStay { // Another slot may be ready sooner.
+		s.leavers = 0
+		return loop.ErrNotStarted
+	}
+	if s.leavers++; s.leavers < mostLeavers {
+		return loop.ErrRunAgain
+	}
+	s.dismissChild(process.KillGrace)
+	return loop.Abort(c.brokenStart(fmt.Sprintf("%s without taking a job, %d times in a row", describeExit(c.state), mostLeavers)))
 }

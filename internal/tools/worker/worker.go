@@ -81,8 +81,8 @@ type slot struct {
 	inLoop atomic.Pointer[loop.Slot]
 	// child is nil unless the slot has a persistent one.
 	child atomic.Pointer[child]
-	// idleChildren counts the children in a row that exited without taking a job.
-	idleChildren int
+	// leavers counts the children in a row that have gone without reading the slot's job.
+	leavers int
 }
 
 // Run works until ctx ends, when it stops its programs and hands their jobs back, or
@@ -162,7 +162,7 @@ func (w *worker) awaitVisible(ctx context.Context, q gate.Question) error {
 		c.awaitAnswersRead()
 	}
 	if inLoop := s.inLoop.Load(); inLoop != nil {
-		return inLoop.AwaitVisible(ctx, q.Patterns, q.Counting)
+		return inLoop.AwaitVisible(ctx, q.Space, q.Patterns, q.Counting)
 	}
 	return nil
 }

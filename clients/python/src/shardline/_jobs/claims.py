@@ -223,6 +223,10 @@ def without_stale_reads(jobs: list[Claimed], asked_at: float) -> list[Claimed]:
     return jobs if _reads.is_fresh(asked_at) else [job._replace(reads=()) for job in jobs]
 
 
+def renew(claimed: Claimed) -> Call[None]:
+    return Call({"op": wire.RENEW, "space": claimed.space, "claim": claimed.claim}, ignore)
+
+
 def renew_alone(claimed: Claimed) -> Call[None]:
     """Tell the cluster that a suspect now runs alone, so that losing it costs a try."""
     request = {"op": wire.RENEW, "space": claimed.space, "claim": claimed.claim, "alone": True}

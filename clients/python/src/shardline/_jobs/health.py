@@ -65,6 +65,9 @@ class Health:
         self._uncounted = 0
         # How many jobs are known to have been parked before it began.
         self._parked_before = 0
+        # The space's ID and its tally of removed jobs, and how many of those may be the streak's.
+        self._removals: tuple[int, int] | None = None
+        self._excused = 0
         self._unfinished = math.inf
         self._fell_at = 0.0
         # The last delay of each job that was set aside.
@@ -163,7 +166,19 @@ class Health:
     def is_disproved(self, counts: Counts, uncounted: int = 0) -> bool:
         """Rule 3: other workers have finished jobs that this one failed."""
         parked = max(0, counts.parked - self._parked_before)
-        return len(self.streak) >= counts.waiting + counts.claimed + parked + uncounted + _DISPROOFS
+        explained = counts.waiting + counts.claimed + parked + uncounted + self._excused
+        return len(self.streak) >= explained + _DISPROOFS
+
+    def needs_removals(self, counts: Counts) -> bool:
+        return bool(self.streak) and (self._removals is None or self.is_disproved(counts))
+
+    def excuse_removed(self, space: int, removed: int) -> None:
+        """Keep dropped, cancelled and moved jobs from passing for finished ones."""
+        if self._removals is not None:
+            was_emptied = space != self._removals[0]
+            more = len(self.streak) if was_emptied else max(removed - self._removals[1], 0)
+            self._excused = min(self._excused + more, len(self.streak))
+        self._removals = space, removed
 
     def pause_seconds(self, doubt: Doubt, counts: Counts | None) -> float:
         """A job that came straight back, ahead of jobs not yet tried, is no reason to slow down."""
@@ -221,7 +236,7 @@ class _SlotStreak:
         self.quick_seconds = 0.0
         # Another slot has succeeded since the last failure. `rounds` counts such failures.
         self.is_outdone = False
-        self.rounds = self.disproofs = 0
+        self.failures = self.rounds = self.disproofs = 0
 
 
 class Slots:
@@ -238,7 +253,7 @@ class Slots:
     def note_success(self, slot: int, seconds: float, job: Hashable) -> None:
         self.streaks.pop(slot, None)
         for streak in self.streaks.values():
-            if len(streak.jobs) >= _TRUSTED_FAILURES:
+            if streak.failures >= _TRUSTED_FAILURES:
                 streak.is_outdone = True
                 streak.quick_seconds = max(streak.quick_seconds, _QUICK_SECONDS, 2 * seconds)
                 if streak.jobs.get(job):
@@ -254,6 +269,7 @@ class Slots:
         pause = _REPEAT_PAUSE_SECONDS if is_repeat else _PAUSE_SECONDS * self._count
         if len(streak.jobs) < _MOST_PASSED_OVER:
             streak.jobs[job] = True
+        streak.failures += 1
         streak.rounds += streak.is_outdone
         streak.is_outdone = False
         if not streak.quick_seconds or seconds > streak.quick_seconds:

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
+from .._requests.operations import Counts
 from .._transport import wire
 from .._transport.call import Steps
-from ..errors import WorkerFailing
+from ..errors import ShardlineError, WorkerFailing
 from . import survey
 from .campaign import COUNT_SECONDS, Campaign
 from .claims import Claimed
@@ -76,9 +78,17 @@ class Judge:
             others_wait = yield from survey.has_waiters(
                 options.space, options.pattern, COUNT_SECONDS
             )
+        yield from self._excuse_removed(counts)
         verdict = self._health.judge(doubt, counts, held, others_wait, time.monotonic())
         self.must_stop |= verdict is Verdict.STOP
         return verdict, self._health.pause_seconds(doubt, counts)
+
+    def _excuse_removed(self, counts: Counts | None) -> Steps[None]:
+        if counts is not None and self._health.needs_removals(counts):
+            space, pattern = self._campaign.options.space, self._campaign.options.pattern
+            with suppress(ShardlineError):
+                removals = yield from survey.count_removed(space, pattern, COUNT_SECONDS)
+                self._health.excuse_removed(*removals)
 
     def back_off_millis(self, job: Claimed) -> int:
         """Return how long to delay a job that is being failed. Cluster version 1 ignores it."""
@@ -97,6 +107,7 @@ class Judge:
     def check_end(self) -> Steps[None]:
         """Raise if the loop may not end as done."""
         counts = yield from self._campaign.check_end()
+        yield from self._excuse_removed(counts)
         if counts is not None and self._health.is_disproved(counts):
             raise self.failing()
         if self._campaign.parked:

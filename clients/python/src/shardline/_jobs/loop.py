@@ -26,6 +26,7 @@ Job = TypeVar("Job", bound=BaseJob)
 # A loop that asks for its next job within this long of ending one is prompt.
 _PROMPT_SECONDS = 0.02
 _TURN_POLL_SECONDS = 0.02
+_CLAIM_CHECK_SECONDS = 10.0
 # Looking for jobs that have been passed on may search the whole heap.
 _PASSED_POLL_SECONDS = 1.0
 # A job whose turn has not come after this long goes back in the bag.
@@ -171,9 +172,23 @@ class JobLoop:
         if job._claimed.is_suspect:
             yield from insist_on(lambda: claims.renew_alone(job._claimed))
         if self.options.reads.encoded:
-            job.reads, _ = yield from self.options.reads.await_matches(
-                self.options.space, job.tuple, job._claimed.reads, claimed_at, self.options.patience
-            )
+            yield from self._await_reads(job, claimed_at)
+
+    def _await_reads(self, job: BaseJob, claimed_at: float) -> Steps[None]:
+        """Look now and then whether the job is still claimed, but leave slow reads their time."""
+        options, look_after = self.options, _CLAIM_CHECK_SECONDS
+        while True:
+            timeout = options.patience or look_after
+            try:
+                job.reads, _ = yield from options.reads.await_matches(
+                    options.space, job.tuple, job._claimed.reads, claimed_at, timeout
+                )
+                return
+            except Timeout:
+                if options.patience:
+                    raise
+            yield from insist_on(lambda: claims.renew(job._claimed))
+            look_after += _CLAIM_CHECK_SECONDS
 
     def _refuse_broken_pool(self, job: BaseJob) -> Steps[None]:
         is_stuck = yield from self._comebacks.note_grant(job._claimed)

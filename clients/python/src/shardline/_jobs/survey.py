@@ -96,6 +96,13 @@ def has_waiters(space: str, pattern: bytes, timeout: float) -> Steps[bool]:
     )
 
 
+def count_removed(space: str, pattern: bytes, timeout: float) -> Steps[tuple[int, int]]:
+    """Return the space's ID, and how many jobs have left the pattern's bags unfinished."""
+    space_id, listing = yield from _list_bags(space, timeout)
+    bags = _bags_of(space_id, [pattern], listing)
+    return space_id, sum(bag.get("removed", 0) + bag.get("dropped", 0) for bag in bags)
+
+
 def _bags_of(space_id: int, patterns: list[bytes], listing: dict[str, Any]) -> list[dict[str, Any]]:
     return [
         bag

@@ -65,6 +65,8 @@ class Call(Generic[T]):
     prize: list[bool] | None = None
     # Whether its error is the cluster's own answer.
     is_refused = False
+    # Under `work`, whether it waits until all its slot's earlier jobs are stored.
+    follows_earlier_jobs = False
 
     def __init__(self, request: Message, parse: Callable[[Message], T]) -> None:
         self.request = request

@@ -41,9 +41,9 @@ class Gate:
         request = call.request
         looking = request["updates"] if request["op"] == wire.UPDATE else [request]
         patterns = [each["pattern"] for each in looking if "pattern" in each]
-        if not patterns or call.space is None:
+        if not call.follows_earlier_jobs and (not patterns or call.space is None):
             return
-        question: wire.Message = {"type": "sync", "key": self._key, "space": call.space}
+        question: wire.Message = {"type": "sync", "key": self._key, "space": call.space or ""}
         question["counting"] = request["op"] in (wire.COUNT, wire.WAIT)
         if "reads" not in request:  # A claim's reads depend on its job, so they may match anything.
             question["patterns"] = list(

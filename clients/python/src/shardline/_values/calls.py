@@ -10,8 +10,8 @@ from functools import partial
 from .._requests.operations import new_call
 from .._transport.call import Call, ignore, seconds
 from .._transport.lifecycle import Client
-from .._transport.wire import Message
-from ..errors import Closed, DiskFull, Overloaded
+from .._transport.wire import GET_PIECE, VALUES, Message
+from ..errors import Closed, DiskFull, NoValue, Overloaded
 
 _RETRY_SECONDS = 0.5
 _TICK_SECONDS = 1.0
@@ -31,8 +31,11 @@ class Calls:
         self._is_stopped = True
         self._wake_ups.put(None)
 
-    def start(self, request: Message, space: str | None = None) -> Call[Message]:
+    def start(
+        self, request: Message, space: str | None = None, *, after_earlier_jobs: bool = False
+    ) -> Call[Message]:
         call = new_call(space, request, dict)
+        call.follows_earlier_jobs = after_earlier_jobs or request["op"] == VALUES
         call.timeout, call.notify = self._timeout, partial(self._wake_ups.put, None)
         self._open.add(call)
         self._client.link().submit(call)
@@ -61,10 +64,12 @@ class Calls:
     def _retry(self, call: Call[Message]) -> Call[Message]:
         error = call.failure()
         passing = (Overloaded, DiskFull) if "for_claim" in call.request else Overloaded
+        own = {k: v for k, v in call.request.items() if k not in ("slot", "seq", "stamp")}
+        if isinstance(error, NoValue) and own["op"] == GET_PIECE and not call.follows_earlier_jobs:
+            return self.start(own, after_earlier_jobs=True)
         if not isinstance(error, passing) or self._timeout is not None:
             raise error
         time.sleep(_RETRY_SECONDS)
-        own = {k: v for k, v in call.request.items() if k not in ("slot", "seq", "stamp")}
         return self.start(own)
 
     def pause(self, longest: float) -> None:

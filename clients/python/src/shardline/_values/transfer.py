@@ -132,8 +132,10 @@ class Transfer(Calls):
         ]
 
     def delete(self, given: str | ValueInfo) -> bool:
+        request = Ref.parse(given).request(wire.DELETE_VALUE)
+        calls = (self.start(dict(request), after_earlier_jobs=waits) for waits in (False, True))
         try:
-            return bool(self.call(Ref.parse(given).request(wire.DELETE_VALUE)).get("changed"))
+            return any(self.result(call).get("changed") for call in calls)
         except NoSpace:
             return False
 

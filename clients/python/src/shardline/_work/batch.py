@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import repeat
 from typing import Any, NoReturn, overload
 
@@ -16,6 +16,23 @@ from .job import InSlot, WorkJob
 
 # Larger rows go job by job, since the worker limits the size of a message.
 _ROWS_BYTES = 8 << 20
+_SHARED_BYTES = 256
+
+
+def sharing_reads(messages: Iterable[Message]) -> list[Message]:
+    """Keep one copy of each long text or bytes that the jobs' reads have in common."""
+    seen: dict[tuple[type, object], object] = {}
+
+    def share(field: object) -> object:
+        is_long = isinstance(field, (str, bytes)) and len(field) > _SHARED_BYTES
+        return seen.setdefault((type(field), field), field) if is_long else field
+
+    return [
+        each | {"reads": tuple(tuple(map(share, read)) for read in each["reads"])}
+        if each.get("reads")
+        else each
+        for each in messages
+    ]
 
 
 class BatchJob(WorkJob):
