@@ -59,3 +59,12 @@ func TestAStageMayFollowAPartOfWhatOtherWorkersDid(t *testing.T) {
 	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), sl.After(upstream)))
 	require.Equal(t, wire.PastNone, s.pastOf(sl.Pattern{"dock", 8}), "a misspelt value is no such part")
 }
+
+func TestEachOfManyFinishedTargetsHasAPast(t *testing.T) {
+	const targets = 2000
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(targets)))
+	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
+	require.Equal(t, wire.PastSome, s.pastOf(sl.Pattern{"job", targets - 1}))
+	require.NotEqual(t, wire.PastSome, s.pastOf(sl.Pattern{"job", targets}))
+}

@@ -340,12 +340,21 @@ func (p *pipeline) endRefused(s *settlement, refusals []wire.Refusal, whole erro
 			errs[refusal.Index] = claimed.RefusalError(refusal)
 		}
 	}
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
 	for i, e := range s.endings {
 		switch err := errs[i]; {
 		case err == nil || claimIsGone(err) || errcode.Is(err, errcode.OutcomeUnknown) && (!p.loop.passing(err) || p.loop.working.Err() != nil):
 		case e.kind == wire.EndFinish:
-			_, again := p.loop.finish(e.claim, e.effects, false)
-			errs[i] = afterEarlierTry(again, err)
+			finish := func() {
+				_, again := p.loop.finish(e.claim, e.effects, false)
+				errs[i] = afterEarlierTry(again, err)
+			}
+			if p.loop.Lease.MaxAgeMillis > 0 && errcode.Is(err, errcode.DiskFull) { // Only its own retries keep a claim from aging.
+				waiting.Go(finish)
+			} else {
+				finish()
+			}
 		default:
 			errs[i] = p.loop.insistOnRelease(e.claim)
 		}

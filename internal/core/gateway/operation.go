@@ -192,6 +192,7 @@ func (r *Request) lease() (terms wire.Lease) {
 		terms = *r.Lease
 	}
 	terms.Ahead, terms.Holder = terms.Ahead && r.Op == wire.OpSettle, 0
+	terms.Backstop = terms.Backstop && r.gateway.cluster.View().ClusterVersion >= wire.Version5
 	return terms
 }
 

@@ -309,6 +309,9 @@ type Lease struct {
 	Ahead bool `msg:"ahead,omitempty"`
 	// MaxAgeMillis ends the claim even if its worker is connected. 0 is never.
 	MaxAgeMillis uint64 `msg:"max_age_ms,omitempty"`
+	// Backstop says that the worker times its jobs itself, and that the maximum age is only for its being frozen.
+	// That age then does not end a claim that is spared. It needs Version5.
+	Backstop bool `msg:"backstop,omitempty"`
 	// Tries is how many failed tries park the job.
 	Tries uint32 `msg:"tries,omitempty"`
 	// Holder is the client of a named attempt, whose request has none. Only nodes set it, from cluster version 5 on.

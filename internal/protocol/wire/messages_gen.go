@@ -770,8 +770,8 @@ func (z *Holding) Msgsize() (s int) {
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Millis == 0 {
 		zb0001Len--
@@ -793,13 +793,17 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Tries == 0 {
+	if z.Backstop == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Holder == 0 {
+	if z.Tries == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Holder == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -832,11 +836,16 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.MaxAgeMillis)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "backstop"
+			o = append(o, 0xa8, 0x62, 0x61, 0x63, 0x6b, 0x73, 0x74, 0x6f, 0x70)
+			o = msgp.AppendBool(o, z.Backstop)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "tries"
 			o = append(o, 0xa5, 0x74, 0x72, 0x69, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Tries)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "holder"
 			o = append(o, 0xa6, 0x68, 0x6f, 0x6c, 0x64, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.Holder)
@@ -893,6 +902,12 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxAgeMillis")
 				return
 			}
+		case "backstop":
+			z.Backstop, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backstop")
+				return
+			}
 		case "tries":
 			z.Tries, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -919,7 +934,7 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
 	return
 }
 

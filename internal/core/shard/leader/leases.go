@@ -244,7 +244,7 @@ func (t *timer) lease() time.Duration {
 
 // tooOldAt is when the claim reaches its maximum age, if it has one.
 func (t *timer) tooOldAt() (at time.Duration, ok bool) {
-	return t.started + t.maxAge(), t.maxAge() > 0
+	return t.started + t.maxAge(), t.maxAge() > 0 && (t.spared == nil || !t.claim.Lease().Backstop)
 }
 
 func (t *timer) end() time.Duration {
@@ -285,6 +285,15 @@ func (l *leader) lookAgainBy(t *timer, at time.Duration) {
 	if at < t.due && !t.expiring {
 		t.due = at
 		heap.Fix(&l.leases.queue, t.place)
+	}
+}
+
+// restartAges is for a Settle whose effects have found no room. Its jobs have ended, so the time until its retry is not theirs.
+func (l *leader) restartAges(settle *command.Settle) {
+	for _, secret := range settle.Claims {
+		if claim := l.machine.Claim(secret); claim != nil && claim.Lease().MaxAgeMillis > 0 {
+			l.timerOf(secret).started = l.now()
+		}
 	}
 }
 

@@ -122,6 +122,9 @@ func (l *leader) logAssign(assign *command.Assign) {
 func (l *leader) stopSparing(t *timer) {
 	t.standing.SparedUntil = 0
 	if t.spared != nil {
+		if t.claim.Lease().Backstop { // Its finish needs time to arrive.
+			t.started = l.now()
+		}
 		l.leases.sparing.remove(t)
 		l.lookAgainBy(t, l.leases.nextCheck)
 	}

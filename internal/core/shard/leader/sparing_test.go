@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -112,6 +113,28 @@ func TestASparedJobThatGrowsTooOldLosesNoTry(t *testing.T) {
 	r.loseWorker(wire.Lease{Shared: true, MaxAgeMillis: 30_000})
 	r.requireClaimLasts(30 * time.Second)
 	require.Equal(t, []wire.Note{{Losses: 1}}, r.claim(1).Outcome.Notes)
+}
+
+func TestABackstopDoesNotEndASparedClaim(t *testing.T) {
+	r := newSparingRig(t, 1)
+	r.reach(wire.Version5)
+	r.loseWorker(wire.Lease{Shared: true, MaxAgeMillis: 30_000, Backstop: true})
+	r.requireClaimLasts(limits.DefaultLease + limits.SpareTime)
+}
+
+func TestAJobDoesNotAgeWhileItsResultsFindNoRoom(t *testing.T) {
+	r := newSparingRig(t, 1)
+	claim, _ := r.claimAtGateway(wire.Lease{MaxAgeMillis: 5000})
+	finish := func() command.Outcome {
+		return r.do(r.request(settleOne(wire.EndFinish, claim, outOf(item{"near", 0, 0}).(*command.Out).Parcel))).Outcome
+	}
+	r.diskFull = true
+	for range 20 {
+		require.EqualValues(t, errcode.DiskFull, finish().Code)
+		r.pass(time.Second, beatGap)
+	}
+	r.diskFull = false
+	require.Equal(t, command.Done, finish().Status)
 }
 
 func TestAWaitingWorkerGetsASilentOnesJobAfterOneLease(t *testing.T) {

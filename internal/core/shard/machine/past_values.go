@@ -22,6 +22,9 @@ const (
 	claimingPatterns = 1024
 	// valuesPerField is how many values of one field are kept, and pastValuesKept how many in all.
 	valuesPerField, pastValuesKept = 64, 1 << 16
+	// From version 5 on, a field goes on to mostValuesPerField while fewer than pastValuesKept are kept. Those only
+	// prove that a value was there. The first values of all fields have as much room again.
+	mostValuesPerField = 2048
 	// missedValue is no value's hash. In a list it stands for those of jobs that finished without being noted.
 	missedValue = 0
 )
@@ -63,12 +66,17 @@ func (m *Machine) noteFinishedValues(bag store.BagKey, claims []*Claim) {
 		return
 	}
 	var scratch [8]tuple.Field
-	known := p.fields[bag]
+	known, most, takesValue := p.fields[bag], pastValuesKept, hasRoom
+	if m.Version() >= wire.Version5 {
+		most, takesValue = 2*pastValuesKept, func(values []uint32) bool {
+			return hasRoom(values) || len(values) < mostValuesPerField && p.count < pastValuesKept
+		}
+	}
 	for _, claim := range claims {
-		if known != nil && !slices.ContainsFunc(known, hasRoom) {
+		if known != nil && !slices.ContainsFunc(known, takesValue) {
 			return
 		}
-		if p.count >= pastValuesKept {
+		if p.count >= most {
 			p.noteMissed(known)
 			return
 		}
@@ -81,7 +89,7 @@ func (m *Machine) noteFinishedValues(bag store.BagKey, claims []*Claim) {
 			}
 		}
 		for i := range known {
-			if hasRoom(known[i]) {
+			if takesValue(known[i]) {
 				p.add(&known[i], hashValue(&fields[1+i]))
 			}
 		}
