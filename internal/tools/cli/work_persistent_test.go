@@ -96,7 +96,7 @@ func TestPersistentChildren(t *testing.T) {
 
 		"abort":             endsTheWorker("", "abort", 2, "no licence"),
 		"noise":             failsItsLoneJob("noise", "docking"),
-		"wrong job":         failsItsLoneJob("wrong job", "answered job 2 when job 1 was next"),
+		"wrong job":         failsItsLoneJob("wrong job", "answered job 3 when job 2 was next"),
 		"misspelt key":      failsItsLoneJob("misspelt key", `unknown key "out"`),
 		"wrong type":        failsItsLoneJob("wrong type", `"finish" is no type of answer`),
 		"needless skip":     failsItsLoneJob("skip", "has no start_by_ms"),
