@@ -54,7 +54,7 @@ func New(dial func(ctx context.Context) (net.Conn, error), authorize Authorize, 
 	h.unwritten = unwritten
 	allowed := map[string][]string{}
 	for route, serve := range endpoints() {
-		h.mux.Handle(route, h.withSession(serve))
+		h.mux.Handle(route, h.withSession(checkingQuery(queryKeys[route], serve)))
 		method, path, _ := strings.Cut(route, " ")
 		allowed[path] = append(allowed[path], method)
 	}

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -291,4 +293,17 @@ func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 	a.refused("POST", inDefault+"take", `{`+anyJob+`}`, 404, "invalid", "inp")
 	a.refused("GET", inDefault+"in", ``, 405, "invalid", "POST")
 	a.expect("count", `{"pattern":["job",{"any":"any"}]}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
+}
+
+func TestKeysInTheQueryAreRefusedAndChangeNothing(t *testing.T) {
+	h := startNode(t).handler()
+	ask := func(operation, body string) *httptest.ResponseRecorder {
+		reply := httptest.NewRecorder()
+		h.ServeHTTP(reply, post(t.Context(), operation, body))
+		return reply
+	}
+	require.Equal(t, http.StatusOK, ask("out", `{"tuple":["a"]}`).Code)
+	require.Equal(t, http.StatusBadRequest, ask("out?id=a", `{"tuple":["a"]}`).Code)
+	require.Equal(t, http.StatusBadRequest, ask("empty?pattern=b", "").Code)
+	require.Contains(t, ask("count", `{"pattern":["a"]}`).Body.String(), `"waiting":1`)
 }
