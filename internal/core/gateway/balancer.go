@@ -108,7 +108,6 @@ func (b *Balancer) Tick(report func(topology.Census)) {
 	for range min(len(b.moves), int(elapsed/moveGap)) {
 		m := b.moves[0]
 		b.moves, b.moved, m.client.roamer.asked = b.moves[1:], true, true
-		m.client.mayLeaveUntil = b.gateway.env.Now() + followsAdviceWithin
 		m.client.advise(&wire.Reply{Addrs: []string{m.to}, Redirect: true})
 	}
 	for range min(len(b.news), newsPerTick) {
@@ -143,7 +142,13 @@ func (b *Balancer) census() topology.Census {
 
 // advise sends a reply that answers no request.
 func (c *Client) advise(reply *wire.Reply) {
+	if reply.Redirect {
+		c.expectMove()
+	}
 	if c.isOpen() && len(reply.Addrs) > 0 {
 		c.send(&wire.Request{}, reply)
 	}
 }
+
+// expectMove keeps the hang-up of a client that has been redirected from counting as its death.
+func (c *Client) expectMove() { c.mayLeaveUntil = c.gateway.env.Now() + followsAdviceWithin }

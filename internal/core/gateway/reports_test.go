@@ -197,3 +197,14 @@ func TestAConnectionThatWasNotSeenToCloseIsReportedAsLost(t *testing.T) {
 	w.client.Lose()
 	requireTold(t, r.lead(7, time.Second), 1, command.ConnectionLost, command.ClaimKnown)
 }
+
+func TestAHangUpAfterAnEvacuationIsReportedAsAMove(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	w := &worker{rig: r}
+	w.client, _ = r.gateway.Connect(w, &wire.Hello{Version: wire.Version, Client: 1, Machine: "machine", Process: 1, Resends: true})
+	w.win(1, 1)
+	r.lead(7, time.Second)
+	(&Balancer{gateway: r.gateway}).Evacuate([]string{"elsewhere"})
+	w.client.Close()
+	requireTold(t, r.lead(7, time.Second), 1, command.ConnectionSentAway, command.ClaimKnown)
+}

@@ -22,6 +22,9 @@ import (
 
 const leaseCheckEvery = 200 * time.Millisecond
 
+// A leader's pause that is longer than leastPause uses up neither leases nor maximum ages.
+const leastPause = limits.MinLease / 2
+
 // youngFor ends just before the use of an unreported claim's lease would first be logged.
 const youngFor = limits.MinLease - leaseCheckEvery
 
@@ -53,6 +56,8 @@ type leases struct {
 	sparing  sparing
 
 	lastCheck, nextCheck time.Duration
+	// stalled is for how long checks have been put off, because the log stands still.
+	stalled time.Duration
 	// Only claims whose time was over at the horizon may end. It is the last check, unless a round of pauses is behind.
 	horizon time.Duration
 	round   pauseRound
@@ -324,14 +329,21 @@ func (l *leader) answerRenew(c *call, renew *command.Renew) {
 
 func (l *leader) checkLeases() {
 	s, now := &l.leases, l.now()
+	// Renewals and reports wait behind a log that stands still, so that counts as a pause.
+	late := now - s.nextCheck + s.stalled
+	if len(l.log.inFlight) > 0 && now-l.log.movedAt > leastPause {
+		s.stalled, s.nextCheck = late+leaseCheckEvery, now+leaseCheckEvery
+		return
+	}
 	budget := l.beginSearch()
 	defer l.endSearch(&budget)
 	// After a pause of its own, the leader cannot know who tried to renew meanwhile.
 	var paused time.Duration
-	if late := now - s.nextCheck; late > limits.MinLease/2 {
-		paused = late
+	if late > leastPause || s.stalled > 0 {
+		paused, s.stalled = late, 0
 		for _, t := range s.queue {
-			t.deadline += late
+			t.deadline += min(late, max(now-t.renewedAt, 0))
+			t.started += min(late, max(now-t.started, 0))
 		}
 		for _, list := range [...][]startedSecrets{s.untimed, s.young} {
 			for i := range list {

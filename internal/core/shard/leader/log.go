@@ -42,6 +42,8 @@ type log struct {
 	unsent   []entry
 	// version is that of the last Version proposed in this term, if there was one.
 	version uint32
+	// movedAt is when an entry was last applied, or sent while none was in flight.
+	movedAt time.Duration
 }
 
 type entry struct {
@@ -156,6 +158,9 @@ func (l *leader) flushLog() (proposed bool) {
 			break
 		}
 		l.host.returnBuffer(g.unsent[0].data)
+		if len(g.inFlight) == 0 {
+			g.movedAt = l.now()
+		}
 		g.inFlight = append(g.inFlight, entry{calls: g.unsent[0].calls})
 		g.unsent, proposed = dropFirst(g.unsent), true
 	}
@@ -189,7 +194,7 @@ func (h *Host) returnBuffer(buffer []byte) {
 
 func (l *leader) apply(data []byte) {
 	calls := l.log.inFlight[0].calls
-	l.log.inFlight = dropFirst(l.log.inFlight)
+	l.log.inFlight, l.log.movedAt = dropFirst(l.log.inFlight), l.now()
 	l.confirmedUntil = l.now() + justCommitted
 	l.fences.applied++
 	l.host.Stats.Entries++
