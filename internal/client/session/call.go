@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -315,7 +316,7 @@ func (s *Session) giveUp(c *call, cause error) {
 		return
 	}
 	c.cause = cause
-	if cancellable(op) {
+	if cancellable(op) || changesSetting(&c.request) {
 		c.request.Cancel = true
 		s.send(c)
 	}
@@ -330,6 +331,11 @@ func (s *Session) giveUp(c *call, cause error) {
 // isNamedTake reports whether a node may run r, if its pattern is open, with no further word from this client.
 func isNamedTake(r *wire.Request) bool {
 	return r.Name != "" && r.Op.Writes() && cancellable(r.Op) && r.Op != wire.OpUpdate
+}
+
+// changesSetting reports whether r would undo later choices if a node that is cut off went on trying it.
+func changesSetting(r *wire.Request) bool {
+	return r.Op == wire.OpSetBag || r.Op == wire.OpAdmin && (r.Name == admin.Pause || r.Name == admin.Unpause || r.Name == admin.SetSpace)
 }
 
 // cancellable reports whether a node may hold op until it hears Cancel.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -146,6 +147,16 @@ func TestTakeThatBeatsItsCancelIsReturned(t *testing.T) {
 		n.reply(cancel, won)
 		require.Equal(t, won.Tuples, (<-done).reply.Tuples)
 	})
+}
+
+func TestASettingThatIsGivenUpIsCancelled(t *testing.T) {
+	for _, request := range []wire.Request{{Op: wire.OpSetBag}, {Op: wire.OpAdmin, Name: admin.Unpause}, {Op: wire.OpAdmin, Name: admin.SetSpace}} {
+		script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+			cancel, done := giveUp(t, s, n, request)
+			n.reply(cancel, wire.Reply{Code: string(errcode.OutcomeUnknown)})
+			requireCode(t, errcode.OutcomeUnknown, (<-done).err)
+		})
+	}
 }
 
 func TestReadTimesOutAtOnce(t *testing.T) {

@@ -14,7 +14,9 @@ type pauseChange struct{ catalogCommand }
 
 func (o *pauseChange) start() { o.run(func([]byte) { o.tellShards() }) }
 
-func (o *pauseChange) cancel() {
+func (o *pauseChange) cancel() { o.stopAsking() }
+
+func (o *catalogCommand) stopAsking() {
 	o.fail(errcode.New(errcode.OutcomeUnknown, "the catalog or some shard has not answered in time; the command may yet take effect, and is safe to repeat"))
 }
 

@@ -35,6 +35,8 @@ func (o *spaceList) start() {
 // spaceSet changes a space's quota or share, and answers once the shards' leaders go by that.
 type spaceSet struct{ catalogCommand }
 
+func (o *spaceSet) cancel() { o.stopAsking() }
+
 func (o *spaceSet) start() {
 	o.run(func(body []byte) {
 		spaces := make([]admin.Space, 1)
