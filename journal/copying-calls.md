@@ -7,6 +7,7 @@
 | Question | Choice | What else was considered |
 |---|---|---|
 | One pickle or two? | The arguments continue the function's pickle, with its memo. | One pickle would store a shared model once for each call. |
+| And if `map`'s argument is an object that the function holds? | The function is copied again. | At first it was not, so a generator that changed such an object sent its old value every time. |
 | Where do settings go? | In a compressed header, which both sides cache. Each is unpickled only once its library is loaded, and written only if it differs. Those that hold the program's objects follow the arguments. | A prototype without caches, which wrote all settings for each call, was ten times slower. |
 | Which variables of libraries? | Those that the program's source assigns, and its own functions that a search finds there. | `work` sends every public number and text. In a call those would store keys, and tell a worker with a GPU that it has none. |
 | And without a source? | `python -c` is read from its arguments. Assignments typed at Python's plain prompt are missed. | Sending every value that the code names was tried. Under pytest it made `submit(int)` larger than 32 KiB. |

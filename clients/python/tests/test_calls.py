@@ -354,3 +354,14 @@ def test_many_crashing_calls_leave_their_worker_running(space):
         futures = [executor.submit(id, Missing()) for _ in range(20)]
         assert {type(future.exception(90)) for future in futures} == {shardline.Crashed}
         assert executor.submit(abs, -1).result() == 1
+
+
+def test_map_sends_an_argument_as_it_is_now_although_the_function_has_it_too(space):
+    def sweep():
+        for box["size"] in range(3):
+            yield box
+
+    box = {}
+    with space.executor(processes=1) as executor:
+        found = executor.map(lambda given: (given.get("size"), given is box), sweep())
+        assert list(found) == [(size, True) for size in range(3)]

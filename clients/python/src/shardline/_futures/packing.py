@@ -12,6 +12,8 @@ import operator
 import os
 import pickle
 import sys
+from collections.abc import Container
+from functools import cached_property
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -59,6 +61,25 @@ class _Pickler(pickler.Pickler):
         self._items: list[pickler.Variable] = []
         self._attributes: list[tuple[object, str, object]] = []
         self._keys: dict[int, tuple[Namespace, list[str]]] = {}
+        # The IDs of what the function's copy holds and the program could change since.
+        self._functions_own: Container[int] = ()
+        self.shares_with_function = False
+
+    @cached_property
+    def changeable(self) -> set[int]:
+        """The IDs of the copied objects that can change in place."""
+        fixed = CodeType, getattr(sys.modules.get("numpy"), "dtype", CodeType)
+        return {
+            key
+            for key, (_, value) in ({} if self.is_constant else self.memo.copy()).items()
+            if not cannot_change(value) and not issubclass(type(value), fixed)
+        }
+
+    def dump_arguments(self, first: _Pickler, arguments: object) -> None:
+        self.follow(first)
+        self.is_constant, self._functions_own = False, first.changeable
+        self.dump(arguments)
+        self._functions_own = ()
 
     def packed(self, carried: list[Setting]) -> Packed:
         self.finish(carried)
@@ -90,6 +111,8 @@ class _Pickler(pickler.Pickler):
             if self._token and self._token in value:
                 return pickler.Recipe(self.reduce_unsendable(value, _TOKEN))
             return None
+        if id(value) in self._functions_own:
+            self.shares_with_function = True
         if kind is bytes or kind is pickle.PickleBuffer:
             buffer = value if kind is bytes else value.raw()
             if len(buffer) > INLINE_BYTES:
@@ -213,16 +236,17 @@ class Copy:
                 plain = pickle.dumps((args, keys), pickle.HIGHEST_PROTOCOL)
                 if len(plain) <= INLINE_BYTES:
                     return self._parts, [b"", plain]
+            is_new = False
             while True:
                 dumper = _Pickler(self._client, self._program.modules, {})
-                dumper.follow(self._first)
-                dumper.is_constant = False
                 with pickler.copying():
-                    dumper.dump((args, keys))
+                    dumper.dump_arguments(self._first, (args, keys))
                     packed = dumper.packed([*entangled, *self._program.changes_for(dumper)])
-                if not self._must_share(dumper):
+                # Under `map`, an argument may have changed since it was copied with the function.
+                if not self._must_share(dumper) and (is_new or not dumper.shares_with_function):
                     return self._parts, packed
                 self._copy_function()
+                is_new = True
 
 
 class Packer:
