@@ -9,6 +9,7 @@ import tracemalloc
 import pytest
 
 import shardline
+from shardline._transport import wire
 from shardline._transport.wire import PIECE_BYTES
 from shardline._values import cache
 from shardline._values.transfer import Transfer
@@ -218,3 +219,19 @@ def test_a_file_that_grows_during_its_put_can_be_read(space, tmp_path, monkeypat
 
     monkeypatch.setattr(Transfer, "call", append_and_call)
     assert space.get(space.put(log)) == b"first\n"
+
+
+def test_any_number_of_stuck_transfers_can_be_cancelled(behind_proxy, proxy):
+    ref, twin = behind_proxy.put(b"x"), shardline.aio.Space(behind_proxy._client, behind_proxy.name)
+    proxy.answer = lambda request: {} if request.get("op") == wire.GET_PIECE else None
+
+    async def main():
+        gets = [asyncio.create_task(twin.get(ref)) for _ in range(100)]
+        await asyncio.sleep(0.2)
+        for get in gets:
+            get.cancel()
+        _, stuck = await asyncio.wait(gets, timeout=30)
+        behind_proxy.close()
+        return stuck
+
+    assert not asyncio.run(main())

@@ -24,6 +24,7 @@ def start_thread(target: Callable[[], object], *, unless_green: bool = False) ->
     mask = getattr(_programs, "mask", _set_mask(signal.SIG_BLOCK, ()))
 
     def run() -> None:
+        _programs.is_own = True
         if threading.get_native_id() != starter:
             _programs.mask = mask
             signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
@@ -32,6 +33,10 @@ def start_thread(target: Callable[[], object], *, unless_green: bool = False) ->
         target()
 
     threading.Thread(target=run, name="shardline", daemon=True).start()
+
+
+def is_own_thread() -> bool:
+    return hasattr(_programs, "is_own")
 
 
 def call_back(callback: Callable[[Any], object], argument: object) -> None:

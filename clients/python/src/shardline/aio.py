@@ -5,8 +5,10 @@ from __future__ import annotations
 import asyncio
 import os
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
-from functools import partial
+from contextvars import copy_context
+from functools import cache, partial
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from . import blocking
@@ -57,6 +59,9 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
+# Each has a thread, and may have files open. Further ones wait for their turn.
+_TRANSFERS_AT_ONCE = 64
+
 
 async def connect(
     addresses: Addresses = None,
@@ -92,7 +97,7 @@ class Space:
         await self.close()
 
     async def close(self) -> None:
-        await asyncio.to_thread(self._client.close)
+        await _on_own_thread(self._client.close)
 
     async def out(
         self,
@@ -335,7 +340,7 @@ class Space:
             run.note_cause(error)
             raise
         finally:
-            await asyncio.to_thread(run.stop)
+            await _on_own_thread(run.stop)
 
     async def count(self, *pattern: object, timeout: float | None = None) -> Counts:
         return await self._run(operations.count(self.name, pattern), timeout)
@@ -469,33 +474,36 @@ class Space:
 
     async def put(self, source: ValueSource, *, timeout: float | None = None) -> str:
         transfer = new_transfer(self._client, timeout)
-        return await _in_thread(transfer, partial(transfer.put, self.name, source))
+        return await _transferring(transfer, partial(transfer.put, self.name, source))
 
     async def get(self, ref: str | ValueInfo, *, timeout: float | None = None) -> bytes:
         transfer = new_transfer(self._client, timeout)
-        return await _in_thread(transfer, partial(transfer.get, ref))
+        return await _transferring(transfer, partial(transfer.get, ref))
 
     async def path(self, ref: str | ValueInfo, *, timeout: float | None = None) -> pathlib.Path:
         transfer = new_transfer(self._client, timeout)
-        return await _in_thread(transfer, partial(transfer.path, ref))
+        return await _transferring(transfer, partial(transfer.path, ref))
 
     async def values(self, *, timeout: float | None = None) -> AsyncIterator[ValueInfo]:
         transfer, last = new_transfer(self._client, timeout), None
-        while page := await _in_thread(transfer, partial(transfer.page, self.name, last)):
+        while page := await _transferring(transfer, partial(transfer.page, self.name, last)):
             for last in page:
                 yield last
 
     async def delete_value(self, ref: str | ValueInfo, *, timeout: float | None = None) -> bool:
         transfer = new_transfer(self._client, timeout)
-        return await _in_thread(transfer, partial(transfer.delete, ref))
+        return await _transferring(transfer, partial(transfer.delete, ref))
 
     def executor(self, name: str | None = None, processes: int = 0) -> Executor:
         """Use it with the event loop's `run_in_executor`."""
         return blocking.Space(self._client, self.name).executor(name, processes)
 
     async def eval(self, *fields: object, priority: int = 0, timeout: float | None = None) -> None:
-        twin = blocking.Space(self._client, self.name)
-        await asyncio.to_thread(twin.eval, *fields, priority=priority, timeout=timeout)
+        from ._futures.live_tuples import LiveTuple
+
+        with LiveTuple(self._client, self.name, timeout) as live:
+            parts = await _transferring(live.transfer, partial(live.upload, fields))
+            await self._run(live.out(parts, priority), timeout)
 
     def space(self, name: str) -> Space:
         return Space(self._client, name)
@@ -589,7 +597,7 @@ class Job(BaseJob):
         self._run, self._drive = space._run, space._drive
 
     async def put(self, source: ValueSource, *, timeout: float | None = None) -> str:
-        return await _in_thread(*self._prepare_put(source, timeout))
+        return await _transferring(*self._prepare_put(source, timeout))
 
     async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
         await self._drive(self._finish_patiently(id, timeout))
@@ -617,12 +625,38 @@ class Job(BaseJob):
         return await self._drive(self._exit_block(error))
 
 
-async def _in_thread(command: Command | Transfer, run: Callable[[], T]) -> T:
+async def _in_thread(command: Command, run: Callable[[], T]) -> T:
     try:
-        return await asyncio.to_thread(run)
+        return await _on_own_thread(run)
     except asyncio.CancelledError:
-        await asyncio.to_thread(command.stop)
+        await _on_own_thread(command.stop)
         raise
+
+
+async def _transferring(transfer: Transfer, run: Callable[[], T]) -> T:
+    try:
+        return await _in_pool(_transfer_pool(os.getpid()), run)
+    except asyncio.CancelledError:
+        transfer.stop()
+        raise
+
+
+@cache
+def _transfer_pool(_pid: int) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(_TRANSFERS_AT_ONCE, "shardline")
+
+
+def _on_own_thread(run: Callable[[], T]) -> asyncio.Future[T]:
+    """The loop's own pool may be full of the very calls that this one is to stop."""
+    pool = ThreadPoolExecutor(1, "shardline")
+    try:
+        return _in_pool(pool, run)
+    finally:
+        pool.shutdown(wait=False)
+
+
+def _in_pool(pool: ThreadPoolExecutor, run: Callable[[], T]) -> asyncio.Future[T]:
+    return asyncio.wrap_future(pool.submit(copy_context().run, run))
 
 
 def _signal() -> tuple[asyncio.Future[None], Callable[[], None]]:

@@ -10,6 +10,7 @@
 | `outcomes` | Turns results and exceptions into bytes, and back. |
 | `uploads` | Stores the large parts of calls as values, once each. |
 | `executor` | Keeps the futures, sends their calls and collects their outcomes. |
+| `future` | What the program gets for each call. |
 | `mailbox` | Where an executor's outcomes wait, with a name or without. |
 | `run` | What a worker's child does with a call. |
 | `live_tuples` | Linda's `eval`. |

@@ -10,6 +10,7 @@ from joblib import register_parallel_backend
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from ..errors import Invalid
+from .future import Future as CallFuture
 
 # Nobody knows how many workers a space has. joblib keeps twice this many calls on their way.
 _ALL_WORKERS = 128
@@ -28,13 +29,19 @@ class _Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         if not in_use:
             raise Invalid("this backend needs an open executor; use `with space.executor():`")
         self.parallel, self._executor = parallel, in_use[-1]
-        self._unfinished: set[Future[Any]] = set()
+        self._unfinished: set[CallFuture[Any]] = set()
         return self.effective_n_jobs(n_jobs)
 
     def submit(
         self, func: Callable[[], object], callback: Callable[[Future[Any]], object]
     ) -> Future[Any]:
-        future = self._executor.submit(func)
+        try:
+            future = self._executor.submit(func)
+        except Exception as error:  # joblib submits from callbacks, where it would only be logged.
+            failed: Future[Any] = Future()
+            failed.set_exception(error)
+            failed.add_done_callback(callback)
+            return failed
         self._unfinished.add(future)
         future.add_done_callback(self._unfinished.discard)
         future.add_done_callback(callback)
@@ -47,7 +54,7 @@ class _Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
 
     def abort_everything(self, ensure_ready: bool = True) -> None:
         for future in self._unfinished.copy():
-            future.cancel()
+            future._give_up()
 
     def terminate(self) -> None:
         self.reset_batch_stats()

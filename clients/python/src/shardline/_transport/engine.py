@@ -67,6 +67,8 @@ class Engine:
         self._is_stopped = False
         # While it is set, no new request is sent.
         self.is_paused = False
+        # Whether a name stands for one space for good, so that calls fail once that is emptied.
+        self.pins_spaces = False
         self.settle_seconds = SETTLE_SECONDS
         # What nodes know this client as, which depends on its token.
         self._known_as = client_id
@@ -118,7 +120,9 @@ class Engine:
             call.orphaned = True
             if self._can_undo(call):
                 self._undo_undecided(call, "the caller has left")
-            elif call.request["op"] not in _RUN_TO_THE_END:
+            elif (op := call.request["op"]) not in _RUN_TO_THE_END or (
+                op == wire.OUT and not call.sent
+            ):
                 self._cancel(call)
         elif call.reply is not None and not call.discards:
             self._put_back(call, call.reply)
@@ -412,7 +416,7 @@ class Engine:
                 self._hints.clear()
             self._hints[_hint_key(request)] = reply["hint"], self.clock.real + wire.HINT_SECONDS
 
-        if code == "no_space" and call.space is not None:
+        if code == "no_space" and call.space is not None and not self.pins_spaces:
             if self._space_ids.get(call.space) == request["space"]:
                 del self._space_ids[call.space]
             # The name may now stand for a new space, and nothing can have run in the old one.

@@ -33,6 +33,8 @@ forks = 0
 pid = os.getpid()
 # What must run while its client still works, such as stopping a `space.work`.
 before_closing: dict[Callable[[], object], Client] = {}
+# The `atexit` handlers that a child of `multiprocessing` must run too.
+before_exit: list[Callable[[], object]] = []
 
 
 class Client:
@@ -82,10 +84,13 @@ class Client:
                 _close_at_end_of_process(pid)
             return self._link
 
-    def close(self) -> None:
+    def stop_dependents(self) -> None:
         for action, client in list(before_closing.items()):
             if client is self and not is_on_link_thread():
                 action()
+
+    def close(self) -> None:
+        self.stop_dependents()
         with _lock:
             self.closed = True
         if self._link is not None:
@@ -151,7 +156,11 @@ def _close_at_end_of_process(_pid: int) -> None:
     def close() -> None:
         with suppress(RuntimeError):  # a child of an executor's thread tries to join itself
             threading._shutdown()  # type: ignore[attr-defined]  # its threads may use a client
-        close_all()
+        try:
+            for action in before_exit:
+                action()
+        finally:
+            close_all()
 
     multiprocessing = sys.modules.get("multiprocessing")
     if not multiprocessing:

@@ -154,6 +154,9 @@ class Link:
     def release(self, claim: wire.ClaimID, on_settled: Callable[[], object]) -> None:
         self._post(partial(self._engine.release, claim, on_settled))
 
+    def pin_spaces(self) -> None:
+        self._engine.pins_spaces = True
+
     def note_vain_wait(self) -> None:
         self._engine.note_vain_wait()
 
