@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/notation"
@@ -14,6 +15,9 @@ import (
 
 // Each bag costs five probes of every shard for each further field, so beyond mostProbedBags a scan finds the bags.
 const mostProbedBags = 32
+
+// straysWait bounds the search for the bags that are left out, which serves only for a note.
+const straysWait = 5 * time.Second
 
 var errManyBags = errors.New("too many bags to probe")
 
@@ -75,6 +79,9 @@ func (e *Export) noteLeftOut(stray []byte, why string) {
 // number of requests grows with the bags that exist, and not with those that could.
 func (e *Export) probeBags(ctx context.Context, open []tuple.Field, typed []int) (found [][]tuple.Field, strays [][]byte, err error) {
 	found = [][]tuple.Field{open}
+	briefly, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var others []session.Awaited
 	for _, i := range typed {
 		if len(found) > mostProbedBags {
 			return nil, nil, errManyBags
@@ -86,21 +93,29 @@ func (e *Export) probeBags(ctx context.Context, open []tuple.Field, typed []int)
 				probe := slices.Clone(fields)
 				probe[i].Kind = kind
 				probes = append(probes, probe)
-				replies = append(replies, e.Space.Start(ctx, wire.Request{Op: wire.OpRdp, Pattern: tuple.AppendFields(nil, probe)}))
+				asking := ctx
+				if !e.covers(i, kind) {
+					asking = briefly
+				}
+				replies = append(replies, e.Space.Start(asking, wire.Request{Op: wire.OpRdp, Pattern: tuple.AppendFields(nil, probe)}))
 			}
 		}
 		for n, probe := range probes {
-			switch reply, err := replies[n](); {
-			case err != nil:
+			if !e.covers(i, probe[i].Kind) {
+				others = append(others, replies[n])
+			} else if reply, err := replies[n](); err != nil {
 				return nil, nil, err
-			case len(reply.Tuples) == 0:
-			case e.covers(i, probe[i].Kind):
+			} else if len(reply.Tuples) > 0 {
 				narrowed = append(narrowed, probe)
-			default:
-				strays = append(strays, reply.Tuples)
 			}
 		}
 		found = narrowed
+	}
+	defer time.AfterFunc(straysWait, cancel).Stop()
+	for _, other := range others {
+		if reply, err := other(); err == nil && len(reply.Tuples) > 0 {
+			strays = append(strays, reply.Tuples)
+		}
 	}
 	return found, strays, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,8 +12,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
@@ -85,4 +90,30 @@ func TestAFollowerWithValuesLeavesItsBacklogWhenToldToStop(t *testing.T) {
 	require.Positive(t, left)
 	require.EqualValues(t, backlog, count+left)
 	require.False(t, folder.HasUnfinishedDrain())
+}
+
+// The relay makes the probe for text wait, as a shard without a leader does.
+func TestAnExportDoesNotWaitForABagThatItLeavesOut(t *testing.T) {
+	node, err := net.Dial("tcp", clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4}).Addrs()[0])
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	go func() {
+		if client, err := listener.Accept(); err == nil {
+			clustertest.Relay(client, node, func(r *wire.Request) {
+				if r.Op == wire.OpRdp && tuple.Fields(r.Pattern, nil)[1].Kind == tuple.String {
+					r.Op = wire.OpRd
+				}
+			}, func(r *wire.Reply) { r.Addrs = nil })
+		}
+	}()
+	s, err := session.Dial(t.Context(), session.Config{Addrs: []string{listener.Addr().String()}})
+	require.NoError(t, err)
+	defer func() { _ = s.Close() }()
+	b := bench{T: t, space: bulk.Space{Session: s, MaxWait: 30 * time.Second}}
+	b.space.ID, err = s.SpaceID(t.Context(), "default")
+	require.NoError(t, err)
+	b.out("r", 1)
+	require.Len(t, b.export("r", tuple.Int).Bags, 1)
 }

@@ -139,6 +139,7 @@ func judgeHeader(row sampled, body []sampled) verdict {
 	if isMarkedHeader(row, body) {
 		return isHeader
 	}
+	isAlone := len(body) == 0 // Nothing but repeats may as well be equal rows of data.
 	body = withoutRepeats(row, body)
 	seen := weigh(row, body)
 	// An export starts each row with the name of its tuples, and has quotes around text that looks like a number.
@@ -150,7 +151,7 @@ func judgeHeader(row sampled, body []sampled) verdict {
 		return isData
 	case seen.certain > 0, exported && len(body[0].quoted) > 0:
 		return unsure
-	case len(body) == 0 && seen.provesLoneHeader(row), len(body) > 0 && seen.provesHeader(row):
+	case isAlone && seen.provesLoneHeader(row), len(body) > 0 && seen.provesHeader(row):
 		return isHeader
 	default:
 		return unsure

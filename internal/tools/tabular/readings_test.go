@@ -454,3 +454,11 @@ func TestAHeaderOfYearsOrStepsMakesNoJob(t *testing.T) {
 		{file: "lig1,2019\nlig2,7\n", rows: `("lig1", 2019)("lig2", 7)`},
 	})
 }
+
+func TestEqualRowsAreNotAllTakenForHeaders(t *testing.T) {
+	file := strings.Repeat("pose,smiles\n", 3)
+	checkOutcomes(t, []outcome{
+		{file: file, refusal: askHeader},
+		{file: file, rows: strings.Repeat(`("pose", "smiles")`, 3), Options: Options{Header: new(false)}},
+	})
+}
