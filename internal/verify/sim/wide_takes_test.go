@@ -54,6 +54,11 @@ func (w *wideScript) spread(name string, count int) {
 	}
 }
 
+func (w *wideScript) homeOf(name string) uint32 {
+	homes, _ := (&tuple.Placement{Space: w.space, Shards: 12}).Candidates(tuple.MustParsePattern(encode(name, tuple.Int)))
+	return homes[0]
+}
+
 func someNames(count int) (names []string) {
 	for i := range count {
 		names = append(names, fmt.Sprint("bag", i))
@@ -90,13 +95,14 @@ func TestPlainTakesAndNamedClaimsGetUrgentJobsFirst(t *testing.T) {
 func TestABlockedUpdateOfAWideBagGetsItsTurnAmongTakers(t *testing.T) {
 	playWideScript(t, 3, []string{"hot"}, func(w *wideScript) {
 		w.spread("hot", 1)
+		part := (w.homeOf("hot") + 1) % 12
 		for range 4 {
-			c := w.newClient()
+			c := w.newClientAt(w.servers[0])
 			w.Spawn(func(t *world.Task) {
 				for {
 					taken := c.must(t, wire.Request{Op: wire.OpIn, Pattern: encode("hot", tuple.Int)})
 					t.Sleep(20*time.Millisecond, 20*time.Millisecond)
-					c.must(t, wire.Request{Op: wire.OpOut, Tuples: taken.Tuples})
+					c.must(t, wire.Request{Op: wire.OpOut, Tuples: taken.Tuples, Attempt: &wire.Attempt{Number: 1, Shard: part}})
 				}
 			})
 		}
@@ -110,13 +116,23 @@ func TestABlockedUpdateOfAWideBagGetsItsTurnAmongTakers(t *testing.T) {
 
 func TestUpdatesOfWideBagsGetThroughAChainOfNodes(t *testing.T) {
 	playWideScript(t, 4, someNames(20), func(w *wideScript) {
-		for _, cut := range [][2]int{{0, 2}, {0, 3}, {1, 3}} {
-			w.Net.Split([]*world.Machine{w.servers[cut[0]].Machine}, []*world.Machine{w.servers[cut[1]].Machine})
-		}
-		w.task.Sleep(10*time.Second, 10*time.Second)
-		c := w.newClientAt(w.servers[1])
-		for _, name := range someNames(20) {
-			w.within(5*time.Second, c, wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{rule.Update(wire.Add, 1, tuple.Fields(encode(name, 1), nil))}})
+		// A chain matters only if both its ends lead a shard.
+		for _, chain := range [][4]int{{0, 1, 2, 3}, {1, 3, 0, 2}, {2, 3, 1, 0}, {1, 0, 3, 2}, {0, 2, 3, 1}, {2, 0, 1, 3}} {
+			w.task.Sleep(20*time.Second, 20*time.Second)
+			var heals []func()
+			for _, cut := range [][2]int{{0, 2}, {0, 3}, {1, 3}} {
+				heals = append(heals, w.Net.Split([]*world.Machine{w.servers[chain[cut[0]]].Machine}, []*world.Machine{w.servers[chain[cut[1]]].Machine}))
+			}
+			w.task.Sleep(4*time.Second, 4*time.Second)
+			c := w.newClientAt(w.servers[chain[1]])
+			for _, name := range someNames(20) {
+				create := rule.Update(wire.Add, 1, tuple.Fields(encode(name, 1), nil))
+				w.within(5*time.Second, c, wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{create}})
+				w.within(5*time.Second, c, wire.Request{Op: wire.OpIn, Pattern: create.Pattern})
+			}
+			for _, heal := range heals {
+				heal()
+			}
 		}
 	})
 }
@@ -125,11 +141,9 @@ func TestAProbeOfAWideBagFindsAMatchWhileItsHomeIsDown(t *testing.T) {
 	playWideScript(t, 5, someNames(1), func(w *wideScript) {
 		w.spread("bag0", 24)
 		view := w.servers[0].node.Cluster().View()
-		placement := tuple.Placement{Space: w.space, Shards: view.Shards}
-		homes, _ := placement.Candidates(tuple.MustParsePattern(encode("bag0", tuple.Int)))
 		var reader *client
 		for _, v := range w.servers {
-			if slices.Contains(view.Replicas(homes[0])[:2], v.id) {
+			if slices.Contains(view.Replicas(w.homeOf("bag0"))[:2], v.id) {
 				v.outages++
 				v.Kill()
 			} else {
