@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -32,6 +34,16 @@ const leastTupleBytes = 8
 type stripe struct {
 	shard uint32
 	bytes int
+	// refusedAt is when each shard last turned an out away.
+	refusedAt map[uint32]time.Duration
+}
+
+// fullFor is how long a shard that has turned an out away is taken for full.
+const fullFor = time.Minute
+
+func (s *stripe) isFull(shard uint32, now time.Duration) bool {
+	at, hasRefused := s.refusedAt[shard]
+	return hasRefused && now-at < fullFor
 }
 
 type stripeKey struct {
@@ -94,13 +106,25 @@ func (o *out) attempt(number, shard uint32) {
 		case command.Done:
 			o.reply(&wire.Reply{Hint: o.hint()})
 		case command.Missed:
+			o.passOver(shard)
 			o.attempt(number+1, o.home())
 		case command.Wide:
 			o.callHome(&command.Home{Request: o.namedIdentity()})
 		default:
-			o.conclude(shard, &a.Outcome)
+			reply := o.replyFor(shard, &a.Outcome, &wire.Reply{})
+			if reply.Code == string(errcode.DiskFull) {
+				o.passOver(shard)
+				reply.Hint = o.hint()
+			}
+			o.reply(reply)
 		}
 	})
+}
+
+func (o *out) passOver(shard uint32) {
+	if s := o.gateway.stripes[stripeKey{o.Space, string(o.lone)}]; s != nil {
+		s.refusedAt[shard] = o.gateway.env.Now()
+	}
 }
 
 // callHome enters or reads a name's attempt, and makes the one that is in force.
@@ -129,6 +153,7 @@ func (o *out) hint() *wire.Attempt {
 }
 
 // nextShard chooses where an out of this size should go. The open shards take turns, but for those that do not answer.
+// While the home is full, a miss ends in a refusal, so full shards are left out too.
 func (o *out) nextShard() (shard uint32, isWide bool) {
 	g := o.gateway
 	if !g.cluster.View().IsListed(o.Space, o.lone) {
@@ -143,15 +168,16 @@ func (o *out) nextShard() (shard uint32, isWide bool) {
 		if g.stripes == nil || len(g.stripes) >= mostStripes {
 			g.stripes = map[stripeKey]*stripe{}
 		}
-		s = &stripe{shard: open[g.env.Random()%uint64(len(open))]}
+		s = &stripe{shard: open[g.env.Random()%uint64(len(open))], refusedAt: map[uint32]time.Duration{}}
 		g.stripes[stripeKey{o.Space, string(o.lone)}] = s
 	}
 	at, isOpen := slices.BinarySearch(open, s.shard)
 	if isOpen && s.bytes >= stripeBytes {
 		at, s.bytes = at+1, 0
 	}
+	now := g.env.Now()
 	for range open {
-		if s.shard = open[at%len(open)]; !g.links.IsStuck(s.shard) {
+		if s.shard = open[at%len(open)]; !g.links.IsStuck(s.shard) && (!s.isFull(o.home(), now) || !s.isFull(s.shard, now)) {
 			break
 		}
 		at++

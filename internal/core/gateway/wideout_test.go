@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -76,4 +77,29 @@ func TestAFinishSetsAWideBagsTuplesApartUnlessItUpdatesThatBag(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []command.Run{{Count: 2, Tuples: slices.Concat(result, result)}}, parcel.Runs)
 	}
+}
+
+func TestARefusedOutIsSentToAShardWithRoom(t *testing.T) {
+	r := newSpanRig(t).list()
+	r.respan(r.part(1), r.part(2), r.part(3))
+	w, roomy, refusals := r.connect(1), r.part(2), 0
+	w.send(wire.Request{Op: wire.OpRdp, Pattern: anyJob}) // The gateway learns the span.
+	r.play(nil)
+	w.expectReply()
+	var hint *wire.Attempt
+	for range 20 {
+		w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Attempt: hint})
+		r.play(func(call *leaderCall, a *command.Answer) {
+			if call.shard == r.home {
+				a.Outcome = command.Refuse(errcode.New(errcode.DiskFull, "full"))
+			} else if call.shard != roomy {
+				*a = status(command.Missed)
+			}
+		})
+		reply := w.expectReply()
+		if hint = reply.Hint; reply.Code != "" {
+			refusals++
+		}
+	}
+	require.LessOrEqual(t, refusals, 3, "one for each full shard")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -32,4 +33,21 @@ func TestAReferenceWithAWrongSizeDeletesNothing(t *testing.T) {
 	damaged.Size++
 	require.False(t, r.do(r.request(&command.DeleteValue{Value: &damaged})).Outcome.Changed)
 	require.True(t, r.do(r.request(&command.DeleteValue{Value: &stored})).Outcome.Changed)
+}
+
+func TestAJobGoesOnPuttingAtTheShardsLimit(t *testing.T) {
+	r := newRig(t, 1)
+	r.reach(wire.Version5)
+	r.do(r.request(outOf(item{"a", 1, 1})))
+	claim := r.do(r.request(&command.Take{Pattern: anyItem, Lease: &wire.Lease{Millis: 3600_000}})).Outcome.Secret
+	begin := func(claim *uint64) string { return r.do(r.request(&command.BeginPut{Claim: claim})).Outcome.Code }
+	require.Empty(t, begin(&claim))
+	for n := 1; n < limits.ShardPuts; n++ {
+		if r.send(new(command.BeginPut)); n%500 == 0 {
+			r.settle()
+		}
+	}
+	require.EqualValues(t, errcode.Overloaded, begin(nil))
+	require.Empty(t, begin(&claim))
+	require.Empty(t, begin(&claim))
 }

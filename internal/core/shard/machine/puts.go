@@ -90,7 +90,7 @@ func (m *Machine) beginPut(c *command.BeginPut, _ *command.Pick) command.Outcome
 		return command.ClaimLost()
 	case c.Claim != nil && len(ps.ofClaims[*c.Claim]) >= limits.JobValues:
 		return command.Refuse(errcode.New(errcode.TooLarge, "one job may put at most %d values", limits.JobValues))
-	case len(ps.all) >= limits.ShardPuts:
+	case len(ps.all)-m.ownPuts(c.Claim) >= limits.ShardPuts:
 		return command.Refuse(errcode.New(errcode.Overloaded, "shard %d has %d values that are being put or deleted, which is its limit", m.shard, limits.ShardPuts))
 	}
 	ps.lastSerial = max(ps.lastSerial+1, m.stamp*serialsPerMilli)
@@ -105,6 +105,14 @@ func (m *Machine) beginPut(c *command.BeginPut, _ *command.Pick) command.Outcome
 	m.keepPut(p)
 	m.storePiece(c.Space, command.IDOf(&p.Value), 0, c.Data)
 	return command.Outcome{Status: command.Done, Count: ps.lastSerial}
+}
+
+// ownPuts do not count against a job at the shard's limit. So the job that was admitted last can always go on, and its finish makes room.
+func (m *Machine) ownPuts(claim *uint64) int {
+	if claim == nil || m.Version() < wire.Version5 {
+		return 0
+	}
+	return len(m.puts.ofClaims[*claim])
 }
 
 func (m *Machine) sealPut(c *command.SealPut, _ *command.Pick) command.Outcome {
