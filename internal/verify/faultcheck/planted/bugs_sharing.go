@@ -39,6 +39,11 @@ var sharingBugs = []Bug{
 		test:  quotaSimulation("past its quota"),
 	},
 	{
+		Name:  "claims-leave-no-mark",
+		edits: []edit{{machineDir + "claims.go", "m.noteClaimed(bag)", ""}},
+		test:  goTest{"./internal/verify/sim", "TestCappedBags", "a bag of jobs has got a cap"},
+	},
+	{
 		Name:  "ended-claims-keep-their-room",
 		edits: []edit{{machineDir + "claimtable.go", "tupleBytes -= len(claim.Tuple)", "tupleBytes -= 0"}},
 		test:  quotaSimulation("refused below the quota"),
