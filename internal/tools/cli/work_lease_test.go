@@ -10,7 +10,7 @@ import (
 )
 
 func TestWorkSetsALeaseOnlyIfItsFlagIsGiven(t *testing.T) {
-	for flag, want := range map[string]wire.Lease{"--jobs=1": {}, "--lease=10s": {Millis: 10_000}, "--time-limit=1s": {MaxAgeMillis: 61_000}} {
+	for flag, want := range map[string]wire.Lease{"--jobs=1": {}, "--lease=10s": {Millis: 10_000}, "--time-limit=1s": {MaxAgeMillis: 61_000, Backstop: true}} {
 		cmd := &cobra.Command{}
 		f := addWorkFlags(cmd)
 		require.NoError(t, cmd.ParseFlags([]string{flag, `("job", ?int)`, "--", "true"}))
