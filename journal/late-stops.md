@@ -41,7 +41,7 @@ Two changes lowered that time, each measured alone on those runs of 8,000:
 
 ## Looking for evidence
 
-Release 0.3 looked for evidence of the signal, so that quick jobs need not wait. None of this is used now.
+Release 0.3 looked for evidence of the signal, so that quick jobs need not wait.
 
 | Evidence | Outcome |
 |---|---|
@@ -54,3 +54,25 @@ Release 0.3 looked for evidence of the signal, so that quick jobs need not wait.
 
 Only a descendant of a session's leader can join its groups, so a launcher had to run before each program, which took 9 ms. Nor did witnesses scale: 256 slots ran out of 1,024 descriptors,
 and 1,024 launches took seconds. A signal to the program's ID alone reached none of them.
+
+## A witness that never runs
+
+Release 0.5 has a witness again, on Linux, for scripts. It differs from the old one in four ways:
+
+- It is traced by the worker, and so stops before its first instruction. It needs no descriptor and almost no memory. The program is not traced.
+- Signals stay pending in it, and `PTRACE_PEEKSIGINFO` names their senders. That tells a scheduler from a script's own `kill 0`, so the job can go back at once, whether or not the worker is ever signalled.
+- It is made with `CLONE_PARENT`, so the program has no child that it does not know of.
+- It is left out while the last 64 programs each took under 0.1 s, since the starter still takes about 20 ms of a busy core.
+
+A shell as the starter would be faster. It was not built, since a shell changes the environment and the program's name, and hides why a program could not start.
+
+These are two alternating runs on four shared cores, from start to exit. Runs without `sleep` vary too much to show a difference.
+
+| Run | Without a witness | With one |
+|---|--:|--:|
+| 96 jobs of 250 ms in 8 slots, a second | 23.1, 22.9 | 21.4, 21.4 |
+| 3,000 jobs without `sleep` in 8 slots, a second | 654, 536 | 509, 813 |
+| 256 slots of `sleep 2` with 1,024 descriptors, once | 3.5 s | 4.6 s |
+| 1,024 such slots, once | 4.3 s | 9.5 s |
+
+The witness cannot replace the grace, since it misses a signal to the program's own ID. So a stop still repeats the jobs of its last second.

@@ -39,21 +39,32 @@ type Campaign struct {
 
 // awaitDone returns once the loop's campaign has begun and ended, whatever the cluster's trouble.
 func (l *loop) awaitDone(ctx context.Context) error {
-	w := newEndWatch(l.space, &l.Campaign, l.unclaimed, func(ctx context.Context, stage *tuple.Pattern) uint8 {
+	pastOf := func(ctx context.Context, stage *tuple.Pattern) uint8 {
 		ctx, cancel := context.WithTimeout(ctx, censusWait) // a fleet's counts may be long searches
 		defer cancel()
 		return l.space.PastOf(ctx, stage)
-	})
+	}
+	w := newEndWatch(l.space, &l.Campaign, l.unclaimed, pastOf)
 	pace.Sleep(l.unclaimed, firstClaimWait) // most loops get a job at once, and need not ask for their past
 	for {
 		err := l.insist(ctx, func() error { return w.await(ctx) })
 		if errors.Is(err, ErrNoJobs) && l.staysWithoutJobs() && pace.Sleep(ctx, firstJobPoll) {
 			continue
 		}
-		if !l.spaceWasEmptied(err) {
+		// Another request may have learnt of the space's new ID first.
+		isNewSpace := err == nil && w.unclaimed != ctx && l.claimedInOldSpace(ctx)
+		if !isNewSpace && !l.spaceWasEmptied(err) {
 			return err
 		}
+		w = newEndWatch(l.space, &l.Campaign, ctx, pastOf) // The jobs that were thrown away are no past of the new space.
 	}
+}
+
+// claimedInOldSpace reports whether the space has been emptied since the loop's last waiting claim.
+func (l *loop) claimedInOldSpace(ctx context.Context) bool {
+	id, err := l.space.Session.SpaceID(ctx, l.space.Name)
+	old := l.claimedIn.Load()
+	return err == nil && old != 0 && old != id
 }
 
 // endAtLimit returns why a loop that runs until done has ended, once it has run its limit of jobs. Those may have been the last.

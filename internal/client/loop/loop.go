@@ -103,6 +103,8 @@ type loop struct {
 	readsAreFed, hasSucceeded atomic.Bool
 	// hasBegun is set once the jobs of the worker's other spaces may use the loop.
 	hasBegun atomic.Bool
+	// claimedIn is the ID that the space had at the last waiting claim.
+	claimedIn atomic.Uint64
 	// slowReads counts the reads in a row that have found their matches only out of turn.
 	slowReads atomic.Int32
 
@@ -340,6 +342,7 @@ func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 		l.portion.isJobless.Store(false)
 	}
 	l.claimsRefused.Store(false)
+	l.claimedIn.Store(terms.Space)
 	l.receive(claims, sentAt)
 	return claims, nil
 }

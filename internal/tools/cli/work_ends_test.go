@@ -103,3 +103,14 @@ func TestAResultThatIsStillToComeIsNotLost(t *testing.T) {
 		require.Contains(s, s.ok("parked", "list", jobs), "could still print results")
 	}})
 }
+
+func TestEmptyingASpaceDoesNotFinishItsCampaign(t *testing.T) {
+	runAll(t, map[string]func(*shell){"space empty": func(s *shell) {
+		s.add("a")
+		worker := s.start("work", jobs, "--until-done", "--exit-when-idle", "2s", "--", s.script(`echo > began; until [ -e go ]; do sleep 0.02; done`))
+		s.awaitFile("began")
+		s.ok("space", "empty", s.space)
+		s.write("go", "")
+		worker.exits(3)
+	}})
+}
