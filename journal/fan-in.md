@@ -29,13 +29,13 @@ An `out` of a group goes to one shard, which posts the rest. Otherwise a lost ga
 | Wide bags | A finish's members stay on its shard. An `out`'s members, and every last job, go to their homes. | The simulation |
 | Keyed spaces | Members lie on many shards, and each reports its own. | The simulation |
 | Priorities and delays | A member stays one. | `TestAMemberStaysOneWhenItGetsAnotherPriority`, the simulation |
-| Moves to another space | The member has ended. | `TestAMemberThatMovesToAnotherSpaceHasEnded` |
+| Moves to another space | A member stays one, since [bug 901](bugs/901-last-job-runs-early.md). | `TestALastJobWaitsForMembersInAnotherSpace` |
 | `cancel` | A member has ended, and a last job never appears. | `test_groups.py` |
 | An emptied space | Records and notes go with it, and late reports are dropped. | `TestAnEmptiedSpaceForgetsItsGroups` |
 | A full disk | The write is refused whole, or waits for its members' shard. Reports wait. | The simulation, the fault check |
 | A backup | It has the notes, records and reports. | Only argued: they are in every checkpoint. |
 | A restricted token | A group is an `out` or a `finish` in one space. | Only argued |
-| `recover` | A group whose shards lost writes may wait for ever, or end early. Cancel its last job. | Only argued |
+| `recover` | Groups are [counted again](recounting-groups.md). | The simulation |
 
 ## Cost
 

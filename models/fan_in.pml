@@ -13,6 +13,7 @@
  *         STAYS_MEMBER  (ALLOW) a parked member is reported, and again once it has been requeued
  *         NO_EARLY_END  a report that comes before the last job is dropped
  *         BLIND_WAIT    a wait does not see reports
+ *         EARLY_IS_DONE a report that has come before the last job no longer counts as work
  * REACH asserts that the last job never appears, and must fail.
  */
 #define N 2
@@ -27,6 +28,11 @@ short left;
 #define REPORTS false
 #else
 #define REPORTS (reportHeld[0] || reportHeld[1] || reportsPosted > 0)
+#endif
+#ifdef EARLY_IS_DONE
+#define EARLY false
+#else
+#define EARLY (left < 0)
 #endif
 #define BUSY(i) (member[i] != finished && member[i] != cancelled || resultPosted[i])
 
@@ -83,7 +89,7 @@ active proctype cluster() {
 #endif
        release()
      }
-  :: !lastPosted && !BUSY(0) && !BUSY(1) && !REPORTS && appeared == 0 -> assert(false)
+  :: !EARLY && !BUSY(0) && !BUSY(1) && !REPORTS && appeared == 0 -> assert(false)
   :: timeout -> break
   od;
   assert(appeared == 1 && left == 0)

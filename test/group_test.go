@@ -99,12 +99,13 @@ func TestABadGroupStoresNothing(t *testing.T) {
 	require.Empty(t, s.takeAll(anyJob))
 }
 
-func TestAMemberThatMovesToAnotherSpaceHasEnded(t *testing.T) {
+func TestALastJobWaitsForMembersInAnotherSpace(t *testing.T) {
 	s := newSpace(t, nil)
 	other := newSpaceAt(t, s.addrs, nil)
 	require.NoError(t, s.OutGroup(s.ctx, groupOf(2)))
 	_, err := s.Move(s.ctx, anyJob, sl.ToSpace(other.name))
 	require.NoError(t, err)
+	s.requireLastJobs(sl.Counts{Claimed: 1, Delayed: 1})
 	other.finishJobs()
 	s.requireLastJobs(sl.Counts{Waiting: 1})
 	other.requireLastJobs(sl.Counts{})

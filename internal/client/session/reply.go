@@ -121,7 +121,8 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	} else if reply.Hint != nil && request.Op != wire.OpOut {
 		s.hint.keep(request, reply.Hint, now())
 	}
-	if len(reply.Tuples) >= wire.LargeHaulBytes && request.Name == "" && (request.Op == wire.OpIn || request.Op == wire.OpInp || request.Op == wire.OpUpdate) {
+	needsReceipt := len(reply.Tuples) >= wire.LargeHaulBytes || wire.HasMember(reply.Notes)
+	if needsReceipt && request.Name == "" && (request.Op == wire.OpIn || request.Op == wire.OpInp || request.Op == wire.OpUpdate) {
 		c.haulSpace = request.Space
 	}
 	detached := request.Lease != nil && request.Lease.Detached

@@ -44,7 +44,8 @@ func (o *acknowledge) tell(shard, attempt uint32) {
 
 // A shard keeps a slot's answer until that slot's next request comes there. A collector's next take
 // may go to any shard, so it would leave a large answer on each. Its gateway therefore acknowledges
-// such an answer once the client has gone on to the slot's next request.
+// such an answer once the client has gone on to the slot's next request. It does the same for a take of a group's
+// members, whose last job waits for as long as the take may be undone.
 
 var largeHaulBytes = threshold.Of(wire.LargeHaulBytes, 16)
 
@@ -64,7 +65,8 @@ type haul struct {
 }
 
 func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
-	if len(outcome.Tuples) < largeHaulBytes || r.Name != "" {
+	tookMembers := outcome.Secret == 0 && wire.HasMember(outcome.Notes)
+	if len(outcome.Tuples) < largeHaulBytes && !tookMembers || r.Name != "" {
 		return
 	}
 	if r.client.hauls == nil {

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -83,4 +85,17 @@ func (o *out) seedGroups() {
 		runs[i].FanIn.ID = groupID(seed, runs[i].FanIn.ID)
 	}
 	o.lacksGroupSeed = false
+}
+
+// standByForMembers reports whether the members of an out's groups would have to wait for their shards, and there is no room for that.
+func (o *out) standByForMembers() bool {
+	g, parcel := o.gateway, &o.parcels[0]
+	if !g.stuckShareIsFull() || o.client.isOlderLibrary() {
+		return false
+	}
+	stalled := slices.DeleteFunc(parcel.OtherHomes(), func(home uint32) bool { return !g.links.IsStalled(link.Stall{From: parcel.Shard, To: home}) })
+	if len(stalled) > 0 {
+		o.standBy(parcel.Shard, &command.Standby{Shards: stalled})
+	}
+	return len(stalled) > 0
 }

@@ -49,6 +49,7 @@ func (o *out) start() {
 		o.startWide()
 	case crowded >= 0:
 		o.standBy(o.parcels[crowded].Shard, &command.Standby{})
+	case o.standByForMembers():
 	default:
 		o.pending = len(o.parcels)
 		for _, parcel := range o.parcels {
@@ -58,6 +59,10 @@ func (o *out) start() {
 }
 
 func (o *out) answered(a *command.Answer) {
+	if a.Outcome.Status == command.Undecided { // The one shard of an out of groups has made it stand by.
+		o.start()
+		return
+	}
 	if a.Outcome.Status == command.Done {
 		o.stored = true
 	} else if o.refusal == nil || a.Outcome.Code == string(errcode.OutcomeUnknown) {

@@ -194,6 +194,9 @@ func (s *Shard) Spaces() []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.spaces)), func(id uint64) bool { return s.spaces[id].bagCount == 0 })
 }
 
+// SpacesWithRecords returns, in order, the spaces that have a record, and perhaps some others.
+func (s *Shard) SpacesWithRecords() []uint64 { return slices.Sorted(maps.Keys(s.spaces)) }
+
 // DropSpace removes a space's bags, indexes and records. The next checkpoint
 // frees their disk.
 func (s *Shard) DropSpace(id uint64) {

@@ -458,9 +458,11 @@ type Note struct {
 	// Streak and PassedOver are the Streak and Stamp of the last request that passed the job over.
 	Streak     uint64 `msg:"streak,omitempty"`
 	PassedOver uint64 `msg:"passed_over,omitempty"`
-	// Group is the ID of the group that the job is a member of, whose last job is on GroupShard. Clients ignore these three.
+	// Group is the ID of the group that the job is a member of, whose last job is on GroupShard. GroupSpace is that job's space
+	// if the member is in another. Clients need none of these four.
 	Group       uint64 `msg:"g,omitempty"`
 	GroupShard  uint32 `msg:"gs,omitempty"`
+	GroupSpace  uint64 `msg:"gn,omitempty"`
 	AllowParked bool   `msg:"gp,omitempty"`
 }
 

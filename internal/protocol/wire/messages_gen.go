@@ -942,8 +942,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -977,9 +977,13 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.AllowParked == false {
+	if z.GroupSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1030,6 +1034,11 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.GroupShard)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "gn"
+			o = append(o, 0xa2, 0x67, 0x6e)
+			o = msgp.AppendUint64(o, z.GroupSpace)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "gp"
 			o = append(o, 0xa2, 0x67, 0x70)
 			o = msgp.AppendBool(o, z.AllowParked)
@@ -1110,6 +1119,12 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "GroupShard")
 				return
 			}
+		case "gn":
+			z.GroupSpace, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GroupSpace")
+				return
+			}
 		case "gp":
 			z.AllowParked, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1130,7 +1145,7 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.BoolSize
+	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.Uint64Size + 3 + msgp.BoolSize
 	return
 }
 

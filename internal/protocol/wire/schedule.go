@@ -45,13 +45,23 @@ func (s Schedule) AppendGroup(dst, last, members []byte) []byte {
 
 // Membership returns the note without the job's history.
 func (n Note) Membership() Note {
-	return Note{Index: n.Index, Group: n.Group, GroupShard: n.GroupShard, AllowParked: n.AllowParked}
+	return Note{Index: n.Index, Group: n.Group, GroupShard: n.GroupShard, GroupSpace: n.GroupSpace, AllowParked: n.AllowParked}
 }
 
 // WithoutGroup returns the note of a job that has left its group.
 func (n Note) WithoutGroup() Note {
-	n.Group, n.GroupShard, n.AllowParked = 0, 0, false
+	n.Group, n.GroupShard, n.GroupSpace, n.AllowParked = 0, 0, 0, false
 	return n
+}
+
+// HasMember reports whether any of the notes is that of a group's member.
+func HasMember(notes []Note) bool {
+	for i := range notes {
+		if notes[i].Group != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // WriteBack returns the batch that stores a take's tuples again, with their priority.

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -17,6 +19,10 @@ type fanIn struct {
 	round       int
 	allowParked bool
 	results     uint64
+	// wasUndoneLate is set once an undo has taken so long that the group may have gone on without its member.
+	wasUndoneLate bool
+	// endsElsewhere is set if a member ends in another space, where a wait in this one does not see it.
+	endsElsewhere bool
 }
 
 var anyMember, anyLastJob = encode("member", tuple.Int), encode("last", tuple.Int)
@@ -86,14 +92,18 @@ func (f *fanIn) run(t *world.Task, members int) {
 	for range members {
 		endLast(t)
 		endLast = f.beginMember(t)
-		f.expect(t, wire.OpRdp, anyLastJob, 0, "a group's last job came early")
+		f.expectNoLastJob(t)
 	}
 	f.atOnce(t, time.Millisecond, endLast, func(t *world.Task) {
 		f.must(t, wire.Request{Op: wire.OpRd, Pattern: anyLastJob})
-		f.expect(t, wire.OpCount, encode("partial", f.round), f.results, "a group's last job came before its results")
+		if !f.wasUndoneLate {
+			f.expect(t, wire.OpCount, encode("partial", f.round), f.results, "a group's last job came before its results")
+		}
 	}, func(t *world.Task) {
 		f.must(t, wire.Request{Op: wire.OpWait, Pattern: anyMember})
-		f.expect(t, wire.OpRdp, anyLastJob, 1, "a wait saw a gap before a group's last job")
+		if !f.endsElsewhere {
+			f.expect(t, wire.OpRdp, anyLastJob, 1, "a wait saw a gap before a group's last job")
+		}
 	})
 	f.expect(t, wire.OpInp, anyLastJob, 1, "a group's last job was lost")
 	f.expect(t, wire.OpInp, anyLastJob, 0, "a group's last job came twice")
@@ -101,6 +111,7 @@ func (f *fanIn) run(t *world.Task, members int) {
 
 // beginMember takes one member as far as its last step, and returns that.
 func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
+	f.sendOnDetour(t)
 	claim, member := f.claim(t, anyMember)
 	park := func(t *world.Task) {
 		f.must(t, wire.Request{Op: wire.OpFail, Claim: claim})
@@ -119,9 +130,58 @@ func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
 		}
 		park(t)
 		claim, _ = f.claim(t, member)
+	case 2:
+		if f.keepsMembers() && f.Chance(0.3) {
+			f.must(t, wire.Request{Op: wire.OpRelease, Claim: claim})
+			other := f.moveAway(t, member)
+			f.endsElsewhere = true
+			return func(t *world.Task) { f.c.admin(t, admin.DropSpace, other) }
+		}
 	}
 	f.results++
 	return func(t *world.Task) {
 		f.must(t, wire.Request{Op: wire.OpFinish, Claim: claim, Tuples: encode("partial", f.round)})
+	}
+}
+
+func (f *fanIn) expectNoLastJob(t *world.Task) {
+	if !f.wasUndoneLate {
+		f.expect(t, wire.OpRdp, anyLastJob, 0, "a group's last job came early")
+	}
+}
+
+// keepsMembers reports whether all nodes are at a version in which members stay in their groups through moves and undone takes.
+func (f *fanIn) keepsMembers() bool {
+	return !slices.ContainsFunc(f.servers, func(v *server) bool { return versionAt(v) < wire.Version5 })
+}
+
+// sendOnDetour may take the waiting members out of their bag and bring them back.
+func (f *fanIn) sendOnDetour(t *world.Task) {
+	switch choice := f.Rand.IntN(6); {
+	case !f.keepsMembers():
+	case choice == 0:
+		other := f.moveAway(t, anyMember)
+		t.Sleep(0, f.pace)
+		f.expectNoLastJob(t)
+		f.moveAll(t, other.ID, f.space, anyMember)
+		f.c.admin(t, admin.DropSpace, other)
+	case choice == 1:
+		take := f.c.start(wire.Request{Op: wire.OpInp, Space: f.space, Pattern: anyMember, Max: 3}, forever)
+		take.wait(t)
+		t.Sleep(0, f.pace)
+		f.counts["members put back"] += int(f.c.undo(take, 0).wait(t).Count)
+		f.wasUndoneLate = f.wasUndoneLate || f.Now()-take.began > 2*time.Second
+	}
+}
+
+func (f *fanIn) moveAway(t *world.Task, pattern []byte) admin.Space {
+	other := f.c.createSpace(t, admin.Space{Name: f.newName()})
+	f.moveAll(t, f.space, other.ID, pattern)
+	return admin.Space{ID: other.ID}
+}
+
+func (f *fanIn) moveAll(t *world.Task, from, to uint64, pattern []byte) {
+	for f.c.mustInsist(t, wire.Request{Op: wire.OpMove, Space: from, ToSpace: to, Pattern: pattern, Max: 3}).Count > 0 {
+		f.counts["members moved"]++
 	}
 }

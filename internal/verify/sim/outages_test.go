@@ -50,6 +50,31 @@ func TestAnOlderLibraryWaitsForTheShardOfItsResults(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestFewGroupsAreKeptForAShardThatIsDown(t *testing.T) {
+	t.Parallel()
+	for _, cannotResend := range []bool{false, true} {
+		_, err := perform(0, nil, func(s *simulation, t *world.Task) {
+			const groups = 100
+			o, operator := s.newOutage(t)
+			heal := o.begin()
+			c, last := s.newClientAt(o.gateway), encode("k", o.up[0], "last")
+			c.cannotResend = cannotResend
+			c.reconnect()
+			for range groups {
+				group := wire.Schedule{}.AppendGroup(nil, last, encode("k", o.down[0], "result", o.heavy()))
+				o.waiting = append(o.waiting, c.start(wire.Request{Op: wire.OpOut, Space: s.space, Tuples: group}, forever))
+				t.Sleep(100*time.Millisecond, 100*time.Millisecond)
+			}
+			logged := o.serve(s.newClientAt(o.gateway), wire.Request{Op: wire.OpCount, Pattern: last}).Delayed
+			s.require(logged < groups/2, "nothing bounds an outbox", func() string { return fmt.Sprint(logged) })
+			heal()
+			o.requireResults(operator, groups)
+			s.require(cannotResend || s.counts["requests asked for again"] > 0, "a gateway keeps any number of groups", s.openCalls)
+		})
+		require.NoError(t, err)
+	}
+}
+
 // No node of one leader's shard reaches a node of the other's, and only a gateway reaches both.
 func TestAFinishIsAnsweredIfItsGatewayReachesBothShards(t *testing.T) {
 	t.Parallel()

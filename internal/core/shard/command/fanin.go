@@ -4,7 +4,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple FanIn Ended EndedMembers
+//msgp:tuple FanIn Ended EndedMembers GroupReport GroupChange ReportTaken Recount
 
 // FanIn ties a run to a group of jobs. The run's schedule says whether it has members or the last job.
 type FanIn struct {
@@ -16,7 +16,18 @@ type FanIn struct {
 	Members uint32
 }
 
-// Ended reports to a shard that members of its groups have ended.
+// OtherHomes returns the shards to which an out of groups passes members on. Any other out has none.
+func (p *Parcel) OtherHomes() (shards []uint32) {
+	for i := 0; i < len(p.Runs) && p.Runs[i].FanIn.ID != 0; i++ {
+		// The runs of each home are together.
+		if home := p.Runs[i].FanIn.Home; home != p.Shard && (i == 0 || home != p.Runs[i-1].FanIn.Home) {
+			shards = append(shards, home)
+		}
+	}
+	return shards
+}
+
+// Ended reports to a shard that members of its groups have ended. Version 5 sends a GroupReport in its place.
 type Ended struct{ Groups []EndedMembers }
 
 // EndedMembers counts those of one group.
@@ -25,19 +36,83 @@ type EndedMembers struct {
 	Count uint32
 }
 
-// endedTag starts a message that has an Ended in place of a parcel.
-const endedTag = 7
+// GroupReport tells a shard how the numbers of members have changed in its groups of one space. The report's message has the space of the members.
+type GroupReport struct {
+	Space  uint64
+	Groups []GroupChange
+}
+
+// GroupChange is negative for members that have ended.
+type GroupChange struct {
+	ID      uint64
+	Members int64
+}
+
+// ReportTaken is logged by a leader. It sends the reports that wait for an undo, up to this serial number.
+type ReportTaken struct{ Through uint64 }
+
+// Recount is logged by each leader after a recovery, with no Stage. With one, it is a message. See machine/recount.go.
+type Recount struct {
+	// Base is that of the catalog's generation, and Shards is how many the cluster has.
+	Base   uint64
+	Shards uint32
+	Stage  uint8
+}
+
+// These start a message that has an Ended, a GroupReport or a Recount in place of a parcel.
+const endedTag, groupReportTag, recountTag = 7, 8, 9
+
+func (l *Message) hasTag(tag byte) bool { return len(l.Parcel) > 0 && l.Parcel[0] == tag }
 
 // Message returns the one that carries the report.
-func (e *Ended) Message(shard uint32, space uint64) Message {
-	return Message{Shard: shard, Space: space, Parcel: wire.Append([]byte{endedTag}, e)}
+func (r *GroupReport) Message(shard uint32, space uint64) Message {
+	return Message{Shard: shard, Space: space, Parcel: wire.Append([]byte{groupReportTag}, r)}
 }
 
-// IsEnded reports whether the message has an Ended.
-func (l *Message) IsEnded() bool { return len(l.Parcel) > 0 && l.Parcel[0] == endedTag }
-
-// Ended decodes a message that IsEnded.
-func (l *Message) Ended() (e Ended, err error) {
-	_, err = e.UnmarshalMsg(l.Parcel[1:])
-	return e, err
+// OldMessage is Message for version 4, which has an Ended wherever that says the same.
+func (r *GroupReport) OldMessage(shard uint32, space uint64) Message {
+	var ended Ended
+	for _, group := range r.Groups {
+		if group.Members > 0 || r.Space != space {
+			return r.Message(shard, space)
+		}
+		ended.Groups = append(ended.Groups, EndedMembers{group.ID, uint32(-group.Members)})
+	}
+	return Message{Shard: shard, Space: space, Parcel: wire.Append([]byte{endedTag}, &ended)}
 }
+
+// IsGroupReport reports whether the message has a GroupReport or an Ended.
+func (l *Message) IsGroupReport() bool { return l.hasTag(groupReportTag) || l.hasTag(endedTag) }
+
+// GroupReport decodes a message that IsGroupReport.
+func (l *Message) GroupReport() (r GroupReport, err error) {
+	if l.hasTag(groupReportTag) {
+		_, err = r.UnmarshalMsg(l.Parcel[1:])
+		return r, err
+	}
+	var ended Ended
+	_, err = ended.UnmarshalMsg(l.Parcel[1:])
+	r.Space = l.Space
+	for _, group := range ended.Groups {
+		r.Groups = append(r.Groups, GroupChange{group.ID, -int64(group.Count)})
+	}
+	return r, err
+}
+
+// Message returns the one that tells a shard of a stage.
+func (c *Recount) Message(shard uint32) Message {
+	return Message{Shard: shard, Parcel: wire.Append([]byte{recountTag}, c)}
+}
+
+// IsRecount reports whether the message has a Recount.
+func (l *Message) IsRecount() bool { return l.hasTag(recountTag) }
+
+// Recount decodes a message that IsRecount.
+func (l *Message) Recount() (c Recount, err error) {
+	_, err = c.UnmarshalMsg(l.Parcel[1:])
+	return c, err
+}
+
+//revive:disable:exported
+func (*ReportTaken) Kind() Kind { return KindReportTaken }
+func (*Recount) Kind() Kind     { return KindRecount }

@@ -48,6 +48,8 @@ const (
 	KindTry         Kind = 48
 	KindTried       Kind = 49
 	KindRenumber    Kind = 50
+	KindReportTaken Kind = 53
+	KindRecount     Kind = 54
 	KindPause       Kind = 56
 	KindCountOn     Kind = 63
 	KindBooking     Kind = 21
@@ -155,6 +157,8 @@ var kinds = [Kinds]struct {
 	KindConvert:     {empty[Convert], wire.Version5},
 	KindConverted:   {empty[Converted], wire.Version5},
 	KindRenumber:    {empty[Renumber], wire.Version3},
+	KindReportTaken: {empty[ReportTaken], wire.Version5},
+	KindRecount:     {empty[Recount], wire.Version5},
 	KindPause:       {empty[Pause], wire.Version4},
 	KindCountOn:     {empty[CountOn], wire.Version4},
 	KindBooking:     {empty[Booking], wire.Version5},

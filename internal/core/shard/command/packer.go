@@ -211,5 +211,5 @@ func (r Run) cut(count uint32) (head, tail Run) {
 		return r, Run{}
 	}
 	first, rest := tuple.Split(r.Tuples, int(count))
-	return Run{count, first, r.Schedule, r.FanIn}, Run{r.Count - count, rest, r.Schedule, r.FanIn}
+	return Run{count, first, r.Schedule, r.FanIn, r.GroupSpace}, Run{r.Count - count, rest, r.Schedule, r.FanIn, r.GroupSpace}
 }

@@ -14,9 +14,11 @@ type Run struct {
 	Schedule wire.Schedule
 	// FanIn, from version 4 on, follows those if the run is of a group, and then the schedule's AllowParked.
 	FanIn FanIn
+	// GroupSpace, from version 5 on, comes last in a run of members that are being moved. It is their last job's space.
+	GroupSpace uint64
 }
 
-const plainRunFields, scheduledRunFields, groupedRunFields = 2, 4, 6
+const plainRunFields, scheduledRunFields, groupedRunFields, movedRunFields = 2, 4, 6, 7
 
 // Msgsize is an upper bound on the size of the encoding.
 func (r *Run) Msgsize() int {
@@ -25,7 +27,7 @@ func (r *Run) Msgsize() int {
 		size += msgp.Uint8Size + msgp.Uint64Size
 	}
 	if r.FanIn.ID != 0 {
-		size += r.FanIn.Msgsize() + msgp.BoolSize
+		size += r.FanIn.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	}
 	return size
 }
@@ -36,7 +38,9 @@ func (r *Run) MarshalMsg(dst []byte) ([]byte, error) {
 		return msgp.AppendBytes(msgp.AppendUint32(msgp.AppendArrayHeader(dst, plainRunFields), r.Count), r.Tuples), nil
 	}
 	fields := uint32(scheduledRunFields)
-	if r.FanIn.ID != 0 {
+	if r.GroupSpace != 0 {
+		fields = movedRunFields
+	} else if r.FanIn.ID != 0 {
 		fields = groupedRunFields
 	}
 	dst = msgp.AppendBytes(msgp.AppendUint32(msgp.AppendArrayHeader(dst, fields), r.Count), r.Tuples)
@@ -44,7 +48,11 @@ func (r *Run) MarshalMsg(dst []byte) ([]byte, error) {
 	if fields == scheduledRunFields {
 		return dst, nil
 	}
-	return msgp.AppendBool(wire.Append(dst, new(r.FanIn)), r.Schedule.AllowParked), nil
+	dst = msgp.AppendBool(wire.Append(dst, new(r.FanIn)), r.Schedule.AllowParked)
+	if fields == groupedRunFields {
+		return dst, nil
+	}
+	return msgp.AppendUint64(dst, r.GroupSpace), nil
 }
 
 // UnmarshalMsg leaves the tuples pointing into encoded.
@@ -53,10 +61,10 @@ func (r *Run) UnmarshalMsg(encoded []byte) (rest []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if fields != plainRunFields && fields != scheduledRunFields && fields != groupedRunFields {
+	if fields != plainRunFields && fields != scheduledRunFields && fields != groupedRunFields && fields != movedRunFields {
 		return nil, msgp.ArrayError{Wanted: plainRunFields, Got: fields}
 	}
-	r.Schedule, r.FanIn = wire.Schedule{}, FanIn{}
+	r.Schedule, r.FanIn, r.GroupSpace = wire.Schedule{}, FanIn{}, 0
 	if r.Count, rest, err = msgp.ReadUint32Bytes(rest); err != nil {
 		return nil, err
 	}
@@ -73,6 +81,9 @@ func (r *Run) UnmarshalMsg(encoded []byte) (rest []byte, err error) {
 		return nil, err
 	}
 	r.Schedule.Member = !r.Schedule.IsLastJob()
-	r.Schedule.AllowParked, rest, err = msgp.ReadBoolBytes(rest)
+	if r.Schedule.AllowParked, rest, err = msgp.ReadBoolBytes(rest); err != nil || fields == groupedRunFields {
+		return rest, err
+	}
+	r.GroupSpace, rest, err = msgp.ReadUint64Bytes(rest)
 	return rest, err
 }

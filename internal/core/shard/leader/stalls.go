@@ -114,6 +114,14 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 	l.standBy(c.ticket, standby)
 }
 
+// stalledHomes returns the shards to which an out of groups would post members that have to wait. Gateways before version 5 cannot stand by for those.
+func (l *leader) stalledHomes(out *command.Out) []uint32 {
+	if l.logVersion() < wire.Version5 {
+		return nil
+	}
+	return slices.DeleteFunc(out.Parcel.OtherHomes(), func(shard uint32) bool { return l.stalledBytes(l.sender(shard)) == 0 })
+}
+
 func (l *leader) serveStandby(c *call, standby *command.Standby) {
 	if standby.IsFence() {
 		l.fences.arrived = append(l.fences.arrived, c.ticket)

@@ -42,8 +42,6 @@ func (b *buckets) get(bucket bagBucket) uint64 {
 	return 0
 }
 
-func (b *buckets) increment(bucket bagBucket) { b.set(bucket, b.get(bucket)+1) }
-
 func (b *buckets) addBits(bucket bagBucket, bits uint64) {
 	if old := b.get(bucket); old|bits != old {
 		b.set(bucket, old|bits)

@@ -69,6 +69,9 @@ func init() {
 		command.KindBarClaims: answered(m.barClaims),
 		command.KindTrim:      plain(m.trim),
 
+		command.KindReportTaken: plain(m.reportTaken),
+		command.KindRecount:     plain(m.recount),
+
 		command.KindBeginTenure: plain(m.beginTenure),
 		command.KindBeginPut:    recorded(m.beginPut),
 		command.KindPutPiece:    recorded(m.putPiece),

@@ -80,6 +80,7 @@ type Machine struct {
 	comebacks  []comeback
 	settling   settling
 	departures departures
+	groups     groups
 	encoded    []byte
 	targets    map[string]*target
 	fields     []tuple.Field
@@ -188,8 +189,9 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 
 // endCommand does what any command may have made due. A dropped tuple may end a group, whose last job may overfill a bag.
 func (m *Machine) endCommand(finished []*Claim, messages []command.Receipt) {
-	for m.dropExcess(); len(m.departures.groups) > 0; m.dropExcess() {
-		m.reportEnded(finished, messages)
+	for m.dropExcess(); len(m.departures.groups)+len(m.groups.due) > 0; m.dropExcess() {
+		m.reportDepartures(finished, messages)
+		m.sendFreedReports()
 	}
 }
 
@@ -321,6 +323,7 @@ func (m *Machine) drop(space uint64) {
 	m.ledger.past.dropSpace(space)
 	delete(m.ledger.pauses, space)
 	delete(m.ledger.kept, space)
+	m.dropGroups(space)
 	m.dropNotes(space)
 	m.dropPriorities(space)
 	m.dropDelays(space)

@@ -1,19 +1,21 @@
 package machine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A move is a take whose tuples are stored again by the same entry: in another bag of this shard, or
 // in the outbox if their new space places them elsewhere. So each tuple moves exactly once, and
 // a move that has been cut short can simply be asked for again.
 
-// move stores a haul where it is to go. Only tuples that stay in their space keep their notes.
+// move stores a haul where it is to go. Tuples that leave their space keep only their membership of a group.
 func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcome) command.Outcome {
 	outcome, priority := command.Outcome{Status: command.Done, Count: haul.Count}, from.Priority()
 	if to.Priority != nil {
@@ -24,34 +26,63 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 		return outcome
 	}
 	m.tallyMove(from, haul.Count)
-	runs := m.place(to, from.Signature(), haul)
+	runs := m.place(from, to, haul)
 	for _, shard := range slices.Sorted(maps.Keys(runs)) {
-		runs[shard].Schedule.Priority = priority
-		outcome.Receipts = m.storeOrPost(to.Space, &command.Parcel{Shard: shard, Runs: []command.Run{*runs[shard]}}, outcome.Receipts)
+		for i := range runs[shard] {
+			runs[shard][i].Schedule.Priority = priority
+		}
+		outcome.Receipts = m.storeOrPost(to.Space, &command.Parcel{Shard: shard, Runs: runs[shard]}, outcome.Receipts)
 	}
 	return outcome
 }
 
-// place splits a haul, whose tuples have one signature, by their shards in another space.
-func (m *Machine) place(to *command.Move, signature tuple.Signature, haul *command.Outcome) map[uint32]*command.Run {
-	placement := to.Placement()
-	fields := tuple.Fields(haul.Tuples, nil)
-	if placement.KeyField(fields) == 0 {
-		return map[uint32]*command.Run{m.destination(&placement, signature): {Count: uint32(haul.Count), Tuples: haul.Tuples}}
+// place splits a bag's haul by the tuples' shards in another space, and then by their groups.
+func (m *Machine) place(from store.BagKey, to *command.Move, haul *command.Outcome) map[uint32][]command.Run {
+	placement, signature := to.Placement(), from.Signature()
+	fields, notes := tuple.Fields(haul.Tuples, nil), onlyMemberships(haul.Notes)
+	if m.Version() < wire.Version5 {
+		notes = nil
 	}
-	runs := map[uint32]*command.Run{}
-	for rest := haul.Tuples; len(rest) > 0; {
-		var next []byte
-		next, rest = tuple.Cut(rest)
-		fields = tuple.Fields(next, fields)
-		shard := placement.Shard(fields, signature)
-		if runs[shard] == nil {
-			runs[shard] = new(command.Run)
+	var shard uint32
+	isKeyed := placement.KeyField(fields) != 0
+	if !isKeyed {
+		if shard = m.destination(&placement, signature); len(notes) == 0 {
+			return map[uint32][]command.Run{shard: {{Count: uint32(haul.Count), Tuples: haul.Tuples}}}
 		}
-		run := runs[shard]
-		run.Count, run.Tuples = run.Count+1, append(run.Tuples, next...)
+	}
+	runs := map[uint32][]command.Run{}
+	for index, rest := uint32(0), haul.Tuples; len(rest) > 0; index++ {
+		var next command.Run
+		if len(notes) > 0 && notes[0].Index == index {
+			m.departures.add(from, &notes[0], -1) // The run takes the note along.
+			next, notes = emptyRunOf(&notes[0], from.Space()), notes[1:]
+		}
+		if next.Tuples, rest = tuple.Cut(rest); isKeyed {
+			fields = tuple.Fields(next.Tuples, fields)
+			shard = placement.Shard(fields, signature)
+		}
+		runs[shard] = appendTuple(runs[shard], next)
 	}
 	return runs
+}
+
+// emptyRunOf returns a run for the members that have this note in a space.
+func emptyRunOf(note *wire.Note, space uint64) command.Run {
+	return command.Run{
+		Schedule:   wire.Schedule{Member: true, AllowParked: note.AllowParked},
+		FanIn:      command.FanIn{ID: note.Group, Shard: note.GroupShard},
+		GroupSpace: cmp.Or(note.GroupSpace, space),
+	}
+}
+
+// appendTuple joins a run's one tuple to the last run, unless that is of another group.
+func appendTuple(runs []command.Run, one command.Run) []command.Run {
+	if n := len(runs) - 1; n >= 0 && runs[n].FanIn == one.FanIn && runs[n].Schedule == one.Schedule {
+		runs[n].Count, runs[n].Tuples = runs[n].Count+1, append(runs[n].Tuples, one.Tuples...)
+		return runs
+	}
+	one.Count, one.Tuples = 1, slices.Clip(one.Tuples)
+	return append(runs, one)
 }
 
 // destination is where a move stores tuples that have no key: on this shard if their bag has an open part here, and otherwise at its home.

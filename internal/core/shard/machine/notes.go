@@ -106,7 +106,7 @@ func (m *Machine) HasRetries(bag store.BagKey) bool {
 }
 
 // visitNotes adds a span's notes to out, whose tuples the span's are about to follow.
-func (m *Machine) visitNotes(bag store.BagKey, span command.Span, out *command.Outcome, visit func(seq uint64)) {
+func (m *Machine) visitNotes(bag store.BagKey, span command.Span, out *command.Outcome, visit func(storedNote)) {
 	notes, index := m.notesIn(bag, span), out.Count
 	if len(notes) == 0 {
 		return
@@ -117,7 +117,7 @@ func (m *Machine) visitNotes(bag store.BagKey, span command.Span, out *command.O
 		}
 		if notes[0].Number == seq {
 			addNote(out, index, notes[0].Value)
-			visit(seq)
+			visit(notes[0])
 		}
 		index++
 	})
@@ -134,24 +134,34 @@ func isUntried(note wire.Note) bool { return note.Group != 0 && note == note.Mem
 
 func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
 	m.store.Put(bag.Space(), numberedKey(noteStem(bag), seq), m.encode(&note))
-	m.ledger.noted.increment(bucketOf(bag))
-	if isUntried(note) {
-		m.ledger.untried.increment(bucketOf(bag))
-	}
-	m.departures.add(bag, &note, -1)
+	m.countNotes(bag, &note, 1)
 	m.notes.add(bag, seq)
 	m.notes.window.forgetIfOver(bag, seq)
 }
 
-func (m *Machine) deleteNote(bag store.BagKey, seq uint64, note wire.Note) {
-	m.store.Delete(bag.Space(), numberedKey(noteStem(bag), seq))
+// takeNotes moves a span's notes to haul, whose tuples the span's are about to follow.
+func (m *Machine) takeNotes(bag store.BagKey, span command.Span, haul *command.Outcome) {
+	var shared []uint64
+	m.visitNotes(bag, span, haul, func(note storedNote) {
+		m.countNotes(bag, &haul.Notes[len(haul.Notes)-1], -1)
+		if note.isShared {
+			shared = append(shared, note.Number)
+			return
+		}
+		m.store.Delete(bag.Space(), numberedKey(noteStem(bag), note.Number))
+		m.notes.remove(bag, note.Number)
+	})
+	m.leaveSharedNotes(bag, shared)
+}
+
+// countNotes is told that more or fewer of a bag's tuples have a note.
+func (m *Machine) countNotes(bag store.BagKey, note *wire.Note, change int) {
 	bucket := bucketOf(bag)
-	m.ledger.noted.set(bucket, m.ledger.noted.get(bucket)-1)
-	if isUntried(note) {
-		m.ledger.untried.set(bucket, m.ledger.untried.get(bucket)-1)
+	m.ledger.noted.set(bucket, m.ledger.noted.get(bucket)+uint64(change))
+	if isUntried(*note) {
+		m.ledger.untried.set(bucket, m.ledger.untried.get(bucket)+uint64(change))
 	}
-	m.departures.add(bag, &note, 1)
-	m.notes.remove(bag, seq)
+	m.departures.add(bag, note, -change)
 }
 
 // subtract lowers a count, and forgets it at zero.

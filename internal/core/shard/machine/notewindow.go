@@ -20,11 +20,17 @@ var notesAhead = threshold.Of[uint64](1024, 4)
 type noteWindow struct {
 	bag   store.BagKey
 	span  command.Span
-	notes []store.NumberedRecord
+	notes []storedNote
+}
+
+// storedNote is a tuple's note, which it may share with the other members of its run.
+type storedNote struct {
+	store.NumberedRecord
+	isShared bool
 }
 
 // notesIn returns, in order, the notes on a span's tuples, and perhaps some on tuples that have left it.
-func (m *Machine) notesIn(bag store.BagKey, span command.Span) []store.NumberedRecord {
+func (m *Machine) notesIn(bag store.BagKey, span command.Span) []storedNote {
 	if m.ledger.noted.isEmpty() || !m.mayHaveNote(bag, span) {
 		return nil
 	}
@@ -37,7 +43,7 @@ func (m *Machine) notesIn(bag store.BagKey, span command.Span) []store.NumberedR
 		if wanted.End-wanted.First > 1 {
 			wanted.End = max(min(wanted.End, m.store.Bag(bag).Tail), wanted.First)
 		}
-		w = noteWindow{bag, wanted, m.store.Numbered(bag.Space(), noteStem(bag), wanted.First, wanted.End)}
+		w = noteWindow{bag, wanted, m.readNotes(bag, wanted)}
 		if uint64(len(w.notes)) <= notesAhead {
 			m.notes.window = w
 		}
@@ -46,7 +52,7 @@ func (m *Machine) notesIn(bag store.BagKey, span command.Span) []store.NumberedR
 }
 
 func (w *noteWindow) place(seq uint64) int {
-	i, _ := slices.BinarySearchFunc(w.notes, seq, func(r store.NumberedRecord, seq uint64) int { return cmp.Compare(r.Number, seq) })
+	i, _ := slices.BinarySearchFunc(w.notes, seq, func(r storedNote, seq uint64) int { return cmp.Compare(r.Number, seq) })
 	return i
 }
 

@@ -65,10 +65,16 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 			continue
 		}
 		received++
+		m.groups.isUncounted = m.groups.recount.awaits(c.From)
 		switch message := &c.Messages[i]; {
+		case message.IsRecount():
+			m.hearRecount(c.From, message)
+		case message.IsGroupReport():
+			if !m.groups.isUncounted {
+				m.hearReport(reportOf(message), messageID{c.From, received})
+			}
 		case m.Dropped(message.Space):
-		case message.IsEnded():
-			m.hearEnded(message)
+			m.dropArrival(message)
 		case message.IsAnnouncement():
 			m.hear(c.From, message)
 		default:
@@ -76,7 +82,8 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 			m.storeMessage(message.Space, message)
 		}
 	}
-	m.ledger.received[c.From] = received
+	m.ledger.received[c.From], m.groups.isUncounted = received, false
+	m.advanceRecount()
 	return received
 }
 

@@ -22,7 +22,7 @@ const jobBytesPerCost = 32
 func (s *OutboxSearch) Step(m *Machine, space uint64, pattern *tuple.Pattern, budget *int) (found, ended bool) {
 	if !s.hasBegun {
 		// Reports go on to the outboxes, so they are searched first.
-		if slices.ContainsFunc(m.ledger.reports, func(r reportRecord) bool { return r.Posted.Message.Space == space && r.Posted.hasJob(pattern) }) {
+		if m.holdsReportOf(space, pattern) || slices.Contains(m.groups.recount.Spaces, space) {
 			return true, true
 		}
 		for shard, box := range m.outboxes {

@@ -105,7 +105,7 @@ func (m *Machine) HasDrained(bag store.BagKey) bool {
 			}
 		}
 	}
-	return !m.hasRunningJob(bag.Space(), pattern)
+	return !m.hasRunningJob(bag.Space(), pattern) && !m.holdsReportOf(bag.Space(), pattern)
 }
 
 func (m *Machine) dropWideBags(space uint64) {

@@ -30,6 +30,8 @@ const (
 	capPrefix        = "K"
 	relocationPrefix = "P"
 	groupPrefix      = "G"
+	// movedMembersKey is in a space to which a move has brought members of another space's groups.
+	sharedNotesPrefix, movedMembersKey = "gn", "gm"
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
 	// These are for large values. Only the first two belong to a space.
@@ -110,6 +112,7 @@ func (m *Machine) Save() {
 	}
 	m.ledger.past.save(&record)
 	m.savePending(&record)
+	m.saveGroups(&record)
 	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
 	record.Replacers = m.ledger.replacers.records()
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
@@ -220,6 +223,7 @@ func (m *Machine) loadLedger() {
 	m.ledger.reports = record.Reports
 	m.ledger.past.load(&record)
 	m.loadPending(&record)
+	m.loadGroups(&record)
 	m.loadUntallied(record.Untallied)
 	m.loadSpans(record.Spans)
 	m.loadParts(record.Parts)

@@ -12,7 +12,7 @@ import (
 
 //msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
 //msgp:tuple relocationRecord Relocation spaceCounter Running Conversion
-//msgp:tuple groupRecord reportRecord
+//msgp:tuple groupRecord reportRecord earlyRecord takenRecord recountRecord sharedNotes sharedNote
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -131,6 +131,11 @@ type ledgerRecord struct {
 	Respanned uint64 `msg:"rb,omitempty"`
 	// Reports is empty before version 4.
 	Reports []reportRecord `msg:"gr,omitempty"`
+	// These four are empty before cluster version 5.
+	Early     []earlyRecord  `msg:"ge,omitempty"`
+	Taken     []takenRecord  `msg:"gt,omitempty"`
+	LastTaken uint64         `msg:"gl,omitempty"`
+	Recount   *recountRecord `msg:"gc,omitempty"`
 	// Pending and LastPending are empty before version 4.
 	Pending     []pendingRecord `msg:"pu,omitempty"`
 	LastPending uint64          `msg:"lp,omitempty"`
@@ -189,6 +194,39 @@ type groupRecord struct {
 type reportRecord struct {
 	Posted postedMessage
 	After  []command.Receipt
+}
+
+// earlyRecord has the messages that reported members of a group whose last job has yet to arrive.
+type earlyRecord struct {
+	Space, Group uint64
+	Messages     []messageID
+}
+
+// takenRecord has the reports of a slot's last take, which may yet be undone.
+type takenRecord struct {
+	Slot    slotID
+	Serial  uint64
+	Reports []postedMessage
+}
+
+// recountRecord is a shard's part in counting groups again.
+type recountRecord struct {
+	// Logged is the highest Base that the shard knows of, and Base the highest at which it has begun to count.
+	Logged, Base uint64
+	// Stage is its own, and Stages has the last that each shard has told it of. These and Spaces are empty once it has ended.
+	Stage  uint8
+	Stages []byte
+	// Spaces are those in which no wait ends meanwhile.
+	Spaces []uint64
+}
+
+// sharedNotes are those of one block of a bag's numbers, in order.
+type sharedNotes struct{ Runs []sharedNote }
+
+// sharedNote is the encoded note of the members with the numbers [First, End), of which Left remain.
+type sharedNote struct {
+	First, End, Left uint64
+	Note             []byte `msg:",zerocopy"`
 }
 
 // spansRecord is a spaceSpans.

@@ -1117,6 +1117,88 @@ func (z delayCounter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *earlyRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendUint64(o, z.Group)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
+	for za0001 := range z.Messages {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Messages[za0001].From)
+		o = msgp.AppendUint64(o, z.Messages[za0001].Number)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *earlyRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Group, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Messages")
+		return
+	}
+	if cap(z.Messages) >= int(zb0002) {
+		z.Messages = (z.Messages)[:zb0002]
+	} else {
+		z.Messages = make([]messageID, zb0002)
+	}
+	for za0001 := range z.Messages {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Messages[za0001].From, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001, "From")
+			return
+		}
+		z.Messages[za0001].Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Messages", za0001, "Number")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *earlyRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Messages) * (13 + msgp.Uint32Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *endedRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1460,8 +1542,8 @@ func (z *jobBagsRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(40)
-	var zb0001Mask uint64 /* 40 bits */
+	zb0001Len := uint32(44)
+	var zb0001Mask uint64 /* 44 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1547,57 +1629,73 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Pending == nil {
+	if z.Early == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.LastPending == 0 {
+	if z.Taken == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Conversions == nil {
+	if z.LastTaken == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Running == nil {
+	if z.Recount == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Capped == nil {
+	if z.Pending == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Moves == nil {
+	if z.LastPending == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Tenures == nil {
+	if z.Conversions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Pauses == nil {
+	if z.Running == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Usage == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Bookings == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.JobBags == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Bars == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Kept == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
+	}
+	if z.Bookings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
+	}
+	if z.JobBags == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
+	}
+	if z.Bars == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
+	}
+	if z.Kept == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1897,157 +1995,199 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "pu"
-			o = append(o, 0xa2, 0x70, 0x75)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-			for za0027 := range z.Pending {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Pending[za0027].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0027].Updates)))
-				for za0028 := range z.Pending[za0027].Updates {
-					o, err = z.Pending[za0027].Updates[za0028].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0027, "Updates", za0028)
-						return
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "lp"
-			o = append(o, 0xa2, 0x6c, 0x70)
-			o = msgp.AppendUint64(o, z.LastPending)
-		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "cv"
-			o = append(o, 0xa2, 0x63, 0x76)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Conversions)))
-			for za0029 := range z.Conversions {
-				o, err = z.Conversions[za0029].MarshalMsg(o)
+			// string "ge"
+			o = append(o, 0xa2, 0x67, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Early)))
+			for za0027 := range z.Early {
+				o, err = z.Early[za0027].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Conversions", za0029)
+					err = msgp.WrapError(err, "Early", za0027)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "rn"
-			o = append(o, 0xa2, 0x72, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
-			for za0030 := range z.Running {
-				o, err = z.Running[za0030].MarshalMsg(o)
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "gt"
+			o = append(o, 0xa2, 0x67, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
+			for za0028 := range z.Taken {
+				o, err = z.Taken[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0030)
+					err = msgp.WrapError(err, "Taken", za0028)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "gl"
+			o = append(o, 0xa2, 0x67, 0x6c)
+			o = msgp.AppendUint64(o, z.LastTaken)
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "gc"
+			o = append(o, 0xa2, 0x67, 0x63)
+			if z.Recount == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Recount.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recount")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "cb"
-			o = append(o, 0xa2, 0x63, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
-			for za0031 := range z.Capped {
-				o = msgp.AppendString(o, z.Capped[za0031])
+			// string "pu"
+			o = append(o, 0xa2, 0x70, 0x75)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+			for za0029 := range z.Pending {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Pending[za0029].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0029].Updates)))
+				for za0030 := range z.Pending[za0029].Updates {
+					o, err = z.Pending[za0029].Updates[za0030].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Pending", za0029, "Updates", za0030)
+						return
+					}
+				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "rk"
-			o = append(o, 0xa2, 0x72, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0032 := range z.Moves {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Moves[za0032].Space)
-				o = msgp.AppendUint64(o, z.Moves[za0032].Value)
-			}
+			// string "lp"
+			o = append(o, 0xa2, 0x6c, 0x70)
+			o = msgp.AppendUint64(o, z.LastPending)
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "tn"
-			o = append(o, 0xa2, 0x74, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
-			for za0033 := range z.Tenures {
-				o, err = z.Tenures[za0033].MarshalMsg(o)
+			// string "cv"
+			o = append(o, 0xa2, 0x63, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Conversions)))
+			for za0031 := range z.Conversions {
+				o, err = z.Conversions[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0033)
+					err = msgp.WrapError(err, "Conversions", za0031)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0034 := range z.Pauses {
-				o, err = z.Pauses[za0034].MarshalMsg(o)
+			// string "rn"
+			o = append(o, 0xa2, 0x72, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
+			for za0032 := range z.Running {
+				o, err = z.Running[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0034)
+					err = msgp.WrapError(err, "Running", za0032)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
-			// string "us"
-			o = append(o, 0xa2, 0x75, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0035 := range z.Usage {
-				o, err = z.Usage[za0035].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0035)
-					return
-				}
+			// string "cb"
+			o = append(o, 0xa2, 0x63, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
+			for za0033 := range z.Capped {
+				o = msgp.AppendString(o, z.Capped[za0033])
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "bk"
-			o = append(o, 0xa2, 0x62, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
-			for za0036 := range z.Bookings {
-				o, err = z.Bookings[za0036].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0036)
-					return
-				}
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0034 := range z.Moves {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Moves[za0034].Space)
+				o = msgp.AppendUint64(o, z.Moves[za0034].Value)
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "jb"
-			o = append(o, 0xa2, 0x6a, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
-			for za0037 := range z.JobBags {
-				o, err = z.JobBags[za0037].MarshalMsg(o)
+			// string "tn"
+			o = append(o, 0xa2, 0x74, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
+			for za0035 := range z.Tenures {
+				o, err = z.Tenures[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0037)
+					err = msgp.WrapError(err, "Tenures", za0035)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "bc"
-			o = append(o, 0xa2, 0x62, 0x63)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
-			for za0038 := range z.Bars {
-				// map header, size 3
-				// string "b"
-				o = append(o, 0x83, 0xa1, 0x62)
-				o = msgp.AppendString(o, z.Bars[za0038].Bag)
-				// string "s"
-				o = append(o, 0xa1, 0x73)
-				o = msgp.AppendUint64(o, z.Bars[za0038].After)
-				// string "a"
-				o = append(o, 0xa1, 0x61)
-				o = msgp.AppendUint64(o, z.Bars[za0038].Attempt)
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0036 := range z.Pauses {
+				o, err = z.Pauses[za0036].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pauses", za0036)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "us"
+			o = append(o, 0xa2, 0x75, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0037 := range z.Usage {
+				o, err = z.Usage[za0037].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Usage", za0037)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "bk"
+			o = append(o, 0xa2, 0x62, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
+			for za0038 := range z.Bookings {
+				o, err = z.Bookings[za0038].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Bookings", za0038)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+			// string "jb"
+			o = append(o, 0xa2, 0x6a, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
+			for za0039 := range z.JobBags {
+				o, err = z.JobBags[za0039].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "JobBags", za0039)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+			// string "bc"
+			o = append(o, 0xa2, 0x62, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
+			for za0040 := range z.Bars {
+				// map header, size 3
+				// string "b"
+				o = append(o, 0x83, 0xa1, 0x62)
+				o = msgp.AppendString(o, z.Bars[za0040].Bag)
+				// string "s"
+				o = append(o, 0xa1, 0x73)
+				o = msgp.AppendUint64(o, z.Bars[za0040].After)
+				// string "a"
+				o = append(o, 0xa1, 0x61)
+				o = msgp.AppendUint64(o, z.Bars[za0040].Attempt)
+			}
+		}
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
-			for za0039 := range z.Kept {
+			for za0041 := range z.Kept {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Kept[za0039].Space)
-				o = msgp.AppendUint64(o, z.Kept[za0039].Value)
+				o = msgp.AppendUint64(o, z.Kept[za0041].Space)
+				o = msgp.AppendUint64(o, z.Kept[za0041].Value)
 			}
 		}
 	}
@@ -2838,49 +2978,110 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "pu":
+		case "ge":
 			var zb0043 uint32
 			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Early")
+				return
+			}
+			if cap(z.Early) >= int(zb0043) {
+				z.Early = (z.Early)[:zb0043]
+			} else {
+				z.Early = make([]earlyRecord, zb0043)
+			}
+			for za0027 := range z.Early {
+				bts, err = z.Early[za0027].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Early", za0027)
+					return
+				}
+			}
+		case "gt":
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Taken")
+				return
+			}
+			if cap(z.Taken) >= int(zb0044) {
+				z.Taken = (z.Taken)[:zb0044]
+			} else {
+				z.Taken = make([]takenRecord, zb0044)
+			}
+			for za0028 := range z.Taken {
+				bts, err = z.Taken[za0028].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Taken", za0028)
+					return
+				}
+			}
+		case "gl":
+			z.LastTaken, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastTaken")
+				return
+			}
+		case "gc":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Recount = nil
+			} else {
+				if z.Recount == nil {
+					z.Recount = new(recountRecord)
+				}
+				bts, err = z.Recount.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recount")
+					return
+				}
+			}
+		case "pu":
+			var zb0045 uint32
+			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0043) {
-				z.Pending = (z.Pending)[:zb0043]
+			if cap(z.Pending) >= int(zb0045) {
+				z.Pending = (z.Pending)[:zb0045]
 			} else {
-				z.Pending = make([]pendingRecord, zb0043)
+				z.Pending = make([]pendingRecord, zb0045)
 			}
-			for za0027 := range z.Pending {
-				var zb0044 uint32
-				zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0029 := range z.Pending {
+				var zb0046 uint32
+				zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0027)
+					err = msgp.WrapError(err, "Pending", za0029)
 					return
 				}
-				if zb0044 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0044}
+				if zb0046 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0046}
 					return
 				}
-				z.Pending[za0027].Bag, bts, err = msgp.ReadStringBytes(bts)
+				z.Pending[za0029].Bag, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0027, "Bag")
+					err = msgp.WrapError(err, "Pending", za0029, "Bag")
 					return
 				}
-				var zb0045 uint32
-				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0047 uint32
+				zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0027, "Updates")
+					err = msgp.WrapError(err, "Pending", za0029, "Updates")
 					return
 				}
-				if cap(z.Pending[za0027].Updates) >= int(zb0045) {
-					z.Pending[za0027].Updates = (z.Pending[za0027].Updates)[:zb0045]
+				if cap(z.Pending[za0029].Updates) >= int(zb0047) {
+					z.Pending[za0029].Updates = (z.Pending[za0029].Updates)[:zb0047]
 				} else {
-					z.Pending[za0027].Updates = make([]Pending, zb0045)
+					z.Pending[za0029].Updates = make([]Pending, zb0047)
 				}
-				for za0028 := range z.Pending[za0027].Updates {
-					bts, err = z.Pending[za0027].Updates[za0028].UnmarshalMsg(bts)
+				for za0030 := range z.Pending[za0029].Updates {
+					bts, err = z.Pending[za0029].Updates[za0030].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0027, "Updates", za0028)
+						err = msgp.WrapError(err, "Pending", za0029, "Updates", za0030)
 						return
 					}
 				}
@@ -2892,276 +3093,276 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "cv":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0048 uint32
+			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Conversions")
 				return
 			}
-			if cap(z.Conversions) >= int(zb0046) {
-				z.Conversions = (z.Conversions)[:zb0046]
+			if cap(z.Conversions) >= int(zb0048) {
+				z.Conversions = (z.Conversions)[:zb0048]
 			} else {
-				z.Conversions = make([]Conversion, zb0046)
+				z.Conversions = make([]Conversion, zb0048)
 			}
-			for za0029 := range z.Conversions {
-				bts, err = z.Conversions[za0029].UnmarshalMsg(bts)
+			for za0031 := range z.Conversions {
+				bts, err = z.Conversions[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Conversions", za0029)
+					err = msgp.WrapError(err, "Conversions", za0031)
 					return
 				}
 			}
 		case "rn":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Running")
 				return
 			}
-			if cap(z.Running) >= int(zb0047) {
-				z.Running = (z.Running)[:zb0047]
+			if cap(z.Running) >= int(zb0049) {
+				z.Running = (z.Running)[:zb0049]
 			} else {
-				z.Running = make([]Running, zb0047)
+				z.Running = make([]Running, zb0049)
 			}
-			for za0030 := range z.Running {
-				bts, err = z.Running[za0030].UnmarshalMsg(bts)
+			for za0032 := range z.Running {
+				bts, err = z.Running[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0030)
+					err = msgp.WrapError(err, "Running", za0032)
 					return
 				}
 			}
 		case "cb":
-			var zb0048 uint32
-			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Capped")
 				return
 			}
-			if cap(z.Capped) >= int(zb0048) {
-				z.Capped = (z.Capped)[:zb0048]
+			if cap(z.Capped) >= int(zb0050) {
+				z.Capped = (z.Capped)[:zb0050]
 			} else {
-				z.Capped = make([]string, zb0048)
+				z.Capped = make([]string, zb0050)
 			}
-			for za0031 := range z.Capped {
-				z.Capped[za0031], bts, err = msgp.ReadStringBytes(bts)
+			for za0033 := range z.Capped {
+				z.Capped[za0033], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Capped", za0031)
+					err = msgp.WrapError(err, "Capped", za0033)
 					return
 				}
 			}
 		case "rk":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0049) {
-				z.Moves = (z.Moves)[:zb0049]
+			if cap(z.Moves) >= int(zb0051) {
+				z.Moves = (z.Moves)[:zb0051]
 			} else {
-				z.Moves = make([]spaceCounter, zb0049)
+				z.Moves = make([]spaceCounter, zb0051)
 			}
-			for za0032 := range z.Moves {
-				var zb0050 uint32
-				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0034 := range z.Moves {
+				var zb0052 uint32
+				zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0032)
+					err = msgp.WrapError(err, "Moves", za0034)
 					return
 				}
-				if zb0050 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0050}
+				if zb0052 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0052}
 					return
 				}
-				z.Moves[za0032].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0034].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0032, "Space")
+					err = msgp.WrapError(err, "Moves", za0034, "Space")
 					return
 				}
-				z.Moves[za0032].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0034].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0032, "Value")
+					err = msgp.WrapError(err, "Moves", za0034, "Value")
 					return
 				}
 			}
 		case "tn":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tenures")
 				return
 			}
-			if cap(z.Tenures) >= int(zb0051) {
-				z.Tenures = (z.Tenures)[:zb0051]
+			if cap(z.Tenures) >= int(zb0053) {
+				z.Tenures = (z.Tenures)[:zb0053]
 			} else {
-				z.Tenures = make([]command.Instant, zb0051)
+				z.Tenures = make([]command.Instant, zb0053)
 			}
-			for za0033 := range z.Tenures {
-				bts, err = z.Tenures[za0033].UnmarshalMsg(bts)
+			for za0035 := range z.Tenures {
+				bts, err = z.Tenures[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0033)
+					err = msgp.WrapError(err, "Tenures", za0035)
 					return
 				}
 			}
 		case "ps":
-			var zb0052 uint32
-			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0054 uint32
+			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0052) {
-				z.Pauses = (z.Pauses)[:zb0052]
+			if cap(z.Pauses) >= int(zb0054) {
+				z.Pauses = (z.Pauses)[:zb0054]
 			} else {
-				z.Pauses = make([]command.Pause, zb0052)
+				z.Pauses = make([]command.Pause, zb0054)
 			}
-			for za0034 := range z.Pauses {
-				bts, err = z.Pauses[za0034].UnmarshalMsg(bts)
+			for za0036 := range z.Pauses {
+				bts, err = z.Pauses[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0034)
+					err = msgp.WrapError(err, "Pauses", za0036)
 					return
 				}
 			}
 		case "us":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0053) {
-				z.Usage = (z.Usage)[:zb0053]
+			if cap(z.Usage) >= int(zb0055) {
+				z.Usage = (z.Usage)[:zb0055]
 			} else {
-				z.Usage = make([]usageRecord, zb0053)
+				z.Usage = make([]usageRecord, zb0055)
 			}
-			for za0035 := range z.Usage {
-				bts, err = z.Usage[za0035].UnmarshalMsg(bts)
+			for za0037 := range z.Usage {
+				bts, err = z.Usage[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0035)
+					err = msgp.WrapError(err, "Usage", za0037)
 					return
 				}
 			}
 		case "bk":
-			var zb0054 uint32
-			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bookings")
 				return
 			}
-			if cap(z.Bookings) >= int(zb0054) {
-				z.Bookings = (z.Bookings)[:zb0054]
+			if cap(z.Bookings) >= int(zb0056) {
+				z.Bookings = (z.Bookings)[:zb0056]
 			} else {
-				z.Bookings = make([]command.Booking, zb0054)
+				z.Bookings = make([]command.Booking, zb0056)
 			}
-			for za0036 := range z.Bookings {
-				bts, err = z.Bookings[za0036].UnmarshalMsg(bts)
+			for za0038 := range z.Bookings {
+				bts, err = z.Bookings[za0038].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0036)
+					err = msgp.WrapError(err, "Bookings", za0038)
 					return
 				}
 			}
 		case "jb":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "JobBags")
 				return
 			}
-			if cap(z.JobBags) >= int(zb0055) {
-				z.JobBags = (z.JobBags)[:zb0055]
+			if cap(z.JobBags) >= int(zb0057) {
+				z.JobBags = (z.JobBags)[:zb0057]
 			} else {
-				z.JobBags = make([]jobBagsRecord, zb0055)
+				z.JobBags = make([]jobBagsRecord, zb0057)
 			}
-			for za0037 := range z.JobBags {
-				bts, err = z.JobBags[za0037].UnmarshalMsg(bts)
+			for za0039 := range z.JobBags {
+				bts, err = z.JobBags[za0039].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0037)
+					err = msgp.WrapError(err, "JobBags", za0039)
 					return
 				}
 			}
 		case "bc":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bars")
 				return
 			}
-			if cap(z.Bars) >= int(zb0056) {
-				z.Bars = (z.Bars)[:zb0056]
+			if cap(z.Bars) >= int(zb0058) {
+				z.Bars = (z.Bars)[:zb0058]
 			} else {
-				z.Bars = make([]barRecord, zb0056)
+				z.Bars = make([]barRecord, zb0058)
 			}
-			for za0038 := range z.Bars {
-				var zb0057 uint32
-				zb0057, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0040 := range z.Bars {
+				var zb0059 uint32
+				zb0059, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0038)
+					err = msgp.WrapError(err, "Bars", za0040)
 					return
 				}
-				for zb0057 > 0 {
-					zb0057--
+				for zb0059 > 0 {
+					zb0059--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Bars", za0038)
+						err = msgp.WrapError(err, "Bars", za0040)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "b":
-						z.Bars[za0038].Bag, bts, err = msgp.ReadStringBytes(bts)
+						z.Bars[za0040].Bag, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0038, "Bag")
+							err = msgp.WrapError(err, "Bars", za0040, "Bag")
 							return
 						}
 					case "s":
-						z.Bars[za0038].After, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Bars[za0040].After, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0038, "After")
+							err = msgp.WrapError(err, "Bars", za0040, "After")
 							return
 						}
 					case "a":
-						z.Bars[za0038].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Bars[za0040].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0038, "Attempt")
+							err = msgp.WrapError(err, "Bars", za0040, "Attempt")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0038)
+							err = msgp.WrapError(err, "Bars", za0040)
 							return
 						}
 					}
 				}
 			}
 		case "ka":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0060 uint32
+			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Kept")
 				return
 			}
-			if cap(z.Kept) >= int(zb0058) {
-				z.Kept = (z.Kept)[:zb0058]
+			if cap(z.Kept) >= int(zb0060) {
+				z.Kept = (z.Kept)[:zb0060]
 			} else {
-				z.Kept = make([]spaceCounter, zb0058)
+				z.Kept = make([]spaceCounter, zb0060)
 			}
-			for za0039 := range z.Kept {
-				var zb0059 uint32
-				zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0041 := range z.Kept {
+				var zb0061 uint32
+				zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0039)
+					err = msgp.WrapError(err, "Kept", za0041)
 					return
 				}
-				if zb0059 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0059}
+				if zb0061 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0061}
 					return
 				}
-				z.Kept[za0039].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Kept[za0041].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0039, "Space")
+					err = msgp.WrapError(err, "Kept", za0041, "Space")
 					return
 				}
-				z.Kept[za0039].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Kept[za0041].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0039, "Value")
+					err = msgp.WrapError(err, "Kept", za0041, "Value")
 					return
 				}
 			}
@@ -3244,47 +3445,61 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		}
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0027 := range z.Pending {
-		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0027].Bag) + msgp.ArrayHeaderSize
-		for za0028 := range z.Pending[za0027].Updates {
-			s += z.Pending[za0027].Updates[za0028].Msgsize()
+	for za0027 := range z.Early {
+		s += z.Early[za0027].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0028 := range z.Taken {
+		s += z.Taken[za0028].Msgsize()
+	}
+	s += 3 + msgp.Uint64Size + 3
+	if z.Recount == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recount.Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0029 := range z.Pending {
+		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0029].Bag) + msgp.ArrayHeaderSize
+		for za0030 := range z.Pending[za0029].Updates {
+			s += z.Pending[za0029].Updates[za0030].Msgsize()
 		}
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0029 := range z.Conversions {
-		s += z.Conversions[za0029].Msgsize()
+	for za0031 := range z.Conversions {
+		s += z.Conversions[za0031].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0030 := range z.Running {
-		s += z.Running[za0030].Msgsize()
+	for za0032 := range z.Running {
+		s += z.Running[za0032].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0031 := range z.Capped {
-		s += msgp.StringPrefixSize + len(z.Capped[za0031])
+	for za0033 := range z.Capped {
+		s += msgp.StringPrefixSize + len(z.Capped[za0033])
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0033 := range z.Tenures {
-		s += z.Tenures[za0033].Msgsize()
+	for za0035 := range z.Tenures {
+		s += z.Tenures[za0035].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0034 := range z.Pauses {
-		s += z.Pauses[za0034].Msgsize()
+	for za0036 := range z.Pauses {
+		s += z.Pauses[za0036].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0035 := range z.Usage {
-		s += z.Usage[za0035].Msgsize()
+	for za0037 := range z.Usage {
+		s += z.Usage[za0037].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0036 := range z.Bookings {
-		s += z.Bookings[za0036].Msgsize()
+	for za0038 := range z.Bookings {
+		s += z.Bookings[za0038].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0037 := range z.JobBags {
-		s += z.JobBags[za0037].Msgsize()
+	for za0039 := range z.JobBags {
+		s += z.JobBags[za0039].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0038 := range z.Bars {
-		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0038].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	for za0040 := range z.Bars {
+		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0040].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Kept) * (13 + msgp.Uint64Size + msgp.Uint64Size))
 	return
@@ -3837,6 +4052,82 @@ func (z *postedMessage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *recountRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Logged)
+	o = msgp.AppendUint64(o, z.Base)
+	o = msgp.AppendUint8(o, z.Stage)
+	o = msgp.AppendBytes(o, z.Stages)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spaces)))
+	for za0001 := range z.Spaces {
+		o = msgp.AppendUint64(o, z.Spaces[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recountRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Logged, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Logged")
+		return
+	}
+	z.Base, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Base")
+		return
+	}
+	z.Stage, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stage")
+		return
+	}
+	z.Stages, bts, err = msgp.ReadBytesBytes(bts, z.Stages)
+	if err != nil {
+		err = msgp.WrapError(err, "Stages")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spaces")
+		return
+	}
+	if cap(z.Spaces) >= int(zb0002) {
+		z.Spaces = (z.Spaces)[:zb0002]
+	} else {
+		z.Spaces = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Spaces {
+		z.Spaces[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spaces", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *recountRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Stages) + msgp.ArrayHeaderSize + (len(z.Spaces) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *relocationRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -4143,6 +4434,119 @@ func (z returnedSpan) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *sharedNote) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.First)
+	o = msgp.AppendUint64(o, z.End)
+	o = msgp.AppendUint64(o, z.Left)
+	o = msgp.AppendBytes(o, z.Note)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sharedNote) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.First, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	z.End, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	z.Left, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Left")
+		return
+	}
+	z.Note, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Note")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sharedNote) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Note)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sharedNotes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sharedNotes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]sharedNote, zb0002)
+	}
+	for za0001 := range z.Runs {
+		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sharedNotes) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z slotID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -4412,6 +4816,95 @@ func (z *spansRecord) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Bags {
 		s += z.Bags[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *takenRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Slot.client)
+	o = msgp.AppendUint32(o, z.Slot.slot)
+	o = msgp.AppendUint64(o, z.Serial)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
+	for za0001 := range z.Reports {
+		o, err = z.Reports[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *takenRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Slot.client, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot", "client")
+		return
+	}
+	z.Slot.slot, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot", "slot")
+		return
+	}
+	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Serial")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reports")
+		return
+	}
+	if cap(z.Reports) >= int(zb0003) {
+		z.Reports = (z.Reports)[:zb0003]
+	} else {
+		z.Reports = make([]postedMessage, zb0003)
+	}
+	for za0001 := range z.Reports {
+		bts, err = z.Reports[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *takenRecord) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Reports {
+		s += z.Reports[za0001].Msgsize()
 	}
 	return
 }

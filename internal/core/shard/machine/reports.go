@@ -1,81 +1,101 @@
 package machine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A member's note goes with it from bag to claim and back. So a member has ended if a command has
-// taken its note and put it nowhere, whatever that command is. The shard then reports it to its group.
+// A member's note goes with it from bag to claim and back, and into the message of a move. So a member has ended if a command has
+// taken its note and put it nowhere, whatever that command is, and has come back if it is the other way round. The shard reports both to its group.
 // A report waits in the ledger until its finish's results have arrived, and counts as work in progress until it has arrived itself.
+
+// groupsPerReport bounds a report's message from version 5 on.
+var groupsPerReport = threshold.Of(4096, 2)
 
 // departures counts the members whose notes the present command has taken, less those that it has put.
 type departures struct {
 	groups []departed
-	places map[uint64]int
+	places map[groupPath]int
 	bags   map[store.BagKey]bool
+	// taker is set if the command is a take that may be undone.
+	taker *slotID
+}
+
+// reportPath leads from the space of some members to the space and shard of their last job.
+type reportPath struct {
+	from, to uint64
+	shard    uint32
+}
+
+type groupPath struct {
+	reportPath
+	id uint64
 }
 
 type departed struct {
-	id, space uint64
-	shard     uint32
-	count     int
+	groupPath
+	count int
 }
 
 func (d *departures) add(bag store.BagKey, note *wire.Note, count int) {
+	if note.Group != 0 {
+		d.addIn(bag.Space(), note, count)
+		d.bags[bag] = true
+	}
+}
+
+// addIn is add for members that no wait needs to see.
+func (d *departures) addIn(space uint64, note *wire.Note, count int) {
 	if note.Group == 0 {
 		return
 	}
 	if d.places == nil {
-		d.places, d.bags = map[uint64]int{}, map[store.BagKey]bool{}
+		d.places, d.bags = map[groupPath]int{}, map[store.BagKey]bool{}
 	}
-	place, known := d.places[note.Group]
+	path := groupPath{reportPath{space, cmp.Or(note.GroupSpace, space), note.GroupShard}, note.Group}
+	place, known := d.places[path]
 	if !known {
-		place, d.places[note.Group] = len(d.groups), len(d.groups)
-		d.groups = append(d.groups, departed{id: note.Group, space: bag.Space(), shard: note.GroupShard})
+		place, d.places[path] = len(d.groups), len(d.groups)
+		d.groups = append(d.groups, departed{groupPath: path})
 	}
 	d.groups[place].count += count
-	d.bags[bag] = true
 }
 
-// reportEnded follows each command. A Settle gives the claims that it has finished, and its messages.
-func (m *Machine) reportEnded(finished []*Claim, after []command.Receipt) {
-	d := m.departures
-	if len(d.groups) == 0 {
-		return
-	}
-	m.departures = departures{}
-	bySpace := map[uint64][]string{}
-	for _, bag := range slices.Sorted(maps.Keys(d.bags)) {
-		bySpace[bag.Space()] = append(bySpace[bag.Space()], string(bag))
-	}
-	for _, space := range slices.Sorted(maps.Keys(bySpace)) {
-		byShard, count := d.endedIn(space)
-		if count == 0 || m.Dropped(space) {
-			continue
-		}
-		posted := postedMessage{Bags: bySpace[space]}
-		if count == countMembers(finished) { // Only finished members are known by their fields.
-			posted.Jobs, posted.Bags = listJobs(finished)
-		}
-		m.report(space, byShard, posted, after)
-	}
-}
-
-// endedIn returns a space's ended members, by the shards of their last jobs.
-func (d *departures) endedIn(space uint64) (byShard map[uint32][]command.EndedMembers, count int) {
-	byShard = map[uint32][]command.EndedMembers{}
+func (d *departures) byPath() map[reportPath][]command.GroupChange {
+	byPath := map[reportPath][]command.GroupChange{}
 	for _, group := range d.groups {
-		if group.space == space && group.count > 0 {
-			byShard[group.shard] = append(byShard[group.shard], command.EndedMembers{ID: group.id, Count: uint32(group.count)})
-			count += group.count
+		if group.count != 0 {
+			byPath[group.reportPath] = append(byPath[group.reportPath], command.GroupChange{ID: group.id, Members: -int64(group.count)})
 		}
 	}
-	return byShard, count
+	return byPath
+}
+
+// asWork returns what a wait is to see of the members that have ended in a space.
+func (d *departures) asWork(space uint64, finished []*Claim) (posted postedMessage) {
+	count := 0
+	for _, group := range d.groups {
+		if group.from == space {
+			count += max(group.count, 0)
+		}
+	}
+	if count > 0 && count == countMembers(finished) { // Only finished members are known by their fields.
+		posted.Jobs, posted.Bags = listJobs(finished)
+		return posted
+	}
+	for _, bag := range slices.Sorted(maps.Keys(d.bags)) {
+		if bag.Space() == space {
+			posted.Bags = append(posted.Bags, string(bag))
+		}
+	}
+	return posted
 }
 
 func countMembers(claims []*Claim) (count int) {
@@ -87,27 +107,62 @@ func countMembers(claims []*Claim) (count int) {
 	return count
 }
 
-func (m *Machine) report(space uint64, byShard map[uint32][]command.EndedMembers, posted postedMessage, after []command.Receipt) {
-	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		posted.Message = (&command.Ended{Groups: byShard[shard]}).Message(shard, space)
-		if len(after) == 0 {
-			m.sendReport(posted)
-		} else {
-			m.ledger.reports = append(m.ledger.reports, reportRecord{posted, slices.Clone(after)})
+func comparePaths(a, b reportPath) int {
+	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to), cmp.Compare(a.shard, b.shard))
+}
+
+// reportDepartures follows each command. A Settle gives the claims that it has finished, and its messages.
+func (m *Machine) reportDepartures(finished []*Claim, after []command.Receipt) {
+	d := m.departures
+	m.departures = departures{}
+	var posted postedMessage
+	byPath := d.byPath()
+	for _, path := range slices.SortedFunc(maps.Keys(byPath), comparePaths) {
+		if m.Dropped(path.to) {
+			continue
+		}
+		if posted.Message.Space != path.from {
+			posted = d.asWork(path.from, finished)
+		}
+		for _, posted.Message = range m.reportMessages(path, byPath[path]) {
+			switch {
+			case d.taker != nil:
+				m.holdForUndo(*d.taker, posted)
+			case len(after) == 0:
+				m.sendReport(posted)
+			default:
+				m.ledger.reports = append(m.ledger.reports, reportRecord{posted, slices.Clone(after)})
+			}
 		}
 	}
 }
 
+func (m *Machine) reportMessages(path reportPath, changes []command.GroupChange) (messages []command.Message) {
+	if m.Version() < wire.Version5 {
+		return append(messages, (&command.GroupReport{Space: path.to, Groups: changes}).OldMessage(path.shard, path.from))
+	}
+	for some := range slices.Chunk(changes, groupsPerReport) {
+		messages = append(messages, (&command.GroupReport{Space: path.to, Groups: some}).Message(path.shard, path.from))
+	}
+	return messages
+}
+
 func (m *Machine) sendReport(posted postedMessage) {
-	switch shard := posted.Message.Shard; {
-	case m.Dropped(posted.Message.Space):
-	case shard == m.shard:
-		m.hearEnded(&posted.Message)
+	m.groups.recount.holdWaits(posted.Message.Space)
+	switch report := reportOf(&posted.Message); {
+	case m.Dropped(report.Space):
+	case posted.Message.Shard == m.shard && !m.isEarly(report):
+		m.hearReport(report, messageID{})
 	default:
-		*m.posted(m.post(posted.Message)) = posted
-		if m.OnPost != nil {
-			m.OnPost(shard)
-		}
+		m.postUnawaited(posted)
+	}
+}
+
+// postUnawaited posts a message that no request waits for.
+func (m *Machine) postUnawaited(posted postedMessage) {
+	*m.posted(m.post(posted.Message)) = posted
+	if m.OnPost != nil {
+		m.OnPost(posted.Message.Shard)
 	}
 }
 
@@ -120,4 +175,15 @@ func (m *Machine) sendDueReports() {
 		}
 		return isDue
 	})
+}
+
+// holdsReportOf reports whether a match may be among the members whose reports have yet to be sent.
+func (m *Machine) holdsReportOf(space uint64, pattern *tuple.Pattern) bool {
+	matches := func(posted postedMessage) bool { return posted.Message.Space == space && posted.hasJob(pattern) }
+	for _, taken := range m.groups.taken {
+		if slices.ContainsFunc(taken.Reports, matches) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(m.ledger.reports, func(r reportRecord) bool { return matches(r.Posted) })
 }

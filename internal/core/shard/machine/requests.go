@@ -143,6 +143,7 @@ func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *co
 	if record != nil && !record.spilled {
 		m.dropAnswer(record)
 	}
+	m.freeReports(slotOf(c))
 	m.answerBytes += outcome.RowBytes()
 	if record == nil || !record.unsaved {
 		record = m.newSlotRecord(slotOf(c), record)

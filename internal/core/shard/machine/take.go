@@ -87,6 +87,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 		m.noteClaimingPattern(c.Space, c.Pattern)
 	default:
 		m.tallyRemoval(bag, haul.Count)
+		m.noteTaker(c)
 	}
 	return haul
 }
@@ -163,7 +164,7 @@ func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
 	m.removing(bag, span)
 	m.unbeaten.update.Pattern = nil
-	m.visitNotes(bag, span, haul, func(seq uint64) { m.deleteNote(bag, seq, haul.Notes[len(haul.Notes)-1]) })
+	m.takeNotes(bag, span, haul)
 	var count int
 	if large := m.hauls.current; large != nil {
 		count = m.store.RemoveTo(bag, span.First, span.End, large)
@@ -189,7 +190,7 @@ func (m *Machine) CopyMatch(bag store.BagKey, seq uint64, match []byte, page *co
 
 // Copy adds a span's tuples, and the notes on them, to page.
 func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcome) {
-	m.visitNotes(bag, span, page, func(uint64) {})
+	m.visitNotes(bag, span, page, func(storedNote) {})
 	var count int
 	page.Tuples, count = m.store.Read(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)
@@ -197,7 +198,7 @@ func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcom
 
 // CopyMixed is Copy, but keeps column blocks. It returns how many bytes that has saved.
 func (m *Machine) CopyMixed(bag store.BagKey, span command.Span, page *command.Outcome) (saved int) {
-	m.visitNotes(bag, span, page, func(uint64) {})
+	m.visitNotes(bag, span, page, func(storedNote) {})
 	var count int
 	page.Tuples, count, saved = m.store.ReadMixed(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)

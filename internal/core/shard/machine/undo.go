@@ -75,8 +75,11 @@ func (m *Machine) restore(space uint64, taken *command.Outcome, kept uint32) (re
 		}
 		run.Tuples, run.Count = run.Tuples[:len(run.Tuples)-len(rest)], uint64(index-first)
 		for ; len(notes) > 0 && notes[0].Index < index; notes = notes[1:] {
-			// The take has ended a member's part in its group.
-			if note := notes[0].WithoutGroup(); note.Index >= first && note != note.Membership() {
+			note := notes[0]
+			if m.Version() < wire.Version5 {
+				note = note.WithoutGroup()
+			}
+			if note.Index >= first && note != (wire.Note{Index: note.Index}) {
 				note.Index -= first
 				run.Notes = append(run.Notes, note)
 			}

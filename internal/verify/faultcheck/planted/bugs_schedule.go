@@ -59,7 +59,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "group-ends-before-its-results",
-		edits: []edit{{machineDir + "reports.go", "if len(after) == 0 {", "if true {"}},
+		edits: []edit{{machineDir + "reports.go", "case len(after) == 0:", "case true:"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "came before its results"},
 	},
 	{
@@ -68,8 +68,23 @@ var scheduleBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
 	},
 	{
+		Name:  "moved-member-leaves-its-group",
+		edits: []edit{{machineDir + "move.go", "onlyMemberships(haul.Notes)", "onlyMemberships(nil)"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
+	},
+	{
+		Name:  "taken-member-is-reported-before-its-undo",
+		edits: []edit{{machineDir + "take.go", "m.noteTaker(c)", ""}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
+	},
+	{
+		Name:  "groups-are-not-counted-again",
+		edits: []edit{{machineDir + "recount.go", "r.isUnderWay() || m.knowsOfGroups()", "false"}},
+		test:  goTest{"./internal/verify/sim", "TestLastJobsWaitForJustTheirMembersAfterARecovery", "a group's last job"},
+	},
+	{
 		Name:  "move-loses-priorities",
-		edits: []edit{{"internal/core/shard/machine/move.go", "runs[shard].Schedule.Priority = priority", ""}},
+		edits: []edit{{"internal/core/shard/machine/move.go", "runs[shard][i].Schedule.Priority = priority", "_ = i"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "priorities were not kept"},
 	},
 	{

@@ -56,7 +56,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "move-loses-priorities-under-load",
-		edits: []edit{{machineDir + "move.go", "runs[shard].Schedule.Priority = priority", ""}},
+		edits: []edit{{machineDir + "move.go", "runs[shard][i].Schedule.Priority = priority", "_ = i"}},
 		flags: []string{"--workloads=moves"}, breaks: outOfOrder,
 	},
 	{

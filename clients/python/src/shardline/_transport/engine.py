@@ -407,7 +407,7 @@ class Engine:
         self.holdings.note(call, reply)
         if "claims" in reply:
             self._claim_lists.check_if_due()
-        if _undo.leaves_large_answer(request, reply):
+        if _undo.needs_receipt(request, reply):
             self._large_answers[request["slot"]] = request["space"]
         self.settle_seconds = SETTLE_SECONDS
         self._wide.hear(request, reply)

@@ -26,10 +26,12 @@ def returns_tuples(call: Call[Any]) -> bool:
     return request["op"] in (wire.IN, wire.INP) and "name" not in request and not call.discards
 
 
-def leaves_large_answer(request: Message, reply: Message) -> bool:
-    """Whether the shard keeps many bytes of this reply until the slot's next request."""
-    is_recorded = request["op"] in (wire.IN, wire.INP, wire.UPDATE) and "name" not in request
-    return is_recorded and len(reply.get("tuples", b"")) >= _LARGE_ANSWER_BYTES
+def needs_receipt(request: Message, reply: Message) -> bool:
+    """Whether the shard keeps many bytes, or holds a group back, until the slot's next request."""
+    if request["op"] not in (wire.IN, wire.INP, wire.UPDATE) or "name" in request:
+        return False
+    has_member = any("g" in note for note in reply.get("notes", ()))
+    return has_member or len(reply.get("tuples", b"")) >= _LARGE_ANSWER_BYTES
 
 
 def undo_of(take: Message) -> Message:

@@ -1,0 +1,109 @@
+package machine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// The members of a run share one note, so that storing them costs about as little as storing other tuples. A bag's numbers are
+// divided into blocks, and one record has the shared notes of a block. Each counts its tuples that remain, and goes with the last.
+
+// noteBlock is how many numbers a block has. The members of a run shorter than leastSharing get a note each, which keeps the records small.
+var noteBlock, leastSharing = threshold.Of[uint64](256, 4), threshold.Of[uint64](8, 2)
+
+// sharedStem is how the keys of a bag's blocks begin. Each ends in its block's number.
+func sharedStem(bag store.BagKey) string { return sharedNotesPrefix + noteStem(bag)[len(notePrefix):] }
+
+// putRunNote gives new members their note.
+func (m *Machine) putRunNote(bag store.BagKey, span command.Span, note wire.Note) {
+	count := span.End - span.First
+	if count < leastSharing || m.Version() < wire.Version5 {
+		for seq := span.First; seq < span.End; seq++ {
+			m.putNote(bag, seq, note)
+		}
+		return
+	}
+	encoded := m.encode(&note)
+	for first := span.First; first < span.End; {
+		end := min(span.End, first-first%noteBlock+noteBlock)
+		m.changeBlock(bag, first, func(block *sharedNotes) {
+			block.Runs = append(block.Runs, sharedNote{first, end, end - first, encoded})
+		})
+		first = end
+	}
+	m.countNotes(bag, &note, int(count))
+	m.notes.window.forgetIfOver(bag, span.First)
+}
+
+// changeBlock changes the record of the block that has a number.
+func (m *Machine) changeBlock(bag store.BagKey, seq uint64, change func(*sharedNotes)) {
+	var block sharedNotes
+	key := numberedKey(sharedStem(bag), seq/noteBlock)
+	if value, ok := m.store.Get(bag.Space(), key); ok {
+		decode(value, &block)
+	}
+	if change(&block); len(block.Runs) == 0 {
+		m.store.Delete(bag.Space(), key)
+	} else {
+		m.store.Put(bag.Space(), key, m.encode(&block))
+	}
+}
+
+// leaveSharedNotes is given, in order, the numbers of removed tuples that had one.
+func (m *Machine) leaveSharedNotes(bag store.BagKey, seqs []uint64) {
+	before := func(seq uint64) int {
+		count, _ := slices.BinarySearch(seqs, seq)
+		return count
+	}
+	for ; len(seqs) > 0; seqs = seqs[before(seqs[0]-seqs[0]%noteBlock+noteBlock):] {
+		m.changeBlock(bag, seqs[0], func(block *sharedNotes) {
+			for i, run := range block.Runs {
+				block.Runs[i].Left -= uint64(before(run.End) - before(run.First))
+			}
+			block.Runs = slices.DeleteFunc(block.Runs, func(run sharedNote) bool { return run.Left == 0 })
+		})
+	}
+}
+
+// readNotes returns, in order, the notes of both kinds on a span's tuples, and perhaps some on tuples that have left it.
+func (m *Machine) readNotes(bag store.BagKey, span command.Span) (notes []storedNote) {
+	for _, record := range m.store.Numbered(bag.Space(), noteStem(bag), span.First, span.End) {
+		notes = append(notes, storedNote{NumberedRecord: record})
+	}
+	if span.First >= span.End || m.ledger.untried.get(bucketOf(bag)) == 0 {
+		return notes
+	}
+	for _, record := range m.store.Numbered(bag.Space(), sharedStem(bag), span.First/noteBlock, (span.End-1)/noteBlock+1) {
+		var block sharedNotes
+		decode(record.Value, &block)
+		for _, run := range block.Runs {
+			for seq := max(run.First, span.First); seq < min(run.End, span.End); seq++ {
+				notes = append(notes, storedNote{store.NumberedRecord{Number: seq, Value: run.Note}, true})
+			}
+		}
+	}
+	slices.SortFunc(notes, func(a, b storedNote) int { return cmp.Compare(a.Number, b.Number) })
+	return notes
+}
+
+// eachStoredNote visits all the notes beside a space's tuples, with how many tuples have each.
+func (m *Machine) eachStoredNote(space uint64, visit func(note *wire.Note, count int)) {
+	show := func(encoded []byte, count uint64) {
+		var note wire.Note
+		decode(encoded, &note)
+		visit(&note, int(count))
+	}
+	m.store.Records(space, notePrefix, func(_ string, value []byte) { show(value, 1) })
+	m.store.Records(space, sharedNotesPrefix, func(_ string, value []byte) {
+		var block sharedNotes
+		decode(value, &block)
+		for _, run := range block.Runs {
+			show(run.Note, run.Left)
+		}
+	})
+}
