@@ -42,4 +42,4 @@ and [492](bugs/492-returning-voter-spoils-an-accepted-loss.md). Neither command 
 All shards pause for two synced writes on each node. A recovered shard waits for one whole copy. Every absent node must be emptied, even one whose shards lost nothing.
 `consensus/lost_time.go` and the entry that ends a catalog's log stay, for folders on which 0.3 accepted a loss.
 
-**A limit.** Nodes that were left out, and that reach each other but no recovered node at a member's address, go on as a partition's majority does. No message can tell them otherwise, so the manual says to empty them before they start.
+**A limit.** Nodes that were left out, and that reach each other but [no recovered node that they know](bugs/1171-left-out-nodes-serve-beside-a-moved-survivor.md), go on as a partition's majority does. No message can tell them otherwise, so the manual says to empty them before they start.

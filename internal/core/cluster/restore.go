@@ -148,6 +148,7 @@ func restoredCatalog(cluster uint64, seed Seed, members consensus.Membership) *c
 	for _, bag := range seed.Catalog.Bags {
 		state.Bags = append(state.Bags, catalog.StoredBag(bag))
 	}
+	state.RetireNotedSpaces()
 	return state
 }
 

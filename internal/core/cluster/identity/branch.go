@@ -42,7 +42,7 @@ func (g *Gate) receiveBranching(addr string, e envelope.Header, body []byte) boo
 	case g.settler != nil:
 		g.settler.noteCaller(addr)
 	default:
-		if e.Kind != envelope.Hello && e.Branch != 0 && e.Branch != g.me.BranchID() && (g.mayFollow(addr) || g.peerAt(addr) != 0) {
+		if e.Kind != envelope.Hello && e.Branch != 0 && e.Branch != g.me.BranchID() && (g.mayFollow(addr) || g.mayHaveGoneOn(addr, e.From)) {
 			g.askForBranch(addr)
 		}
 		return false
@@ -51,7 +51,7 @@ func (g *Gate) receiveBranching(addr string, e envelope.Header, body []byte) boo
 }
 
 func (g *Gate) askForBranch(addr string) {
-	g.PostAt(addr, envelope.Inquiry, &inquiry{Cluster: g.me.Cluster, Version: g.node.Catalog().Version, Holds: !g.holdsNothing()})
+	g.PostAt(addr, envelope.Inquiry, &inquiry{Cluster: g.me.Cluster, Version: g.node.Catalog().Version, Holds: !g.holdsNothing(), Dialed: addr})
 }
 
 // mayFollow reports whether this node's branch is silent, and the node at addr has taken its place.
@@ -75,10 +75,10 @@ func (g *Gate) onInquiry(addr string, e envelope.Header, m *inquiry) {
 		}
 		return
 	case e.Branch != g.me.BranchID():
-		if m.Nonce != 0 && g.settler == nil && g.peerAt(addr) != 0 { // An unsettled node sends nothing else that would show it.
+		if m.Nonce != 0 && g.settler == nil && g.mayHaveGoneOn(addr, e.From) { // An unsettled node sends nothing else that would show it.
 			g.askForBranch(addr)
 		}
-		answer.Branch, answer.Version = g.me.OwnBranch(), g.node.Catalog().Version
+		answer.Branch, answer.Version, answer.Founding = g.me.OwnBranch(), g.node.Catalog().Version, g.node.Catalog().Founding()
 		// A node that was left behind itself must not draw others away.
 		answer.InTouch = g.node.InTouch()
 		if answer.InTouch && (!m.Holds || !answer.Branch.HasFounder(e.From) && m.Version <= answer.Branch.Version) {
@@ -118,7 +118,7 @@ func (g *Gate) onTestimony(addr string, e envelope.Header, m *testimony) {
 	case m.Version == 0:
 		g.supersedeOldCaller(addr, e)
 	default:
-		g.noteLaterBranch(addr, m)
+		g.noteLaterBranch(addr, e.From, m)
 	}
 }
 

@@ -80,8 +80,8 @@ func NewGate(e env.Env, node Node, me *folder.Identity, state *catalog.State, pe
 func (g *Gate) Admit(addr string, msg []byte) (e envelope.Header, body []byte, admitted bool) {
 	s, rest := envelope.OpenStamp(msg)
 	e, body, ok := envelope.Open(rest)
-	if ok && g.leftOut.by != 0 {
-		g.hearWhileLeftOut(e)
+	if ok && g.isLeftOut() {
+		g.hearWhileLeftOut(addr, e)
 	}
 	switch {
 	case g.Paused():
@@ -94,7 +94,7 @@ func (g *Gate) Admit(addr string, msg []byte) (e envelope.Header, body []byte, a
 		if e.Kind != envelope.Stranger {
 			g.env.Send(addr, env.Fast, g.Seal(envelope.Stranger, 0, 0)[envelope.StampBytes:])
 		}
-	case g.leftOut.by != 0:
+	case g.isLeftOut():
 	case g.node.Catalog() == nil || e.Kind == envelope.Hello:
 		admitted = true
 	case e.Branch == 0 || e.From == g.me.ID || e.To != 0 && e.To != g.me.ID:

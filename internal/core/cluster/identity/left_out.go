@@ -2,6 +2,7 @@ package identity
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
@@ -11,53 +12,95 @@ import (
 )
 
 // The nodes that a recovery has left out may come back with a majority of some shard, and clients know their addresses.
-// So a node stops serving once another branch answers at a member's address, with a later generation of the catalog.
-// Only a recovery begins one, and every node of its branch has it, whenever that node joined.
+// So a node stops serving once it meets another branch with a later generation of the catalog. Only a recovery
+// begins one, and every node of its branch has it, whenever that node joined. The witness must be one of these:
 //
-// That node may instead be a clone from a rehearsal. So nothing of this is saved, and it
-// ends when the member answers from the node's own branch again.
+//   - Any node at an address where this one looks for its cluster: a member's, or one that it was told to join.
+//   - A member at any address, if this node misses that member in its own branch.
+//
+// The witness may instead be a clone from a rehearsal. So nothing of this is saved, and it ends
+// when the node's own branch is back in the witness's place: at that address, or as that member.
 
 const leftOutInquiryGap = time.Second
 
 type leftOut struct {
-	// by is the member at whose address the cluster has gone on without this node, or zero.
-	by          NodeID
-	addr        string
+	// addr is where the cluster has gone on without this node, or empty.
+	addr string
+	// moved is the member at that address, if nothing else made the address count.
+	moved NodeID
+	// rehearsal is the last branch in which a member has answered while it also ran in this one.
+	rehearsal   uint64
 	nextInquiry time.Duration
 }
 
-// LeftOutBy returns the address of a member that has gone on without this node, if there is one.
+// LeftOutBy returns the address of a node that has gone on without this one, if there is one.
 func (g *Gate) LeftOutBy() string { return g.leftOut.addr }
 
-// peerAt returns the other member that is listed at addr, or zero.
-func (g *Gate) peerAt(addr string) NodeID {
-	if member := g.node.Catalog().MemberAt(addr); member != nil && NodeID(member.ID) != g.me.ID {
-		return NodeID(member.ID)
-	}
-	return 0
+func (g *Gate) isLeftOut() bool { return g.leftOut.addr != "" }
+
+// looksAt reports whether this node expects another of its cluster at addr.
+func (g *Gate) looksAt(addr string) bool {
+	member := g.node.Catalog().MemberAt(addr)
+	return member != nil && NodeID(member.ID) != g.me.ID || slices.Contains(g.me.Join, addr)
 }
 
-func (g *Gate) noteLaterBranch(addr string, m *testimony) {
-	by := g.peerAt(addr)
-	if g.leftOut.by != 0 || by == 0 || catalog.Base(m.Version) <= g.node.Catalog().Version {
+// mayHaveGoneOn reports whether a node of another branch could be a witness.
+func (g *Gate) mayHaveGoneOn(addr string, id NodeID) bool {
+	return g.looksAt(addr) || id != g.me.ID && g.node.Catalog().Member(uint64(id)) != nil
+}
+
+// outranks reports whether the sender's recovery is later than that of state. Two that
+// were made at once, on both sides of a partition, are put in an order that both sides agree on.
+func (m *testimony) outranks(state *catalog.State) bool {
+	if theirs, ours := catalog.Base(m.Version), catalog.Base(state.Version); theirs != ours {
+		return theirs > ours
+	}
+	return m.Founding > state.Founding()
+}
+
+func (g *Gate) noteLaterBranch(addr string, witness NodeID, m *testimony) {
+	if g.isLeftOut() || !m.outranks(g.node.Catalog()) {
+		return
+	}
+	switch p := g.peers.Find(witness); {
+	case g.looksAt(addr) || slices.Contains(g.me.Join, m.Dialed) || p != nil && p.Addr == addr:
+	case p == nil || m.Branch.ID == g.leftOut.rehearsal:
+		return
+	case g.peers.Lately(p):
+		g.leftOut.rehearsal = m.Branch.ID
+		return
+	case p.Watched && p.Down:
+		g.leftOut.moved = witness
+	default:
 		return
 	}
 	g.log.Warn("a recovery has gone on without this node, so it serves nothing; its data folder is left as it is", "recovered_node", addr)
-	g.leftOut = leftOut{by: by, addr: addr}
+	g.leftOut.addr = addr
 	g.node.StopServing()
 }
 
 // hearWhileLeftOut takes any message.
-func (g *Gate) hearWhileLeftOut(e envelope.Header) {
-	if e.From == g.leftOut.by && e.Branch == g.me.BranchID() {
-		g.node.Stop(fmt.Errorf("%w to serve again, since %s is back on its own disk", ErrRestart, g.leftOut.addr))
+func (g *Gate) hearWhileLeftOut(addr string, e envelope.Header) {
+	if l := &g.leftOut; e.Branch == g.me.BranchID() && (addr == l.addr || l.moved != 0 && e.From == l.moved) {
+		g.node.Stop(fmt.Errorf("%w to serve again, since %s is back on its own disk", ErrRestart, addr))
 	}
 }
 
+// tickLeftOut also asks at the addresses to join while a partner is down, since that may have been recovered there.
 func (g *Gate) tickLeftOut() {
-	if l := &g.leftOut; l.by != 0 && g.node.Awake() >= l.nextInquiry {
-		l.nextInquiry = g.node.Awake() + leftOutInquiryGap
+	l := &g.leftOut
+	if g.node.Awake() < l.nextInquiry {
+		return
+	}
+	l.nextInquiry = g.node.Awake() + leftOutInquiryGap
+	if g.isLeftOut() {
 		g.askForBranch(l.addr)
+	} else if g.Settled() && !g.Paused() && g.peers.CountDown() > 0 {
+		for _, addr := range g.me.Join {
+			if addr != g.me.Addr && g.node.Catalog().MemberAt(addr) == nil {
+				g.askForBranch(addr)
+			}
+		}
 	}
 }
 

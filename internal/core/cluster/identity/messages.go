@@ -38,4 +38,6 @@ type testimony struct {
 	InTouch bool
 	// Version is that of the sender's catalog. Release 0.3 leaves it out.
 	Version uint64
+	// Founding is that catalog's too. Releases before 0.5 leave it out.
+	Founding uint64 `msg:",omitempty"`
 }

@@ -143,39 +143,57 @@ func (z *inquiry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Nonce"
-	o = append(o, 0x88, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
-	o = msgp.AppendUint64(o, z.Nonce)
-	// string "Dialed"
-	o = append(o, 0xa6, 0x44, 0x69, 0x61, 0x6c, 0x65, 0x64)
-	o = msgp.AppendString(o, z.Dialed)
-	// string "State"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
-	o = msgp.AppendBytes(o, z.State)
-	// string "Holds"
-	o = append(o, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
-	o = msgp.AppendBool(o, z.Holds)
-	// string "OriginalRuns"
-	o = append(o, 0xac, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x61, 0x6c, 0x52, 0x75, 0x6e, 0x73)
-	o = msgp.AppendBool(o, z.OriginalRuns)
-	// string "Branch"
-	o = append(o, 0xa6, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
-	if z.Branch == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Branch.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Branch")
-			return
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Founding == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Nonce"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+		o = msgp.AppendUint64(o, z.Nonce)
+		// string "Dialed"
+		o = append(o, 0xa6, 0x44, 0x69, 0x61, 0x6c, 0x65, 0x64)
+		o = msgp.AppendString(o, z.Dialed)
+		// string "State"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+		o = msgp.AppendBytes(o, z.State)
+		// string "Holds"
+		o = append(o, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
+		o = msgp.AppendBool(o, z.Holds)
+		// string "OriginalRuns"
+		o = append(o, 0xac, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x61, 0x6c, 0x52, 0x75, 0x6e, 0x73)
+		o = msgp.AppendBool(o, z.OriginalRuns)
+		// string "Branch"
+		o = append(o, 0xa6, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
+		if z.Branch == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Branch.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Branch")
+				return
+			}
+		}
+		// string "InTouch"
+		o = append(o, 0xa7, 0x49, 0x6e, 0x54, 0x6f, 0x75, 0x63, 0x68)
+		o = msgp.AppendBool(o, z.InTouch)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Founding"
+			o = append(o, 0xa8, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+			o = msgp.AppendUint64(o, z.Founding)
 		}
 	}
-	// string "InTouch"
-	o = append(o, 0xa7, 0x49, 0x6e, 0x54, 0x6f, 0x75, 0x63, 0x68)
-	o = msgp.AppendBool(o, z.InTouch)
-	// string "Version"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -256,6 +274,12 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Version")
 				return
 			}
+		case "Founding":
+			z.Founding, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Founding")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -276,6 +300,6 @@ func (z *testimony) Msgsize() (s int) {
 	} else {
 		s += z.Branch.Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size
+	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }

@@ -13,7 +13,7 @@ import (
 
 // SendAt sends a sealed message to addr. It stamps it for the node to, which may be zero.
 func (g *Gate) SendAt(addr string, to NodeID, lane env.Lane, msg []byte) {
-	if g.settler != nil || g.Paused() || g.leftOut.by != 0 {
+	if g.settler != nil || g.Paused() || g.isLeftOut() {
 		return
 	}
 	start, vouched := g.node.Host().Start()

@@ -26,6 +26,7 @@ func (s *Survey) Orders(now time.Time, random func() uint64, amend func(admin.Se
 		}
 	}
 	s.refoundShards(first, now)
+	first.RetireNotedSpaces()
 	for _, r := range s.Nodes {
 		for _, bag := range r.WideBags {
 			first.Relist(bag, random)

@@ -57,6 +57,15 @@ func (s *State) Rebuilt(generation uint64, founders, boots []uint64, clusterVers
 	return &next
 }
 
+// Founding tells apart two recoveries that have chosen the same generation, since no process takes part in both.
+// Copies of a recovered cluster share it. It is zero until the first recovery.
+func (s *State) Founding() uint64 {
+	if Base(s.Version) == 0 || len(s.FounderBoots) == 0 {
+		return 0
+	}
+	return slices.Max(s.FounderBoots)
+}
+
 // The copy may have missed any move. So until a shard's leader has settled it again, any member may hold
 // one of its replicas. Only a member's own word rules that out, which lets it leave while some shard is down.
 
