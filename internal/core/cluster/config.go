@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/identity"
+	"github.com/shardline/shardline/internal/core/cluster/recovery"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
-	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
@@ -88,8 +88,8 @@ type App interface {
 	LeaderChanged(shard uint32)
 	// Load counts the commands that the local leader of shard has applied, and those of them that any part of a wide bag could have had.
 	Load(shard uint32) (all, spread uint64)
-	// WideBags returns the bags that the local replica of shard knows to be wide, or will once it has applied these entries.
-	WideBags(shard uint32, unapplied [][]byte) []catalog.Bag
+	// Contents returns those that the local replica of shard will have once it has applied these entries.
+	Contents(shard uint32, unapplied [][]byte) recovery.Contents
 	// Relocate asks some of the clients in the last SetCensus to move.
 	Relocate([]topology.Relocation)
 }

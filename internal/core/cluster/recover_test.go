@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster/recovery"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/tools/operator"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -28,6 +29,9 @@ func (r *rig) recoveryAmong(nodes []*testNode) operator.Recovery {
 		Addrs: []string{nodes[0].Addr()}, AcceptLoss: true, Now: nodes[0].Life().Wall, Random: r.Rand.Uint64,
 		Announce: func(operator.Findings) {},
 		Ask: func(addr, command string, request, reply any) error {
+			if body, _ := json.Marshal(request); len(body) > limits.RequestBytes {
+				return errcode.New(errcode.TooLarge, "the request is over the limit")
+			}
 			for _, n := range nodes {
 				if n.Addr() == addr && n.Life() != nil {
 					return r.admin(n, command, request, reply)

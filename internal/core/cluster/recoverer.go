@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/cluster/recovery"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -38,14 +39,19 @@ type recoverer struct {
 	orders []func()
 	// unlisted is the address of the last node that reported to this one, and that its catalog lacks. It may have a later one.
 	unlisted string
+	// parts are those of the next catalog that have come under the present ballot.
+	parts []byte
 }
 
 func (r *recoverer) command(command string, body []byte, reply func(any, error)) {
+	var inspection recovery.Inspection
 	var pause recovery.PauseOrder
 	var entry recovery.EntryOrder
 	switch {
 	case len(r.orders) >= maxAsks:
 		reply(nil, errBusy)
+	case command == admin.InspectNode && json.Unmarshal(body, &inspection) == nil && inspection.Listing != nil:
+		r.orders = append(r.orders, func() { r.keepListing(inspection.Listing, reply) })
 	case command == admin.InspectNode:
 		r.report(reply)
 	case command == admin.PauseNode && json.Unmarshal(body, &pause) == nil && pause.Ballot != 0:
@@ -70,7 +76,7 @@ func (r *recoverer) report(reply func(any, error)) {
 	report := &recovery.Report{
 		Member: c.me.Member(), Boot: c.boot, Branch: *c.me.OwnBranch(), Pause: c.me.Pause, Catalog: c.encodedState(),
 		Holdings: c.host.Holdings(), Leads: slices.Concat(c.me.Join, c.gate.Leads(), []string{r.unlisted}), Forked: c.forked(), Dispute: c.dispute(),
-		Removed: c.host.RemovedReplicas(), LeaderTerms: map[uint32]uint64{},
+		Removed: c.host.RemovedReplicas(), LeaderTerms: map[uint32]uint64{}, Listing: c.me.Listing, TakesParts: true,
 	}
 	for group, guess := range c.leaders.groups {
 		if guess.node != 0 {
@@ -88,16 +94,16 @@ func (r *recoverer) report(reply func(any, error)) {
 		report.Applied = wire.Append(nil, k.state)
 	}
 	c.host.ReadUnapplied(c.state.OwnGroup(), func(entries [][]byte, err error) {
-		if report.Logged = entries; err != nil || report.Pause == nil {
-			reply(report, diskFailure(err))
+		if report.Logged = entries; err != nil {
+			reply(nil, diskFailure(err))
 			return
 		}
-		r.addWideBags(report, report.Holdings, reply)
+		r.addContents(report, report.Holdings, reply)
 	})
 }
 
-// addWideBags reads one replica's log at a time, and then replies.
-func (r *recoverer) addWideBags(report *recovery.Report, left []consensus.Holding, reply func(any, error)) {
+// addContents reads one replica's log at a time, and then replies.
+func (r *recoverer) addContents(report *recovery.Report, left []consensus.Holding, reply func(any, error)) {
 	if len(left) == 0 {
 		reply(report, nil)
 		return
@@ -107,12 +113,20 @@ func (r *recoverer) addWideBags(report *recovery.Report, left []consensus.Holdin
 			reply(nil, diskFailure(err))
 			return
 		}
-		for _, bag := range r.c.app.WideBags(left[0].Group, entries) {
-			if !slices.ContainsFunc(report.WideBags, bag.Is) {
-				report.WideBags = append(report.WideBags, bag)
-			}
+		report.Add(r.c.app.Contents(left[0].Group, entries))
+		r.addContents(report, left[1:], reply)
+	})
+}
+
+// keepListing succeeds on a full disk too, where the listing lasts only until a restart.
+func (r *recoverer) keepListing(listing *folder.Listing, reply func(any, error)) {
+	c := r.c
+	listing.Branch, c.me.Listing = c.me.BranchID(), listing
+	gateNode{c}.Save(c.me, nil, func(err error) {
+		if err != nil {
+			c.log.Warn("cannot save what a recovery has listed", "error", err)
 		}
-		r.addWideBags(report, left[1:], reply)
+		reply(struct{}{}, nil)
 	})
 }
 
@@ -131,6 +145,7 @@ func (r *recoverer) pause(order recovery.PauseOrder, reply func(any, error)) {
 			reply(nil, diskFailure(err))
 			return
 		}
+		r.parts = nil
 		c.log.Warn("an operator has paused this node for a recovery")
 		r.report(reply)
 	})
@@ -138,16 +153,23 @@ func (r *recoverer) pause(order recovery.PauseOrder, reply func(any, error)) {
 
 func (r *recoverer) enter(order recovery.EntryOrder, done func(error)) {
 	c := r.c
-	first, err := catalog.Decode(order.Catalog)
 	switch {
 	case order.Branch.ID == c.me.BranchID():
 		done(nil)
 		return
-	case !c.gate.Paused() || order.Ballot != c.me.Pause.Ballot || order.Boot != c.boot:
+	case !c.gate.Paused() || order.Ballot != c.me.Pause.Ballot || order.Boot != c.boot || order.Offset < 0 || order.Offset > len(r.parts):
 		done(errOtherRecovery)
 		return
-	case err != nil || first.Cluster != c.me.Cluster || first.Version <= c.state.Version || len(first.Groups) != len(c.state.Groups) ||
-		first.Member(uint64(c.me.ID)) == nil || slices.ContainsFunc(order.Sources, func(shard uint32) bool { return shard >= first.Shards || first.BaseOf(shard) <= c.state.BaseOf(shard) }):
+	}
+	order.Catalog = slices.Concat(r.parts[:order.Offset], order.Catalog)
+	if order.More {
+		r.parts = order.Catalog
+		done(nil)
+		return
+	}
+	first, err := catalog.Decode(order.Catalog)
+	if err != nil || first.Cluster != c.me.Cluster || first.Version <= c.state.Version || len(first.Groups) != len(c.state.Groups) ||
+		first.Member(uint64(c.me.ID)) == nil || slices.ContainsFunc(order.Sources, func(shard uint32) bool { return shard >= first.Shards || first.BaseOf(shard) <= c.state.BaseOf(shard) }) {
 		done(errcode.New(errcode.Invalid, "the recovery's catalog does not go on from this node's"))
 		return
 	}
@@ -170,6 +192,7 @@ func (r *recoverer) enter(order recovery.EntryOrder, done func(error)) {
 func (r *recoverer) resume(first *catalog.State, order recovery.EntryOrder) {
 	c := r.c
 	c.log.Warn("a recovery has begun a new branch, which ignores the nodes that were absent", "branch", catalog.ClusterName(order.Branch.ID), "shards_founded_here", order.Sources)
+	r.parts = nil
 	c.advance(first, nil)
 	c.copy.saved, c.joinedAt, c.stirredAt = first.Version, c.awake, c.awake
 	for _, founder := range order.Branch.Founders {

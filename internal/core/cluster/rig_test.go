@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/cluster/recovery"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
-	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -37,7 +37,9 @@ type testNode struct {
 	counters map[uint32]*counter
 	// rates are the commands per second that the shards pretend to run.
 	rates map[uint32]uint64
-	err   error
+	// contents are those that its replicas pretend to have.
+	contents recovery.Contents
+	err      error
 }
 
 func newRig(t *testing.T, base cluster.Config) *rig {
@@ -202,7 +204,7 @@ func leaders(s cluster.Stats) int  { return s.Leaders }
 
 type testApp struct{ *testNode }
 
-func (testApp) WideBags(uint32, [][]byte) []catalog.Bag { return nil }
+func (a testApp) Contents(uint32, [][]byte) recovery.Contents { return a.contents }
 
 func (a testApp) OpenShard(shard uint32, s *store.Shard, g consensus.Group) consensus.Machine {
 	c := &counter{shard: s, group: g}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/cluster/recovery"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/leader"
@@ -67,11 +68,16 @@ func (b *back) OpenShard(shard uint32, s *store.Shard, group consensus.Group) co
 	return b.host.Open(shard, s, group)
 }
 
-func (b *back) WideBags(shard uint32, unapplied [][]byte) (bags []catalog.Bag) {
-	for _, bag := range b.host.WideBags(shard, unapplied) {
-		bags = append(bags, catalog.Bag{Space: bag.Space, Signature: bag.Signature})
+func (b *back) Contents(shard uint32, unapplied [][]byte) recovery.Contents {
+	held := b.host.Contents(shard, unapplied)
+	contents := recovery.Contents{Spaces: held.Spaces}
+	for _, bag := range held.WideBags {
+		contents.WideBags = append(contents.WideBags, catalog.Bag{Space: bag.Space, Signature: bag.Signature})
 	}
-	return bags
+	for _, c := range held.Caps {
+		contents.CappedBags = append(contents.CappedBags, catalog.Bag{Space: c.Space, Signature: c.Signature, Cap: catalog.Cap(c.Cap)})
+	}
+	return contents
 }
 
 func (b *back) Deliver(from cluster.NodeID, payload []byte) {

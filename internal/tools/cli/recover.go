@@ -32,7 +32,8 @@ func newRecoverCommand() *cobra.Command {
 Without --accept-loss, this only lists the absent nodes and every shard that may lose confirmed writes. With
 it, the nodes pause for a moment and start a new branch of the cluster, which ignores the absent nodes
 for good. So first start every node that still has its disk. Each listed shard goes on from its best remaining
-replica, and the other shards lose nothing. No data folder is deleted.
+replica, and the other shards lose nothing. No data folder is deleted. --accept-loss refuses to give up more
+than the last run without it has listed.
 
 If this command is interrupted, the nodes may stay paused until it is run again. --timeout bounds the wait for each node.`,
 		Args: exactArgs(0),
@@ -117,12 +118,18 @@ func printFindings(out io.Writer, found operator.Findings) {
 			fmt.Fprintf(out, "Shard %d loses any confirmed write that %s lacks.\n", loss.Shard, loss.Source)
 		}
 	}
+	for _, id := range found.DeadSpaces {
+		fmt.Fprintf(out, "The space with the ID %d was dropped, or the catalog has lost it. What is left of it is deleted.\n", id)
+	}
 	switch {
 	case found.CatalogLost:
-		fmt.Fprintln(out, "The catalog loses any change that none of these nodes has heard of: a new space would vanish, and a revoked token would work again.")
+		fmt.Fprintln(out, "The catalog loses any change that none of these nodes has heard of: a new space would vanish, a revoked token would work again, and a cap, pause or quota would be as it was before.")
 	case !found.Needed:
 		fmt.Fprintln(out, "Every shard and the catalog can go on with these nodes, so there is nothing to recover.")
 	case len(found.Losses) == 0:
 		fmt.Fprintln(out, "An earlier recovery was interrupted. Finishing it loses nothing more.")
+	}
+	for _, c := range found.Caps {
+		fmt.Fprintf(out, "The bag %s of the space %s is capped at %d tuples. If you had lifted or raised that cap, do so again before anything writes to the bag.\n", c.Pattern, c.Space, c.Keep)
 	}
 }

@@ -130,8 +130,10 @@ func (l *look) dialed() (addrs []string) {
 }
 
 func (l *look) findings() Findings {
-	f := Findings{Needed: l.Needed(), Nodes: l.dialed(), Absent: []Absentee{}, Losses: []recovery.Loss{}}
-	f.addLosses(l.Survey)
+	f := Findings{Needed: l.Needed(), Nodes: l.dialed(), Absent: []Absentee{}, Losses: []recovery.Loss{}, Caps: []recovery.Cap{}, DeadSpaces: []uint64{}}
+	if f.Needed {
+		f.addLosses(l.Survey)
+	}
 	for _, member := range l.Catalog.Members {
 		if l.Node(member.ID) != nil {
 			continue

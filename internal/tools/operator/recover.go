@@ -23,6 +23,9 @@ const (
 // ErrNeedsConsent is the result of a Recovery that has found something to do, and was not allowed to.
 var ErrNeedsConsent = errors.New("nothing was changed. Start every node that still has its disk. If the rest are gone for good, repeat this with --accept-loss")
 
+// ErrUnlisted is in the error of a Recovery that would give up more than the last run without AcceptLoss has listed.
+var ErrUnlisted = errors.New("that was not in the last list. Start every node that still has its disk. To accept more, first run this again without --accept-loss")
+
 // Recovery takes a cluster that has lost too many disks into a new branch; see package recovery.
 type Recovery struct {
 	// Addrs are those of some nodes. The others are found through them.
@@ -51,6 +54,10 @@ type Findings struct {
 	Absent      []Absentee      `json:"absent"`
 	Losses      []recovery.Loss `json:"losses"`
 	CatalogLost bool            `json:"catalog_lost"`
+	// Caps may have been lifted by the changes that the catalog loses.
+	Caps []recovery.Cap `json:"caps"`
+	// DeadSpaces are the IDs of those that the catalog lacks, and whose tuples are deleted.
+	DeadSpaces []uint64 `json:"dead_spaces"`
 }
 
 // Absentee is a member that does not take part, and so is shut out.
@@ -72,12 +79,19 @@ func (r Recovery) Run() (Findings, error) {
 	case !found.Needed:
 		return found, nil
 	case !r.AcceptLoss:
-		return found, ErrNeedsConsent
+		inspection := recovery.Inspection{Listing: first.Listing()}
+		return found, cmp.Or(r.askAll(first, first.Nodes, admin.InspectNode, func(int) (request, reply any) { return inspection, nil }), ErrNeedsConsent)
+	}
+	if err := cmp.Or(refuseUnlisted(first.Survey), first.RefuseOversized()); err != nil {
+		return found, err
 	}
 	r.Addrs = first.dialed()
 	latest := first
 	for range recoveryTries {
 		failure := r.try(latest, &found)
+		if errors.Is(failure, ErrUnlisted) {
+			return found, UnfinishedError{failure}
+		}
 		if latest, err = r.steadyLook(); err != nil {
 			break
 		} else if !latest.Needed() {
@@ -113,8 +127,23 @@ func (r Recovery) try(l *look, found *Findings) error {
 	if found.addLosses(paused) {
 		r.Announce(*found)
 	}
+	if err := refuseUnlisted(paused); err != nil {
+		return err
+	}
 	orders := paused.Orders(r.Now(), r.Random, r.AmendSetting)
-	return r.askAll(l, paused.Nodes, admin.EnterBranch, func(i int) (request, reply any) { return orders[i], nil })
+	for part := range orders[0].Parts() {
+		if err := r.askAll(l, paused.Nodes, admin.EnterBranch, func(i int) (request, reply any) { return orders[i].Parts()[part], nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func refuseUnlisted(s *recovery.Survey) error {
+	if more := s.Unlisted(); more != nil {
+		return fmt.Errorf("%w, and %w", more, ErrUnlisted)
+	}
+	return nil
 }
 
 func (r Recovery) askAll(l *look, nodes []*recovery.Report, command string, bodies func(i int) (request, reply any)) error {
@@ -140,5 +169,18 @@ func (f *Findings) addLosses(s *recovery.Survey) (more bool) {
 			f.Losses[i], more = loss, true
 		}
 	}
-	return more
+	known := len(f.Caps) + len(f.DeadSpaces)
+	f.Caps, f.DeadSpaces = union(f.Caps, s.DoubtfulCaps()), union(f.DeadSpaces, s.DeadSpaces())
+	return more || len(f.Caps)+len(f.DeadSpaces) > known
+}
+
+// union returns a new list, which is never nil.
+func union[T comparable](known, found []T) []T {
+	all := append([]T{}, known...)
+	for _, item := range found {
+		if !slices.Contains(known, item) {
+			all = append(all, item)
+		}
+	}
+	return all
 }

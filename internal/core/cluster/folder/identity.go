@@ -46,6 +46,8 @@ type Identity struct {
 	Copy   *CopyState `json:"copy,omitempty"`
 	// Pause is set from when a recovery has stopped the node until it has entered the new branch.
 	Pause *Pause `json:"pause,omitempty"`
+	// Listing is what an operator was last told that a recovery would give up.
+	Listing *Listing `json:"listing,omitempty"`
 	// StartsSince is the branch at whose entry the node last forgot the other nodes' starts.
 	StartsSince uint64 `json:"starts_since,omitempty"`
 	// Place, LogPlace and Boot are those of the data, its log and the machine at the last start.
@@ -151,4 +153,19 @@ type Pause struct {
 	Ballot uint64 `json:"ballot"`
 	// Nonce lasts as long as the pause, so it proves that the node has done nothing since an earlier report.
 	Nonce uint64 `json:"nonce"`
+}
+
+// Listing bounds what a recovery may give up; see recovery/listing.go.
+type Listing struct {
+	// Branch is the node's at that time. The Listing with the highest Serial counts.
+	Branch uint64 `json:"branch"`
+	Serial uint64 `json:"serial"`
+	// Nodes have answered.
+	Nodes []uint64 `json:"nodes"`
+	// Shards may lose writes, and the Empty ones lose all.
+	Shards      []uint32 `json:"shards,omitempty"`
+	Empty       []uint32 `json:"empty,omitempty"`
+	CatalogLost bool     `json:"catalog_lost,omitempty"`
+	// Spaces are dropped.
+	Spaces []uint64 `json:"spaces,omitempty"`
 }

@@ -28,7 +28,9 @@ func (g *Gate) Pause(ballot uint64, done func(error)) {
 
 // Enter takes a paused node into a recovery's branch, once that and the branch's first catalog are on disk. The node must not be Saving.
 func (g *Gate) Enter(b *folder.Branch, catalog []byte, done func(error)) {
-	enter := func(me *folder.Identity) { me.Branch, me.StartsSince, me.Pause, me.Copy = b, b.ID, nil, nil }
+	enter := func(me *folder.Identity) {
+		me.Branch, me.StartsSince, me.Pause, me.Copy, me.Listing = b, b.ID, nil, nil, nil
+	}
 	me := *g.me
 	enter(&me)
 	g.node.Save(me, catalog, func(err error) {

@@ -29,8 +29,10 @@ type Report struct {
 	Applied  []byte              `json:"applied,omitempty"`
 	Logged   [][]byte            `json:"logged,omitempty"`
 	Holdings []consensus.Holding `json:"holdings"`
-	// WideBags are those that the node's replicas know, which every copy of the catalog may have missed. Only a paused node lists them.
-	WideBags []catalog.Bag `json:"wide_bags,omitempty"`
+	Contents
+	// Listing is the last that the node was given. TakesParts is false before release 0.5; see EntryOrder.Parts.
+	Listing    *folder.Listing `json:"listing,omitempty"`
+	TakesParts bool            `json:"takes_parts,omitempty"`
 	// These are by group: the last replica that the node has deleted as removed, and the term of the leader that it believes in.
 	Removed     map[uint32]uint64 `json:"removed,omitempty"`
 	LeaderTerms map[uint32]uint64 `json:"leader_terms,omitempty"`
@@ -41,6 +43,11 @@ type Report struct {
 	Forked string `json:"forked,omitempty"`
 	// Dispute says why nobody is vouched for in one of the node's groups, if that is so.
 	Dispute string `json:"dispute,omitempty"`
+}
+
+// Inspection is the body of admin.InspectNode, if it has one. The node keeps the Listing.
+type Inspection struct {
+	Listing *folder.Listing `json:"listing,omitempty"`
 }
 
 // PauseOrder is the body of admin.PauseNode. The node must be this one, and still in this branch.
@@ -56,6 +63,9 @@ type EntryOrder struct {
 	Boot    uint64        `json:"boot"`
 	Branch  folder.Branch `json:"branch"`
 	Catalog []byte        `json:"catalog"`
+	// Offset is where Catalog lies in the whole. With More, the node only keeps it for the next part.
+	Offset int  `json:"offset,omitempty"`
+	More   bool `json:"more,omitempty"`
 	// Sources are the shards that this node founds again.
 	Sources []uint32 `json:"sources,omitempty"`
 }

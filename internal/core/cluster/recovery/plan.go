@@ -26,6 +26,11 @@ func (s *Survey) Orders(now time.Time, random func() uint64, amend func(admin.Se
 		}
 	}
 	s.refoundShards(first, now)
+	first.Bags = s.latestBags()
+	for _, id := range s.DeadSpaces() {
+		first.LastSpace = max(first.LastSpace, id)
+		first.NoteDrop(id)
+	}
 	first.RetireNotedSpaces()
 	for _, r := range s.Nodes {
 		for _, bag := range r.WideBags {

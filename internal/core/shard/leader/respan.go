@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -45,12 +46,12 @@ func (l *leader) respanned(*call, result) {
 	}
 }
 
-// WideBags returns the bags that the local replica of a shard knows to be wide, or will once it has applied these entries.
-func (h *Host) WideBags(shard uint32, unapplied [][]byte) []command.Bag {
+// Contents returns those that the local replica of a shard will have once it has applied these entries.
+func (h *Host) Contents(shard uint32, unapplied [][]byte) machine.Contents {
 	for _, r := range h.memory.replicas {
 		if r.shard == shard {
-			return r.machine.KnownWideBags(unapplied)
+			return r.machine.Contents(unapplied)
 		}
 	}
-	return nil
+	return machine.Contents{}
 }

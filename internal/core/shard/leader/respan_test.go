@@ -14,9 +14,9 @@ func TestAReplicaNamesTheWideBagsOfItsStateAndOfItsUnappliedEntries(t *testing.T
 		r.send(c)
 		for r.links.Flush() || r.host.Flush() {
 		}
-		require.Empty(t, r.host.WideBags(0, nil))
-		require.Equal(t, []command.Bag{bagA}, r.host.WideBags(0, r.log[r.applied:]))
+		require.Empty(t, r.host.Contents(0, nil).WideBags)
+		require.Equal(t, []command.Bag{bagA}, r.host.Contents(0, r.log[r.applied:]).WideBags)
 		r.settle()
-		require.Equal(t, []command.Bag{bagA}, r.host.WideBags(0, nil))
+		require.Equal(t, []command.Bag{bagA}, r.host.Contents(0, nil).WideBags)
 	}
 }

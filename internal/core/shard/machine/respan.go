@@ -1,9 +1,6 @@
 package machine
 
-import (
-	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/store"
-)
+import "github.com/shardline/shardline/internal/core/shard/command"
 
 // A recovery may take a home back to before it listed a part, or a part back to before it closed. So every shard then logs Respan.
 // A home lists all shards in each of its spans, and those that have no part soon leave again. A part stores nothing new
@@ -45,32 +42,6 @@ func (m *Machine) homeBags() (bags []command.Bag) {
 	for _, space := range m.WideSpaces() {
 		for _, span := range m.WideBags(space) {
 			bags = append(bags, command.Bag{Space: space, Signature: span.Signature})
-		}
-	}
-	return bags
-}
-
-// KnownWideBags returns the bags that have a span or have had a part here, or will once these entries are applied. It may repeat some.
-func (m *Machine) KnownWideBags(unapplied [][]byte) []command.Bag {
-	bags := m.homeBags()
-	for _, part := range m.partRecords() {
-		key := store.BagKey(part.Bag)
-		bags = append(bags, command.Bag{Space: key.Space(), Signature: key.Signature()})
-	}
-	for _, entry := range unapplied {
-		for _, rest := splitEntry(entry); len(rest) > 0; {
-			var c command.Logged
-			rest = m.decodeOver(&c, rest)
-			switch c := c.Command.(type) {
-			case *command.Widen:
-				bags = append(bags, c.Bag)
-			case *command.Obey:
-				bags = append(bags, c.Bag)
-			case *command.Try:
-				for _, order := range c.Orders {
-					bags = append(bags, order.Bag)
-				}
-			}
 		}
 	}
 	return bags
