@@ -118,6 +118,9 @@ func printFindings(out io.Writer, found operator.Findings) {
 			fmt.Fprintf(out, "Shard %d loses any confirmed write that %s lacks.\n", loss.Shard, loss.Source)
 		}
 	}
+	if len(found.Losses) > 0 {
+		fmt.Fprintln(out, "A large value that loses a piece on one of these shards is deleted whole, even if a finished job's result names it.")
+	}
 	for _, id := range found.DeadSpaces {
 		fmt.Fprintf(out, "The space with the ID %d was dropped, or the catalog has lost it. What is left of it is deleted.\n", id)
 	}

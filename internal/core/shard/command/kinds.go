@@ -58,6 +58,7 @@ const (
 	KindTrim        Kind = 38
 	KindBeginTenure Kind = 39
 
+	KindMendValues  Kind = 55
 	KindBeginPut    Kind = 57
 	KindPutPiece    Kind = 58
 	KindSealPut     Kind = 59
@@ -104,6 +105,9 @@ const (
 	KindBook        Kind = 125
 	KindDescribe    Kind = 106
 	KindFollow      Kind = 107
+
+	KindCheckPieces Kind = 108
+	KindCheckValues Kind = 109
 
 	KindTouchPut   Kind = 115
 	KindGetPiece   Kind = 116
@@ -216,6 +220,9 @@ var kinds = [Kinds]struct {
 	KindTouchPut:    {empty[TouchPut], wire.Version4},
 	KindGetPiece:    {empty[GetPiece], wire.Version4},
 	KindListValues:  {empty[ListValues], wire.Version4},
+	KindMendValues:  {empty[MendValues], wire.Version5},
+	KindCheckPieces: {empty[CheckPieces], wire.Version5},
+	KindCheckValues: {empty[CheckValues], wire.Version5},
 	KindReserveJob:  {empty[ReserveJob], wire.Version4},
 }
 

@@ -125,13 +125,16 @@ func init() {
 		// Large values
 		command.KindBeginPut:    {serve: l.propose, diskFull: l.refuseForRoom},
 		command.KindPutPiece:    {serve: l.propose, diskFull: l.refuseForRoom},
-		command.KindSealPut:     {serve: l.propose},
+		command.KindSealPut:     {serve: l.serveSealPut},
 		command.KindDeleteValue: {serve: l.propose},
 		command.KindDropPieces:  {serve: l.propose},
 		command.KindEndPuts:     {applied: l.putsEnded},
 		command.KindTouchPut:    {serve: typed(l.serveTouchPut)},
 		command.KindGetPiece:    {serve: l.confirm, confirmed: typed(l.getPiece)},
 		command.KindListValues:  {serve: l.confirm, confirmed: typed(l.listValues)},
+		command.KindMendValues:  {serve: l.propose},
+		command.KindCheckPieces: {serve: l.acceptCheck, confirmed: typed(l.answerCheckPieces)},
+		command.KindCheckValues: {serve: l.acceptCheck, confirmed: typed(l.answerCheckValues)},
 
 		// Watches
 		command.KindFollow:      {serve: l.confirm, confirmed: l.follow},

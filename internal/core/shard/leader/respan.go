@@ -30,6 +30,7 @@ func (l *leader) followRecovery() {
 		}
 	}
 	l.respanning.isPending = true
+	l.followClusterVersion()
 	l.proposeOwn(respan)
 }
 

@@ -86,6 +86,8 @@ type ledger struct {
 	bookings map[uint32]command.Booking
 	// respanned is the Base of the last Respan.
 	respanned uint64
+	// valuesMended is the last Base of a MendValues.
+	valuesMended uint64
 	// updated has the bits of WasUpdated.
 	updated buckets
 	// moves counts each space's batches that have got another priority.
@@ -116,6 +118,7 @@ func (m *Machine) Save() {
 	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
 	record.Replacers = m.ledger.replacers.records()
 	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
+	record.ValuesMended = m.ledger.valuesMended
 	record.Untallied = m.untalliedSpaces()
 	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
 	record.Bookings, record.Kept = m.Bookings(), m.keptCounters()
@@ -235,7 +238,7 @@ func (m *Machine) loadLedger() {
 	m.loadBookings(record.Bookings)
 	m.loadKept(record.Kept)
 	m.jobBags.load(&record)
-	m.ledger.respanned = record.Respanned
+	m.ledger.respanned, m.ledger.valuesMended = record.Respanned, record.ValuesMended
 	m.loadMarks(record.Marks)
 	m.ledger.announced = record.Announced
 	for _, expected := range record.Expected {

@@ -93,8 +93,7 @@ func (m *Machine) beginPut(c *command.BeginPut, _ *command.Pick) command.Outcome
 	case len(ps.all)-m.ownPuts(c.Claim) >= limits.ShardPuts:
 		return command.Refuse(errcode.New(errcode.Overloaded, "shard %d has %d values that are being put or deleted, which is its limit", m.shard, limits.ShardPuts))
 	}
-	ps.lastSerial = max(ps.lastSerial+1, m.stamp*serialsPerMilli)
-	m.store.Put(noSpace, lastSerialKey, binary.AppendUvarint(nil, ps.lastSerial))
+	m.nextSerial()
 	p := &putRecord{Space: c.Space, Value: wire.Value{Shard: m.shard, Serial: ps.lastSerial}, Spread: 1}
 	if c.Claim != nil {
 		p.Claim = new(*c.Claim)
@@ -113,6 +112,12 @@ func (m *Machine) ownPuts(claim *uint64) int {
 		return 0
 	}
 	return len(m.puts.ofClaims[*claim])
+}
+
+func (m *Machine) nextSerial() {
+	ps := &m.puts
+	ps.lastSerial = max(ps.lastSerial+1, m.stamp*serialsPerMilli)
+	m.store.Put(noSpace, lastSerialKey, binary.AppendUvarint(nil, ps.lastSerial))
 }
 
 func (m *Machine) sealPut(c *command.SealPut, _ *command.Pick) command.Outcome {
@@ -134,9 +139,9 @@ func spreadOf(size uint64) uint32 { return uint32(min(wire.Pieces(size), limits.
 
 func putEnded(forJob bool) command.Outcome {
 	if forJob {
-		return command.Refuse(errcode.New(errcode.NoValue, "the put was given up, because its job's claim has ended or its client was silent for %v", limits.PutIdle))
+		return command.Refuse(errcode.New(errcode.NoValue, "the put was given up, because its job's claim has ended, the cluster was recovered, or its client was silent for %v", limits.PutIdle))
 	}
-	return command.Refuse(errcode.New(errcode.NoValue, "the put was given up, because its client was silent for %v", limits.PutIdle))
+	return command.Refuse(errcode.New(errcode.NoValue, "the put was given up, because the cluster was recovered or its client was silent for %v", limits.PutIdle))
 }
 
 func (m *Machine) storeValue(p *putRecord) {
@@ -186,22 +191,35 @@ func (m *Machine) deleteValue(c *command.DeleteValue, _ *command.Pick) command.O
 		}
 		return outcome
 	}
-	p, isPut := m.puts.all[c.Value.Serial]
-	if record, isStored := m.store.Get(c.Space, ValueKey(c.Value.Serial)); isStored {
-		p = &putRecord{Space: c.Space}
-		decode(record, &p.Value)
-		p.Spread = spreadOf(p.Value.Size)
-	}
-	if p == nil || p.IsDoomed || p.Space != c.Space || p.isSealed() && !m.isSameValue(&p.Value, c.Value) {
+	p := m.liveValue(c.Space, c.Value.Serial)
+	if p == nil || p.isSealed() && !m.isSameValue(&p.Value, c.Value) {
 		return command.Outcome{Status: command.Done}
 	}
-	if isPut {
+	m.deleteLive(p)
+	return command.Outcome{Status: command.Done, Changed: true}
+}
+
+// liveValue returns a value that is open, sealed or stored, or else nil.
+func (m *Machine) liveValue(space, serial uint64) *putRecord {
+	if record, isStored := m.store.Get(space, ValueKey(serial)); isStored {
+		p := &putRecord{Space: space}
+		decode(record, &p.Value)
+		p.Spread = spreadOf(p.Value.Size)
+		return p
+	}
+	if p := m.puts.all[serial]; p != nil && !p.IsDoomed && p.Space == space {
+		return p
+	}
+	return nil
+}
+
+func (m *Machine) deleteLive(p *putRecord) {
+	if m.puts.all[p.Value.Serial] != nil {
 		m.removePut(p)
 	} else {
-		m.store.Delete(c.Space, ValueKey(c.Value.Serial))
+		m.store.Delete(p.Space, ValueKey(p.Value.Serial))
 	}
 	m.doom(p)
-	return command.Outcome{Status: command.Done, Changed: true}
 }
 
 func (m *Machine) endPuts(c *command.EndPuts) {

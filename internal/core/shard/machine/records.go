@@ -129,6 +129,8 @@ type ledgerRecord struct {
 	Parts []partRecord  `msg:"pt,omitempty"`
 	// Respanned is 0 until a recovery at version 4.
 	Respanned uint64 `msg:"rb,omitempty"`
+	// ValuesMended is 0 before version 5.
+	ValuesMended uint64 `msg:"vm,omitempty"`
 	// Reports is empty before version 4.
 	Reports []reportRecord `msg:"gr,omitempty"`
 	// These four are empty before cluster version 5.

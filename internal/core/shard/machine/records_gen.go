@@ -1542,8 +1542,8 @@ func (z *jobBagsRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(44)
-	var zb0001Mask uint64 /* 44 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1625,77 +1625,81 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Reports == nil {
+	if z.ValuesMended == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Early == nil {
+	if z.Reports == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Taken == nil {
+	if z.Early == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.LastTaken == 0 {
+	if z.Taken == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Recount == nil {
+	if z.LastTaken == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Pending == nil {
+	if z.Recount == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.LastPending == 0 {
+	if z.Pending == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Conversions == nil {
+	if z.LastPending == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Running == nil {
+	if z.Conversions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Capped == nil {
+	if z.Running == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Moves == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Tenures == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Pauses == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Bookings == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.JobBags == nil {
+	if z.Bookings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Bars == nil {
+	if z.JobBags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Kept == nil {
+	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
+	}
+	if z.Kept == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1973,6 +1977,11 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Respanned)
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "vm"
+			o = append(o, 0xa2, 0x76, 0x6d)
+			o = msgp.AppendUint64(o, z.ValuesMended)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "gr"
 			o = append(o, 0xa2, 0x67, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
@@ -1994,7 +2003,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "ge"
 			o = append(o, 0xa2, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Early)))
@@ -2006,7 +2015,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "gt"
 			o = append(o, 0xa2, 0x67, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
@@ -2018,12 +2027,12 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "gl"
 			o = append(o, 0xa2, 0x67, 0x6c)
 			o = msgp.AppendUint64(o, z.LastTaken)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "gc"
 			o = append(o, 0xa2, 0x67, 0x63)
 			if z.Recount == nil {
@@ -2036,7 +2045,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
@@ -2054,12 +2063,12 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "lp"
 			o = append(o, 0xa2, 0x6c, 0x70)
 			o = msgp.AppendUint64(o, z.LastPending)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "cv"
 			o = append(o, 0xa2, 0x63, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Conversions)))
@@ -2071,7 +2080,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "rn"
 			o = append(o, 0xa2, 0x72, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
@@ -2083,7 +2092,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "cb"
 			o = append(o, 0xa2, 0x63, 0x62)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
@@ -2091,7 +2100,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Capped[za0033])
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "rk"
 			o = append(o, 0xa2, 0x72, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
@@ -2102,7 +2111,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Moves[za0034].Value)
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "tn"
 			o = append(o, 0xa2, 0x74, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
@@ -2114,7 +2123,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "ps"
 			o = append(o, 0xa2, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
@@ -2126,7 +2135,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -2138,7 +2147,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "bk"
 			o = append(o, 0xa2, 0x62, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
@@ -2150,7 +2159,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "jb"
 			o = append(o, 0xa2, 0x6a, 0x62)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
@@ -2162,7 +2171,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "bc"
 			o = append(o, 0xa2, 0x62, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
@@ -2179,7 +2188,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Bars[za0040].Attempt)
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
@@ -2931,6 +2940,12 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Respanned")
 				return
 			}
+		case "vm":
+			z.ValuesMended, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ValuesMended")
+				return
+			}
 		case "gr":
 			var zb0040 uint32
 			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3437,7 +3452,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0024 := range z.Parts {
 		s += z.Parts[za0024].Msgsize()
 	}
-	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
+	s += 3 + msgp.Uint64Size + 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
 	for za0025 := range z.Reports {
 		s += 1 + z.Reports[za0025].Posted.Msgsize() + msgp.ArrayHeaderSize
 		for za0026 := range z.Reports[za0025].After {

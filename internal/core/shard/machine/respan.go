@@ -1,6 +1,9 @@
 package machine
 
-import "github.com/shardline/shardline/internal/core/shard/command"
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 // A recovery may take a home back to before it listed a part, or a part back to before it closed. So every shard then logs Respan.
 // A home lists all shards in each of its spans, and those that have no part soon leave again. A part stores nothing new
@@ -14,6 +17,9 @@ func (m *Machine) respan(c *command.Respan) {
 		return
 	}
 	m.ledger.respanned = c.Base
+	if m.Version() >= wire.Version5 {
+		m.giveUpOpenPuts()
+	}
 	for bag, part := range m.ledger.parts {
 		if part.Epoch < c.Base {
 			part.Order = command.Drain
