@@ -33,10 +33,15 @@ func (x *exchange) beginUpload(ctx context.Context, op wire.Op) error {
 	if err := x.authorize(op); err != nil {
 		return err
 	}
-	if x.r.ContentLength < 0 {
-		return x.takeRoom(ctx, x.handler.rooms.bodies, limits.HTTPBodyBytes)
+	size := x.r.ContentLength
+	if size < 0 {
+		size = limits.HTTPBodyBytes
 	}
-	return x.takeRoom(ctx, x.handler.rooms.bodies, x.r.ContentLength)
+	if err := x.takeRoom(ctx, x.handler.rooms.bodies, size); err != nil {
+		return err
+	}
+	x.handler.AwaitMemory(int(size))
+	return nil
 }
 
 func (x *exchange) receive(ctx context.Context, op wire.Op, body *bytes.Buffer) error {

@@ -23,6 +23,9 @@ var openAPI []byte
 
 // Handler serves every path under /v1/.
 type Handler struct {
+	// AwaitMemory is called before a large body is read. It may be replaced before the first request.
+	AwaitMemory func(bytes int)
+
 	mux       *http.ServeMux
 	sessions  *pool
 	rooms     rooms
@@ -51,7 +54,7 @@ type endpoint func(*exchange) error
 // turns, so that they have at most uploadBytes together, or one is alone. Large replies are counted in unwritten.
 func New(dial func(ctx context.Context) (net.Conn, error), authorize Authorize, uploadBytes int64, unwritten *Unwritten) *Handler {
 	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), waiters: newWaiters(), rooms: newRooms(uploadBytes), authorize: authorize}
-	h.unwritten = unwritten
+	h.unwritten, h.AwaitMemory = unwritten, func(int) {}
 	allowed := map[string][]string{}
 	for route, serve := range endpoints() {
 		h.mux.Handle(route, h.withSession(checkingQuery(queryKeys[route], serve)))
