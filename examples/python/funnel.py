@@ -8,6 +8,7 @@ The top ten is shown whenever it changes.
 """
 
 import asyncio
+import contextlib
 import sys
 from functools import partial
 from pathlib import Path
@@ -78,7 +79,8 @@ async def show_top_ten(space: aio.Space) -> None:
 
 async def dock_and_steer(space: aio.Space) -> None:
     options = {"reads": [CUTOFF], "ahead": 0, "until_done": True, "after": [MOLECULE, PREPARED]}
-    await space.work(dock, *CANDIDATE, setup=DEAR, limit=PILOT, progress=False, **options)
+    with contextlib.suppress(shardline.Unfinished):  # The pilot leaves most candidates.
+        await space.work(dock, *CANDIDATE, setup=DEAR, limit=PILOT, progress=False, **options)
 
     await space.wait(*PREPARED, after=MOLECULE)
     await space.move("candidate", int, str, where(float, ge=PROMISING), priority=5)

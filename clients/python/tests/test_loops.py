@@ -109,7 +109,8 @@ def writing_itself_again(job):
 def test_a_pool_whose_jobs_renew_themselves_is_not_broken(space, monkeypatch):
     monkeypatch.setattr(pool_failures, "STALL_SECONDS", 0)
     space.out("job", 1)
-    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+    with pool, pytest.raises(shardline.Unfinished, match="limit"):
         for_each(space, lambda job: pool.submit(writing_itself_again, job), limit=20)
     assert space.count("job", int) == (1, 0, 0)
 
