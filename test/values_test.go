@@ -278,3 +278,48 @@ func TestValuesOfAWideBagsJobsOutliveTheTuplesThatNameThem(t *testing.T) {
 		s.requireValue(ref, data)
 	}
 }
+
+// changingWriter empties a file's second piece once the first has been read.
+type changingWriter struct{ path string }
+
+func (w changingWriter) Write(data []byte) (int, error) {
+	return len(data), errors.Join(os.Truncate(w.path, piece), os.Truncate(w.path, 2*piece))
+}
+
+func TestASharedCacheIsNotTrusted(t *testing.T) {
+	s, cache := valueSpace(t, sharedAddrs(t))
+	t.Setenv("TMPDIR", t.TempDir())
+	data := randomBytes(2 * piece)
+	ref := s.put(data)
+	shared, err := s.ValuePath(s.ctx, ref)
+	require.NoError(t, errors.Join(err, os.Chmod(cache, 0o777)))
+	own, err := s.ValuePath(s.ctx, ref)
+	require.NoError(t, err)
+	require.ErrorIs(t, s.Get(s.ctx, ref, changingWriter{shared}), sl.ErrNoValue)
+	kept, err := os.ReadFile(own)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(data, kept))
+}
+
+func TestGetDoesWithoutACacheThatItCannotWrite(t *testing.T) {
+	s, _ := valueSpace(t, sharedAddrs(t))
+	data := randomBytes(piece)
+	ref := s.put(data)
+	path, err := s.ValuePath(s.ctx, ref)
+	require.NoError(t, errors.Join(err, os.Remove(path), os.Mkdir(path+".part", 0o700)))
+	s.requireValue(ref, data)
+}
+
+func TestManyPutsShareAConnection(t *testing.T) {
+	s, _ := valueSpace(t, sharedAddrs(t))
+	data := randomBytes(9 * piece)
+	var puts sync.WaitGroup
+	for range 12 {
+		puts.Go(func() {
+			_, err := s.Put(s.ctx, bytes.NewReader(data))
+			assert.NoError(t, err)
+		})
+	}
+	puts.Wait()
+	require.Len(t, s.refs(), 12)
+}

@@ -1,18 +1,21 @@
 """Large values."""
 
 import asyncio
+import hashlib
 import os
 import subprocess
 import threading
 import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import shardline
 from shardline._transport import wire
 from shardline._transport.wire import PIECE_BYTES
-from shardline._values import cache
+from shardline._values import cache, transfer
 from shardline._values.transfer import Transfer
+from support import eventually
 
 
 @pytest.fixture(autouse=True)
@@ -235,3 +238,66 @@ def test_any_number_of_stuck_transfers_can_be_cancelled(behind_proxy, proxy):
         return stuck
 
     assert not asyncio.run(main())
+
+
+def test_a_put_is_kept_alive_while_its_pipe_pauses(behind_proxy, proxy, tmp_path, monkeypatch):
+    monkeypatch.setattr(transfer, "_TOUCH_SECONDS", 0.05)
+    os.mkfifo(tmp_path / "pipe")
+    with ThreadPoolExecutor() as threads:
+        put = threads.submit(behind_proxy.put, tmp_path / "pipe")
+        with open(tmp_path / "pipe", "wb") as pipe:
+            pipe.write(bytes(PIECE_BYTES))
+            pipe.flush()
+            for _ in range(2):
+                assert "body" not in proxy.await_request(wire.PUT_PIECE)
+    assert behind_proxy.get(put.result()) == bytes(PIECE_BYTES)
+
+
+def test_parallel_puts_queue_few_pieces_on_a_slow_link(behind_proxy, proxy):
+    flows, link = threading.Event(), behind_proxy._client.link()
+    sizes, submit = [], link.submit
+    link.submit = lambda call: (sizes.append(len(call.request.get("body", b""))), submit(call))
+    proxy.answer = lambda _: None if flows.wait() else {}
+    with ThreadPoolExecutor(40) as threads:
+        refs = threads.map(behind_proxy.put, [bytes(PIECE_BYTES)] * 40)
+        eventually(lambda: len(sizes) >= 40)
+        queued = sum(sizes)
+        flows.set()
+        assert len(set(refs)) == 40
+    assert queued == 16 * PIECE_BYTES
+
+
+def test_path_outlasts_a_removal_during_the_hashing(space, monkeypatch):
+    path, sha256 = space.path(ref := space.put(b"pose")), hashlib.sha256
+
+    def remove_once():
+        monkeypatch.setattr(hashlib, "sha256", sha256)
+        path.unlink()
+        return sha256()
+
+    monkeypatch.setattr(hashlib, "sha256", remove_once)
+    assert space.path(ref).read_bytes() == b"pose"
+
+
+def test_a_shared_cache_is_not_trusted(space, folder, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    data, open_value = os.urandom(PIECE_BYTES), cache.open_value
+    shared = space.path(ref := space.put(data))
+    folder.chmod(0o777)
+    own = space.path(ref)
+
+    def change_after_the_check(*arguments):
+        file = open_value(*arguments)
+        shared.write_bytes(bytes(len(data)))
+        return file
+
+    monkeypatch.setattr(cache, "open_value", change_after_the_check)
+    with pytest.raises(shardline.NoValue, match="changed"):
+        space.get(ref)
+    assert own.read_bytes() == data
+
+
+def test_get_does_without_a_cache_that_it_cannot_write(space, folder):
+    data = os.urandom(PIECE_BYTES)
+    (folder / f"{hashlib.sha256(data).hexdigest()}.part").mkdir(parents=True)
+    assert space.get(space.put(data)) == data

@@ -51,6 +51,8 @@ type Session struct {
 	aside  sync.Mutex
 	dialer dial.Dialer
 
+	uploads uploads
+
 	mu      sync.Mutex
 	conn    *connection // nil while reconnecting
 	addrs   []string    // in the order to try them; the current node is last

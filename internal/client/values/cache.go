@@ -28,7 +28,7 @@ import (
 
 // A cache is a folder with a file for each value, named by its hash. Whoever holds the lock on that name's
 // partial file fetches the value, and the others wait. A file is hashed at each use, so none needs to be
-// synced or trusted. The Python library shares the folder, by the rules in docs/internals/protocol.md.
+// synced. The Python library shares the folder, by the rules in docs/internals/protocol.md.
 
 const (
 	// FolderVariable names the cache's folder, and sizeVariable has its size.
@@ -44,47 +44,88 @@ const (
 
 var cachedName = regexp.MustCompile(`^[0-9a-f]{64}(\.part)?$`)
 
-// Get copies a value to w, through the cache unless it is tiny or larger than that.
+// Get copies a value to w, through the cache unless it is tiny, larger than that, or the cache's files fail.
 func (c Client) Get(ctx context.Context, ref valueref.Ref, w io.Writer) error {
 	if room, err := cacheBytes(); err == nil && (ref.Size <= limits.UncachedBytes || float64(ref.Size) > room) {
 		return c.Fetch(ctx, ref, w)
 	}
-	file, _, err := c.open(ctx, ref)
-	if err != nil {
+	var file *os.File
+	chosen, err := cacheAt(os.Getenv(FolderVariable), c.Fetch)
+	if err == nil {
+		file, err = c.open(ctx, chosen, ref)
+	}
+	if isOfFile(err) {
+		return c.Fetch(ctx, ref, w)
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
+	if chosen.isShared {
+		return copyIfSound(w, file, ref)
+	}
 	_, err = io.Copy(w, file)
 	return err
 }
 
-// Path returns the name of the value's file in the cache.
-func (c Client) Path(ctx context.Context, ref valueref.Ref) (string, error) {
-	file, path, err := c.open(ctx, ref)
-	if err != nil {
-		return "", err
+// copyIfSound hashes the very bytes that it copies. Like Fetch, it writes the last piece only if they are right.
+func copyIfSound(w io.Writer, file *os.File, ref valueref.Ref) error {
+	hash, last := sha256.New(), make([]byte, min(ref.Size, limits.PieceBytes))
+	source := io.TeeReader(file, hash)
+	if _, err := io.Copy(w, io.LimitReader(source, int64(ref.Size)-int64(len(last)))); err != nil {
+		return err
 	}
-	return path, file.Close()
+	if _, err := io.ReadFull(source, last); err != nil || [sha256.Size]byte(hash.Sum(nil)) != ref.Hash {
+		return errcode.New(errcode.NoValue, "the value is damaged: %s changed while it was read", file.Name())
+	}
+	_, err := w.Write(last)
+	return err
+}
+
+// Path returns the name of the value's file in the cache. If other users can change that, it names a copy in the default folder.
+func (c Client) Path(ctx context.Context, ref valueref.Ref) (string, error) {
+	own, err := cacheAt(os.Getenv(FolderVariable), c.Fetch)
+	if own.isShared {
+		own, err = cacheAt("", c.Get)
+	}
+	if err != nil {
+		return "", explainCache(err)
+	}
+	file, err := c.open(ctx, own, ref)
+	if err != nil {
+		return "", explainCache(err)
+	}
+	return file.Name(), file.Close()
+}
+
+type fetcher func(context.Context, valueref.Ref, io.Writer) error
+
+type cache struct {
+	folder string
+	room   float64
+	// isShared says that other users can change the folder.
+	isShared bool
+	fetch    fetcher
 }
 
 // open returns the value's file, whose hash is right.
-func (c Client) open(ctx context.Context, ref valueref.Ref) (file *os.File, path string, err error) {
-	folder, folderErr := cacheFolder()
-	room, sizeErr := cacheBytes()
-	if err := cmp.Or(sizeErr, folderErr); err != nil {
-		return nil, "", err
-	}
-	path = filepath.Join(folder, hex.EncodeToString(ref.Hash[:]))
+func (c Client) open(ctx context.Context, in cache, ref valueref.Ref) (file *os.File, err error) {
+	path := filepath.Join(in.folder, hex.EncodeToString(ref.Hash[:]))
 	for err = c.Check(ctx, ref); err == nil && file == nil; {
-		if file = openIfSound(path, ref); file == nil {
-			file, err = c.fill(ctx, ref, path, room)
+		if file = in.openIfSound(path, ref); file == nil {
+			file, err = in.fill(ctx, ref, path)
 		}
 	}
-	return file, path, explainCache(err)
+	return file, err
+}
+
+func isOfFile(err error) bool {
+	_, isOfPath := errors.AsType[*fs.PathError](err)
+	_, isOfRenaming := errors.AsType[*os.LinkError](err)
+	return isOfPath || isOfRenaming
 }
 
 func explainCache(err error) error {
-	if _, isOfFile := errors.AsType[*fs.PathError](err); isOfFile {
+	if isOfFile(err) {
 		return fmt.Errorf("the cache of values, which %s can put elsewhere: %w", FolderVariable, err)
 	}
 	return err
@@ -102,54 +143,76 @@ func cacheBytes() (float64, error) {
 	return gibibytes * (1 << 30), nil
 }
 
-func cacheFolder() (string, error) {
-	if chosen := os.Getenv(FolderVariable); chosen != "" {
-		folder, err := filepath.Abs(chosen)
-		return folder, explainCache(cmp.Or(err, os.MkdirAll(folder, 0o777)))
+// cacheAt makes the folder, or the user's default one if that is empty.
+func cacheAt(chosen string, fetch fetcher) (cache, error) {
+	room, sizeErr := cacheBytes()
+	folder, err := filepath.Abs(cmp.Or(chosen, filepath.Join(os.TempDir(), fmt.Sprint("shardline-values-", os.Geteuid()))))
+	mode := fs.FileMode(0o777)
+	if chosen == "" {
+		mode = 0o700
 	}
-	folder := filepath.Join(os.TempDir(), fmt.Sprint("shardline-values-", os.Geteuid()))
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return "", explainCache(err)
+	err = cmp.Or(sizeErr, err, os.MkdirAll(folder, mode))
+	name, nameErr := os.Lstat(folder)
+	info, infoErr := os.Stat(folder)
+	if err := cmp.Or(err, nameErr, infoErr); err != nil {
+		return cache{}, err
 	}
-	if info, err := os.Lstat(folder); err != nil || !private.Owned(info) {
-		return "", errcode.New(errcode.Forbidden, "%s belongs to another user; name another folder for values in %s", folder, FolderVariable)
+	if chosen == "" && (!private.Owned(name) || othersCanChange(info)) {
+		return cache{}, errcode.New(errcode.Forbidden,
+			"%s belongs to another user, or others can change it; name another folder for values in %s", folder, FolderVariable)
 	}
-	return folder, nil
+	return cache{folder, room, othersCanChange(info), fetch}, nil
+}
+
+// othersCanChange takes a group that has its owner's number for that user's own, as most systems make it.
+func othersCanChange(info fs.FileInfo) bool {
+	ids := info.Sys().(*syscall.Stat_t)
+	return !private.Owned(info) || info.Mode()&0o002 != 0 || info.Mode()&0o020 != 0 && ids.Gid != ids.Uid
 }
 
 // openIfSound returns nil unless the file has the value.
-func openIfSound(path string, ref valueref.Ref) *os.File {
+func (c cache) openIfSound(path string, ref valueref.Ref) *os.File {
+	touch := func() { _ = os.Chtimes(path, time.Time{}, time.Now()) } // Another user's file just ages.
 	file, err := os.Open(path)
 	if err != nil {
 		return nil
 	}
-	hash := sha256.New()
-	if _, err := io.Copy(hash, io.NewSectionReader(file, 0, int64(ref.Size)+1)); err != nil || [sha256.Size]byte(hash.Sum(nil)) != ref.Hash {
-		file.Close()
-		return nil
+	if info, err := file.Stat(); err == nil && (c.isShared || !othersCanChange(info)) {
+		touch() // A trim must spare it during the hashing too.
+		hash := sha256.New()
+		if _, err := io.Copy(hash, io.NewSectionReader(file, 0, int64(ref.Size)+1)); err == nil && [sha256.Size]byte(hash.Sum(nil)) == ref.Hash {
+			if touch(); isAt(file, path) {
+				return file
+			}
+		}
 	}
-	_ = os.Chtimes(path, time.Time{}, time.Now()) // Another user's file just ages.
-	return file
+	file.Close()
+	return nil
 }
 
 // fill fetches the value into the cache. It returns nil, nil if the cache is to be looked at again.
-func (c Client) fill(ctx context.Context, ref valueref.Ref, path string, room float64) (*os.File, error) {
-	partial, err := os.OpenFile(path+partialSuffix, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o666)
+func (c cache) fill(ctx context.Context, ref valueref.Ref, path string) (*os.File, error) {
+	partial, err := os.OpenFile(path+partialSuffix, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o644)
+	if errors.Is(err, fs.ErrPermission) {
+		if others, readErr := os.OpenFile(path+partialSuffix, os.O_RDONLY|syscall.O_NOFOLLOW, 0); readErr == nil {
+			return nil, outwait(ctx, others)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	defer partial.Close()
-	if err := awaitLock(ctx, partial); err != nil || !isAt(partial, partial.Name()) {
+	if err := awaitLock(ctx, partial, syscall.LOCK_EX); err != nil || !isAt(partial, partial.Name()) {
 		return nil, err
 	}
-	defer removeOwn(partial)
-	if file := openIfSound(path, ref); file != nil {
+	defer func() { _ = removeOwn(partial) }() // The next fetcher takes over a file that stays.
+	if file := c.openIfSound(path, ref); file != nil {
 		return file, nil
 	}
-	if rand.Float64()*room <= trimsPerFill*float64(ref.Size) {
-		trim(filepath.Dir(path), room-float64(ref.Size))
+	if rand.Float64()*c.room <= trimsPerFill*float64(ref.Size) {
+		trim(c.folder, c.room-float64(ref.Size))
 	}
-	if err := cmp.Or(makeEmpty(partial), c.Fetch(ctx, ref, partial)); err != nil || !isAt(partial, partial.Name()) {
+	if err := cmp.Or(makeEmpty(partial), c.fetch(ctx, ref, partial)); err != nil || !isAt(partial, partial.Name()) {
 		return nil, err
 	}
 	// Other machines see the bytes of a shared folder's file once any copy of its descriptor has been closed.
@@ -176,11 +239,20 @@ func makeEmpty(file *os.File) error {
 	return file.Truncate(0)
 }
 
+// outwait waits for another user's fetch, and removes and closes the partial file that it has left.
+func outwait(ctx context.Context, partial *os.File) error {
+	defer partial.Close()
+	if err := awaitLock(ctx, partial, syscall.LOCK_SH); err != nil {
+		return err
+	}
+	return removeOwn(partial)
+}
+
 // awaitLock returns once it has the lock, or the file has lost its name. It removes the file of a fetcher that has stalled.
-func awaitLock(ctx context.Context, partial *os.File) error {
+func awaitLock(ctx context.Context, partial *os.File, kind int) error {
 	size, grewAt := int64(0), time.Now()
 	for isAt(partial, partial.Name()) {
-		switch err := syscall.Flock(int(partial.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
+		switch err := syscall.Flock(int(partial.Fd()), kind|syscall.LOCK_NB); {
 		case err == nil:
 			return nil
 		case !errors.Is(err, syscall.EWOULDBLOCK):
@@ -191,7 +263,7 @@ func awaitLock(ctx context.Context, partial *os.File) error {
 		if info, err := partial.Stat(); err == nil && info.Size() != size {
 			size, grewAt = info.Size(), time.Now()
 		} else if time.Since(grewAt) > stalledFetch {
-			removeOwn(partial)
+			return removeOwn(partial)
 		}
 	}
 	return nil
@@ -204,10 +276,13 @@ func isAt(file *os.File, path string) bool {
 }
 
 // removeOwn removes an open file, unless another has its name by now.
-func removeOwn(file *os.File) {
+func removeOwn(file *os.File) error {
 	if isAt(file, file.Name()) {
-		os.Remove(file.Name())
+		if err := os.Remove(file.Name()); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
+	return nil
 }
 
 // trim removes the files that were used longest ago, until the others fit in room. It spares those of the last minute, which may be about to be opened.
@@ -221,8 +296,12 @@ func trim(folder string, room float64) {
 	}
 	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
 	for _, info := range files {
-		if room -= float64(info.Size()); room < 0 && time.Since(info.ModTime()) > stalledFetch {
-			os.Remove(filepath.Join(folder, info.Name()))
+		if room -= float64(info.Size()); room >= 0 {
+			continue
+		}
+		path := filepath.Join(folder, info.Name())
+		if now, err := os.Lstat(path); err == nil && time.Since(now.ModTime()) > stalledFetch { // It may have been used since the listing.
+			os.Remove(path)
 		}
 	}
 }

@@ -39,8 +39,12 @@ func (c Client) call(ctx context.Context, request wire.Request) (wire.Reply, err
 		ctx, cancel = context.WithTimeout(ctx, c.MaxWait)
 		defer cancel()
 	}
+	call := c.Session.Call
+	if len(request.Body) > 0 {
+		call = c.Session.Upload
+	}
 	for {
-		reply, err := c.Session.Call(ctx, &request)
+		reply, err := call(ctx, &request)
 		passes := errcode.Is(err, errcode.Overloaded) || request.ForClaim != nil && errcode.Is(err, errcode.DiskFull)
 		if !passes || !pace.Sleep(ctx, retryPause) {
 			return reply, err

@@ -40,13 +40,13 @@ func newValuePutCommand() *cobra.Command {
 		}
 		defer source.Close()
 		put := func(ctx context.Context, space bulk.Space, id uint64, claim *wire.ClaimID) error {
-			ref, err := space.Values().Put(ctx, id, claim, source)
+			ref, err := space.Values().Put(ctx, id, claim, untilDone(ctx, source))
 			if err != nil {
 				return err
 			}
 			return flags.reportChange(cmd, map[string]any{"ref": ref.String(), "size": ref.Size}, "%s", ref)
 		}
-		if !cmd.Flags().Changed("claim") && !cmd.Flags().Changed("space") {
+		if !cmd.Flags().Changed("claim") {
 			*claimText = os.Getenv(worker.ClaimVariable)
 		}
 		if *claimText == "" {
@@ -55,6 +55,14 @@ func newValuePutCommand() *cobra.Command {
 		handle, err := claimid.Parse(*claimText)
 		if err != nil {
 			return err
+		}
+		if cmd.Flags().Changed("space") && !cmd.Flags().Changed("claim") {
+			return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
+				if space.ID != handle.Space { // A job's claim covers only its own space.
+					return put(ctx, space, space.ID, nil)
+				}
+				return put(ctx, space, space.ID, &handle.Claim)
+			})
 		}
 		return flags.withSession(cmd, func(ctx context.Context, space bulk.Space) error {
 			space.MaxWait = flags.timeout // An outage must not cost a job its try.
@@ -72,6 +80,22 @@ func openValue(cmd *cobra.Command, path string) (io.ReadCloser, error) {
 		return nil, wire.ErrValueTooLarge
 	}
 	return os.Open(path)
+}
+
+// untilDone makes the reads of a pipe or a terminal end with ctx. A regular file never blocks for long.
+func untilDone(ctx context.Context, source io.Reader) io.Reader {
+	if file, isFile := source.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file
+		}
+	}
+	reader, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	go func() {
+		_, err := io.Copy(writer, source)
+		writer.CloseWithError(err)
+	}()
+	return reader
 }
 
 // refCommand completes a command whose arguments are references. They name their own spaces.

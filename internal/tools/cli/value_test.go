@@ -3,6 +3,7 @@ package cli_test
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,19 @@ func TestValues(t *testing.T) {
 				`echo "(\"pose\", \"$(shardline value put pose)\")"; [ "$SHARDLINE_FAILURES" = 1 ]`)
 			require.Len(s, s.refs(), 1)
 			s.prints(`("pose", "`+s.refs()[0]+`")`, "rd", `("pose", ?string)`)
+		},
+		"a job's put keeps its claim if it names the job's space": func(s *shell) {
+			s.ok("out", `("job", 1)`)
+			s.ok("work", `("job", ?int)`, "--until-done", "--", "sh", "-c",
+				`echo pose | shardline value put - --space "$SHARDLINE_SPACE" >&2; [ "$SHARDLINE_FAILURES" = 1 ]`)
+			require.Len(s, s.refs(), 1)
+		},
+		"a signal ends a put whose input is silent": func(s *shell) {
+			put := s.start("value", "put", "-")
+			_, err := put.stdin.Write([]byte(pose)) // It is more than a pipe holds, so the put has begun.
+			require.NoError(s, err)
+			put.signal(syscall.SIGTERM).exits(3)
+			require.Empty(s, s.refs())
 		},
 		"a drain takes values along, also after it was stopped": func(s *shell) {
 			s.write("pose", pose)

@@ -136,6 +136,15 @@ class Engine:
         else:
             on_settled()
 
+    def repeat(self, request: Message, every: float, is_over: Callable[[], bool]) -> None:
+        """Make a request after so many seconds, and again that long after each answer."""
+
+        def make() -> None:
+            if not (self.closing or is_over()):
+                self._start_own(dict(request), lambda _: self.repeat(request, every, is_over))
+
+        self.clock.after(every, make)
+
     def note_vain_wait(self) -> None:
         """Any thread may call this, so that the waits of one shutdown do not add up."""
         self.settle_seconds = _HASTY_SETTLE_SECONDS

@@ -154,6 +154,9 @@ class Link:
     def release(self, claim: wire.ClaimID, on_settled: Callable[[], object]) -> None:
         self._post(partial(self._engine.release, claim, on_settled))
 
+    def repeat(self, request: wire.Message, every: float, is_over: Callable[[], bool]) -> None:
+        self._post(partial(self._engine.repeat, request, every, is_over))
+
     def pin_spaces(self) -> None:
         self._engine.pins_spaces = True
 

@@ -1,7 +1,7 @@
 """The folder in which processes share the values that they have fetched.
 
 Whoever holds the lock on a value's partial file fetches it, and the others wait. A file is hashed
-at each use, so none needs to be synced or trusted. docs/internals/protocol.md has the rules,
+at each use, so none needs to be synced. docs/internals/protocol.md has the rules,
 which the Go library follows too.
 """
 
@@ -12,15 +12,18 @@ import hashlib
 import io
 import os
 import re
+import stat
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from random import SystemRandom
+from typing import NamedTuple
 
 from ..errors import Forbidden, Invalid
 from .refs import Ref
 
-Fetch = Callable[[Ref, Callable[[memoryview], object]], None]
+Write = Callable[[memoryview], object]
+Fetch = Callable[[Ref, Write], None]
 Pause = Callable[[float], object]
 
 _DEFAULT_GIB = 10
@@ -41,55 +44,105 @@ def room() -> float:
     raise Invalid(f"SHARDLINE_CACHE_GIB is a number of GiB, not {text!r:.40}")
 
 
-def open_value(ref: Ref, fetch: Fetch, pause: Pause) -> io.BufferedReader:
+class Folder(NamedTuple):
+    path: str
+    is_shared: bool
+    """Whether other users can change it."""
+
+
+def chosen_folder() -> Folder:
+    if not (chosen := os.environ.get("SHARDLINE_CACHE")):
+        return default_folder()
+    os.makedirs(chosen, exist_ok=True)
+    return Folder(os.path.abspath(chosen), _others_can_change(os.stat(chosen)))
+
+
+def default_folder() -> Folder:
+    folder = os.path.join(os.environ.get("TMPDIR") or "/tmp", f"shardline-values-{os.geteuid()}")
+    os.makedirs(folder, 0o700, exist_ok=True)
+    if os.lstat(folder).st_uid not in (0, os.geteuid()) or _others_can_change(os.stat(folder)):
+        raise Forbidden(
+            f"{folder} belongs to another user, or others can change it; "
+            "name another one in SHARDLINE_CACHE"
+        )
+    return Folder(folder, is_shared=False)
+
+
+def _others_can_change(info: os.stat_result) -> bool:
+    """A group that has its owner's number counts as that user's own, as most systems make it."""
+    others = stat.S_IWOTH | (0 if info.st_gid == info.st_uid else stat.S_IWGRP)
+    return info.st_uid not in (0, os.geteuid()) or bool(info.st_mode & others)
+
+
+def open_value(folder: Folder, ref: Ref, fetch: Fetch, pause: Pause) -> io.BufferedReader:
     """Return the value's file, whose hash is right."""
-    path = os.path.join(_folder(), ref.hash.hex())
+    path = os.path.join(folder.path, ref.hash.hex())
     while True:
-        if file := _open_if_sound(path, ref) or _fill(path, ref, fetch, pause):
+        if file := _open_if_sound(folder, path, ref) or _fill(folder, path, ref, fetch, pause):
             return file
 
 
-def _folder() -> str:
-    if chosen := os.environ.get("SHARDLINE_CACHE"):
-        os.makedirs(chosen, exist_ok=True)
-        return os.path.abspath(chosen)
-    folder = os.path.join(os.environ.get("TMPDIR") or "/tmp", f"shardline-values-{os.geteuid()}")
-    os.makedirs(folder, 0o700, exist_ok=True)
-    if os.lstat(folder).st_uid not in (0, os.geteuid()):
-        raise Forbidden(f"{folder} belongs to another user; name another one in SHARDLINE_CACHE")
-    return folder
-
-
-def _open_if_sound(path: str, ref: Ref) -> io.BufferedReader | None:
+def _open_if_sound(folder: Folder, path: str, ref: Ref) -> io.BufferedReader | None:
     try:
         file = open(path, "rb")  # noqa: SIM115
     except OSError:
         return None
+    if folder.is_shared or not _others_can_change(os.fstat(file.fileno())):
+        _touch(path)  # A trim must spare it during the hashing too.
+        if copy_and_check(file, ref, len):
+            _touch(path)
+            if _is_at(file.fileno(), path):
+                file.seek(0)
+                return file
+    file.close()
+    return None
+
+
+def copy_and_check(file: io.BufferedReader, ref: Ref, write: Write) -> bool:
+    """Return whether the bytes that were written are the value's."""
     digest = hashlib.sha256()
     while file.tell() <= ref.size and (part := file.read(1 << 18)):
         digest.update(part)
-    if digest.digest() != ref.hash:
-        file.close()
-        return None
+        write(memoryview(part))
+    return digest.digest() == ref.hash
+
+
+def _touch(path: str) -> None:
     with suppress(OSError):  # Another user's file just ages.
         os.utime(path)
-    file.seek(0)
-    return file
 
 
-def _fill(path: str, ref: Ref, fetch: Fetch, pause: Pause) -> io.BufferedReader | None:
+def _fill(
+    folder: Folder, path: str, ref: Ref, fetch: Fetch, pause: Pause
+) -> io.BufferedReader | None:
     """Fetch the value into the cache. Return None if the cache is to be looked at again."""
     name = path + ".part"
-    partial = os.open(name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
     try:
-        if not _await_lock(partial, name, pause):
+        partial = os.open(name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o644)
+    except PermissionError:
+        if not os.path.exists(name):
+            raise
+        _outwait(name, pause)
+        return None
+    try:
+        if not _await_lock(partial, name, fcntl.LOCK_EX, pause):
             return None
         try:
-            return _open_if_sound(path, ref) or _fetch_into(partial, name, path, ref, fetch)
+            return _open_if_sound(folder, path, ref) or _fetch_into(partial, name, path, ref, fetch)
         finally:
             _remove_own(partial, name)
     finally:
         os.close(partial)
+
+
+def _outwait(name: str, pause: Pause) -> None:
+    """Wait for another user's fetch, and remove the partial file that it has left."""
+    with (
+        suppress(FileNotFoundError),
+        open(os.open(name, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file,
+    ):
+        _await_lock(file.fileno(), name, fcntl.LOCK_SH, pause)
+        _remove_own(file.fileno(), name)
 
 
 def _fetch_into(
@@ -107,12 +160,12 @@ def _fetch_into(
     return open(path, "rb") if _is_at(partial, path) else None
 
 
-def _await_lock(partial: int, name: str, pause: Pause) -> bool:
+def _await_lock(partial: int, name: str, kind: int, pause: Pause) -> bool:
     """Return False once the file has lost its name. That of a stalled fetcher is removed."""
     size, grew_at = 0, time.monotonic()
     while _is_at(partial, name):
         with suppress(BlockingIOError):
-            fcntl.flock(partial, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(partial, kind | fcntl.LOCK_NB)
             return _is_at(partial, name)
         pause(_LOCK_POLL_SECONDS)
         if (now := os.fstat(partial).st_size) != size:
@@ -144,6 +197,6 @@ def _trim(folder: str, left: float) -> None:
             files.append((os.lstat(path), path))
     for info, path in sorted(files, key=lambda file: -file[0].st_mtime):
         left -= info.st_size
-        if left < 0 and time.time() - info.st_mtime > _STALLED_SECONDS:
-            with suppress(OSError):
+        with suppress(OSError):  # It may have been used or removed since the listing.
+            if left < 0 and time.time() - os.lstat(path).st_mtime > _STALLED_SECONDS:
                 os.remove(path)

@@ -3,18 +3,34 @@
 from __future__ import annotations
 
 import queue
+import threading
 import time
-from collections.abc import Callable
-from functools import partial
+import weakref
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from .._requests.operations import new_call
 from .._transport.call import Call, ignore, seconds
 from .._transport.lifecycle import Client
-from .._transport.wire import GET_PIECE, VALUES, Message
+from .._transport.link import Link
+from .._transport.wire import GET_PIECE, PING, VALUES, Message
 from ..errors import Closed, DiskFull, NoValue, Overloaded
 
 _RETRY_SECONDS = 0.5
 _TICK_SECONDS = 1.0
+# So much may be on its way to the node. The requests that keep puts alive wait behind it.
+_UPLOAD_BYTES = 4 << 20
+
+
+class _Uploads:
+    """The bytes of all the pieces that a link has sent, and of those known to have arrived."""
+
+    def __init__(self) -> None:
+        self.turn = threading.Lock()
+        self.sent = self.arrived = 0
+
+
+_uploads: weakref.WeakKeyDictionary[Link, _Uploads] = weakref.WeakKeyDictionary()
 
 
 class Calls:
@@ -36,10 +52,46 @@ class Calls:
     ) -> Call[Message]:
         call = new_call(space, request, dict)
         call.follows_earlier_jobs = after_earlier_jobs or request["op"] == VALUES
-        call.timeout, call.notify = self._timeout, partial(self._wake_ups.put, None)
+        uploads = _uploads.setdefault(self._client.link(), _Uploads())
+        (self._upload if request.get("body") else self._submit)(call, uploads)
+        return call
+
+    def _upload(self, call: Call[Message], uploads: _Uploads) -> None:
+        """While too many pieces are on their way, another waits for a ping that follows them.
+
+        Their own answers would not do, since one shard that is down would hold up all puts.
+        """
+        while not uploads.turn.acquire(timeout=_TICK_SECONDS):
+            self.call({"op": PING})  # This heeds the time-out and a stop.
+        try:
+            if uploads.sent - uploads.arrived >= _UPLOAD_BYTES:
+                self.call({"op": PING})
+            self._submit(call, uploads)
+            uploads.sent += len(call.request["body"])
+        finally:
+            uploads.turn.release()
+
+    def _submit(self, call: Call[Message], uploads: _Uploads) -> None:
+        ahead, watched = uploads.sent, weakref.ref(call)  # A cycle would keep its piece in memory.
+
+        def note_end() -> None:
+            if (ended := watched()) and ended.reply is not None:
+                uploads.arrived = max(uploads.arrived, ahead)
+            self._wake_ups.put(None)
+
+        call.timeout, call.notify = self._timeout, note_end
         self._open.add(call)
         self._client.link().submit(call)
-        return call
+
+    @contextmanager
+    def repeating(self, request: Message, every: float) -> Iterator[None]:
+        """Have the link's thread make a request now and then, whatever the block waits for."""
+        ended = threading.Event()
+        try:
+            self._client.link().repeat(request, every, ended.is_set)
+            yield
+        finally:
+            ended.set()
 
     def send(self, request: Message) -> None:
         """Make a request whose answer does not matter."""
@@ -49,14 +101,13 @@ class Calls:
     def call(self, request: Message, space: str | None = None) -> Message:
         return self.result(self.start(request, space))
 
-    def result(self, call: Call[Message], tick: Callable[[], object] = ignore) -> Message:
-        """Wait out overload, and for a job also a full disk. tick is called now and then."""
+    def result(self, call: Call[Message]) -> Message:
+        """Wait out overload, and for a job also a full disk."""
         while True:
-            tick()
             self.pause(0 if call.ended else _TICK_SECONDS)
             if call.reply is not None:
                 self._open.discard(call)
-                return call.reply | {"space": call.request["space"]}
+                return call.reply | {"space": call.request.get("space")}
             if call.error is not None:
                 self._open.discard(call)
                 call = self._retry(call)

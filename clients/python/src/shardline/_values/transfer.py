@@ -6,9 +6,8 @@ import hashlib
 import io
 import os
 import re
-import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -55,25 +54,19 @@ class Transfer(Calls):
         else:
             begun = self.call(begin | {"space": space})
         ref = Ref.of(begun["space"], begun["values"][0])
-        digest, size, touched_at = hashlib.sha256(first), len(first), time.monotonic()
-
-        def keep_open() -> None:
-            nonlocal touched_at
-            if time.monotonic() - touched_at > _TOUCH_SECONDS:
-                touched_at = time.monotonic()
-                self.send(ref.request(wire.PUT_PIECE))
-
+        digest, size = hashlib.sha256(first), len(first)
         try:
-            sent: deque[Call[Message]] = deque()
-            for number, piece in enumerate(pieces, 1):
-                request = ref.request(wire.PUT_PIECE, number) | owner | {"body": piece}
-                sent.append(self.start(request))
-                digest.update(piece)
-                size += len(piece)
-                if len(sent) == _PIECES_IN_FLIGHT:
-                    self.result(sent.popleft(), keep_open)
-            for call in sent:
-                self.result(call, keep_open)
+            with self.repeating(ref.request(wire.PUT_PIECE), _TOUCH_SECONDS):
+                sent: deque[Call[Message]] = deque()
+                for number, piece in enumerate(pieces, 1):
+                    request = ref.request(wire.PUT_PIECE, number) | owner | {"body": piece}
+                    sent.append(self.start(request))
+                    digest.update(piece)
+                    size += len(piece)
+                    if len(sent) == _PIECES_IN_FLIGHT:
+                        self.result(sent.popleft())
+                for call in sent:
+                    self.result(call)
             ref = ref._replace(size=size, hash=digest.digest())
             self.call(ref.request(wire.SEAL_PUT) | owner)
         except BaseException:
@@ -83,22 +76,43 @@ class Transfer(Calls):
 
     def get(self, given: str | ValueInfo, *, is_used_once: bool = False) -> bytes:
         ref, fetched = Ref.parse(given), io.BytesIO()
-        if is_used_once or ref.size <= wire.UNCACHED_BYTES or ref.size > cache.room():
-            self._fetch(ref, fetched.write)
-            return fetched.getvalue()
-        with self._open_cached(ref) as file:
-            return file.read()
+        (self._fetch if is_used_once else self._copy)(ref, fetched.write)
+        return fetched.getvalue()
 
     def path(self, given: str | ValueInfo) -> Path:
-        with self._open_cached(Ref.parse(given)) as file:
+        """If other users can change the cache, this names a copy in the default folder."""
+        folder, fetch = cache.chosen_folder(), self._fetch
+        if folder.is_shared:
+            folder, fetch = cache.default_folder(), self._copy
+        with self._open_cached(folder, Ref.parse(given), fetch) as file:
             return Path(file.name)
 
-    def _open_cached(self, ref: Ref) -> io.BufferedReader:
+    def _copy(self, ref: Ref, write: cache.Write) -> None:
+        """Go through the cache, unless the value is tiny or too large, or its files fail."""
+        file = None
+        try:
+            if wire.UNCACHED_BYTES < ref.size <= cache.room():
+                folder = cache.chosen_folder()
+                file = self._open_cached(folder, ref, self._fetch)
+        except OSError as error:
+            if error.errno is None:  # such as a time-out
+                raise
+        if file is None:
+            self._fetch(ref, write)
+            return
+        with file:
+            if not folder.is_shared:
+                while piece := file.read(wire.PIECE_BYTES):
+                    write(memoryview(piece))
+            elif not cache.copy_and_check(file, ref, write):
+                raise NoValue(f"the value is damaged: {file.name} changed while it was read")
+
+    def _open_cached(self, folder: cache.Folder, ref: Ref, fetch: cache.Fetch) -> io.BufferedReader:
         with self._reading():
             self.call(ref.request(wire.GET_PIECE) | {"check": True})
-        return cache.open_value(ref, self._fetch, self.pause)
+        return cache.open_value(folder, ref, fetch, self.pause)
 
-    def _fetch(self, ref: Ref, write: Callable[[memoryview], object]) -> None:
+    def _fetch(self, ref: Ref, write: cache.Write) -> None:
         count, digest = max(-(-ref.size // wire.PIECE_BYTES), 1), hashlib.sha256()
         asked: deque[Call[Message]] = deque()
         with self._reading():
