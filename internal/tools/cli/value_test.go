@@ -49,7 +49,7 @@ func TestValues(t *testing.T) {
 		},
 		"a signal ends a put whose input is silent": func(s *shell) {
 			put := s.start("value", "put", "-")
-			_, err := put.stdin.Write([]byte(pose)) // It is more than a pipe holds, so the put has begun.
+			_, err := put.stdin.Write([]byte(pose[:200_000])) // It is more than a pipe holds, so the put has begun.
 			require.NoError(s, err)
 			put.signal(syscall.SIGTERM).exits(3)
 			require.Empty(s, s.refs())
