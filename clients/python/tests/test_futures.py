@@ -66,6 +66,7 @@ def worker(space, shardline_cluster, tmp_path):
 def assert_empty(space):
     assert [sum(space.count(*[shardline.ANY] * n)[:3]) for n in (2, 4, 5)] == [0, 0, 0]
     assert list(space.values()) == []
+    assert space.try_read(*tuples.sign_of(str)) is None
 
 
 def scaled(x):

@@ -1,5 +1,6 @@
 """Every call that an executor accepts ends once, whatever happens around it."""
 
+import ast
 import asyncio
 import concurrent.futures
 import multiprocessing
@@ -18,6 +19,7 @@ import shardline
 from shardline._futures import executor as executors
 from shardline._futures import mailbox, tuples
 from shardline._transport import wire
+from shardline._work.by_value import changes
 from support import eventually
 from test_futures import assert_empty
 
@@ -302,3 +304,30 @@ def test_every_future_ends_despite_trouble(space, trouble, name):
         }
         if trouble == "quota":
             lifting.join()
+
+
+def test_a_worker_starts_no_call_of_a_closed_executor(space, shardline_cluster):
+    with shardline_cluster.connect(space.name) as other:
+        other.executor().submit(other.out, "started")
+        held = space.claim(*tuples.CALLS)
+    held.release()
+    with space.executor(processes=1):
+        space.wait(*tuples.CALLS)
+    assert space.try_read("started") is None
+    assert_empty(space)
+
+
+def test_threads_that_submit_parse_the_program_in_turns(monkeypatch):
+    parse, inside, most = ast.parse, [], []
+
+    def slow_parse(source, *arguments, **options):
+        inside.append(source)
+        time.sleep(0.05)
+        most.append(len(inside))
+        inside.remove(source)
+        return parse(source, *arguments, **options)
+
+    with monkeypatch.context() as patch, ThreadPoolExecutor() as threads:
+        patch.setattr(ast, "parse", slow_parse)
+        list(threads.map(changes._statements.__wrapped__, ["a = 1", "b = 2"]))
+    assert set(most) == {1}

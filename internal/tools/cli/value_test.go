@@ -51,7 +51,7 @@ func TestValues(t *testing.T) {
 			put := s.start("value", "put", "-")
 			_, err := put.stdin.Write([]byte(pose[:200_000])) // It is more than a pipe holds, so the put has begun.
 			require.NoError(s, err)
-			put.signal(syscall.SIGTERM).exits(3)
+			require.EqualError(s, put.signal(syscall.SIGTERM).Wait(), "exit status 3") // Its input stays open.
 			require.Empty(s, s.refs())
 		},
 		"a drain takes values along, also after it was stopped": func(s *shell) {

@@ -13,6 +13,7 @@
 | `future` | What the program gets for each call. |
 | `mailbox` | Where an executor's outcomes wait, with a name or without. |
 | `run` | What a worker's child does with a call. |
+| `signs` | Tells a worker that the calls which it holds are withdrawn. |
 | `live_tuples` | Linda's `eval`. |
 | `joblib_backend` | Lets joblib use an executor. |
 """

@@ -57,7 +57,7 @@ class Executor(concurrent.futures.Executor):
             raise Invalid("an executor's name has at most 50 characters, and no dot first")
         if not isinstance(processes, int) or processes < 0:
             raise Invalid(f"processes must be an int, at least 0, not {processes!r}")
-        self.name, self.processes = name or os.urandom(12).hex(), processes
+        self.name, self.processes = name or tuples.UNNAMED + os.urandom(12).hex(), processes
         # Closing a connection of its own is what ends its threads.
         given = space._client
         self._space = Space(lifecycle.Client(given.target, given.cluster, given.book), space.name)
@@ -428,6 +428,7 @@ class Executor(concurrent.futures.Executor):
         if lifecycle.before_closing.pop(self._leave, None) is None:
             return
         in_use.remove(self)
+        may_have_calls = bool(self._pending or self._broken_by)
         self._break(Closed("the client was closed"))
         self._chores.put(None)
         with self._space, suppress(ShardlineError):
@@ -435,7 +436,7 @@ class Executor(concurrent.futures.Executor):
             if not self._mailbox.keeps_outcomes:
                 with self._lock:
                     self._has_changed.wait_for(lambda: not self._busy_since, self._patience())
-                self._mailbox.close(_ANSWER_SECONDS)
+                self._mailbox.close(_ANSWER_SECONDS, may_have_calls=may_have_calls)
                 self._uploads.release_all()
             self._uploads.delete_unused(_ANSWER_SECONDS)
 

@@ -18,7 +18,7 @@ from .._transport import wire
 from .._transport.call import Call, ignore
 from ..blocking import Space
 from ..errors import Closed, DiskFull, Overloaded, Refused, ScanLost, Timeout, Unavailable
-from . import tuples
+from . import signs, tuples
 
 T = TypeVar("T")
 
@@ -68,12 +68,15 @@ class Mailbox:
         self._taken: deque[Tuple] = deque()
         self._last_crash: Tuple | None = None
         self._taking = threading.Lock()
-        self._is_closed = False
+        self._is_closed = self._has_sign = False
 
     def _calls(self, number: object = int) -> Tuple:
         return tuples.CALL, self._name, number, bytes, bytes
 
     def send(self, calls: list[Tuple]) -> None:
+        if not self._has_sign:
+            self._space.out(*tuples.sign_of(self._name))
+            self._has_sign = True
         self._space.out_many(calls)
 
     def earlier_calls(self) -> Iterator[int]:
@@ -128,6 +131,7 @@ class Mailbox:
 
     def keep_cancellation(self, number: int) -> None:
         """Note that a call has been removed without an outcome."""
+        self._has_sign = False  # That may have been removed too.
 
     def report_crashes(self, deliver: Callable[[Tuple], None]) -> None:
         """Turn each parked call into an outcome, for ever."""
@@ -161,10 +165,13 @@ class Mailbox:
         call.request["area"], call.discards = wire.PARKED, True
         self._space._run(call)
 
-    def close(self, timeout: float) -> None:
-        """Stop collecting, and remove the calls that wait and the outcomes."""
+    def close(self, timeout: float, *, may_have_calls: bool) -> None:
+        """Stop collecting, withdraw the calls that have not started, and remove the outcomes."""
         self._is_closed = True
-        self._space.cancel(*self._calls(), timeout=timeout)
+        self._space.cancel(*tuples.sign_of(self._name), timeout=timeout)
+        if may_have_calls:
+            self._space.cancel(*self._calls(), timeout=timeout)
+            time.sleep(signs.TRUSTED_SECONDS)
         if self._taking.acquire(timeout=timeout):
             self._taking.release()
             self._delete_values(*(outcome[3] for outcome in self._taken.copy()), timeout=timeout)

@@ -14,7 +14,7 @@ from .._values import new_transfer
 from .._work import stop_signals
 from .._work.by_value import unsent
 from .._work.job import WorkJob
-from . import outcomes, refusals, tuples, unpacking
+from . import outcomes, refusals, signs, tuples, unpacking
 
 OPTIONS: dict[str, Any] = {"setup": f"{__name__}:prepare", "tries": 3, "progress": False}
 """Those of `space.work`, for a worker whose function is NAME."""
@@ -36,6 +36,8 @@ def run(job: WorkJob) -> None:
         for ref in tuples.refs(arguments):
             new_transfer(job._client, None).delete(ref)
         return
+    if signs.is_withdrawn(job):
+        return
     try:
         if executor == tuples.EVAL:
             job.out(*_checked(_load(function, arguments)))
@@ -46,6 +48,8 @@ def run(job: WorkJob) -> None:
     finally:
         _stage().clear()
         refusals.noted.clear()
+    if signs.is_withdrawn(job):  # Nobody would remove its outcome.
+        return
     part = pickled if len(pickled) <= tuples.INLINE_BYTES else job.put(pickled)
     job.out(tuples.outcomes_of(executor), number, ending, tuples.join(part))
 

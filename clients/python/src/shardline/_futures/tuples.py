@@ -12,6 +12,8 @@ CALLS = CALL, str, int, bytes, bytes
 
 # These stand in place of a name, which cannot start with a dot.
 EVAL, DELETE_VALUES = ".eval", ".delete"
+# This begins the made-up name of an executor that has none.
+UNNAMED = ".unnamed/"
 
 RETURNED, RAISED, CRASHED, CANCELLED = range(4)
 """How a call has ended. An outcome has its call's number, one of these, and parts."""
@@ -26,6 +28,11 @@ Part = bytes | str
 def outcomes_of(executor: str) -> str:
     """Return the first field of an executor's outcomes."""
     return f"shardline.outcome/{executor}"
+
+
+def sign_of(executor: str) -> tuple[str, str, bytes]:
+    """Return the tuple that exists while an executor without a name wants its calls run."""
+    return "shardline.open", executor, b""
 
 
 def join(*parts: Part) -> bytes:

@@ -9,8 +9,10 @@ from __future__ import annotations
 
 import ast
 import linecache
+import os
 import re
 import sys
+import threading
 import traceback
 import warnings
 from collections.abc import Iterator
@@ -24,6 +26,12 @@ from . import effects, unsent
 from .bytecode import uses_of
 from .modules import Modules, Namespace
 from .settings import KNOWN_LIBRARIES, Setting, Undo, is_plain, replace
+
+# Two threads that parse at once get a SystemError in Python 3.11, and mix up the warning filters.
+_parsing = threading.RLock()
+os.register_at_fork(
+    before=_parsing.acquire, after_in_parent=_parsing.release, after_in_child=_parsing.release
+)
 
 _MUTATORS = {
     *("add", "append", "clear", "discard", "extend", "insert"),
@@ -242,7 +250,7 @@ def _sources(namespace: Namespace) -> list[str]:
 @lru_cache(1024)
 def _statements(source: str) -> list[_Statement]:
     try:
-        with warnings.catch_warnings():
+        with _parsing, warnings.catch_warnings():
             warnings.simplefilter("ignore")  # Python has warned of this text before.
             unread: list[tuple[ast.AST, str, int]] = [(ast.parse(source), "", 0)]
     except (SyntaxError, ValueError):  # Such a cell has not run.
