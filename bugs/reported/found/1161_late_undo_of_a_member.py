@@ -11,10 +11,11 @@ from harness.cluster import Cluster, verdict
 with Cluster(nodes=1, shards=1) as c:
     space = shardline.connect(c.addrs)
     space.group([("relax", n, "C" * 10_000) for n in range(40)], then=("choose", 1))
-    take = c.spawn("in", '("relax", ?int, ?string)', "--max", 40, stdout=subprocess.PIPE)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    take = c.spawn("in", '("relax", ?int, ?string)', "--max", 40, **pipes)
     time.sleep(1 if os.environ.get("CONTROL") else 6)
     take.stdout.close()
     take.wait(30)
-    member, last = space.rdp("relax", int, str), space.rdp("choose", int)
-    assert member is not None, "no member was put back"
+    assert c.cli("rdp", '("relax", ?int, ?string)').stdout, "no member was put back"
+    last = c.http().must("rdp", pattern=["choose", 1])["tuple"]
     verdict(last is None, f"members are waiting, and a probe for the last job gave {last}")

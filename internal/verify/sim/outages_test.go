@@ -75,6 +75,41 @@ func TestFewGroupsAreKeptForAShardThatIsDown(t *testing.T) {
 	}
 }
 
+func TestFewReportsAreKeptForTheShardOfALastJobThatIsDown(t *testing.T) {
+	t.Parallel()
+	_, err := perform(0, nil, func(s *simulation, t *world.Task) {
+		const members = 100
+		o, operator := s.newOutage(t)
+		heal := o.begin()
+		c, parent, last := s.newClientAt(o.gateway), encode("k", o.up[0], "parent"), encode("k", o.down[0], "result", []byte{})
+		finish := func(pattern, effects []byte) *call {
+			claim := o.serve(c, wire.Request{Op: wire.OpClaim, Pattern: pattern}).Claims[0]
+			o.waiting = append(o.waiting, c.start(wire.Request{Op: wire.OpFinish, Space: s.space, Claim: &claim, Tuples: effects}, forever))
+			t.Sleep(50*time.Millisecond, 50*time.Millisecond)
+			return o.waiting[len(o.waiting)-1]
+		}
+		for range members / 25 {
+			o.serve(c, wire.Request{Op: wire.OpOut, Tuples: parent})
+			finish(parent, wire.Schedule{}.AppendGroup(nil, last, slices.Repeat(encode("k", o.up[0], o.heavy()), 25)))
+		}
+		member, answered := encode("k", o.up[0], tuple.Bytes), 0
+		for ; answered < members; answered++ {
+			if call := finish(member, nil); !t.Await(progressTime, func() bool { return !call.open() }) {
+				break
+			}
+		}
+		s.require(answered < members/2, "nothing bounds the reports", func() string { return fmt.Sprint(answered) })
+		heal()
+		s.mend(t)
+		for range members - answered - 1 {
+			finish(member, nil).wait(t)
+		}
+		o.serve(operator, wire.Request{Op: wire.OpWait, Pattern: member})
+		o.requireResults(operator, members/25)
+	})
+	require.NoError(t, err)
+}
+
 // No node of one leader's shard reaches a node of the other's, and only a gateway reaches both.
 func TestAFinishIsAnsweredIfItsGatewayReachesBothShards(t *testing.T) {
 	t.Parallel()

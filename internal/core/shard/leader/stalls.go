@@ -68,9 +68,8 @@ func (l *leader) stalledBytes(c *sender) int {
 	}
 	s.counted = max(s.counted, c.arrived)
 	for _, posted := l.machine.Outbox(c.shard); s.counted < posted; {
-		for _, message := range l.machine.Messages(c.shard, s.counted, deliveryBytes) {
-			s.bytes, s.counted = s.bytes+len(message.Parcel), s.counted+1
-		}
+		s.counted++
+		s.bytes += l.machine.Weight(command.Receipt{Shard: c.shard, Position: s.counted})
 	}
 	return s.bytes
 }
@@ -95,6 +94,11 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 			if signature, _ := m.Beside(); m.Shard != l.shard && (signature == nil || l.machine.Diverts(m)) && l.stalledBytes(l.sender(m.Shard)) > 0 {
 				stalled = append(stalled, m.Shard)
 			}
+		}
+	}
+	for _, sender := range l.senders.active {
+		if l.stalledBytes(sender) > 0 && l.machine.ReportsTo(sender.shard, settle) {
+			stalled = append(stalled, sender.shard)
 		}
 	}
 	if l.machine.UpdatesWideBag(settle) && l.stalledBytes(l.sender(l.shard)) > 0 {

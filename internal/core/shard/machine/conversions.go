@@ -118,8 +118,7 @@ func (m *Machine) convertSpan(c *command.Convert, bag store.BagKey, span command
 		if c.Home != m.shard && m.lacksPart(m.bag(c.Space, wire.Waiting, tuple.AppendSignature(nil, fields))) {
 			return command.Outcome{Status: command.Missed, Tuples: tuple.AppendFields(nil, fields)}
 		}
-		m.removeReplaced(bag, old.seq, all, nil)
-		m.insertFields(c.Space, bag.Priority(), fields)
+		m.replaceByWider(bag, old.seq, all, fields)
 	}
 	return command.Outcome{Status: command.Done, Tuples: []byte(bag), Count: span.End}
 }

@@ -3,12 +3,13 @@ package machine
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -245,9 +246,7 @@ func TestTheMembersOfARunShareTheirNote(t *testing.T) {
 	}
 	g.storeLastJob(members)
 	g.storeMembers(1, members)
-	if !threshold.Small {
-		require.Less(t, records(), members/100)
-	}
+	require.Less(t, records(), members/100)
 	for _, count := range []int{1, 300, members - 302} {
 		g.end(1, 1, count)
 		g.saveAndRestartAll()
@@ -256,4 +255,56 @@ func TestTheMembersOfARunShareTheirNote(t *testing.T) {
 	g.end(1, 1, 1)
 	require.True(t, g.hasLastJob())
 	require.Zero(t, records())
+}
+
+func TestAMemberThatBecomesAFloatStaysInItsGroup(t *testing.T) {
+	g := newGroupRig(t)
+	row := g.shards[1].tupleOf("score", 1, 5)
+	g.storeLastJob(1)
+	g.store(1, command.Run{Count: 1, Tuples: row, Schedule: wire.Schedule{Member: true}})
+	bag := g.shards[1].BagOf(1, wire.Waiting, row)
+	g.shards[1].widenStored(&wire.Update{Kind: wire.Add, Field: 2}, []store.BagKey{bag}, 1<<2)
+	g.shards[1].endCommand(nil, nil)
+	require.Zero(t, g.shards[1].Live(bag))
+	require.False(t, g.hasLastJob())
+}
+
+func TestSharedNotesStayWithTheirMembers(t *testing.T) {
+	random, r := rand.New(rand.NewPCG(1, 0)), newSavingRig(t, wire.Version5)
+	job := r.tupleOf("job")
+	bag, groups := r.BagOf(1, wire.Waiting, job), map[uint64]uint64{}
+	for round := range uint64(2000) {
+		tail := r.store.Bag(bag).Tail
+		from := tail - min(tail-1, random.Uint64N(600))
+		span := command.Span{First: from, End: from + 1 + random.Uint64N(2)*random.Uint64N(300)}
+		var got, want command.Outcome
+		r.store.Visit(bag, span.First, span.End, func(seq uint64, _ []byte) {
+			if groups[seq] > 0 {
+				want.Notes = append(want.Notes, wire.Note{Index: uint32(want.Count), Group: groups[seq]})
+			}
+			want.Count++
+		})
+		switch choice := random.IntN(100); {
+		case choice < 1:
+			r.checkpoint()
+			r.restart()
+		case choice < 50:
+			count := 1 + random.IntN(30)
+			first := r.insert(bag, count, bytes.Repeat(job, count))
+			for i := range uint64(count) {
+				groups[first+i] = round % 3 * round
+			}
+			if groups[first] != 0 {
+				r.putRunNote(bag, command.Span{First: first, End: first + uint64(count)}, wire.Note{Group: groups[first]})
+			}
+		case choice < 60:
+			r.remove(bag, span, &got)
+			require.Equal(t, want.Notes, got.Notes)
+		default:
+			r.Copy(bag, span, &got)
+			require.Equal(t, want.Notes, got.Notes)
+		}
+	}
+	r.remove(bag, command.Span{End: math.MaxUint64}, &command.Outcome{})
+	r.eachStoredNote(1, func(note *wire.Note, _ int) { t.Errorf("%+v is left", note) })
 }

@@ -135,19 +135,27 @@ func (m *Machine) widenStored(u *wire.Update, bags []store.BagKey, floats uint64
 		})
 		for _, old := range found {
 			if fields := tuple.Fields(old.tuple, nil); rule.Widen(u, fields, floats) {
-				m.removeReplaced(bag, old.seq, all, nil)
-				m.insertFields(bag.Space(), bag.Priority(), fields)
+				m.replaceByWider(bag, old.seq, all, fields)
 			}
 		}
 	}
 	return min(tuples, size) > 0
 }
 
-func (m *Machine) insertFields(space uint64, priority uint8, fields []tuple.Field) {
+// replaceByWider gives floats to a tuple that nobody has updated, which therefore keeps its note.
+func (m *Machine) replaceByWider(bag store.BagKey, seq uint64, pattern []byte, fields []tuple.Field) {
+	notes := m.removeReplaced(bag, seq, pattern, nil)
+	bag, seq = m.insertFields(bag.Space(), bag.Priority(), fields)
+	if len(notes) > 0 && m.Version() >= wire.Version5 {
+		m.putNote(bag, seq, notes[0])
+	}
+}
+
+func (m *Machine) insertFields(space uint64, priority uint8, fields []tuple.Field) (_ store.BagKey, seq uint64) {
 	encoded := tuple.AppendFields(nil, fields)
 	bag := m.BagOf(space, wire.Waiting.At(priority), encoded)
 	m.inheritCap(bag)
-	m.insert(bag, 1, encoded)
+	return bag, m.insert(bag, 1, encoded)
 }
 
 // addInFamily first moves what other bags hold of the sum to the one that it now belongs in. That includes the parked parts of an int that overflowed.

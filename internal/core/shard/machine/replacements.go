@@ -34,11 +34,13 @@ func shapeOf(pattern *tuple.Pattern) []byte {
 	return shape
 }
 
-// removeReplaced removes the match of an update, and appends it to scratch.
-func (m *Machine) removeReplaced(bag store.BagKey, seq uint64, pattern, scratch []byte) {
+// removeReplaced removes the match of an update, and appends it to scratch. It returns its note, if it has one.
+func (m *Machine) removeReplaced(bag store.BagKey, seq uint64, pattern, scratch []byte) []wire.Note {
 	m.comebacks, m.replacedBy = m.comebacks[:0], pattern
-	m.remove(bag, command.Span{First: seq, End: seq + 1}, &command.Outcome{Tuples: scratch})
+	removed := command.Outcome{Tuples: scratch}
+	m.remove(bag, command.Span{First: seq, End: seq + 1}, &removed)
 	m.replacedBy = nil
+	return removed.Notes
 }
 
 // removing comes just before a span's tuples leave their bag.

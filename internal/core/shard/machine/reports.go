@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -17,7 +16,7 @@ import (
 // A report waits in the ledger until its finish's results have arrived, and counts as work in progress until it has arrived itself.
 
 // groupsPerReport bounds a report's message from version 5 on.
-var groupsPerReport = threshold.Of(4096, 2)
+const groupsPerReport = 4096
 
 // departures counts the members whose notes the present command has taken, less those that it has put.
 type departures struct {
@@ -186,4 +185,23 @@ func (m *Machine) holdsReportOf(space uint64, pattern *tuple.Pattern) bool {
 		}
 	}
 	return slices.ContainsFunc(m.ledger.reports, func(r reportRecord) bool { return matches(r.Posted) })
+}
+
+// Weight is about the memory that a message in an outbox stands for. A report is tiny beside the jobs that are kept with it.
+func (m *Machine) Weight(receipt command.Receipt) int {
+	const recordBytes = 128
+	posted := m.posted(receipt)
+	if posted.Message.IsGroupReport() {
+		return len(posted.Message.Parcel) + len(posted.Jobs) + recordBytes
+	}
+	return len(posted.Message.Parcel)
+}
+
+// ReportsTo reports whether a Settle may finish a member whose last job is on a shard.
+func (m *Machine) ReportsTo(shard uint32, c *command.Settle) bool {
+	finishes := func(group command.Group) bool { return group.Ending == wire.EndFinish }
+	return slices.ContainsFunc(c.Groups, finishes) && slices.ContainsFunc(c.Claims, func(secret uint64) bool {
+		claim := m.Claim(secret)
+		return claim != nil && claim.note != nil && claim.note.Group != 0 && claim.note.GroupShard == shard
+	})
 }

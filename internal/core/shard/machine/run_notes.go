@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -14,7 +13,7 @@ import (
 // divided into blocks, and one record has the shared notes of a block. Each counts its tuples that remain, and goes with the last.
 
 // noteBlock is how many numbers a block has. The members of a run shorter than leastSharing get a note each, which keeps the records small.
-var noteBlock, leastSharing = threshold.Of[uint64](256, 4), threshold.Of[uint64](8, 2)
+const noteBlock, leastSharing = 256, 8
 
 // sharedStem is how the keys of a bag's blocks begin. Each ends in its block's number.
 func sharedStem(bag store.BagKey) string { return sharedNotesPrefix + noteStem(bag)[len(notePrefix):] }
