@@ -58,7 +58,9 @@ chatter) echo docking;;
 flood) yes;;
 retry) [ "$SHARDLINE_FAILURES" = 1 ];;
 esac`)
-	s.prints(`{"finished":1,"failed":8,"parked":4,"released":0,"lost":0}`, "work", jobs, "--until-done", "--allow-parked", "--tries", "2", "--json", "--", program)
+	// A job that fails again while the others are still untried or held is passed over, and that depends on timing.
+	require.Regexp(s, `^{"finished":1,"failed":8,"parked":4,"released":\d+,"lost":0}$`,
+		s.ok("work", jobs, "--until-done", "--allow-parked", "--tries", "2", "--json", "--", program))
 	waiter := s.start("wait", jobs, "--json")
 	require.JSONEq(s, `{"parked":4}`, waiter.exits(5))
 	require.Contains(s, waiter.stderr.String(), "parked jobs: 4 of")
