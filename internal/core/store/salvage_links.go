@@ -22,16 +22,16 @@ func (d *disk) linkSoundTables(dir string) error {
 		return err
 	}
 	var deletions []byte
-	levels, _ := d.db.SSTables() // Without options it reads no file, and cannot fail.
-	for level, tables := range levels {
-		for i := range tables {
-			name := tables[i].BackingSSTNum.String() + ".sst"
+	levels := &d.db.DebugCurrentVersion().Levels // SSTables would fail if a table is missing.
+	for level := range levels {
+		for table := range levels[level].All() {
+			name := table.TableBacking.DiskFileNum.String() + ".sst"
 			path := d.fs.PathJoin(d.dir, name)
-			sound, err := d.isSound(path, tables[i].Size)
+			sound, err := d.isSound(path, table.Size)
 			if sound {
 				err = durable.LinkOrCopy(d.fs, path, d.fs.PathJoin(dir, name))
 			} else {
-				deletions = appendVarints(deletions, deletedTableTag, uint64(level), uint64(tables[i].FileNum))
+				deletions = appendVarints(deletions, deletedTableTag, uint64(level), uint64(table.TableNum))
 			}
 			if err != nil {
 				return err
