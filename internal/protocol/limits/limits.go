@@ -133,9 +133,9 @@ const (
 	QuotaWriteMargin, QuotaClaimMargin = 10, 4
 	// A space refuses writes while its named takes keep KeptQuotas times its quota, and at least LeastKeptBytes.
 	KeptQuotas, LeastKeptBytes = 2, 64 << 20
-	QuotaBytes                         = 1_000_000_000 << 30
-	Share                              = 1000
-	WorkerSpaces                       = 64
+	QuotaBytes                 = 1_000_000_000 << 30
+	Share                      = 1000
+	WorkerSpaces               = 64
 	// SpacePauses is how many patterns of a space can be paused, and PauseBytes the longest text of one.
 	SpacePauses, PauseBytes = 64, 1024
 )
