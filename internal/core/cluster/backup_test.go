@@ -194,6 +194,20 @@ func TestARestoredClusterWaitsForItsReplicasThroughPowerCuts(t *testing.T) {
 	}
 }
 
+func TestABackupWorksBetweenFarNodes(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 6})
+	r.requireCounts(1)
+	for r.Net.Latency < 220*time.Millisecond {
+		r.Net.Latency += 10 * time.Millisecond
+		r.Run(time.Second)
+	}
+	r.Run(30 * time.Second)
+	var backup admin.Backup
+	require.NoError(t, r.admin(r.nodes[0], admin.BeginBackup, latestReader, &backup))
+	_, counts := r.readBackup(r.nodes[0], backup)
+	require.Equal(t, slices.Repeat([]uint64{1}, 6), counts)
+}
+
 func TestABackupGoesRoundACutLink(t *testing.T) {
 	r := found(t, 3, cluster.Config{Shards: 6})
 	r.count(0)

@@ -3,7 +3,9 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 )
 
@@ -24,7 +26,7 @@ import (
 // its term.
 const (
 	preparedTicks = 300
-	// frozenTicks is the longest that a caller that has died can hold clients up.
+	// frozenTicks is the longest that a caller that has died can hold clients up, unless it had asked for slack.
 	frozenTicks   = 20
 	capturedTicks = 1000
 )
@@ -73,13 +75,13 @@ func (h *Host) PrepareCut(done func(error)) (*Cut, error) {
 	return h.cut, nil
 }
 
-// Freeze holds the groups below end that this node leads, and returns them in order.
-func (c *Cut) Freeze(end uint32) (groups []uint32, err error) {
+// Freeze holds the groups below end that this node leads, and returns them in order. A caller that is far away gets some slack.
+func (c *Cut) Freeze(end uint32, slack time.Duration) (groups []uint32, err error) {
 	h := c.host
 	if h.cut != c || c.stage != prepared {
 		return nil, errCutOver
 	}
-	c.stage, c.deadline = frozen, h.ticks+frozenTicks
+	c.stage, c.deadline = frozen, h.ticks+frozenTicks+int(slack/env.TickInterval)
 	for _, r := range h.inOrder() {
 		if r.group < end && r.leads() {
 			r.frozen = true

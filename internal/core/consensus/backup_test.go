@@ -15,7 +15,7 @@ func freeze(w *world, n *node) (*Cut, uint64) {
 	cut, err := n.host.PrepareCut(func(err error) { prepared = err == nil })
 	require.NoError(w.t, err)
 	w.until("the cut is prepared", time.Second, func() bool { return prepared })
-	groups, err := cut.Freeze(1)
+	groups, err := cut.Freeze(1, 0)
 	require.NoError(w.t, err)
 	require.Equal(w.t, []uint32{0}, groups)
 	return cut, n.host.replicas[0].applied.index

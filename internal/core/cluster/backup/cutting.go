@@ -11,7 +11,11 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
+
+// A freeze lasts for one round trip. Its usual limits leave ample room for nearRoundTrip.
+const nearRoundTrip, echoes = 200 * time.Millisecond, 2
 
 // cutting is one try at catching the cluster at one instant.
 //
@@ -30,6 +34,8 @@ type cutting struct {
 	// freezes are the nodes' Reply.Freeze.
 	freezes map[consensus.NodeID]uint64
 	backup  admin.Backup
+	// slack is how far the round trip to the farthest of the nodes exceeds nearRoundTrip.
+	slack time.Duration
 }
 
 func (k *cutting) start() {
@@ -44,11 +50,29 @@ func (k *cutting) start() {
 	}
 	k.nodes, k.freezes = slices.Sorted(maps.Keys(leaders)), map[consensus.NodeID]uint64{}
 	k.backup.Pin = admin.BackupPin{ID: k.id, Holders: make([]uint64, k.s.node.Catalog().Shards)}
-	k.round(stepPrepare, nil, func() {
+	k.slack = stepTimeout[stepPrepare]
+	k.measure(stepPrepare, echoes, func() {
 		k.readCatalog(func(catalog admin.BackupCatalog) {
 			k.backup.Catalog = catalog
 			k.round(stepFreeze, k.noteFrozen, k.capture)
 		})
+	})
+}
+
+// measure takes a step, and lowers the slack to what that needed. While some is left, it tries again with echoes,
+// so that a moment's delay is not taken for distance, and makes no client wait longer.
+func (k *cutting) measure(step orderStep, echoesLeft int, next func()) {
+	began := k.s.node.Awake()
+	k.round(step, nil, func() {
+		k.slack = min(k.slack, max(k.s.node.Awake()-began-nearRoundTrip, 0))
+		if k.s.node.View().ClusterVersion < wire.Version5 {
+			k.slack = 0
+		}
+		if k.slack > 0 && echoesLeft > 0 {
+			k.measure(stepEcho, echoesLeft-1, next)
+		} else {
+			next()
+		}
 	})
 }
 
@@ -93,7 +117,11 @@ func (k *cutting) capture() {
 func (k *cutting) round(step orderStep, each func(consensus.NodeID, *Reply), next func()) {
 	arrive := k.after(len(k.nodes), next)
 	for _, node := range k.nodes {
-		k.s.order(node, Order{Backup: k.id, Step: step, Freeze: k.freezes[node]}, func(m *Reply, err error) {
+		order := Order{Backup: k.id, Step: step, Freeze: k.freezes[node]}
+		if step == stepFreeze {
+			order.SlackMillis = uint32(k.slack.Milliseconds())
+		}
+		k.s.order(node, order, func(m *Reply, err error) {
 			if err != nil {
 				k.finish(nil, err)
 			} else if each != nil {

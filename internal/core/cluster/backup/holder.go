@@ -66,6 +66,8 @@ func (s *Service) OnOrder(from consensus.NodeID, m *Order) {
 	}
 	switch cutting := h.cut != nil && h.cutFor == m.Backup; {
 	case m.Step == stepKeep:
+	case m.Step == stepEcho:
+		reply(&Reply{}, nil)
 	case m.Step == stepEnd:
 		if cutting {
 			h.cut.Abort()
@@ -74,7 +76,7 @@ func (s *Service) OnOrder(from consensus.NodeID, m *Order) {
 	case m.Step == stepPrepare:
 		s.prepareCut(m.Backup, func(err error) { reply(&Reply{}, err) })
 	case m.Step == stepFreeze && cutting:
-		shards, err := h.cut.Freeze(s.node.Catalog().Shards)
+		shards, err := h.cut.Freeze(s.node.Catalog().Shards, m.slack())
 		reply(&Reply{Shards: shards, Freeze: h.freeze}, err)
 	case m.Step == stepCapture && cutting && m.Freeze == h.freeze:
 		h.cut.Capture(func(exporters map[uint32]*store.Exporter, err error) {

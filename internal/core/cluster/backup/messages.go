@@ -7,11 +7,12 @@ type orderStep uint8
 
 const (
 	stepPrepare orderStep = iota + 1
-	stepFreeze            // → Shards, Freeze
+	stepFreeze            // SlackMillis → Shards, Freeze
 	stepCapture           // Freeze
 	stepRead              // Shard, Number → Chunk
 	stepKeep
 	stepEnd
+	stepEcho // It needs cluster version 5.
 )
 
 // Order goes from the node that a backup's client uses to one that has its shards.
@@ -25,6 +26,8 @@ type Order struct {
 	Number uint64
 	// Origin and Holder are set, from cluster version 3 on, if the order and its reply go through another node.
 	Origin, Holder uint64
+	// SlackMillis is how much longer than usual the step may take. It needs cluster version 5.
+	SlackMillis uint32 `msg:",omitempty"`
 }
 
 // Reply answers an Order.

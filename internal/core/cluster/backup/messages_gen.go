@@ -9,31 +9,49 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ID)
-	// string "Backup"
-	o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
-	o = msgp.AppendUint64(o, z.Backup)
-	// string "Step"
-	o = append(o, 0xa4, 0x53, 0x74, 0x65, 0x70)
-	o = msgp.AppendUint8(o, uint8(z.Step))
-	// string "Freeze"
-	o = append(o, 0xa6, 0x46, 0x72, 0x65, 0x65, 0x7a, 0x65)
-	o = msgp.AppendUint64(o, z.Freeze)
-	// string "Shard"
-	o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
-	o = msgp.AppendUint32(o, z.Shard)
-	// string "Number"
-	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Number)
-	// string "Origin"
-	o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
-	o = msgp.AppendUint64(o, z.Origin)
-	// string "Holder"
-	o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Holder)
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.SlackMillis == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.ID)
+		// string "Backup"
+		o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+		o = msgp.AppendUint64(o, z.Backup)
+		// string "Step"
+		o = append(o, 0xa4, 0x53, 0x74, 0x65, 0x70)
+		o = msgp.AppendUint8(o, uint8(z.Step))
+		// string "Freeze"
+		o = append(o, 0xa6, 0x46, 0x72, 0x65, 0x65, 0x7a, 0x65)
+		o = msgp.AppendUint64(o, z.Freeze)
+		// string "Shard"
+		o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+		o = msgp.AppendUint32(o, z.Shard)
+		// string "Number"
+		o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Number)
+		// string "Origin"
+		o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+		o = msgp.AppendUint64(o, z.Origin)
+		// string "Holder"
+		o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Holder)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "SlackMillis"
+			o = append(o, 0xab, 0x53, 0x6c, 0x61, 0x63, 0x6b, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
+			o = msgp.AppendUint32(o, z.SlackMillis)
+		}
+	}
 	return
 }
 
@@ -107,6 +125,12 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Holder")
 				return
 			}
+		case "SlackMillis":
+			z.SlackMillis, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SlackMillis")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -121,7 +145,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size
+	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 12 + msgp.Uint32Size
 	return
 }
 

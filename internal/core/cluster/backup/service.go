@@ -23,7 +23,10 @@ import (
 // stepTimeout is how long a reply may take.
 var stepTimeout = map[orderStep]time.Duration{
 	stepPrepare: 5 * time.Second, stepFreeze: 300 * time.Millisecond, stepCapture: 20 * time.Second, stepRead: 10 * time.Second,
+	stepEcho: 5 * time.Second,
 }
+
+func (m *Order) slack() time.Duration { return time.Duration(m.SlackMillis) * time.Millisecond }
 
 // leaderSeekTime is how long a try looks for leaders. A node learns of one beyond a cut link only while it looks.
 const leaderSeekTime = 500 * time.Millisecond
@@ -114,7 +117,7 @@ func (s *Service) notify(nodes []consensus.NodeID, backup uint64, step orderStep
 // order calls done once, later, with a reply that is never nil.
 func (s *Service) order(to consensus.NodeID, m Order, done func(*Reply, error)) {
 	m.ID = s.env.Random() | 1
-	s.orders = append(s.orders, &openOrder{m.ID, to, s.sendOrder(to, m), s.node.Awake() + stepTimeout[m.Step], done})
+	s.orders = append(s.orders, &openOrder{m.ID, to, s.sendOrder(to, m), s.node.Awake() + stepTimeout[m.Step] + m.slack(), done})
 }
 
 // sendOrder goes through another node if the holder is out of this one's reach. It returns where it sent m.
