@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
+	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
@@ -17,12 +18,21 @@ const diskCheckGap = 500 * time.Millisecond
 
 // diskWatch notices a filling disk early enough for takes to go on being logged.
 type diskWatch struct {
+	// dirs has one folder on each disk. The first disk has the store, and the last has the log.
+	dirs      []string
 	full      bool
 	freeBytes uint64
 	checking  bool
 	nextCheck time.Duration
 	// tidied is set once data that was set aside has been removed.
 	tidied bool
+}
+
+func (c *Cluster) findDisks() {
+	c.disk.dirs = []string{c.folder.Path(folder.DataName)}
+	if c.folder.IsOnOwnDisk(folder.DataName, folder.LogName) {
+		c.disk.dirs = append(c.disk.dirs, c.folder.Path(folder.DataName, folder.LogName))
+	}
 }
 
 func (c *Cluster) watchDisk() {
@@ -34,20 +44,22 @@ func (c *Cluster) watchDisk() {
 		c.pruneDamaged()
 	}
 	tidy := !c.disk.tidied && c.setAsideIsSpare()
-	var usage vfs.DiskUsage
+	disks := make([]vfs.DiskUsage, len(c.disk.dirs))
 	var usageErr, tidyErr error
 	c.env.Go(func() {
 		if tidy {
 			tidyErr = c.folder.RemoveSetAside()
 		}
-		usage, usageErr = c.folder.FS.GetDiskUsage(c.folder.Dir)
+		for i := 0; i < len(disks) && usageErr == nil; i++ {
+			disks[i], usageErr = c.folder.FS.GetDiskUsage(c.disk.dirs[i])
+		}
 	}, func() {
 		c.disk.checking, c.disk.tidied = false, c.disk.tidied || tidy
 		if tidyErr != nil {
 			c.log.Warn("cannot remove data that was set aside", "error", tidyErr)
 		}
 		if usageErr == nil {
-			c.noteDiskUsage(usage)
+			c.noteDiskUsage(disks)
 		}
 	})
 }
@@ -62,13 +74,20 @@ func (c *Cluster) setAsideIsSpare() bool {
 	return c.disk.full && c.host.CanBeRepaired() || len(c.host.Damaged()) == 0 && !slices.ContainsFunc(c.state.Groups, arriving)
 }
 
-func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {
-	c.engine.NoteDiskUsage(usage)
+// noteDiskUsage goes by the disk that is nearest to its reserve.
+func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage) {
+	c.engine.NoteDiskUsage(disks[0])
 	if c.host.RefusedRoom() { // as by a quota that the file system does not report
 		c.engine.NoteRefusedRoom()
 	}
-	if usage.AvailBytes = c.engine.FreeBytes(); usage.AvailBytes > 0 {
-		usage.AvailBytes += c.host.YieldingBytes()
+	disks[0].AvailBytes = c.engine.FreeBytes()
+	if logs := &disks[len(disks)-1]; logs.AvailBytes > 0 {
+		logs.AvailBytes += c.host.YieldingBytes()
+	}
+	reserves := func(u vfs.DiskUsage) float64 { return float64(u.AvailBytes) / float64(store.DiskReserve(u.TotalBytes)) }
+	usage := disks[0]
+	if logs := disks[len(disks)-1]; reserves(logs) < reserves(usage) {
+		usage = logs
 	}
 	c.disk.freeBytes = usage.AvailBytes
 	reserve := store.DiskReserve(usage.TotalBytes)

@@ -82,7 +82,7 @@ func (c *Config) checkpointBytes() (log, mostLog, unsaved int64) {
 func (c *Cluster) segmentBytes() int64 {
 	const segmentsPerReserve = 8
 	bytes := cmp.Or(c.config.LogBytes/2, wal.MostSegmentBytes)
-	if usage, err := c.folder.FS.GetDiskUsage(c.folder.Dir); err == nil && usage.TotalBytes > 0 {
+	if usage, err := c.folder.FS.GetDiskUsage(c.disk.dirs[len(c.disk.dirs)-1]); err == nil && usage.TotalBytes > 0 {
 		bytes = min(bytes, int64(store.DiskReserve(usage.TotalBytes)/segmentsPerReserve))
 	}
 	return bytes
@@ -125,6 +125,7 @@ func open(e env.Env, config Config, app App, f *folder.Folder, damage error) (*C
 }
 
 func (c *Cluster) openReplicas() error {
+	c.findDisks()
 	headers, err := c.folder.ReadHeaders()
 	if err != nil {
 		return err

@@ -171,10 +171,10 @@ func (f *Folder) SetAside(to string) error {
 		return err
 	}
 	own := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(dataNames, baseName(name)) })
-	switch len(own) {
-	case 0:
+	switch {
+	case len(own) == 0:
 		return nil
-	case len(names):
+	case len(own) == len(names) && !f.IsOnOwnDisk(DataName):
 		return errors.Join(f.FS.Rename(f.Path(DataName), to), durable.SyncDir(f.FS, f.Dir))
 	}
 	if err := durable.MakeDir(f.FS, to); err != nil {
@@ -190,18 +190,12 @@ func (f *Folder) SetAside(to string) error {
 
 // AsidePath names a place for data that RemoveSetAside may delete.
 func (f *Folder) AsidePath(tag uint64) string {
-	return f.Path(fmt.Sprintf("%s%016x", asidePrefix, tag))
+	return f.besideData(fmt.Sprintf("%s%016x", asidePrefix, tag))
 }
 
 // RemoveSetAside deletes all that is in an AsidePath.
 func (f *Folder) RemoveSetAside() error {
-	names, err := f.FS.List(f.Dir)
-	for _, name := range names {
-		if asideName.MatchString(name) {
-			err = errors.Join(err, f.FS.RemoveAll(f.Path(name)))
-		}
-	}
-	return err
+	return f.eachSetAside(func(dir, name string) error { return f.FS.RemoveAll(f.FS.PathJoin(dir, name)) })
 }
 
 // Exists reports whether something is in the folder.
@@ -238,16 +232,13 @@ func (f *Folder) Unlock() error { return f.lock.Close() }
 
 // OtherBranchPath names a place for data that no other node may have. Nothing there is ever deleted.
 func (f *Folder) OtherBranchPath(tag uint64) string {
-	return f.Path(fmt.Sprintf("%s%016x", otherBranchPrefix, tag))
+	return f.besideData(fmt.Sprintf("%s%016x", otherBranchPrefix, tag))
 }
 
 // KeepSetAside takes all that is in an AsidePath out of RemoveSetAside's reach.
 func (f *Folder) KeepSetAside() error {
-	names, err := f.FS.List(f.Dir)
-	for _, name := range names {
-		if asideName.MatchString(name) {
-			err = errors.Join(err, f.FS.Rename(f.Path(name), f.Path(otherBranchPrefix+strings.TrimPrefix(name, asidePrefix))))
-		}
-	}
-	return errors.Join(err, durable.SyncDir(f.FS, f.Dir))
+	return f.eachSetAside(func(dir, name string) error {
+		kept := otherBranchPrefix + strings.TrimPrefix(name, asidePrefix)
+		return errors.Join(f.FS.Rename(f.FS.PathJoin(dir, name), f.FS.PathJoin(dir, kept)), durable.SyncDir(f.FS, dir))
+	})
 }

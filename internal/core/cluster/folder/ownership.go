@@ -96,8 +96,10 @@ func (f *Folder) isSpare(name string) (bool, error) {
 }
 
 // contents lists a subfolder in order, without what file systems put there by themselves.
-func (f *Folder) contents(names ...string) ([]string, error) {
-	found, err := f.FS.List(f.Path(names...))
+func (f *Folder) contents(names ...string) ([]string, error) { return f.contentsAt(f.Path(names...)) }
+
+func (f *Folder) contentsAt(path string) ([]string, error) {
+	found, err := f.FS.List(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

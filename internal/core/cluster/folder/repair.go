@@ -66,5 +66,5 @@ func (f *Folder) LinkFiles(from, to string) error {
 			return err
 		}
 	}
-	return errors.Join(durable.SyncDir(f.FS, to), durable.SyncDir(f.FS, f.Dir))
+	return errors.Join(durable.SyncDir(f.FS, to), durable.SyncDir(f.FS, f.FS.PathDir(to)))
 }

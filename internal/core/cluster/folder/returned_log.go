@@ -11,7 +11,7 @@ import (
 
 // TakeBack returns all but the log from aside to the data folder, and moves what is in its way to spoiled.
 func (f *Folder) TakeBack(aside, spoiled string) error {
-	names, err := f.contents(f.FS.PathBase(aside))
+	names, err := f.contentsAt(aside)
 	if err = errors.Join(err, durable.MakeDir(f.FS, spoiled)); err != nil {
 		return err
 	}

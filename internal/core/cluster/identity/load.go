@@ -193,7 +193,9 @@ func (l *Loader) reuniteWithLog() error {
 		return nil //nolint:nilerr // The caller reads the identity again.
 	}
 	aside := f.AsidePath(uint64(me.ID))
-	if kept, err := f.Exists(f.FS.PathBase(aside)); !kept {
+	if _, err := f.FS.Stat(aside); folder.Lost(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := f.TakeBack(aside, f.AsidePath(l.Env.Random())); err != nil {
