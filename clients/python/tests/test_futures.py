@@ -365,3 +365,13 @@ def test_a_named_map_keeps_its_calls_when_its_reader_stops(space):
         waiting = space.count(*tuples.CALLS).waiting
         executor.clear()
     assert waiting == 3
+
+
+def test_a_call_does_not_carry_the_cache_of_source_files(run):
+    printed = run("""
+        import linecache
+        linecache.cache["<generated>"] = 0, None, ["#" * 100_000], "<generated>"
+        space.executor("look").submit(int)
+        print(list(space.values()))
+    """)
+    assert printed == "[]\n"

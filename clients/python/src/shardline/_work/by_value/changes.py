@@ -39,7 +39,16 @@ _MUTATORS = {
 }
 _CONTAINERS = list, dict, set
 # A child has these in order already, or `settings` sees to them.
-_LEFT_ALONE = {"sys", "os", "shardline", "IPython", "logging", "matplotlib", "warnings"}
+_LEFT_ALONE = {
+    "sys",
+    "os",
+    "shardline",
+    "IPython",
+    "linecache",
+    "logging",
+    "matplotlib",
+    "warnings",
+}
 _SETTER = r"(?i:(.*\.)?(set|register|enable|disable|config).*)"
 # In these packages, and in the other known and standard ones, only the listed calls are lost.
 _SETTERS = {
