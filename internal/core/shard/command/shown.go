@@ -13,7 +13,7 @@ type Shown struct {
 	Held     []HeldJob
 	Activity []Activity
 	// AtVersion3 has it written without the first two.
-	AtVersion3 bool
+	AtVersion3 bool `msg:"-"`
 }
 
 // MarshalMsg implements msgp.Marshaler.
