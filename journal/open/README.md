@@ -1,169 +1,208 @@
 # The state of every bug
 
-The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Bugs 1021 and 1041 to 1046 have no expected-to-fail case yet.
+The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Version 5 is not released, and may still change. Bugs 1041 to 1046 have no expected-to-fail case yet.
 
 | Bug | Kind | State |
 |--:|---|---|
-| 900 | Loss | Open |
-| 908 | Loss | Open |
-| 909 | Loss, Wrong answer | Open |
-| 910 | Loss | Open |
-| 912 | Loss | Open |
-| 913 | Loss | Open |
-| 93 | Loss, Wrong answer | Open |
-| 242 | Loss | Open |
-| 923 | Loss | Fixed |
-| 929 | Loss | Open |
-| 930 | Loss | Open |
-| 931 | Loss | Open |
-| 934 | Loss | Open |
-| 935 | Loss | Open |
-| 936 | Loss | Open |
-| 939 | Loss | Open |
-| 941 | Loss | Open |
-| 950 | Loss | Fixed; its journal entry has a lead that is left |
-| 951 | Loss | Open |
-| 952 | Loss | Open |
-| 953 | Loss | Open |
-| 954 | Loss | Open |
-| 965 | Loss | Fixed |
-| 966 | Loss | Fixed |
-| 967 | Loss | Open |
-| 968 | Loss | Open |
-| 969 | Loss | Open |
-| 986 | Loss | Open |
-| 456 | Loss | Open |
-| 901 | Wrong answer | Open |
-| 902 | Wrong answer | Open |
-| 903 | Wrong answer | Open |
-| 904 | Wrong answer | Open |
-| 905 | Wrong answer | Open |
-| 906 | Wrong answer | Open |
-| 907 | Wrong answer | Open |
-| 911 | Wrong answer, Hang | Open |
-| 914 | Wrong answer | Open |
-| 915 | Wrong answer | Open |
-| 916 | Wrong answer | Open |
-| 917 | Wrong answer | Open |
-| 918 | Wrong answer | Open |
-| 919 | Wrong answer | Open |
-| 920 | Wrong answer | Open |
-| 921 | Wrong answer | Open |
-| 922 | Wrong answer | Fixed |
-| 924 | Wrong answer | Open |
-| 925 | Wrong answer | Open |
-| 926 | Wrong answer | Open |
-| 927 | Wrong answer | Open |
-| 928 | Wrong answer | Open |
-| 932 | Wrong answer | Open |
-| 933 | Wrong answer | Open |
-| 937 | Wrong answer | Open |
-| 938 | Wrong answer | Open |
-| 940 | Wrong answer | Open |
-| 387 | Wrong answer | Open |
-| 457 | Wrong answer | Open |
-| 942 | Wrong answer | Open |
-| 943 | Wrong answer | Open |
-| 944 | Wrong answer | Open |
-| 945 | Wrong answer | Open |
-| 946 | Wrong answer | Open |
-| 947 | Wrong answer | Open |
-| 948 | Wrong answer | Open |
-| 949 | Wrong answer | Open |
-| 955 | Wrong answer | Open |
-| 531 | Wrong answer | Open |
-| 970 | Wrong answer | Fixed; its journal entry has a lead that is left |
-| 971 | Wrong answer | Open |
-| 972 | Wrong answer | Open |
-| 973 | Wrong answer | Open |
-| 974 | Wrong answer | Open |
-| 975 | Wrong answer | Open |
-| 976 | Wrong answer | Open |
-| 977 | Wrong answer | Open |
-| 978 | Wrong answer | Open |
-| 979 | Wrong answer | Open |
-| 980 | Wrong answer | Open |
-| 981 | Wrong answer | Open |
-| 987 | Wrong answer | Open |
-| 988 | Wrong answer | Open |
-| 989 | Wrong answer | Open |
-| 1000 | Wrong answer | Open |
+| 93 | Loss, Wrong answer | [Open](93-clones.md) |
+| 242 | Loss | [Open](242-no-room-for-a-kept-snapshot.md) |
+| 456 | Loss | [Open](456-first-row-of-column-words.md) |
+| 900 | Loss | Fixed; awaits a tester |
+| 908 | Loss | Fixed; awaits a tester |
+| 909 | Loss, Wrong answer | Fixed; awaits a tester |
+| 910 | Loss | Fixed; awaits a tester |
+| 912 | Loss | Fixed; awaits a tester |
+| 913 | Loss | Fixed; awaits a tester |
+| 923 | Loss | Fixed, and tried by a tester |
+| 929 | Loss | Fixed; awaits a tester |
+| 930 | Loss | Fixed; awaits a tester |
+| 931 | Loss | Fixed; awaits a tester |
+| 934 | Loss | Fixed; awaits a tester |
+| 935 | Loss | Fixed; awaits a tester |
+| 936 | Loss | Fixed; awaits a tester |
+| 939 | Loss | Fixed; awaits a tester |
+| 941 | Loss | [Open](941-background-process.md) |
+| 950 | Loss | Fixed, and tried by a tester |
+| 951 | Loss | Fixed; awaits a tester |
+| 952 | Loss | Fixed; awaits a tester |
+| 953 | Loss | Fixed; awaits a tester |
+| 954 | Loss | Fixed; awaits a tester |
+| 965 | Loss | Fixed, and tried by a tester |
+| 966 | Loss | Fixed, and tried by a tester |
+| 967 | Loss | Fixed; awaits a tester |
+| 968 | Loss | Fixed, and tried by a tester |
+| 969 | Loss | Fixed, and tried by a tester |
+| 986 | Loss | Fixed, and tried by a tester |
+| 1100 | Loss | Fixed, and tried by a tester |
+| 1102 | Loss | Fixed; awaits a tester |
+| 1103 | Loss | Fixed; awaits a tester |
+| 1105 | Loss | Fixed; awaits a tester |
+| 1107 | Loss | Fixed; awaits a tester |
+| 1150 | Loss | Fixed, and tried by a tester |
+| 1170 | Loss | Fixed; awaits a tester |
+| 1171 | Loss | Fixed; awaits a tester |
+| 1172 | Loss | Fixed; awaits a tester |
+| 1175 | Loss | Fixed; awaits a tester |
+| 1176 | Loss | Fixed; awaits a tester |
+| 1180 | Loss | Fixed; awaits a tester |
+| 1181 | Loss | Fixed; awaits a tester |
+| 1182 | Loss | Fixed; awaits a tester |
+| 1183 | Loss | Fixed; awaits a tester |
+| 1184 | Loss | Fixed; awaits a tester |
+| 1188 | Loss | Open |
+| 1191 | Loss | Open |
+| 1195 | Loss | Fixed, and tried by a tester |
+| 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md) |
+| 457 | Wrong answer | [Open](457-stage-that-02-finished.md) |
+| 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md) |
+| 901 | Wrong answer | Fixed; awaits a tester |
+| 902 | Wrong answer | Fixed; awaits a tester |
+| 903 | Wrong answer | Fixed; awaits a tester |
+| 904 | Wrong answer | Fixed; awaits a tester |
+| 905 | Wrong answer | Fixed; awaits a tester |
+| 906 | Wrong answer | Fixed; awaits a tester |
+| 907 | Wrong answer | Fixed; awaits a tester |
+| 911 | Wrong answer, Hang | Fixed; awaits a tester |
+| 914 | Wrong answer | Fixed; awaits a tester |
+| 915 | Wrong answer | Fixed; awaits a tester |
+| 916 | Wrong answer | Fixed; awaits a tester |
+| 917 | Wrong answer | Fixed; awaits a tester |
+| 918 | Wrong answer | Fixed; awaits a tester |
+| 919 | Wrong answer | Fixed; awaits a tester |
+| 920 | Wrong answer | Fixed; awaits a tester |
+| 921 | Wrong answer | Fixed; awaits a tester |
+| 922 | Wrong answer | Fixed, and tried by a tester |
+| 924 | Wrong answer | Fixed; awaits a tester |
+| 925 | Wrong answer | Fixed; awaits a tester |
+| 926 | Wrong answer | [Open](926-earlier-results-over-http.md) |
+| 927 | Wrong answer | Fixed; awaits a tester |
+| 928 | Wrong answer | [Open](928-group-signal-stores-half-a-job.md) |
+| 932 | Wrong answer | Fixed; awaits a tester |
+| 933 | Wrong answer | Fixed; awaits a tester |
+| 937 | Wrong answer | Fixed; awaits a tester |
+| 938 | Wrong answer | Fixed; awaits a tester |
+| 940 | Wrong answer | Fixed; awaits a tester |
+| 942 | Wrong answer | Fixed; awaits a tester |
+| 943 | Wrong answer | Fixed; awaits a tester |
+| 944 | Wrong answer | Fixed; awaits a tester |
+| 945 | Wrong answer | Fixed; awaits a tester |
+| 946 | Wrong answer | Fixed; awaits a tester |
+| 947 | Wrong answer | Fixed; awaits a tester |
+| 948 | Wrong answer | Fixed; awaits a tester |
+| 949 | Wrong answer | Fixed; awaits a tester |
+| 955 | Wrong answer | Fixed; awaits a tester |
+| 970 | Wrong answer | Fixed, and tried by a tester |
+| 971 | Wrong answer | Fixed, and tried by a tester |
+| 972 | Wrong answer | Fixed, and tried by a tester |
+| 973 | Wrong answer | Fixed, and tried by a tester |
+| 974 | Wrong answer | Fixed, and tried by a tester |
+| 975 | Wrong answer | Fixed, and tried by a tester |
+| 976 | Wrong answer | Fixed, and tried by a tester |
+| 977 | Wrong answer | Fixed, and tried by a tester |
+| 978 | Wrong answer | Fixed, and tried by a tester |
+| 979 | Wrong answer | Fixed; awaits a tester |
+| 980 | Wrong answer | Fixed, and tried by a tester |
+| 981 | Wrong answer | Fixed, and tried by a tester |
+| 987 | Wrong answer | Fixed; awaits a tester |
+| 988 | Wrong answer | Fixed, and tried by a tester |
+| 989 | Wrong answer | Fixed; awaits a tester |
+| 1000 | Wrong answer | Fixed; awaits a tester |
 | 1033 | Wrong answer | Open |
-| 1034 | Wrong answer | Open |
-| 1035 | Wrong answer | Open |
+| 1034 | Wrong answer | Fixed; awaits a tester |
+| 1035 | Wrong answer | Fixed; awaits a tester |
 | 1041 | Wrong answer | Open |
 | 1042 | Wrong answer | Open |
 | 1043 | Wrong answer | Open |
 | 1044 | Wrong answer | Open |
 | 1045 | Wrong answer | Open |
 | 1046 | Wrong answer | Open |
-| 990 | Security | Open |
-| 991 | Security, Wrong answer | Open |
-| 992 | Security | Open |
-| 993 | Security | Open |
-| 994 | Security | Open |
-| 995 | Security | Open |
-| 996 | Security | Open |
-| 760 | Security | Open |
-| 460 | Security | Open |
-| 956 | Hang | Open |
-| 957 | Hang | Open |
-| 958 | Hang | Open |
-| 959 | Hang | Open |
-| 960 | Hang | Open |
-| 961 | Hang | Open |
-| 962 | Hang | Open |
-| 982 | Hang | Open |
-| 983 | Hang | Open |
-| 999 | Hang | Open |
-| 1001 | Hang | Open |
-| 1002 | Hang | Open |
-| 1003 | Hang | Open |
-| 1004 | Hang | Open |
-| 1005 | Hang | Open |
-| 1006 | Hang | Open |
+| 1104 | Wrong answer | Fixed; awaits a tester |
+| 1106 | Wrong answer | Fixed; awaits a tester |
+| 1109 | Wrong answer | Open |
+| 1151 | Wrong answer | Fixed, and tried by a tester |
+| 1161 | Wrong answer | [Open](1161-late-undo-of-a-member.md) |
+| 1173 | Wrong answer | Open |
+| 1174 | Wrong answer | Open |
+| 1177 | Wrong answer | Fixed; awaits a tester |
+| 1186 | Wrong answer | Fixed; awaits a tester |
+| 1190 | Wrong answer | Fixed; awaits a tester |
+| 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md) |
+| 1193 | Wrong answer | Fixed; awaits a tester |
+| 1194 | Wrong answer | Fixed; awaits a tester |
+| 460 | Security | Fixed, and tried by a tester |
+| 760 | Security | Fixed; awaits a tester |
+| 990 | Security | Fixed; awaits a tester |
+| 991 | Security, Wrong answer | Fixed; awaits a tester |
+| 992 | Security | Fixed; awaits a tester |
+| 993 | Security | Fixed; awaits a tester |
+| 994 | Security | Fixed; awaits a tester |
+| 995 | Security | Fixed; awaits a tester |
+| 996 | Security | Fixed; awaits a tester |
+| 1110 | Security | Open |
+| 88 | Hang | Open |
+| 89 | Hang | Open |
+| 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
+| 641 | Hang | [Open](641-wide-updates-stall.md) |
+| 956 | Hang | Fixed; awaits a tester |
+| 957 | Hang | Fixed; awaits a tester |
+| 958 | Hang | Fixed; awaits a tester |
+| 959 | Hang | Fixed; awaits a tester |
+| 960 | Hang | Fixed; awaits a tester |
+| 961 | Hang | Fixed; awaits a tester |
+| 962 | Hang | Fixed; awaits a tester |
+| 982 | Hang | Fixed, and tried by a tester |
+| 983 | Hang | Fixed, and tried by a tester |
+| 999 | Hang | Fixed; awaits a tester |
+| 1001 | Hang | [Open](1001-jobs-with-values-deadlock.md) |
+| 1002 | Hang | Fixed; awaits a tester |
+| 1003 | Hang | Fixed; awaits a tester |
+| 1004 | Hang | Fixed; awaits a tester |
+| 1005 | Hang | Fixed; awaits a tester |
+| 1006 | Hang | Fixed; awaits a tester |
 | 1007 | Hang | Open |
-| 1008 | Hang | Open |
-| 1009 | Hang | Open |
+| 1008 | Hang | Fixed; awaits a tester |
+| 1009 | Hang | [Open](1009-named-takes-wait-for-the-home.md) |
 | 1010 | Hang | Open |
 | 1011 | Hang | Open |
-| 1014 | Hang | Open |
+| 1014 | Hang | Fixed; awaits a tester |
 | 1015 | Hang | Open |
 | 1016 | Hang | Open |
 | 1017 | Hang | Open |
-| 1018 | Hang | Open |
-| 171 | Hang | Open |
-| 641 | Hang | Open |
-| 88 | Hang | Open |
-| 89 | Hang | Open |
-| 1022 | Hang | Open |
-| 1023 | Hang | Open |
-| 1024 | Hang | Open |
-| 1025 | Hang | Open |
-| 1026 | Hang | Open |
-| 1027 | Hang | Open |
-| 1028 | Hang | Open |
-| 1029 | Hang | Open |
-| 1030 | Hang | Open |
-| 1031 | Hang | Open |
-| 1032 | Hang | Open |
-| 963 | Other | Open |
-| 964 | Other | Open |
-| 984 | Other | Open |
-| 985 | Other | Open |
-| 997 | Other | Open |
-| 998 | Other | Open |
-| 1012 | Other | Open |
-| 1013 | Other | Open |
-| 1019 | Other | Open |
-| 1020 | Other | Open |
-| 1021 | Other | Open |
+| 1018 | Hang | Fixed; awaits a tester |
+| 1022 | Hang | Fixed; awaits a tester |
+| 1023 | Hang | Fixed; awaits a tester |
+| 1024 | Hang | Fixed; awaits a tester |
+| 1025 | Hang | Fixed; awaits a tester |
+| 1026 | Hang | Fixed; awaits a tester |
+| 1027 | Hang | Fixed; awaits a tester |
+| 1028 | Hang | Fixed; awaits a tester |
+| 1029 | Hang | Fixed; awaits a tester |
+| 1030 | Hang | Fixed; awaits a tester |
+| 1031 | Hang | Fixed; awaits a tester |
+| 1032 | Hang | Fixed; awaits a tester |
+| 1187 | Hang | [Open](1187-export-waits-for-other-shards.md) |
 | 823 | Other | Open |
-| 1036 | Other | Open |
+| 963 | Other | Fixed; awaits a tester |
+| 964 | Other | Fixed; awaits a tester |
+| 984 | Other | Fixed, and tried by a tester |
+| 985 | Other | Fixed, and tried by a tester |
+| 997 | Other | Fixed; awaits a tester |
+| 998 | Other | Fixed; awaits a tester |
+| 1012 | Other | [Open](1012-wide-outs-on-a-full-disk.md) |
+| 1013 | Other | Fixed; awaits a tester |
+| 1019 | Other | Fixed; awaits a tester |
+| 1020 | Other | Open |
+| 1021 | Other | Fixed; awaits a tester |
+| 1036 | Other | Fixed; awaits a tester |
 | 1037 | Other | Open |
-| 1038 | Other | Open |
-| 1039 | Other | Open |
-| 1040 | Other | Open |
-| 1047 | Other | Open |
-| 1100 | Loss | Fixed |
-| 1101 | Other | Fixed |
+| 1038 | Other | Fixed; awaits a tester |
+| 1039 | Other | Fixed; awaits a tester |
+| 1040 | Other | Fixed; awaits a tester |
+| 1047 | Other | Fixed; awaits a tester |
+| 1101 | Other | Fixed, and tried by a tester |
+| 1108 | Other | Fixed; awaits a tester |
+| 1111 | Other | Open |
+| 1165 | Other | Fixed; awaits a tester |
+| 1166 | Other | Fixed; awaits a tester |
+| 1178 | Other | Fixed; awaits a tester |
+| 1185 | Other | Open |

@@ -15,4 +15,7 @@ with Cluster(nodes=1, shards=1) as c:
         name = {} if os.environ.get("CONTROL") else {"id": f"claim-{n}"}
         h.must("finish", claim=h.must("claim", pattern=["job", {"any": "string"}], **name)["claim"])
         kept += len(name)
-    verdict(kept < 300, f"the records of named claims keep {kept / 2:.0f} MB in a space with a quota of 5 MiB")
+    verdict(
+        kept < 300,
+        f"the records of named claims keep {kept / 2:.0f} MB in a space with a quota of 5 MiB",
+    )
