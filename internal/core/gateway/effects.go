@@ -44,7 +44,7 @@ type lastRun struct {
 
 // route returns the parcels of one out's or one group's effects.
 func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
-	r.parcels, r.lastRuns = r.parcels[len(r.parcels):], nil
+	r.parcels, r.lastRuns, r.fanIns.lastRuns = r.parcels[len(r.parcels):], nil, nil
 	if err := r.routeTuples(tuples, wire.Schedule{}, 0); err != nil {
 		return nil, err
 	}
@@ -178,6 +178,9 @@ func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run
 		r.parcels = append(r.parcels, command.Parcel{Shard: shard})
 	}
 	runs := &r.parcels[last.parcel].Runs
+	if r.fanIns.open.ID != 0 && r.fanIns.joins(*runs, shard, signature, &run) {
+		return
+	}
 	if last.signature == string(signature) && last.schedule == run.Schedule && !run.Schedule.IsLastJob() && run.FanIn == (*runs)[len(*runs)-1].FanIn {
 		joined := &(*runs)[len(*runs)-1]
 		joined.Count, joined.Tuples = joined.Count+run.Count, append(joined.Tuples, run.Tuples...)

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -20,7 +21,14 @@ type fanIns struct {
 	// open is the group that further members join.
 	open    command.FanIn
 	members map[uint64]uint32
-	err     error
+	// lastRuns has the place in its parcel of each bag's latest run, if that has members.
+	lastRuns map[bagOnShard]int
+	err      error
+}
+
+type bagOnShard struct {
+	shard     uint32
+	signature string
 }
 
 // groupID is never zero.
@@ -43,6 +51,25 @@ func (f *fanIns) tie(run *command.Run, shard uint32) {
 	}
 	run.FanIn = f.open
 	run.FanIn.Home = shard
+}
+
+// joins adds members to their bag's latest run, if that is of their group too. Otherwise their run must be appended to runs.
+// Members that alternate between bags or shards would each need a run, and a note, of their own.
+func (f *fanIns) joins(runs []command.Run, shard uint32, signature tuple.Signature, run *command.Run) bool {
+	bag := bagOnShard{shard, string(signature)}
+	if !run.Schedule.Member || run.Schedule.IsLastJob() {
+		delete(f.lastRuns, bag)
+		return false
+	}
+	if at, ok := f.lastRuns[bag]; ok && runs[at].FanIn == run.FanIn && runs[at].Schedule == run.Schedule {
+		runs[at].Count, runs[at].Tuples = runs[at].Count+run.Count, append(runs[at].Tuples, run.Tuples...)
+		return true
+	}
+	if f.lastRuns == nil {
+		f.lastRuns = map[bagOnShard]int{}
+	}
+	f.lastRuns[bag] = len(runs)
+	return false
 }
 
 // close tells each last job how many members it has.

@@ -77,6 +77,46 @@ func TestTheLargestFinishFitsTheLog(t *testing.T) {
 	})
 }
 
+func TestTheLargestGroupMayAlternateBetweenBags(t *testing.T) {
+	t.Parallel()
+	playOnSmallCluster(t, 1, 1, 1, func(s *simulation, task *world.Task, c *client) {
+		const pairs = limits.RequestTuples/2 - 1
+		var members []byte
+		for i := range pairs {
+			members = append(append(members, encode("relax", i, "C")...), encode("score", i, "C")...)
+		}
+		c.must(task, wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{}.AppendGroup(nil, encode("last"), members)})
+		for _, name := range []string{"relax", "score"} {
+			pattern := encode(name, tuple.Int, tuple.String)
+			count := c.must(task, wire.Request{Op: wire.OpCount, Pattern: pattern}).Count
+			first := decodeAll(c.must(task, wire.Request{Op: wire.OpInp, Pattern: pattern, Max: 2}).Tuples)
+			if count != pairs || first[0][1] != int64(0) || first[1][1] != int64(1) {
+				s.Failf("a bag has %d members, and begins with %v", count, first)
+			}
+		}
+	})
+}
+
+func TestMembersKeepTheirOrderAmongOtherResults(t *testing.T) {
+	t.Parallel()
+	playOnSmallCluster(t, 1, 1, 1, func(s *simulation, task *world.Task, c *client) {
+		c.must(task, wire.Request{Op: wire.OpOut, Tuples: encode("parent")})
+		claim := c.must(task, wire.Request{Op: wire.OpClaim, Pattern: encode("parent")}).Claims[0]
+		effects, want := wire.Schedule{}.AppendGroup(nil, encode("last"), nil), map[string][]byte{}
+		for i := range 200 {
+			name := world.Pick(s.World, "a", "b")
+			effects = append(wire.Append(effects, &wire.Schedule{Member: s.Chance(0.5)}), encode(name, i)...)
+			want[name] = append(want[name], encode(name, i)...)
+		}
+		c.must(task, wire.Request{Op: wire.OpFinish, Claim: &claim, Tuples: effects})
+		for _, name := range []string{"a", "b"} {
+			if got := c.must(task, wire.Request{Op: wire.OpInp, Pattern: encode(name, tuple.Int), Max: 200}).Tuples; string(got) != string(want[name]) {
+				s.Failf("a bag has %v", decodeAll(got))
+			}
+		}
+	})
+}
+
 // FuzzRequestsNearTheLimits sends whole requests through gateway, leader, log and machine, with
 // each size drawn from around its limit. All must end, none within the limits may be refused
 // for its size, and no node may panic.
