@@ -24,6 +24,11 @@ var machineBugs = []Bug{
 		faults: "", flags: []string{"--workloads=campaign,histories"}, breaks: repeated,
 	},
 	{
+		Name:  "broken-value-outlives-a-recovery",
+		edits: []edit{{"internal/core/shard/machine/mending.go", "range c.Broken {", "range c.Broken[:0] {"}},
+		test:  goTest{"./internal/verify/sim", "TestARecoveryLeavesOnlyWholeValuesAndTheirPieces", "other pieces than those of the stored values"},
+	},
+	{
 		Name:  "sum-splits-between-int-and-float",
 		edits: []edit{{"internal/core/shard/machine/update.go", "case u.Numbers != 0:", "case false:"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "tuples of ints and floats should be"},
