@@ -331,3 +331,18 @@ def test_threads_that_submit_parse_the_program_in_turns(monkeypatch):
         patch.setattr(ast, "parse", slow_parse)
         list(threads.map(changes._statements.__wrapped__, ["a = 1", "b = 2"]))
     assert set(most) == {1}
+
+
+def test_an_executors_threads_import_none_of_the_library(run):
+    printed = run("""
+        import sys, threading
+        late = []
+        def note(event, details):
+            if event == "import" and threading.current_thread() is not threading.main_thread():
+                late.append(details[0])
+        sys.addaudithook(note)
+        with space.executor(processes=1) as executor:
+            executor.submit(bytes, 100_000).result()
+        print([name for name in late if name.startswith("shardline")])
+    """)
+    assert printed == "[]\n"

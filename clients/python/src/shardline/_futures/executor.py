@@ -471,6 +471,11 @@ def _await_unnamed() -> None:
             executor.shutdown()
 
 
+# Otherwise an executor's threads would import these while `submit` parses the program. In Python
+# 3.11 that breaks an import hook which parses too, such as pytest's.
+for _module in "_values.transfer", "_work.launcher", "_work.options":
+    import_module(f"..{_module}", __package__)
+
 lifecycle.before_exit.append(_await_unnamed)
 os.register_at_fork(after_in_child=in_use.clear)
 after_import("joblib", lambda _: import_module(f"{__package__}.joblib_backend"))
