@@ -13,10 +13,19 @@ import (
 )
 
 // Relay joins a client's connection to a node's, until either ends. The functions see each message
-// after the greeting, and may change it or hold it up.
+// after the greeting, and may change it or hold it up. The greeting names no other node, since that would lead around the relay.
 func Relay(client, node net.Conn, onRequest func(*wire.Request), onReply func(*wire.Reply)) {
-	go relay(node, client, len(wire.ClientPreamble), onRequest)
-	go relay(client, node, 0, onReply)
+	go relay(node, client, len(wire.ClientPreamble), func(hello []byte) msgp.Marshaler { return msgp.Raw(hello) }, onRequest)
+	go relay(client, node, 0, withoutAddrs, onReply)
+}
+
+func withoutAddrs(greeting []byte) msgp.Marshaler {
+	var welcome wire.Welcome
+	if wire.Decode(greeting, &welcome) != nil {
+		return msgp.Raw(greeting)
+	}
+	welcome.Addrs, welcome.Redirect = nil, false
+	return &welcome
 }
 
 // DialRelayed connects to a node through a Relay.
@@ -34,7 +43,7 @@ func relay[T any, P interface {
 	*T
 	msgp.Marshaler
 	msgp.Unmarshaler
-}](to, from net.Conn, preamble int, change func(P)) {
+}](to, from net.Conn, preamble int, greet func([]byte) msgp.Marshaler, change func(P)) {
 	defer func() { _ = to.Close() }()
 	reader := bufio.NewReader(from)
 	_, _ = io.CopyN(to, reader, int64(preamble))
@@ -44,7 +53,9 @@ func relay[T any, P interface {
 			return
 		}
 		var message msgp.Marshaler = msgp.Raw(body)
-		if decoded := P(new(T)); greeted && wire.Decode(body, decoded) == nil {
+		if !greeted {
+			message = greet(body)
+		} else if decoded := P(new(T)); wire.Decode(body, decoded) == nil {
 			change(decoded)
 			message = decoded
 		}
