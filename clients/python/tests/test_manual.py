@@ -158,3 +158,10 @@ def test_every_link_leads_somewhere():
 def test_the_readme_links_to_every_page():
     readme, *others = PAGES
     assert set(others) <= {target for target, _ in links(readme)}
+
+
+def test_pages_lift_their_caps():
+    """A cap outlasts `space empty`, and would discard the results of the reader's next page."""
+    for page in SESSIONS:
+        last = dict(re.findall(r"\$ shardline bag set ('.*') .*--keep (\w+)", page.read_text()))
+        assert set(last.values()) <= {"all"}, name(page)

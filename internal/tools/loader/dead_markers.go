@@ -121,7 +121,8 @@ func (l *load) supersedes(m seenMarker, record inputRecord) bool {
 	if err != nil || given < 0 {
 		given = pipeFingerprintBytes
 	}
-	alike := m.fingerprint == fingerprintOf(l.sources, given)
+	alike := m.fingerprint == fingerprintOf(l.sources, given, (*source).content) ||
+		m.fingerprint == fingerprintOf(l.sources, given, (*source).head) // as releases before 0.5 made it
 	if m.fingerprint == plannedFingerprint || alike && !partial {
 		return true
 	}

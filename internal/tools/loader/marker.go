@@ -107,7 +107,7 @@ func (m *runMarker) newText(given int) string {
 	if m.input.isPlanned.Load() {
 		fingerprint = plannedFingerprint
 	} else if opened.sources != nil {
-		fingerprint = fingerprintOf(opened.sources, min(given, givenBy(opened.sources)))
+		fingerprint = fingerprintOf(opened.sources, min(given, givenBy(opened.sources)), (*source).content)
 	}
 	return "run " + m.run + rand.Text() + "@" + thisProcess() + ":" + fingerprint + " " + opened.label
 }

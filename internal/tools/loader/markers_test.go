@@ -1,7 +1,9 @@
 package loader
 
 import (
+	"compress/gzip"
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -45,6 +48,16 @@ func TestWhichMarkersAPipeSupersedes(t *testing.T) {
 	require.False(t, supersedes(of("elsewhere.1", "2,CCN\n")))
 	require.True(t, supersedes("run NONCE: stdin"), "a marker of 0.2")
 
+	plain := rows
+	rows = gzipped(plain, 2)
+	earlier := gzipped(plain, 1)
+	for cut := range len(earlier) + 1 {
+		require.True(t, supersedes(of("elsewhere.1", earlier[:cut])), "another time stamp, cut at %d", cut)
+	}
+	require.False(t, supersedes(of("elsewhere.1", gzipped("2,CCN\n"+plain, 2))))
+	require.True(t, supersedes(fmt.Sprintf("run NONCE@elsewhere.1:%x/20 stdin", xxhash.Sum64String(rows[:20]))), "a marker of 0.4")
+	rows = plain
+
 	child := exec.Command("sleep", "600")
 	require.NoError(t, child.Start())
 	defer func() { _, _ = child.Process.Kill(), child.Wait() }()
@@ -56,6 +69,15 @@ func TestWhichMarkersAPipeSupersedes(t *testing.T) {
 		require.NoError(t, child.Process.Kill())
 		require.Eventually(t, func() bool { return supersedes(marker) }, time.Minute, time.Millisecond)
 	}
+}
+
+func gzipped(text string, stamp int64) string {
+	var packed strings.Builder
+	w := gzip.NewWriter(&packed)
+	w.ModTime = time.Unix(stamp, 0)
+	_, _ = w.Write([]byte(text))
+	_ = w.Close()
+	return packed.String()
 }
 
 func TestMarkers(t *testing.T) {

@@ -2,8 +2,11 @@ package loader
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
+	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -134,12 +137,30 @@ func (s *source) head() []byte {
 	return head[:n]
 }
 
+// content is the head without gzip's packing, whose time stamp differs from run to run.
+func (s *source) content() []byte {
+	head := s.head()
+	if len(head) == 0 || head[0] != gzipFirstByte {
+		return head
+	}
+	unpacked, err := gzip.NewReader(bytes.NewReader(head))
+	if errors.Is(err, gzip.ErrHeader) {
+		return head
+	} else if err != nil {
+		return nil
+	}
+	content, _ := io.ReadAll(io.LimitReader(unpacked, pipeFingerprintBytes)) // less is fine
+	return content
+}
+
+const gzipFirstByte = 0x1f
+
 // givenBy returns how much of its fingerprint's bytes each pipe among the sources has given.
 func givenBy(sources []*source) int {
 	given := pipeFingerprintBytes
 	for _, s := range sources {
 		if s.copy != nil {
-			given = min(given, len(s.head()))
+			given = min(given, len(s.content()))
 		}
 	}
 	return given
@@ -147,11 +168,11 @@ func givenBy(sources []*source) int {
 
 // fingerprintOf recognises sources under other paths. It covers the first bytes of pipes, which
 // must have given that many, and ends in their number if that is less than the most.
-func fingerprintOf(sources []*source, given int) string {
+func fingerprintOf(sources []*source, given int, startOf func(*source) []byte) string {
 	var sum uint64
 	for _, s := range sources {
 		if sum += s.fingerprint; s.copy != nil {
-			head := s.head()
+			head := startOf(s)
 			sum += xxhash.Sum64(head[:min(given, len(head))])
 		}
 	}

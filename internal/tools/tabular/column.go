@@ -155,11 +155,12 @@ type tally struct {
 	missing      witness
 	withComma    witness
 	withPoint    witness
-	withNoMark   bool // some number has neither
-	quoted       bool // some cell is in quotes
-	pointed      bool // some cell is
-	outside      bool // its cells are
-	unmarked     bool // some cell has no quotes, or needs them for the delimiter in it
+	padded       witness // has a point, and ends in 0
+	withNoMark   bool    // some number has neither
+	quoted       bool    // some cell is in quotes
+	pointed      bool    // some cell is
+	outside      bool    // its cells are
+	unmarked     bool    // some cell has no quotes, or needs them for the delimiter in it
 }
 
 func (t *tally) see(c *cell, line int, delimiter byte) {
@@ -186,6 +187,9 @@ func (t *tally) see(c *cell, line int, delimiter byte) {
 		if bytes.IndexByte(text, '.') >= 0 {
 			marked = true
 			t.withPoint.see(line, text)
+			if text[len(text)-1] == '0' && t.comma.refused == nil {
+				t.padded.see(line, text)
+			}
 		}
 		if bytes.IndexByte(text, ',') >= 0 {
 			marked = true

@@ -48,6 +48,9 @@ func (s *survey) decimal(t *tally) (byte, error) {
 		return !s.quotedAsText(other) && other.point.numeric() && other.withPoint.line != 0
 	})
 	switch {
+	case t.withComma.line == 0 && !point && !comma && t.withNoMark && t.padded.line != 0:
+		// A program that writes 1.2 as 1.200 would write 7 as 7.000.
+		return 0, askAboutMark(t, t.padded, "the point in %s may be decimal or mark thousands")
 	case t.withComma.line == 0 && (point || !comma):
 		return '.', nil
 	case t.withPoint.line == 0 && !point && (comma || semicolons && !hasPoints):

@@ -69,9 +69,6 @@ func (r *records) splitQuoted(line []byte) (err error) {
 		}
 		r.text = append(r.text, plain...)
 		text := r.text[begin:]
-		if quoted {
-			text = unguardInside(text, r.delimiter)
-		}
 		c := cell{text: text, quoted: quoted}
 		if quoted && len(text) > 0 && text[0] == '\'' && needsApostrophe(text[1:]) {
 			if c.text, c.guarded = text[1:], true; isNumberWithComma(c.text) {

@@ -462,3 +462,14 @@ func TestEqualRowsAreNotAllTakenForHeaders(t *testing.T) {
 		{file: file, rows: strings.Repeat(`("pose", "smiles")`, 3), Options: Options{Header: new(false)}},
 	})
 }
+
+func TestPaddedPointsBesideWholeNumbersAreInDoubt(t *testing.T) {
+	checkOutcomes(t, []outcome{
+		{file: "id\tcount\n1\t1.200\n2\t35.000\n3\t7\n", refusal: "the point in 1.200 may be decimal"},
+		{file: "id;count\n1;7\n2;1.234\n3;35.000\n", refusal: "the point in 35.000 may be decimal"},
+		{file: "id\tcount\n1\t1.200\n2\t7\n", rows: "(1, 1200)(2, 7)", Options: Options{Decimal: ','}},
+		{file: "id\tmass\n1\t1.200\n2\t7.000\n", rows: "(1, 1.2)(2, 7.0)"},
+		{file: "id\tmass\n1\t180.159\n2\t7\n", rows: "(1, 180.159)(2, 7.0)"},
+		{file: "score\tmass\n0.5\t1.200\n1.5\t7\n", rows: "(0.5, 1.2)(1.5, 7.0)"},
+	})
+}

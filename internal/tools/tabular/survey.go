@@ -33,9 +33,11 @@ type survey struct {
 	hasRows bool
 	first   int // the line of the first row
 	label   string
-	// unquoted is set if some filled cell has no quotes, or shows an export by its apostrophe or
+	// unquoted is set if some filled cell has no quotes, or shows an export
 	// as a name that needs quotes, so that quotes around others mean something.
 	unquoted bool
+	// guardedLabel is set if the label has an apostrophe, which shows an export too.
+	guardedLabel bool
 }
 
 func (s *survey) fork(t *Table) *survey {
@@ -48,7 +50,7 @@ func (s *survey) fork(t *Table) *survey {
 }
 
 func (s *survey) equals(other *survey) bool {
-	return s.label == other.label && s.unquoted == other.unquoted &&
+	return s.label == other.label && s.unquoted == other.unquoted && s.guardedLabel == other.guardedLabel &&
 		slices.EqualFunc(s.tallies, other.tallies, func(a, b *tally) bool { return *a == *b })
 }
 
@@ -156,12 +158,13 @@ func (s *survey) add(row []cell, line int) error {
 			return err
 		}
 	}
-	if first := cellAt(row, s.tallies[0].index).text; !s.hasRows {
-		s.label, s.unquoted = string(first), s.options.NameFirst && !isPlain(first)
-	} else if s.label != string(first) {
-		s.label = ""
+	if first := cellAt(row, s.tallies[0].index); !s.hasRows {
+		s.label, s.guardedLabel = string(first.text), first.guarded
+		s.unquoted = s.options.NameFirst && !isPlain(first.text)
+	} else if s.label != string(first.text) {
+		s.label, s.guardedLabel = "", false
 	}
-	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return c.guarded || !c.quoted && !c.outside && len(c.text) > 0 })
+	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return !c.quoted && !c.outside && len(c.text) > 0 })
 	size := s.options.PrefixBytes
 	for _, t := range s.tallies {
 		c := cellAt(row, t.index)
@@ -259,7 +262,7 @@ func (s *survey) schema() (*Schema, error) {
 
 // quotedAsText reports whether quotes mark a column as text, as they do in exported files.
 func (s *survey) quotedAsText(t *tally) bool {
-	return s.unquoted && t.quoted && !t.unmarked && !t.given
+	return (s.unquoted || s.guardedLabel) && t.quoted && !t.unmarked && !t.given
 }
 
 // settle gives a column its decimal mark and its type.

@@ -269,9 +269,6 @@ func (t *formatter) appendText(dst, text []byte) []byte {
 	if !t.Verbatim && needsApostrophe(text) {
 		dst = append(dst, '\'')
 	}
-	if !t.Verbatim {
-		text = guardInside(text, t.delimiter())
-	}
 	for _, c := range text {
 		dst = append(dst, c)
 		if c == '"' {
