@@ -80,3 +80,20 @@ func TestSumsTakeTheirCapAlongWhenTheyBecomeFloats(t *testing.T) {
 	w.finish(byValue(wire.Add, 4, 1))
 	require.Equal(t, 3, w.count(0, anyFloatSum))
 }
+
+func TestNoSumIsDroppedByACapThatHasBeenChanged(t *testing.T) {
+	w := newWideRig(t, 1, 1)
+	w.at(0, &command.SetCap{Bag: bagA, Cap: command.Cap{Serial: 1, Keep: 2, Field: 2}})
+	w.finish(byValue(wire.Add, 1, 10), byValue(wire.Add, 2, 2.5))
+	w.at(0, &command.SetCap{Bag: bagA, Cap: command.Cap{Serial: 2, Keep: 2, Field: 2, Lowest: true}})
+	w.finish(byValue(wire.Add, 3, 1))
+	require.Equal(t, 3, w.count(0, anyFloatSum))
+}
+
+func TestACapOnFloatsDropsNoInts(t *testing.T) {
+	w, floats := newWideRig(t, 1, 1), bagA
+	floats.Signature, _ = tuple.MustParsePattern(anyFloatSum).Signature()
+	w.at(0, &command.SetCap{Bag: floats, Cap: command.Cap{Serial: 1, Keep: 2, Field: 2}})
+	w.finish(byValue(wire.Add, 1, 10), byValue(wire.Add, 2, 20), byValue(wire.Add, 3, 30))
+	w.requireFamily(0, [2]any{int64(1), int64(10)}, [2]any{int64(2), int64(20)}, [2]any{int64(3), int64(30)})
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/rule"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -14,6 +15,11 @@ import (
 
 func areAlike(a, b store.BagKey) bool {
 	return a.Space() == b.Space() && rule.AreAlike(a.Signature(), b.Signature(), math.MaxUint64)
+}
+
+// mayBecome reports whether sums can go from one bag to another. Ints become floats, and never the reverse.
+func mayBecome(from, to store.BagKey) bool {
+	return areAlike(from, to) && rule.FieldsOf(from.Signature(), tuple.Float)&^rule.FieldsOf(to.Signature(), tuple.Float) == 0
 }
 
 // inheritCap comes before an update with Numbers stores a tuple in a bag. It leaves alone one that may hold other tuples, since nobody has agreed to lose those.
@@ -25,7 +31,7 @@ func (m *Machine) inheritCap(bag store.BagKey) {
 		return
 	}
 	for _, other := range m.CappedBags() {
-		if areAlike(bag, other) && m.Cap(other).Keep > 0 {
+		if mayBecome(other, bag) && m.Cap(other).Keep > 0 {
 			m.setCap(&command.SetCap{Bag: command.Bag{Space: bag.Space(), Signature: bag.Signature()}, Cap: m.Cap(other)})
 			return
 		}
@@ -33,13 +39,17 @@ func (m *Machine) inheritCap(bag store.BagKey) {
 }
 
 // easeInheritedCaps follows the change of a bag's cap. Those that share it are lifted or raised too.
+// Any other change lifts theirs, since the user has agreed to lose only this bag's tuples.
 func (m *Machine) easeInheritedCaps(bag store.BagKey, before, now command.Cap) {
 	isEased := now.Keep == 0 || now.Keep >= before.Keep && now.Field == before.Field && now.Lowest == before.Lowest
-	if before.Keep == 0 || !isEased || m.Version() < wire.Version5 {
+	if before.Keep == 0 || m.Version() < wire.Version5 {
 		return
 	}
+	if !isEased {
+		now = command.Cap{Serial: now.Serial}
+	}
 	for _, other := range m.CappedBags() {
-		if areAlike(bag, other) && m.Cap(other) == before {
+		if mayBecome(bag, other) && m.Cap(other) == before {
 			m.setCap(&command.SetCap{Bag: command.Bag{Space: other.Space(), Signature: other.Signature()}, Cap: now})
 		}
 	}
