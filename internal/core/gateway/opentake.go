@@ -74,6 +74,8 @@ type openTake struct {
 	hasHeardWide bool
 	// stock is set for an unnamed claim. Any other take may have urgency, until it has looked there.
 	stock, urgency *stockTable
+	// askingUrgent is its Reserve at the shard that urgency has named.
+	askingUrgent *link.Call
 }
 
 func (t *openTake) start() {
@@ -199,8 +201,33 @@ func (t *openTake) triesUrgent() bool {
 		return false
 	}
 	table.spend(k.shard, t.Max)
-	t.offer(k.shard, 0)
+	var reserve command.Command = &command.Reserve{Query: t.query()}
+	if t.passesOverPaused() {
+		reserve = &command.ReserveJob{Query: t.query()}
+	}
+	// The shard must answer first, since an attempt on a dead one would keep the take from the others' matches.
+	asked := t.gateway.call(k.shard, reserve, func(a *command.Answer) {
+		if a.Outcome.Status == command.Done {
+			t.offer(k.shard, a.Token)
+		} else {
+			t.passOverUrgent()
+		}
+	})
+	t.askingUrgent = asked
+	t.after(urgentWait*t.gateway.cluster.View().TimeoutScale(), func() {
+		if t.askingUrgent == asked {
+			t.passOverUrgent()
+		}
+	})
 	return true
+}
+
+// urgentWait is how long a take waits for the shard with the most urgent matches.
+const urgentWait = time.Second
+
+func (t *openTake) passOverUrgent() {
+	t.stopListening()
+	t.listen()
 }
 
 func (t *openTake) stopListening() {
@@ -210,6 +237,15 @@ func (t *openTake) stopListening() {
 	if t.reserving != nil {
 		t.stopReserving(t.reserving)
 		t.reserving = nil
+	}
+	if asked := t.askingUrgent; asked != nil {
+		t.askingUrgent = nil
+		shard := asked.Shard()
+		t.gateway.links.Withdraw(asked, func(a *command.Answer) {
+			if a.Outcome.Status == command.Done {
+				t.gateway.decline(wire.Attempt{Shard: shard, Reservation: a.Token})
+			}
+		})
 	}
 	t.seat.leave()
 }

@@ -140,3 +140,27 @@ func TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded(t
 		})
 	}
 }
+
+func TestATakeMakesNoAttemptOnAnUrgentShardThatIsSilent(t *testing.T) {
+	r, open := newRig(t, wire.LatestVersion), wire.Request{Op: wire.OpIn, Space: 1, Pattern: encode("job", tuple.Any)}
+	prepared := Prepare(new(open), r.view)
+	prepared.gateway = r.gateway
+	table, silent := r.gateway.urgencyTableFor(prepared), r.shardOf(encode("job", 1))
+	table.watched, table.stock(silent).urgency = []uint32{silent}, urgency{priority: 9, jobs: 1, heardAt: r.now}
+	table.urgentShards[9]++
+	w := r.connect(1)
+	w.send(open)
+	w.expectNoReply()
+	_, asked := expectCall[*command.Reserve](r)
+	require.Equal(t, silent, asked.shard)
+
+	r.pass(2 * urgentWait)
+	require.True(t, asked.withdrawn)
+	for _, call := range r.calls {
+		if _, reserves := call.command.(*command.Reserve); reserves && call.shard != silent {
+			call.answer(command.Answer{Outcome: doneOutcome, Token: 5})
+			break
+		}
+	}
+	require.NotEqual(t, silent, w.expectReply().Offer.Shard)
+}
