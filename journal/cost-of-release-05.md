@@ -1,0 +1,19 @@
+# What the fixes of 0.5 cost
+
+Commit 0162fef3 ran against 5b892d3d on 32 cores of an AMD EPYC, in three alternated runs each. The command was `taskset -c 12-31 shardline bench FLAGS --server-cpus 0-11`, and every run verified its results.
+
+| Flags | 5b892d3d, a second | 0162fef3, a second |
+|---|--:|--:|
+| `campaign --workers 64 --form work --jobs 1000000 --duration 6s` | 290,000, 567,000, 750,000 | 385,000, 477,000, 699,000 |
+| `campaign --workers 6000 --form reads --job-length 29ms --duration 8s` | 125,000, 118,000, 140,000 | 108,000, 133,000, 145,000 |
+| `single --workers 6000 --duration 5s` | 156,000, 137,000, 198,000 | 140,000, 193,000, 211,000 |
+
+The host grew quieter from run to run, which outweighs any difference. The first row's median is 16% lower, so it should be timed again on a quiet host. This took about 3 core-hours.
+
+These costs come from single runs on busy cores, and have not been timed in that way:
+
+| Work | Cost |
+|---|---|
+| Python futures that do nothing | [About half the rate](copying-calls.md) |
+| A finish with 64 updates of a wide bag | Four to eight times as long, since they now run in order |
+| A drain of ints under `?float` to a folder | 5.2 s for four million, against 0.8 s to one file |
