@@ -19,7 +19,7 @@ That holds for every W, also one that depends on the job or on earlier jobs. So 
 |---|---|
 | Trace the program and all that it starts | It would show their signals. But the work may run under a container daemon or on another host, or be stopped by a file or a closed pipe, and then runs A and B are alike again. Tracing also [changes what sound programs do](../late-stops.md#looking-for-evidence). |
 | Watch signals through audit or eBPF | It has the same blind spots, and needs root. |
-| Keep an idle process beside each program | [That is done](../late-stops.md#a-witness-that-never-runs). It sees a signal to the group, and none to the program's ID. |
+| Keep an idle process beside each program | It sees a signal to the group, and none to the program's ID. |
 | Start programs with SIGTERM blocked or ignored | A program can undo that, and until it does, its own `kill` and `timeout` stop working. |
 | Take the result back when the signal comes | It may have been taken by then, and a taken tuple is final. Nor does the worker know which of its results were cut. |
 | Store results only when the worker ends | That is W again. Campaigns whose jobs write jobs, and workers that never end, would store nothing. |
@@ -39,6 +39,7 @@ It failed. Its aim was to find something that differs between runs A and B. Only
 
 Within the grace the hold worked. SIGTERM went to the worker's group, to scripts or their groups 0.7 s before the worker, to the worker first, and to every process in random order. In 27 such stops of `work` and `space.work`, no interrupted job was stored.
 
-SIGUSR1 and Python's `stop_event` do not count as the worker's signal, since they ask for running jobs to be stored. [928](928-group-signal-stores-half-a-job.md) has what follows from that.
+SIGUSR1 and Python's `stop_event` do not count as the worker's signal, since they ask for running jobs to be stored. So a program whose SIGTERM handler only sets `stop_event` is protected only if the `shardline` process
+gets the signal too, as it does from a scheduler. When only the scripts and that program got it, one stop stored four interrupted jobs, and another counted three tries.
 
 The case is `bugs/cases/387_signal_later_than_the_grace.py`. With the worker's signal 2 s late, it stored 24 interrupted jobs in three stops. With a grace of 5 s it stored none.

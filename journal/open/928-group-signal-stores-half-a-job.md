@@ -2,13 +2,18 @@
 
 - **Found by.** Readings of the manual's history and of the journal.
 - **How it showed.** Scripts trapped a SIGTERM to their groups and exited with 0. The worker's signal came 3 s later, or reached only a Python handler that set `stop_event`. All four jobs were stored with half their results.
-- **Cause.** The worker went only by time, and Python passed on a mere notice.
-- **Fix.** A script has [a witness](../late-stops.md#a-witness-that-never-runs), and an outside SIGTERM, SIGINT or SIGHUP to its group is an interruption. While `space.work` runs, Python stops the worker before it calls the program's own handler. Both cases pass.
-- **Test.** `TestASignalToAProgramsGroup` and `test_sigterm_stops_the_worker_although_the_programs_handler_only_gives_notice`.
-- **Cost.** About 20 ms and one process ID for each script.
+- **Cause.** The worker goes only by time, and Python passed on a mere notice.
+- **Fixed.** While `space.work` runs on the main thread, Python stops the worker before it calls the program's own handler. `test_sigterm_stops_the_worker_although_the_programs_handler_only_gives_notice` shows that.
+- **Open.** A signal to a script's group, if the worker's comes later than the grace, as in [387](387-signal-later-than-the-grace.md).
 
-Only the grace protects in these cases, as in [387](387-signal-later-than-the-grace.md):
+A [traced witness](../late-stops.md#a-witness-that-never-runs) in each script's group passed the case, and was undone. It missed any sender that exited before the script did, such as `kill`. A tester also showed that it broke workers which 0.4 ran well:
 
-- On macOS, where tracing is forbidden, for persistent children, and while all scripts take under 0.1 s.
-- The sender has exited before the script does, as `pkill` may. It cannot then be told from the script's own subshell.
-- In Python, no call of `work` runs on the main thread, which alone may change a handler.
+| Where | What happened |
+|---|---|
+| `ptrace` fails | Each job left a zombie, until the worker could start none. |
+| A filter kills callers of `ptrace` | The worker died at its first job. |
+| Under a limit of processes | Slots that had fitted ended the worker. |
+| The worker is killed | Its witnesses dumped core. |
+| A script waits until it is alone in its group | It never ended. |
+
+A probe at the worker's start might mend the first two. Any witness in the group has the last.

@@ -17,20 +17,12 @@ import (
 	"github.com/shardline/shardline/internal/tools/worker/process"
 )
 
-const guardCommandName, starterCommandName = "work-guard", "work-start"
+const guardCommandName = "work-guard"
 
 func newGuardCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: guardCommandName, Short: "Stop what a worker's programs leave behind", Hidden: true,
 		Run: func(cmd *cobra.Command, _ []string) { process.RunGuard(cmd.InOrStdin()) },
-	}
-}
-
-func newStarterCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: starterCommandName, Short: "Run a worker's program beside a witness of signals", Hidden: true,
-		DisableFlagParsing: true, Args: cobra.MinimumNArgs(2),
-		Run: func(_ *cobra.Command, args []string) { process.RunStarter(args[0], args[1:]) },
 	}
 }
 

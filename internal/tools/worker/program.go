@@ -10,25 +10,17 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/worker/process"
 )
 
 // ClaimVariable has the ID of a program's claim, under which it puts large values.
 const ClaimVariable = "SHARDLINE_CLAIM"
-
-// A witness would be much of the cost of a program that ends within quickRun. Programs get none after leastQuickRuns such runs in a row.
-const quickRun, leastQuickRuns = 100 * time.Millisecond, 64
-
-func (w *worker) jobsAreQuick() bool { return w.quickRuns.Load() >= leastQuickRuns }
 
 // runProgram is the handler that runs the program on one job, and turns its output into effects.
 func (w *worker) runProgram(ctx context.Context, _ []any) (loop.Results, error) {
@@ -81,19 +73,13 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		})
 		defer timer.Stop()
 	}
-	began := time.Now()
-	if err = cmd.Wait(); time.Since(began) < quickRun {
-		w.quickRuns.Add(1)
-	} else {
-		w.quickRuns.Store(0)
-	}
-	outsideStop := started.OutsideStop()
+	err = cmd.Wait()
 	// A program that traps a signal may exit with any code, so what it printed counts only if nobody has stopped it.
 	stop := context.Cause(ctx)
 	if stop == nil {
 		w.slots[slot].inLoop.Load().Defer()
 	}
-	started.End(err != nil || stop != nil || outsideStop != 0)
+	started.End(err != nil || stop != nil)
 	switch {
 	case stop != nil:
 		err = stop
@@ -105,12 +91,6 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	tail := stderr.Tail()
 	if cmd.ProcessState != nil {
 		w.slots[slot].inLoop.Load().NoteUsage(usageOf(cmd.ProcessState, tail))
-	}
-	if stop == nil && outsideStop != 0 {
-		if !pace.Sleep(working, w.Loop.SignalGrace) { // A job that is stopped with its worker never pays for that.
-			return nil, context.Cause(working)
-		}
-		return nil, loop.Interruption("its process group got " + unix.SignalName(outsideStop) + " from outside")
 	}
 	if err != nil {
 		return nil, &jobFailure{err, tail}

@@ -47,9 +47,7 @@ type Config struct {
 	GPUs []string
 	// GuardCommand starts a process that calls [process.RunGuard] on its standard input.
 	GuardCommand []string
-	// StarterCommand makes this executable call [process.RunStarter] on the arguments that follow.
-	StarterCommand []string
-	Results        results.Spec
+	Results      results.Spec
 	// Schedule is that of the results which have none of their own.
 	Schedule wire.Schedule
 	// TimeLimit bounds one job, and StartLimit the start of a persistent child. 0 is no limit.
@@ -72,8 +70,6 @@ type worker struct {
 	shapes  results.ShapeWatch
 	// finishes has a *finish for each job whose results a launcher is to be told. Equal jobs differ by their first field's address.
 	finishes sync.Map
-	// quickRuns counts the programs in a row that have ended within quickRun.
-	quickRuns atomic.Int64
 
 	mu     sync.Mutex
 	totals Totals
@@ -183,13 +179,9 @@ func (w *worker) command(ctx context.Context, slot int, arguments []string) *exe
 }
 
 // start runs a command, which is the only one to write to output from then on.
-func (w *worker) start(cmd *exec.Cmd, output *process.ErrorOutput) (started *process.Session, err error) {
+func (w *worker) start(cmd *exec.Cmd, output *process.ErrorOutput) (*process.Session, error) {
 	defer output.Pipe.Close()
-	if w.Persistent || w.jobsAreQuick() {
-		started, err = w.guard.Start(cmd, w.Persistent)
-	} else {
-		started, err = w.guard.StartWitnessed(cmd, w.StarterCommand)
-	}
+	started, err := w.guard.Start(cmd, w.Persistent)
 	if errors.Is(err, syscall.ENOEXEC) {
 		err = fmt.Errorf("%w; a script starts with a line such as #!/bin/sh", err)
 	}

@@ -50,14 +50,3 @@ func Usage(int) (cpu time.Duration, peakBytes int64) { return 0, 0 }
 
 // ResetPeak does nothing here.
 func ResetPeak(int) {}
-
-// startWitnessed makes no witness here.
-func (s *Session) startWitnessed([]string) error { return s.guard.start(s.program, false) }
-
-// RunStarter is never run here.
-func RunStarter(string, []string) {}
-
-// OutsideStop knows of no signal here.
-func (*Session) OutsideStop() syscall.Signal { return 0 }
-
-func (*Session) dismissWitness() {}

@@ -28,24 +28,11 @@ type Session struct {
 	leaders map[int]bool
 	// terminate sends SIGTERM, once.
 	terminate func() (killAt time.Time)
-	// witness is a process ID, or 0; see witness_linux.go.
-	witness int
 }
 
 // Start runs a program that was made by [exec.CommandContext]. When that context ends, its whole session gets SIGTERM.
 // With withDescendants, so does each session that a member's child is in. The caller waits for the program, and then calls End.
 func (g *Guard) Start(program *exec.Cmd, withDescendants bool) (*Session, error) {
-	return g.newSession(program, withDescendants), g.start(program, withDescendants)
-}
-
-// StartWitnessed is Start for a program whose [Session.OutsideStop] will be asked for. Starter is the arguments,
-// from the 0th on, with which this executable calls [RunStarter]. The same goroutine must call OutsideStop and End.
-func (g *Guard) StartWitnessed(program *exec.Cmd, starter []string) (*Session, error) {
-	s := g.newSession(program, false)
-	return s, s.startWitnessed(starter)
-}
-
-func (g *Guard) newSession(program *exec.Cmd, withDescendants bool) *Session {
 	s := &Session{guard: g, program: program}
 	s.terminate = sync.OnceValue(func() time.Time {
 		if s.leaders = map[int]bool{program.Process.Pid: true}; withDescendants {
@@ -58,7 +45,7 @@ func (g *Guard) newSession(program *exec.Cmd, withDescendants bool) *Session {
 	})
 	program.SysProcAttr, program.WaitDelay = processAttributes(), KillGrace
 	program.Cancel = func() error { s.terminate(); return nil }
-	return s
+	return s, g.start(program, withDescendants)
 }
 
 // HasExited reports whether the program itself has ended, even if it has not been collected.
@@ -69,7 +56,6 @@ func (s *Session) HasExited() bool {
 // End kills what a program has left. If it was cut short, they first get SIGTERM and their grace, and are gone when
 // End returns, so that the job's next try cannot meet them.
 func (s *Session) End(wasCutShort bool) {
-	s.dismissWitness()
 	leader, scope := s.program.Process.Pid, ""
 	if wasCutShort {
 		if s.leaders == nil { // it has crashed, so only the guard knows its descendants
