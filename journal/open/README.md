@@ -8,23 +8,23 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 242 | Loss | [Open](242-no-room-for-a-kept-snapshot.md) |
 | 456 | Loss | [Open](456-first-row-of-column-words.md) |
 | 900 | Loss | Fixed; awaits a tester |
-| 908 | Loss | Fixed; awaits a tester |
+| 908 | Loss | Fixed, and tried by a tester |
 | 909 | Loss, Wrong answer | Fixed; awaits a tester |
 | 910 | Loss | Fixed; awaits a tester |
 | 912 | Loss | Fixed; awaits a tester |
-| 913 | Loss | Fixed; awaits a tester |
+| 913 | Loss | Fixed, and tried by a tester |
 | 923 | Loss | Fixed, and tried by a tester |
 | 929 | Loss | Fixed; awaits a tester |
 | 930 | Loss | Fixed; awaits a tester |
-| 931 | Loss | Fixed; awaits a tester |
+| 931 | Loss | Fixed, and tried by a tester |
 | 934 | Loss | Fixed; awaits a tester |
 | 935 | Loss | Fixed; awaits a tester |
 | 936 | Loss | Fixed; awaits a tester |
 | 939 | Loss | Fixed; awaits a tester |
 | 941 | Loss | [Open](941-background-process.md) |
 | 950 | Loss | Fixed, and tried by a tester |
-| 951 | Loss | Fixed; awaits a tester |
-| 952 | Loss | Fixed; awaits a tester |
+| 951 | Loss | Fixed, and tried by a tester |
+| 952 | Loss | Fixed, and tried by a tester |
 | 953 | Loss | Fixed; awaits a tester |
 | 954 | Loss | Fixed; awaits a tester |
 | 965 | Loss | Fixed, and tried by a tester |
@@ -38,6 +38,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1103 | Loss | Fixed; awaits a tester |
 | 1105 | Loss | Fixed; awaits a tester |
 | 1107 | Loss | Fixed; awaits a tester |
+| 1120 | Loss | Fixed; awaits a tester |
+| 1121 | Loss | Fixed; awaits a tester |
 | 1150 | Loss | Fixed, and tried by a tester |
 | 1170 | Loss | Fixed; awaits a tester |
 | 1171 | Loss | Fixed; awaits a tester |
@@ -56,21 +58,21 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 457 | Wrong answer | [Open](457-stage-that-02-finished.md) |
 | 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md) |
 | 901 | Wrong answer | Fixed; awaits a tester |
-| 902 | Wrong answer | Fixed; awaits a tester |
-| 903 | Wrong answer | Fixed; awaits a tester |
-| 904 | Wrong answer | Fixed; awaits a tester |
+| 902 | Wrong answer | Fixed, and tried by a tester |
+| 903 | Wrong answer | Fixed, and tried by a tester |
+| 904 | Wrong answer | Fixed, and tried by a tester |
 | 905 | Wrong answer | Fixed; awaits a tester |
-| 906 | Wrong answer | Fixed; awaits a tester |
-| 907 | Wrong answer | Fixed; awaits a tester |
+| 906 | Wrong answer | Fixed, and tried by a tester |
+| 907 | Wrong answer | Fixed, and tried by a tester |
 | 911 | Wrong answer, Hang | Fixed; awaits a tester |
 | 914 | Wrong answer | Fixed; awaits a tester |
-| 915 | Wrong answer | Fixed; awaits a tester |
-| 916 | Wrong answer | Fixed; awaits a tester |
-| 917 | Wrong answer | Fixed; awaits a tester |
-| 918 | Wrong answer | Fixed; awaits a tester |
-| 919 | Wrong answer | Fixed; awaits a tester |
-| 920 | Wrong answer | Fixed; awaits a tester |
-| 921 | Wrong answer | Fixed; awaits a tester |
+| 915 | Wrong answer | Fixed, and tried by a tester |
+| 916 | Wrong answer | Fixed, and tried by a tester |
+| 917 | Wrong answer | Fixed, and tried by a tester |
+| 918 | Wrong answer | Fixed, and tried by a tester |
+| 919 | Wrong answer | Fixed, and tried by a tester |
+| 920 | Wrong answer | Fixed, and tried by a tester |
+| 921 | Wrong answer | Fixed, and tried by a tester |
 | 922 | Wrong answer | Fixed, and tried by a tester |
 | 924 | Wrong answer | Fixed; awaits a tester |
 | 925 | Wrong answer | Fixed; awaits a tester |
@@ -81,15 +83,15 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 933 | Wrong answer | Fixed; awaits a tester |
 | 937 | Wrong answer | Fixed; awaits a tester |
 | 938 | Wrong answer | Fixed; awaits a tester |
-| 940 | Wrong answer | Fixed; awaits a tester |
-| 942 | Wrong answer | Fixed; awaits a tester |
+| 940 | Wrong answer | Fixed, and tried by a tester |
+| 942 | Wrong answer | Fixed, and tried by a tester |
 | 943 | Wrong answer | Fixed; awaits a tester |
-| 944 | Wrong answer | Fixed; awaits a tester |
-| 945 | Wrong answer | Fixed; awaits a tester |
-| 946 | Wrong answer | Fixed; awaits a tester |
+| 944 | Wrong answer | Fixed, and tried by a tester |
+| 945 | Wrong answer | Fixed, and tried by a tester |
+| 946 | Wrong answer | Fixed, and tried by a tester |
 | 947 | Wrong answer | Fixed; awaits a tester |
-| 948 | Wrong answer | Fixed; awaits a tester |
-| 949 | Wrong answer | Fixed; awaits a tester |
+| 948 | Wrong answer | Fixed, and tried by a tester |
+| 949 | Wrong answer | Fixed, and tried by a tester |
 | 955 | Wrong answer | Fixed; awaits a tester |
 | 970 | Wrong answer | Fixed, and tried by a tester |
 | 971 | Wrong answer | Fixed, and tried by a tester |
@@ -106,7 +108,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 987 | Wrong answer | Fixed; awaits a tester |
 | 988 | Wrong answer | Fixed, and tried by a tester |
 | 989 | Wrong answer | Fixed; awaits a tester |
-| 1000 | Wrong answer | Fixed; awaits a tester |
+| 1000 | Wrong answer | Fixed, and tried by a tester |
 | 1033 | Wrong answer | Open |
 | 1034 | Wrong answer | Fixed; awaits a tester |
 | 1035 | Wrong answer | Fixed; awaits a tester |
@@ -127,44 +129,44 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1186 | Wrong answer | Fixed; awaits a tester |
 | 1190 | Wrong answer | Fixed; awaits a tester |
 | 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md) |
-| 1193 | Wrong answer | Fixed; awaits a tester |
-| 1194 | Wrong answer | Fixed; awaits a tester |
-| 460 | Security | Fixed, and tried by a tester |
-| 760 | Security | Fixed; awaits a tester |
+| 1193 | Wrong answer | Fixed, and tried by a tester |
+| 1194 | Wrong answer | Fixed, and tried by a tester |
+| 460 | Security | [Open](460-formula-behind-a-semicolon.md) |
+| 760 | Security | Fixed, and tried by a tester |
 | 990 | Security | Fixed; awaits a tester |
 | 991 | Security, Wrong answer | Fixed; awaits a tester |
 | 992 | Security | Fixed; awaits a tester |
 | 993 | Security | Fixed; awaits a tester |
 | 994 | Security | Fixed; awaits a tester |
 | 995 | Security | Fixed; awaits a tester |
-| 996 | Security | Fixed; awaits a tester |
+| 996 | Security | Fixed, and tried by a tester |
 | 1110 | Security | Open |
 | 88 | Hang | Open |
 | 89 | Hang | Open |
 | 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
 | 641 | Hang | [Open](641-wide-updates-stall.md) |
 | 956 | Hang | Fixed; awaits a tester |
-| 957 | Hang | Fixed; awaits a tester |
+| 957 | Hang | Fixed, and tried by a tester |
 | 958 | Hang | Fixed; awaits a tester |
 | 959 | Hang | Fixed; awaits a tester |
-| 960 | Hang | Fixed; awaits a tester |
+| 960 | Hang | Fixed, and tried by a tester |
 | 961 | Hang | Fixed; awaits a tester |
 | 962 | Hang | Fixed; awaits a tester |
 | 982 | Hang | Fixed, and tried by a tester |
 | 983 | Hang | Fixed, and tried by a tester |
-| 999 | Hang | Fixed; awaits a tester |
+| 999 | Hang | Fixed, and tried by a tester |
 | 1001 | Hang | [Open](1001-jobs-with-values-deadlock.md) |
 | 1002 | Hang | Fixed; awaits a tester |
-| 1003 | Hang | Fixed; awaits a tester |
+| 1003 | Hang | Fixed, and tried by a tester |
 | 1004 | Hang | Fixed; awaits a tester |
 | 1005 | Hang | Fixed; awaits a tester |
 | 1006 | Hang | Fixed; awaits a tester |
 | 1007 | Hang | Open |
-| 1008 | Hang | Fixed; awaits a tester |
+| 1008 | Hang | Fixed, and tried by a tester |
 | 1009 | Hang | [Open](1009-named-takes-wait-for-the-home.md) |
 | 1010 | Hang | Open |
 | 1011 | Hang | Open |
-| 1014 | Hang | Fixed; awaits a tester |
+| 1014 | Hang | Fixed, and tried by a tester |
 | 1015 | Hang | Open |
 | 1016 | Hang | Open |
 | 1017 | Hang | Open |
@@ -180,28 +182,30 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1030 | Hang | Fixed; awaits a tester |
 | 1031 | Hang | Fixed; awaits a tester |
 | 1032 | Hang | Fixed; awaits a tester |
+| 1122 | Hang | Fixed; awaits a tester |
 | 1187 | Hang | [Open](1187-export-waits-for-other-shards.md) |
 | 823 | Other | Open |
 | 963 | Other | Fixed; awaits a tester |
 | 964 | Other | Fixed; awaits a tester |
 | 984 | Other | Fixed, and tried by a tester |
 | 985 | Other | Fixed, and tried by a tester |
-| 997 | Other | Fixed; awaits a tester |
-| 998 | Other | Fixed; awaits a tester |
+| 997 | Other | Fixed, and tried by a tester |
+| 998 | Other | Fixed, and tried by a tester |
 | 1012 | Other | [Open](1012-wide-outs-on-a-full-disk.md) |
 | 1013 | Other | Fixed; awaits a tester |
 | 1019 | Other | Fixed; awaits a tester |
 | 1020 | Other | Open |
 | 1021 | Other | Fixed; awaits a tester |
-| 1036 | Other | Fixed; awaits a tester |
-| 1037 | Other | Open |
-| 1038 | Other | Fixed; awaits a tester |
+| 1036 | Other | Fixed, and tried by a tester |
+| 1037 | Other | Fixed; awaits a tester |
+| 1038 | Other | Fixed, and tried by a tester |
 | 1039 | Other | Fixed; awaits a tester |
 | 1040 | Other | Fixed; awaits a tester |
-| 1047 | Other | Fixed; awaits a tester |
+| 1047 | Other | Fixed, and tried by a tester |
 | 1101 | Other | Fixed, and tried by a tester |
 | 1108 | Other | Fixed; awaits a tester |
-| 1111 | Other | Open |
+| 1111 | Other | Fixed; awaits a tester |
+| 1123 | Other | Open |
 | 1165 | Other | Fixed; awaits a tester |
 | 1166 | Other | Fixed; awaits a tester |
 | 1178 | Other | Fixed; awaits a tester |
