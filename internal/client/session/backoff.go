@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -40,3 +43,22 @@ func nextBackoff(pause time.Duration) time.Duration { return min(max(2*pause, mi
 
 // jitter returns between half of pause and all of it.
 func jitter(pause time.Duration) time.Duration { return pause/2 + rand.N(pause/2+1) }
+
+// noteLease needs the session's lock.
+func (s *Session) noteLease(terms *wire.Lease) {
+	if terms == nil || terms.Millis == 0 {
+		return
+	}
+	if shortest := s.shortestLease.Load(); shortest == 0 || terms.Millis < shortest {
+		s.shortestLease.Store(terms.Millis)
+	}
+}
+
+// withinLease shortens a pause before a reconnection, so that no claim ends during it.
+func (s *Session) withinLease(pause time.Duration) time.Duration {
+	millis := s.shortestLease.Load()
+	if longest := max(time.Duration(millis)*time.Millisecond, limits.MinLease) / 4; millis > 0 && pause > longest {
+		return jitter(longest)
+	}
+	return pause
+}

@@ -232,6 +232,7 @@ func (s *Session) start(request *wire.Request, orphan bool) *call {
 
 // startIn is start for a slot that has been taken off the free list.
 func (s *Session) startIn(c *call, request *wire.Request, orphan bool) *call {
+	s.noteLease(request.Lease)
 	c.seq++
 	c.request = *request
 	c.request.Slot, c.request.Seq = c.slot, c.seq

@@ -80,7 +80,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 			return nil, refusal
 		}
 		pause = nextBackoff(pause)
-		pace.Sleep(ctx, jitter(pause))
+		pace.Sleep(ctx, s.withinLease(jitter(pause)))
 		s.rereadAddrs()
 	}
 	return nil, notConnected(ctx.Err(), last)

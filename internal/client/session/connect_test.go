@@ -422,3 +422,18 @@ func TestAClientThatIsHeldBackStaysForAsLongAsItHearsSo(t *testing.T) {
 		(<-all.accepted).expect(wire.OpOut)
 	})
 }
+
+func TestNoPauseBeforeAReconnectionOutlastsALease(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		cancel, done := giveUp(t, s, n, wire.Request{Op: wire.OpClaim, Lease: &wire.Lease{Millis: 1000}})
+		n.reply(cancel, wire.Reply{Code: string(errcode.Timeout)})
+		<-done
+		for range 10 {
+			time.Sleep(time.Second)
+			lost := time.Now()
+			n.crash()
+			n = <-all.accepted
+			require.LessOrEqual(t, time.Since(lost), time.Second/4)
+		}
+	})
+}

@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/kept"
@@ -76,14 +77,16 @@ type Session struct {
 	claims      map[wire.ClaimID]heldClaim
 	// unreleased are the releases that wait for a slot.
 	unreleased []release
-	spaces     map[string]uint64
-	throttles  map[takeKind]*throttle
-	hint       hint
-	wide       wideBags
-	stamps     stamps
-	slack      slack
-	moves      moves
-	outage     outage
+	// shortestLease is in milliseconds, and 0 while all requests have had the default.
+	shortestLease atomic.Uint64
+	spaces        map[string]uint64
+	throttles     map[takeKind]*throttle
+	hint          hint
+	wide          wideBags
+	stamps        stamps
+	slack         slack
+	moves         moves
+	outage        outage
 	// receiving is set while the reader takes in a reply, and afterReply is what it must run next.
 	receiving  bool
 	afterReply func()
@@ -148,7 +151,7 @@ func (s *Session) run(life context.Context, conn *connection) {
 	for budget := newReconnectBudget(); ; {
 		opened := now()
 		s.drop(conn, s.readReplies(conn))
-		pace.Sleep(life, budget.pauseAfter(now()-opened))
+		pace.Sleep(life, s.withinLease(budget.pauseAfter(now()-opened)))
 		var err error
 		if conn, err = s.connect(life); err != nil {
 			_ = s.shutDown(err) // each caller has been told

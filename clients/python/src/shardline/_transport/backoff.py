@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 
 _FIRST_PAUSE = 0.05
@@ -30,6 +31,7 @@ class Backoff:
             self._prompt_reconnects -= 1
             self._pause = min(self._pause, _FIRST_PAUSE)
 
-    def next_pause(self) -> float:
+    def next_pause(self, lease: float = math.inf) -> float:
+        """Keep the pause well within the lease of the client's claims."""
         pause, self._pause = self._pause, min(_LONGEST_PAUSE, max(_FIRST_PAUSE, 2 * self._pause))
-        return pause * random_fraction()
+        return min(pause, lease / 4) * random_fraction()

@@ -35,6 +35,7 @@ class Holdings:
         self.handed_on: set[ClaimID] = set()
         # The calls that have won each named claim.
         self._named: dict[ClaimID, list[Call[Any]]] = {}
+        self.shortest_lease = wire.lease_seconds({})
         self._clock, self._start, self._reconnect = clock, start, reconnect
 
     def note(self, call: Call[Any], reply: Message) -> None:
@@ -50,6 +51,7 @@ class Holdings:
             self._note_settled(request, reply)
         if "claims" in reply:
             reply["space"] = request["space"]
+            self.shortest_lease = min(self.shortest_lease, wire.lease_seconds(request["lease"]))
             if not request["lease"].get("detached"):
                 self.claims.update(dict.fromkeys(reply["claims"], request["space"]))
                 if "name" not in request:

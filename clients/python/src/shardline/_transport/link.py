@@ -370,7 +370,8 @@ class Link:
         return hello
 
     def _redial(self) -> None:
-        self._next_dial = partial(self._dial, self._backoff.next_pause(), self._hello())
+        pause = self._backoff.next_pause(self._engine.holdings.shortest_lease)
+        self._next_dial = partial(self._dial, pause, self._hello())
         self._dial_wanted.release()
 
     def _connected(self, hello: wire.Message, sock: socket.socket, welcome: wire.Message) -> None:
