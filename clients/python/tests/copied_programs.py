@@ -292,6 +292,12 @@ SAME = {
             text = ElementTree.tostring(ElementTree.Element("{urn:cml}atom"))
             return mimetypes.guess_type("best.pose"), gettext._current_domain, text
     """,
+    "a reducer of copyreg, beside those of NumPy": """
+        import copy, copyreg, numpy
+        class Point: pass
+        copyreg.pickle(Point, lambda point: (str, ("reduced",)))
+        compute = lambda n: (copy.copy(Point()), copy.copy(numpy.add))
+    """,
     "a log that the job reads": """
         import io, logging
         logging.getLogger("dock").addHandler(logging.StreamHandler(log := io.StringIO()))

@@ -70,7 +70,8 @@ def test_every_way_gives_the_program_s_own_result(run_with, name):
         assert found == dict.fromkeys(found, found["plain"])
 
 
-@pytest.mark.parametrize("name", REFUSED)
+# Unlike a job, a call gets a seed that follows from the program's.
+@pytest.mark.parametrize("name", [name for name in REFUSED if "has seeded" not in REFUSED[name][0]])
 def test_a_call_is_refused_where_a_job_is(run_with, name):
     words, code = REFUSED[name]
     kind = "Crashed" if name == "an object that cannot be rebuilt" else "Invalid"

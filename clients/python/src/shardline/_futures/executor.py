@@ -29,7 +29,7 @@ from ..errors import Closed, Crashed, Invalid, NoSpace, Refused, ShardlineError
 from . import outcomes, run, tuples
 from .future import EarlierFuture, Future, StandIn
 from .mailbox import Mailbox, NamedMailbox, despite_overload
-from .packing import Copy, Packed, Packer
+from .packing import Copy, Packed, Packer, is_lazy
 from .uploads import Uploads
 
 P = ParamSpec("P")
@@ -103,7 +103,8 @@ class Executor(concurrent.futures.Executor):
 
     def map(self, fn: Callable[..., T], *iterables: Iterable[Any], **options: Any) -> Iterator[T]:
         """This copies fn once for all its calls."""
-        mapper = _Mapper(self, self._packer.function(fn))
+        runs_program = bool(options.get("buffersize")) or any(map(is_lazy, iterables))
+        mapper = _Mapper(self, self._packer.function(fn), runs_program)
         try:
             results = mapper.map(fn, *iterables, **options)
         except Exception:
@@ -444,15 +445,17 @@ class Executor(concurrent.futures.Executor):
 class _Mapper(concurrent.futures.Executor):
     """Submits calls of a function that has been packed."""
 
-    def __init__(self, executor: Executor, function: Copy) -> None:
-        self._executor, self._function = executor, function
+    def __init__(self, executor: Executor, function: Copy, runs_program: bool) -> None:
+        """runs_program says that the program's code may run between two calls."""
+        self._executor, self._function, self._runs_program = executor, function, runs_program
         self._named: list[Future[Any]] = []
 
     def submit(
         self, _fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs
     ) -> concurrent.futures.Future[T]:
         after = self._named[-1] if self._named else None
-        future = self._executor._submit(*self._function.call(args, kwargs), after)
+        packed = self._function.call(args, kwargs, is_later=self._runs_program)
+        future = self._executor._submit(*packed, after)
         if self._executor._mailbox.keeps_outcomes:
             self._named.append(future)
         return StandIn(future)

@@ -10,6 +10,7 @@ from joblib import register_parallel_backend
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from ..errors import Invalid
+from .caller import Caller
 from .future import Future as CallFuture
 
 # Nobody knows how many workers a space has. joblib keeps twice this many calls on their way.
@@ -32,11 +33,15 @@ class _Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         self._unfinished: set[CallFuture[Any]] = set()
         return self.effective_n_jobs(n_jobs)
 
+    def start_call(self) -> None:
+        """joblib submits all but its first tasks from callbacks, which run on another thread."""
+        self._caller = Caller()
+
     def submit(
         self, func: Callable[[], object], callback: Callable[[Future[Any]], object]
     ) -> Future[Any]:
         try:
-            future = self._executor.submit(func)
+            future = self._caller.run(self._executor.submit, func)
         except Exception as error:  # joblib submits from callbacks, where it would only be logged.
             failed: Future[Any] = Future()
             failed.set_exception(error)

@@ -12,8 +12,10 @@ import operator
 import os
 import pickle
 import sys
+import threading
 from collections.abc import Container
 from functools import cached_property
+from itertools import repeat
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -22,7 +24,8 @@ from .._work.by_value import pickler, rebuild
 from .._work.by_value.modules import Modules, Namespace
 from .._work.by_value.objects import Reduced, Unsendable
 from .._work.by_value.settings import Setting
-from . import refusals, unpacking
+from . import caller, refusals, unpacking
+from .fingerprints import Fingerprints
 from .program import Program
 from .tuples import INLINE_BYTES
 
@@ -38,6 +41,8 @@ Packed = list[bytes | Large]
 """A pickle, and then its large buffers, which other calls may share. A function's has a header."""
 
 _PLAIN = frozenset({type(None), bool, int, float, complex, str, bytes})
+_VIEWS: tuple[type, ...] = type({}.values()), type({}.items())
+_COLLECTIONS = list, tuple, range, set, dict, repeat, *_VIEWS
 _FUNCTION_FACTS = (
     *("__code__", "__defaults__", "__kwdefaults__", "__dict__"),
     *("__name__", "__qualname__", "__doc__"),
@@ -63,14 +68,14 @@ class _Pickler(pickler.Pickler):
         self._keys: dict[int, tuple[Namespace, list[str]]] = {}
         # The IDs of what the function's copy holds and the program could change since.
         self._functions_own: Container[int] = ()
-        self.shares_with_function = False
+        self.shared_with_function: set[int] = set()
 
     @cached_property
-    def changeable(self) -> set[int]:
-        """The IDs of the copied objects that can change in place."""
+    def changeable(self) -> dict[int, object]:
+        """The copied objects that can change in place, by their IDs."""
         fixed = CodeType, getattr(sys.modules.get("numpy"), "dtype", CodeType)
         return {
-            key
+            key: value
             for key, (_, value) in ({} if self.is_constant else self.memo.copy()).items()
             if not cannot_change(value) and not issubclass(type(value), fixed)
         }
@@ -112,7 +117,7 @@ class _Pickler(pickler.Pickler):
                 return pickler.Recipe(self.reduce_unsendable(value, _TOKEN))
             return None
         if id(value) in self._functions_own:
-            self.shares_with_function = True
+            self.shared_with_function.add(id(value))
         if kind is bytes or kind is pickle.PickleBuffer:
             buffer = value if kind is bytes else value.raw()
             if len(buffer) > INLINE_BYTES:
@@ -161,6 +166,8 @@ class _Pickler(pickler.Pickler):
         if managers and issubclass(type(value), managers.BaseProxy):
             raise Unsendable(_MANAGED)
         reduced = super().reduce_special(value)
+        if issubclass(type(value), threading.local) and (owner := caller.acted_for.get()):
+            return owner.first_copy(value, reduced)
         if reduced is None or reduced[0] is not rebuild.mapped_array:
             return reduced
         path, mode, *_ = reduced[1]
@@ -186,6 +193,12 @@ def cannot_change(value: Any) -> bool:
     return kind in _PLAIN or kind in (FunctionType, ModuleType) or issubclass(kind, type)
 
 
+def is_lazy(iterable: object) -> bool:
+    """Return whether a loop over it may run the program's code."""
+    array = getattr(sys.modules.get("numpy"), "ndarray", list)
+    return type(iterable) not in (*_COLLECTIONS, array)
+
+
 def _part(data: bytes | memoryview) -> bytes | Large:
     return Large(data, hashlib.sha256(data).digest()) if len(data) > INLINE_BYTES else bytes(data)
 
@@ -207,6 +220,14 @@ class Copy:
         with pickler.copying():
             first.dump(self._function)
             self._first, self._parts = first, [_part(self._header[0]), *first.packed([])]
+        self._fingerprints: Fingerprints | None = None
+
+    def _is_stale(self, shared: set[int]) -> bool:
+        """Return whether these objects may have changed since the function's copy got them."""
+        if not shared or not self._fingerprints:
+            return bool(shared)
+        with pickler.copying():
+            return self._fingerprints.have_changed(shared)
 
     def _must_share(self, dumper: _Pickler) -> bool:
         """Only after a copy is it known which views must bring their whole array along."""
@@ -226,24 +247,33 @@ class Copy:
             and all(map(operator.is_, program.header(), self._header))
         )
 
-    def call(self, args: tuple[object, ...], keys: dict[str, object]) -> tuple[Packed, Packed]:
-        """Return the parts of the function, and those of these arguments."""
+    def call(
+        self, args: tuple[object, ...], keys: dict[str, object], *, is_later: bool = False
+    ) -> tuple[Packed, Packed]:
+        """Return the parts of the function, and those of these arguments.
+
+        is_later says that the program's code may have run since the function was copied.
+        """
         with pickler.lock:
             first, entangled = self._first, self._header[1]
+            arguments = args, keys, self._program.next_seeds()
             given = (*args, *keys.values())
             is_plain = _PLAIN.issuperset(map(type, given)) and not any(map(first.has_token, given))
             if is_plain and not entangled and not self._program.changes_for(first):
-                plain = pickle.dumps((args, keys), pickle.HIGHEST_PROTOCOL)
+                plain = pickle.dumps(arguments, pickle.HIGHEST_PROTOCOL)
                 if len(plain) <= INLINE_BYTES:
                     return self._parts, [b"", plain]
             is_new = False
             while True:
                 dumper = _Pickler(self._client, self._program.modules, {})
                 with pickler.copying():
-                    dumper.dump_arguments(self._first, (args, keys))
+                    dumper.dump_arguments(self._first, arguments)
                     packed = dumper.packed([*entangled, *self._program.changes_for(dumper)])
-                # Under `map`, an argument may have changed since it was copied with the function.
-                if not self._must_share(dumper) and (is_new or not dumper.shares_with_function):
+                shared = dumper.shared_with_function if is_later else set()
+                if not self._must_share(dumper) and (is_new or not self._is_stale(shared)):
+                    if is_new and shared:
+                        with pickler.copying():
+                            self._fingerprints = Fingerprints(self._first.changeable)
                     return self._parts, packed
                 self._copy_function()
                 is_new = True

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import io
 import operator
+import os
 import pickle
 import random
 import sys
@@ -23,11 +24,20 @@ from typing import Any
 from .._work import randomness
 from .._work.by_value import changes, pickler, settings, unsent
 from .._work.by_value.modules import Modules
-from . import unpacking
+from . import caller, unpacking
 
 # Its default is the number of this machine's cores.
 _OF_THIS_MACHINE = "torch.set_num_threads"
 _ALSO_FOR_QUERIES = {"execute", "executemany", "sql", "query"}
+# These change only messages, or what a call gets with Matplotlib's settings and `_FORMATS`.
+_CARRIED_SETTERS = (
+    r".*\.(set_verbosity\w*|set_log_?level|(en|dis)able_progress_bars?)"
+    r"|.*\.logging\.(en|dis)able_(default_handler|propagation)"
+    r"|seaborn\.(.*\.)?set(_theme|_style|_context|_palette)?"
+    r"|polars\..*\.set_(tbl_\w+|fmt_str_lengths|fmt_table_cell_list_len|ascii_tables)"
+)
+# Polars keeps the formats of its tables in the environment.
+_FORMATS = "POLARS_FMT_", "POLARS_TABLE_WIDTH"
 _HARMLESS = type(None), bool, int, float, complex, FunctionType
 
 
@@ -62,22 +72,26 @@ class Program:
         if (names := list(map(list, self.modules.own.values()))) != self._names:
             self._changes = changes.Changes(self.modules)
             self._names, self._state = names, None
-        known, seeded = pickler.known_settings(), randomness.seeded_by_program()
+        known = caller.known_settings()
         known.pop(_OF_THIS_MACHINE, None)
-        # This finds a seed from before this package was imported.
-        if "random" not in seeded and self._changes.calls(random.seed):
-            seeded.add("random")
-        if not settings.are_equal(self._state, (known, seeded)):
+        if not settings.are_equal(self._state, known):
             apart, self._entangled = {}, []
             for key, value in known.items():
                 try:
                     apart[key] = _Apart(self.modules).dumps(value)
                 except Exception:
                     self._entangled.append(settings.carry((key, value)))
-            whole = unpacking.PYTHON, pickler.outline(self.modules), apart, seeded
+            whole = unpacking.PYTHON, pickler.outline(self.modules), apart
             self._header = unpacking.MARK + zlib.compress(pickle.dumps(whole, 5), 1)
-            self._state = known, seeded
+            self._state = known
         return self._header, self._entangled
+
+    def next_seeds(self) -> dict[str, int]:
+        seeded = randomness.seeded_by_program()
+        # This finds a seed from before this package was imported.
+        if "random" not in seeded and self._changes.calls(random.seed):
+            seeded.add("random")
+        return randomness.next_seeds(seeded)
 
     def changes_for(self, copied: pickler.Pickler) -> list[settings.Setting]:
         """Return the program's changes to its libraries, for a call of which this is the copy."""
@@ -119,9 +133,16 @@ class Program:
     def _lost(self, copied: pickler.Pickler) -> Iterator[settings.Setting]:
         names = copied.names
         repeated = (names - _ALSO_FOR_QUERIES) | self._changes.setters_in(copied.functions)
-        for module, refuse, message in self._changes.lost(copied.functions, repeated, names):
-            is_named = module.partition(".")[0].lstrip("_") in names
-            yield module, refuse if is_named else unpacking.refuse_import, message
+        lost = self._changes.lost(copied.functions, repeated, names, _CARRIED_SETTERS)
+        for module, refuse, message in lost:
+            package = module.partition(".")[0].lstrip("_")
+            if package == "duckdb" and self._changes.only_connects(copied.functions):
+                continue
+            yield module, refuse if package in names else unpacking.refuse_import, message
+        if "polars" in sys.modules:
+            formats = {each: os.environ[each] for each in os.environ if each.startswith(_FORMATS)}
+            if formats:
+                yield "polars", unpacking.set_formats, formats
 
 
 class _Apart(pickle.Pickler):

@@ -72,10 +72,7 @@ def _load(function: bytes, arguments: bytes) -> Callable[[], Any]:
 def _checked(call: Callable[[], Any]) -> Any:
     """Run the call, and raise any refusal that it has met."""
     try:
-        try:
-            return call()
-        finally:
-            _stage().check()
+        return call()
     except Exception as error:
         unsent.refuse_if_cause_of(error)
         raise

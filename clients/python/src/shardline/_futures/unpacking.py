@@ -10,7 +10,7 @@ import resource
 import sys
 import warnings
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cache, lru_cache, partial
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -18,11 +18,11 @@ from typing import Any, NamedTuple
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 
 from .._transport.lifecycle import Client
-from .._work import imports
+from .._work import imports, randomness
 from .._work.by_value import rebuild, settings, unsent
 from .._work.by_value.caught import watch_errors
 from .._work.job import NeedsNewChild, WorkJob
-from .._work.randomness import LostSeeds
+from . import natives
 from .surroundings import Surroundings, Wanted, constant
 
 MARK = b"\x02"
@@ -39,19 +39,18 @@ _RUSAGE_UNIT_BYTES = 1 if sys.platform == "darwin" else 1024
 class _Header(NamedTuple):
     modules: list[dict[str, Any]]
     wanted: Wanted
-    seeded: set[str]
 
 
 @lru_cache(maxsize=8)
 def _read_header(data: bytes) -> _Header:
-    python, outline, apart, seeded = pickle.loads(zlib.decompress(data[len(MARK) :]))
+    python, outline, apart = pickle.loads(zlib.decompress(data[len(MARK) :]))
     if python != PYTHON:
         raise RuntimeError(
             f"the call comes from {python}, and this worker runs {PYTHON}; start the workers of "
             "its space with the program's Python"
         )
     wanted = {key: cache(partial(pickle.loads, value)) for key, value in apart.items()}
-    return _Header([rebuild.first_variables(*each) for each in outline], wanted, seeded)
+    return _Header([rebuild.first_variables(*each) for each in outline], wanted)
 
 
 class _Reader(rebuild.Reader):
@@ -78,7 +77,7 @@ class Stage:
     def __init__(self) -> None:
         self._surroundings = Surroundings()
         self._undo: list[settings.Undo] = []
-        self._seeds = LostSeeds(set())
+        self._seeds: dict[str, int] = {}
         self.classes: dict[str, type] = {}
         self._uncollected_bytes = self._first_peak_bytes = 0
 
@@ -96,15 +95,16 @@ class Stage:
                 header = _read_header(function[0])
                 call = self._read(reader, header, function[1:], arguments)
             else:
-                header, call = _Header([], {}, set()), self._read_old(function, arguments)
+                header, call = _Header([], {}), self._read_old(function, arguments)
         finally:
             warnings.filters = filters
         if _DYNAMIC_CLASS_TRACKER_BY_ID:
             self.classes = dict(_DYNAMIC_CLASS_TRACKER_BY_ID)
         self._apply(header.wanted, reader)
-        self._seeds.begin()
+        for name, seed in self._seeds.items():
+            self._after_import(name, partial(randomness.set_seed, seed))
         if unsent.natives:
-            self._undo.append(watch_errors(unsent.refuse_if_cause_of))
+            self._undo.append(watch_errors(natives.refuse_if_cause_of))
         return call
 
     def _read(
@@ -114,17 +114,14 @@ class Stage:
         function: Sequence[bytes],
         arguments: Sequence[bytes],
     ) -> partial[Any]:
-        if header.seeded:
-            self._seeds = LostSeeds(header.seeded)
-            self._undo.append(self._seeds.end)
         self._surroundings.add_modules(header.modules)
         called = reader.begin(function)
         reader.finish()
         if arguments[0]:
-            args, keys = reader.begin(arguments)
+            args, keys, self._seeds = reader.begin(arguments)
             reader.finish()
         else:
-            args, keys = pickle.loads(arguments[1])
+            args, keys, self._seeds = pickle.loads(arguments[1])
         return partial(_call, called, args, keys)
 
     def _read_old(self, function: Sequence[bytes], arguments: Sequence[bytes]) -> partial[Any]:
@@ -156,8 +153,11 @@ class Stage:
                 others.append((name, partial(self._change, restore, value, name in sys.modules)))
         self._surroundings.apply(wanted, reader.late)
         for name, hook in others:
-            self._undo.append(partial(imports.withdraw, name, hook))
-            imports.after_import(name, hook)
+            self._after_import(name, hook)
+
+    def _after_import(self, name: str, hook: Callable[[ModuleType], None]) -> None:
+        self._undo.append(partial(imports.withdraw, name, hook))
+        imports.after_import(name, hook)
 
     def _change(self, restore: Any, value: object, was_loaded: bool, module: ModuleType) -> None:
         try:
@@ -169,12 +169,6 @@ class Stage:
         if undo:
             self._undo.append(undo)
 
-    def check(self) -> None:
-        """Make the refusals that must wait until the function has run, as a call has no setup."""
-        self._seeds.check_draws()
-        if not all(unsent.natives.values()):
-            unsent.refuse_silent_natives()
-
     def clear(self) -> None:
         """Remove the call. If some of it stays, this process makes way for a new one."""
         try:
@@ -183,7 +177,7 @@ class Stage:
             self._surroundings.restore()
         except Exception:
             WorkJob._is_childs_last = True
-        self._seeds, self.classes = LostSeeds(set()), {}
+        self._seeds, self.classes = {}, {}
         _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
         unsent.natives.clear()
         rebuild.forget()
@@ -225,6 +219,11 @@ def if_installed(pickled: bytes) -> object:
         return pickle.loads(pickled)
     except ImportError:
         return None
+
+
+def set_formats(_: ModuleType, value: dict[str, str]) -> None:
+    """The environment is restored after every call."""
+    os.environ.update(value)
 
 
 def refuse_import(_: ModuleType, value: str) -> None:

@@ -9,6 +9,7 @@ import stat
 import sys
 import weakref
 from itertools import chain
+from types import FunctionType, ModuleType
 from typing import Any
 
 from .._log import warn
@@ -43,6 +44,7 @@ def close_compressed(pid: int) -> None:
     kinds = _loaded(_ARCHIVES | _COMPRESSORS)
     if pid != os.getpid() or not (found := kinds and _instances(*kinds)):
         return
+    _drop_writers((io.IOBase, *kinds))
     members = _instances(*_loaded({"zipfile": "_ZipWriteFile"}))
     texts = [
         each for each in _instances(io.TextIOWrapper) if _is_open(each) and each.buffer in members
@@ -57,6 +59,25 @@ def close_compressed(pid: int) -> None:
             step()
         except Exception as error:
             warn(f"a file could not be closed: {error}")
+
+
+def _drop_writers(files: tuple[type, ...]) -> None:
+    """Empty the program's variables, since a writer in one may hold rows until it is freed."""
+    from .by_value.modules import Modules
+
+    kept = *files, type, FunctionType, type(len), ModuleType, str, bytes, int, float
+    variables = [
+        (not hasattr(type(namespace[name]), "__del__"), namespace, name)
+        for namespace in Modules((), copies_only_main=False).own.values()
+        for name in reversed(list(namespace))
+        if not name.startswith("__") and not issubclass(type(namespace[name]), kept)
+    ]
+    # A finalizer that is written in Python may need the other variables.
+    for turn in False, True:
+        for is_late, namespace, name in variables:
+            if is_late == turn:
+                namespace[name] = None
+        gc.collect()
 
 
 def _loaded(classes: dict[str, str]) -> list[type]:

@@ -2,11 +2,13 @@
 
 Every child seeds them anew, since copies would all draw the same numbers. If the program has chosen
 a seed, that changes its results. So a job that then draws without a seed of its own is refused.
+A call of an executor gets a seed of its own, which follows from the program's.
 """
 
 from __future__ import annotations
 
 import functools
+import itertools
 import os
 import sys
 from collections.abc import Callable
@@ -14,10 +16,11 @@ from typing import Any
 
 from .. import _random_origin
 from .by_value import unsent
-from .imports import after_import, withdraw
+from .imports import after_import
 
 # What this process has seeded PyTorch with, if it is a child.
 _torch_seed: int | None = None
+_seeded_calls = itertools.count()
 
 
 def _new_seed(bits: int) -> int:
@@ -60,13 +63,32 @@ def seeded_by_program() -> set[str]:
     return {name for name in loaded if _GENERATORS[name][0](sys.modules[name])}
 
 
+def next_seeds(seeded: set[str]) -> dict[str, int]:
+    """Return a call's seed for each of these modules. The program's own numbers stay the same."""
+    if not seeded:
+        return {}
+    from hashlib import blake2b
+
+    number, seeds = next(_seeded_calls), {}
+    for name in sorted(seeded):
+        origin = repr((number, _GENERATORS[name][1](sys.modules[name])))
+        seeds[name] = int.from_bytes(blake2b(origin.encode(), digest_size=8).digest(), "big")
+    return seeds
+
+
+def set_seed(seed: int, module: Any) -> None:
+    if module.__name__ == "torch":
+        module.default_generator.manual_seed(seed)
+    else:  # NumPy takes 32 bits at a time.
+        module.seed(seed if module.__name__ == "random" else divmod(seed, 1 << 32))
+
+
 class LostSeeds(dict[str, object]):
     """The first state, in this child, of each generator that the program had seeded."""
 
     def __init__(self, seeded: set[str]) -> None:
         """Call this before the task is loaded, which may refer to a function that seeds."""
         self._seeded = seeded
-        self._replaced: list[tuple[object, str, object]] = []
         for name in seeded:
             after_import(name, self._check_before_resets)
 
@@ -75,20 +97,11 @@ class LostSeeds(dict[str, object]):
         for name in self._seeded:
             after_import(name, self._watch)
 
-    def end(self) -> None:
-        """Leave the modules as they were."""
-        self.clear()
-        for name in self._seeded:
-            withdraw(name, self._check_before_resets)
-            withdraw(name, self._watch)
-        while self._replaced:
-            setattr(*self._replaced.pop())
-
     def _check_before_resets(self, module: Any) -> None:
         for path in _RESETS[module.__name__].split():
             *owners, name = path.split(".")
             owner = functools.reduce(getattr, owners, module)
-            self._replaced.append((owner, name, reset := getattr(owner, name)))
+            reset = getattr(owner, name)
             setattr(owner, name, self._checked(module, reset, isinstance(owner, type)))
 
     def _checked(

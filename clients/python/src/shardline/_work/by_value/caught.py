@@ -12,19 +12,21 @@ from typing import Any
 _TOOL = 4
 
 
-def watch_errors(see: Callable[[BaseException], None]) -> Callable[[], None]:
+def watch_errors(see: Callable[[BaseException, FrameType], None]) -> Callable[[], None]:
     """Return how to stop. Before Python 3.12 this slows Python code down, so use it sparingly."""
     if sys.version_info >= (3, 12):
         monitoring = sys.monitoring
         monitoring.use_tool_id(_TOOL, "shardline")
-        monitoring.register_callback(_TOOL, monitoring.events.RAISE, lambda *args: see(args[2]))
+        monitoring.register_callback(
+            _TOOL, monitoring.events.RAISE, lambda *args: see(args[2], sys._getframe(1))
+        )
         monitoring.set_events(_TOOL, monitoring.events.RAISE)
     else:
 
         def trace(frame: FrameType, event: str, argument: Any) -> Any:
             frame.f_trace_lines = False
             if event == "exception" and isinstance(argument[1], BaseException):
-                see(argument[1])
+                see(argument[1], frame)
             return trace
 
         threading.settrace(trace)

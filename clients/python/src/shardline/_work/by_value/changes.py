@@ -8,6 +8,7 @@ What a setter has changed cannot be read, so the program must repeat that call i
 from __future__ import annotations
 
 import ast
+import copyreg
 import linecache
 import os
 import re
@@ -17,7 +18,7 @@ import traceback
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import lru_cache, partial, reduce
+from functools import cached_property, lru_cache, partial, reduce
 from inspect import getattr_static
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -68,7 +69,7 @@ _MISSING = object()
 
 class _Statement(NamedTuple):
     action: str
-    """Either "assign", "mutate", "call", or "setattr" if the attribute's name is computed."""
+    """Either "assign", "mutate", "call", "register", or "setattr" for a computed name."""
     names: tuple[str, ...]
     """The target's dotted name."""
     function: str
@@ -98,6 +99,8 @@ class Change(NamedTuple):
 
     @property
     def setting(self) -> Setting:
+        if self.statement.action == "register":
+            return self.module, _add_reducers, self.value
         restore = _refill if self.statement.action == "mutate" else assign
         return self.module, restore, (self.path, self.value)
 
@@ -145,7 +148,21 @@ class Changes:
                     if name[:1] != "_" and is_plain(each):
                         yield Change(statement, module, (*path, name), each)
             elif statement.action == "assign" or type(value) in _CONTAINERS:
-                yield change
+                yield self._narrowed(change)
+
+    def _narrowed(self, change: Change) -> Change:
+        """Leave out the reducers that libraries give to `copyreg`, as they do in a child too."""
+        if change.value is not copyreg.dispatch_table:
+            return change
+        own = self.modules.own
+        reducers = {
+            kind: reducer
+            for kind, reducer in copyreg.dispatch_table.copy().items()
+            if kind.__module__ in own
+            or (getattr(reducer, "__module__", "") in own and self.modules.find_in_libraries(kind))
+        }
+        statement = change.statement._replace(action="register")
+        return Change(statement, "copyreg", ("dispatch_table",), reducers)
 
     def caused(self, sent: set[str], in_setup: set[str]) -> Iterator[Change]:
         """Yield what the program's calls have changed in libraries, unless a child repeats them.
@@ -161,6 +178,7 @@ class Changes:
                 if (value := _stored_at(sys.modules.get(module), each.names)) is not _MISSING
                 and (each.action == "assign" or type(value) in _CONTAINERS)
             ]
+            found = list(map(self._narrowed, found))
             if effects.is_data([each.value for each in found]):
                 yield from found
 
@@ -174,13 +192,34 @@ class Changes:
         statements = (change.statement for change, _ in self._setters)
         return {each.names[-1] for each in statements if each.function in functions}
 
-    def lost(self, sent: set[str], in_setup: set[str], used: set[str]) -> Iterator[Setting]:
+    def only_connects(self, sent: set[str]) -> bool:
+        """Return whether these functions use DuckDB, and only through connections of their own."""
+        uses = {use for name, use in self._uses_of_duckdb if name in sent}
+        return uses == {"connect"}
+
+    @cached_property
+    def _uses_of_duckdb(self) -> set[tuple[str, str]]:
+        return {
+            (getattr(function, "name", "<lambda>"), use)
+            for namespace in self.modules.own.values()
+            for source in _sources(namespace)
+            for function in ast.walk(_parsed(source))
+            if isinstance(function, (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda))
+            for use in _uses_of_duckdb(function, namespace, self.modules)
+        }
+
+    def lost(
+        self, sent: set[str], in_setup: set[str], used: set[str], carried: str = ""
+    ) -> Iterator[Setting]:
         """Yield a refusal for each setter that a child would miss if it imported that library.
 
         The arguments are names: of the copied functions, in `setup`, and in all the copied code.
+        Setters whose full names match the pattern carried are left out.
         """
         for change in self._now(self._setters):
             names, package = change.statement.names, change.package
+            if re.fullmatch(carried, ".".join((change.module, *change.path))):
+                continue
             # Any child may import a standard module.
             is_used = package in used or package not in sys.stdlib_module_names
             if is_used and change.statement.function not in sent and names[-1] not in in_setup:
@@ -189,6 +228,22 @@ class Changes:
                     "call it in setup= too"
                 )
                 yield change.module, refuse, message
+
+
+def _uses_of_duckdb(node: ast.AST, namespace: Namespace, modules: Modules) -> Iterator[str]:
+    """Yield the names in DuckDB that some code refers to, without those of classes."""
+    match node:
+        case ast.Constant(":default:") | ast.alias("duckdb", str()):
+            yield "default_connection"
+        case ast.ImportFrom("duckdb", aliases):
+            yield from (each.name for each in aliases)
+        case ast.Name() | ast.Attribute() if names := _dotted(node):
+            change = _resolve(_Statement("call", names, "", 0), namespace, modules)
+            if change and change.package == "duckdb" and not isinstance(change.value, type):
+                yield change.path[-1]
+        case _:
+            for child in ast.iter_child_nodes(node):
+                yield from _uses_of_duckdb(child, namespace, modules)
 
 
 def _is_setter(change: Change) -> bool:
@@ -256,14 +311,18 @@ def _sources(namespace: Namespace) -> list[str]:
     return ["".join(linecache.getlines(file, namespace))]
 
 
-@lru_cache(1024)
-def _statements(source: str) -> list[_Statement]:
+def _parsed(source: str) -> ast.AST:
     try:
         with _parsing, warnings.catch_warnings():
             warnings.simplefilter("ignore")  # Python has warned of this text before.
-            unread: list[tuple[ast.AST, str, int]] = [(ast.parse(source), "", 0)]
+            return ast.parse(source)
     except (SyntaxError, ValueError):  # Such a cell has not run.
-        return []
+        return ast.Module([], [])
+
+
+@lru_cache(1024)
+def _statements(source: str) -> list[_Statement]:
+    unread = [(_parsed(source), "", 0)]
     found = []
     # What the names that a function imports stand for.
     imported: dict[tuple[str, str], list[str]] = {}
@@ -372,6 +431,19 @@ def _refill(module: ModuleType, value: tuple[tuple[str, ...], Any]) -> Undo:
     before = old.copy()
     _fill(old, new.copy())
     return partial(_fill, old, before)
+
+
+def _add_reducers(_: ModuleType, value: dict[type, Any]) -> Undo:
+    table = copyreg.dispatch_table
+    before = {kind: table[kind] for kind in value if kind in table}
+    table.update(value)
+
+    def undo() -> None:
+        for kind in value:
+            table.pop(kind, None)
+        table.update(before)
+
+    return undo
 
 
 def _fill(container: Any, contents: Any) -> None:

@@ -69,11 +69,11 @@ def check_replaced() -> None:
     many do around RDKit, would then store a wrong result. So one whose errors would not give it
     away is refused now, and for the others every error is looked at.
     """
-    if natives and refuse_silent_natives():
-        watch_errors(refuse_if_cause_of)
+    if natives and _refuse_silent_natives():
+        watch_errors(lambda error, _: refuse_if_cause_of(error))
 
 
-def refuse_silent_natives() -> bool:
+def _refuse_silent_natives() -> bool:
     """Refuse any that is left and that no error would name. Return whether others are left."""
     gc.collect()
     alive = set(map(message_of, list(_placeholders.values())))

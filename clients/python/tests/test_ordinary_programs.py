@@ -1,0 +1,139 @@
+"""What works with a process pool works in a copy of the program too."""
+
+import gzip
+
+import pytest
+
+EXECUTOR = """
+        import pytest
+        executor = space.executor("calls", processes=1)
+        call = lambda *args: executor.submit(*args).result(60)
+"""
+
+
+@pytest.fixture
+def with_executor(run, tmp_path, monkeypatch):
+    monkeypatch.setenv("SHARDLINE_CACHE", str(tmp_path / "cache"))
+    return lambda script: run(EXECUTOR + script)
+
+
+def test_all_tasks_of_joblib_have_the_settings_of_their_caller(with_executor):
+    with_executor("""
+        import contextvars, decimal, joblib, numpy, sklearn, threading
+        unit, own = contextvars.ContextVar("unit", default=0), threading.local()
+        def look():
+            known = decimal.getcontext().prec, numpy.geterr(), sklearn.get_config()
+            return known, unit.get(), getattr(own, "digits", 0)
+        numpy.seterr(divide="raise")
+        with joblib.parallel_config("shardline"), joblib.Parallel(2, batch_size=1) as parallel:
+            for digits in 6, 7:
+                decimal.getcontext().prec = own.digits = digits
+                unit.set(digits), sklearn.set_config(working_memory=digits)
+                assert parallel(joblib.delayed(look)() for _ in range(20)) == [look()] * 20
+    """)
+
+
+def test_map_copies_its_function_again_only_for_an_argument_that_has_changed(with_executor):
+    with_executor("""
+        class Counted:
+            def __reduce__(self):
+                copies.append(1)
+                return int, ()
+        def changing():
+            for item in items:
+                item["sizes"][0] += 1
+                yield item
+        items, counted, copies = [{"sizes": [n]} for n in range(30)], Counted(), []
+        look = lambda item: (item["sizes"][0] + counted, any(item is each for each in items))
+        for given, most in (items, 1), ((each for each in items), 3):
+            copies.clear()
+            assert list(executor.map(look, given)) == [(n, True) for n in range(30)]
+            assert len(copies) <= most
+        assert list(executor.map(look, changing())) == [(n + 1, True) for n in range(30)]
+    """)
+
+
+@pytest.mark.parametrize("module", ["random", "numpy.random"])
+def test_the_calls_of_a_seeded_program_draw_different_numbers_that_repeat(with_executor, module):
+    def drawn(seed, then=""):
+        return with_executor(f"""
+        import importlib, {module} as m
+        m.seed({seed})
+        first = m.random()
+        m.seed({seed})
+        {then}
+        draw = lambda _: m.random()
+        print(first, call(draw, 0), call(draw, []), *executor.map(draw, [0, 0]))
+        assert m.random() == first
+        """).split()
+
+    numbers = drawn(1)
+    assert numbers == drawn(1, then="importlib.reload(shardline._random_origin)")
+    assert len({*numbers, *drawn(2)}) == 10
+
+
+def test_a_call_may_draw_after_the_program_has_drawn_much(with_executor):
+    with_executor("""
+        import random
+        random.randbytes(40 << 20)
+        assert call(lambda: random.random()) != call(lambda: random.random())
+    """)
+
+
+def test_a_native_object_refuses_only_the_call_that_uses_it(with_executor):
+    with_executor("""
+        from rdkit.Chem import AllChem
+        options = AllChem.ETKDGv3()
+        def atoms(smiles, embed=False):
+            try:
+                whole = AllChem.AddHs(AllChem.MolFromSmiles(smiles))
+                return AllChem.EmbedMolecule(whole, options) if embed else whole.GetNumAtoms()
+            except TypeError:
+                raise ValueError(smiles) from None
+        assert call(atoms, "C") == 5
+        with pytest.raises(ValueError, match="^odd"):
+            call(atoms, "odd")
+        with pytest.raises(shardline.Invalid, match="'options'"):
+            call(atoms, "C", True)
+    """)
+
+
+def test_setters_that_a_call_does_not_miss_do_not_refuse_it(with_executor):
+    with_executor("""
+        import duckdb, polars
+        frame = polars.DataFrame({"n": range(30)})
+        assert call(str, frame) == str(frame)
+        polars.Config.set_tbl_rows(20)
+        assert call(str, frame) == str(frame)
+
+        duckdb.sql("create table poses as select 1")
+        def own():
+            return duckdb.connect().sql("select 2").fetchall()
+        def both():
+            return own(), duckdb.sql("from poses").fetchall()
+        assert call(own) == [(2,)]
+        with pytest.raises(shardline.Invalid, match="duckdb.sql"):
+            call(both)
+    """)
+
+
+@pytest.mark.parametrize("writer", ["Chem.SDWriter(file)", "Rows()"])
+def test_a_global_writer_ends_before_its_compressed_file(run, tmp_path, writer):
+    run(f"""
+        import gzip
+        from rdkit import Chem
+        END = ["$$$$"]
+        class Rows(list):
+            write = list.append
+            def __del__(self):
+                file.write(END[0] * len(self))
+        def setup():
+            global file, writer
+            file = gzip.open("poses", "wt")
+            writer = {writer}
+        def save(job):
+            writer.write(Chem.MolFromSmiles("C"))
+        space.out_many([("job",)] * 50)
+        space.work(save, "job", setup=setup, processes=1, until_done=True)
+    """)
+    assert gzip.decompress((tmp_path / "poses").read_bytes()).count(b"$$$$") == 50
