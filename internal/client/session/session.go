@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"maps"
 	mathrand "math/rand/v2"
@@ -23,6 +24,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/kept"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/dial"
@@ -62,6 +64,8 @@ type Session struct {
 	connections uint32
 	// shards is Welcome.Shards, or 0 while no node has told it.
 	shards uint32
+	// recoveries are those of the last look-up of a space.
+	recoveries admin.Recoveries
 	// knownAs is the last Welcome.Client.
 	knownAs uint64
 	// bound is set once the cluster has answered a request or may have been changed by one. Until
@@ -185,10 +189,23 @@ func (s *Session) LookUpSpace(ctx context.Context, name string) (uint64, error) 
 	if err != nil {
 		return 0, err
 	}
+	var recoveries admin.Recoveries
+	if len(reply.Body) > 0 {
+		if err := json.Unmarshal(reply.Body, &recoveries); err != nil {
+			return 0, err
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.spaces[name] = reply.Space
+	s.spaces[name], s.recoveries = reply.Space, recoveries
 	return reply.Space, nil
+}
+
+// Recoveries returns those that the cluster had been through when a space was last looked up.
+func (s *Session) Recoveries() admin.Recoveries {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.recoveries
 }
 
 // ForgetSpace drops the cached ID of the named space.

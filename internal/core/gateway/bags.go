@@ -63,7 +63,10 @@ func (r *Request) findBagSpan(found func(admin.BagSpan), refused func(*command.O
 
 func (r *Request) bag() command.Bag { return command.Bag{Space: r.Space, Signature: r.signature} }
 
-func (r *Request) replyBagSpan(span admin.BagSpan) { r.replyJSON(span) }
+func (r *Request) replyBagSpan(span admin.BagSpan) {
+	body, _ := json.Marshal(span) // plain data
+	r.reply(&wire.Reply{Body: body, Changed: r.gateway.cluster.View().IsListed(r.Space, r.signature)})
+}
 
 // bagSet has the catalog record a bag's settings, which its home then follows. It answers as bagShow does, once the home has begun to.
 type bagSet struct {

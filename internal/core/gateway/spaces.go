@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -22,11 +24,19 @@ func (o *spaceLookup) start() {
 	o.after(catalogTimeout, func() { o.confirmCachedSpace(0) })
 	o.afterSync(func() {
 		if space, ok := o.gateway.cluster.View().SpaceByName(o.Name); ok {
-			o.reply(&wire.Reply{Space: space.ID, JoinsNumbers: space.JoinsNumbers})
+			o.replySpace(space)
 		} else {
 			o.fail(errcode.New(errcode.NoSpace, "there is no space %q; make it with: shardline space create", o.Name))
 		}
 	})
+}
+
+func (o *spaceLookup) replySpace(space admin.Space) {
+	reply := &wire.Reply{Space: space.ID, JoinsNumbers: space.JoinsNumbers}
+	if recoveries := o.gateway.cluster.View().Recoveries(); recoveries.Last() != 0 {
+		reply.Body, _ = json.Marshal(recoveries) // plain data
+	}
+	o.reply(reply)
 }
 
 // confirmCachedSpace lets clients start while the catalog is down. The catalog retires an ID only
@@ -42,7 +52,7 @@ func (o *spaceLookup) confirmCachedSpace(asked uint32) {
 	for end := min(4*asked+4, view.Shards); asked < end; asked++ {
 		o.call((uint32(o.gateway.cluster.Self())%view.Shards+asked)%view.Shards, probe, func(a *command.Answer) {
 			if status := a.Outcome.Status; status == command.Done || status == command.None {
-				o.reply(&wire.Reply{Space: space.ID, JoinsNumbers: space.JoinsNumbers})
+				o.replySpace(space)
 			}
 		})
 	}

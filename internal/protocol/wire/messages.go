@@ -69,7 +69,7 @@ type Op uint8
 // that it sets. All but OpPing, OpSpace and OpAdmin also read Space.
 const (
 	OpPing        Op = iota + 1 // → Stamp. Its Slot and Seq are only echoed.
-	OpSpace                     // Name → Space
+	OpSpace                     // Name → Space, Body (admin.Recoveries, if there were any)
 	OpOut                       // Tuples
 	OpIn                        // Pattern, Max → Tuples, Count
 	OpInp                       // as OpIn; Count 0 is "none"
@@ -92,7 +92,7 @@ const (
 	OpMove                      // Pattern, Max, ToSpace, ToPriority → Count waiting matches moved; 0 is "none"
 	OpHeld                      // Pattern, Max, Cursor → Tuples (claimed matches), Count, Held, Space, Cursor (empty at the end)
 	OpUndo                      // the next Seq in an unnamed take's slot, with its Stamp, Pattern and Attempt; Kept → Count tuples stored again
-	OpBag                       // Pattern → Body, an admin.BagSpan
+	OpBag                       // Pattern → Body (an admin.BagSpan), Changed (the catalog lists it as wide)
 	OpSetBag                    // Pattern, and a Body with the settings of an admin.BagChoice → as OpBag
 	OpBeginPut                  // Body (the first piece), and ForClaim for a job's value → one of Values, with its Shard and Serial
 	OpPutPiece                  // Value with its Piece, Body, and the put's ForClaim. Piece 0 stores nothing, and keeps the put open

@@ -38,7 +38,7 @@ type ledger struct {
 func newLedger(name string, plans []*plan) *ledger {
 	l := &ledger{name: name, plans: map[string]*plan{}, remembered: map[uint64][]*plan{}, marked: map[string]bool{}}
 	for _, p := range plans {
-		if l.plans[p.ID] == nil || p.Done {
+		if known := l.plans[p.ID]; known == nil || p.Done && (!known.Done || p.Recovery >= known.Recovery) {
 			l.plans[p.ID] = p
 		}
 	}

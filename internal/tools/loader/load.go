@@ -24,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -100,6 +101,10 @@ type load struct {
 	progress io.Writer
 	// movedIn is the first number above those that moves have brought into the space.
 	movedIn uint64
+	// recoveries are those before the load began.
+	recoveries admin.Recoveries
+	// exposure is nil until it is needed.
+	exposure *exposure
 }
 
 func newLoad(given []string, o Options) *load {
@@ -245,7 +250,7 @@ func Preview(ctx context.Context, paths []string, o Options, visit func(encoded 
 func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]Result, error) {
 	l := newLoad(paths, o)
 	defer l.close()
-	l.space = space
+	l.space, l.recoveries = space, space.Session.Recoveries()
 	// One file is opened at once, so that even its first marker has its fingerprint.
 	if info, err := os.Stat(paths[0]); len(paths) == 1 && (paths[0] == "-" || err == nil && !info.IsDir()) {
 		if err := l.openFiles(ctx); err != nil {
@@ -391,7 +396,11 @@ func (l *load) decide(ctx context.Context) (fresh []*plan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.decideEach(ctx, next)
+	doubt := l.checkLostRecord(next)
+	if fresh, err = l.decideEach(ctx, next); err == nil && len(fresh) > 0 {
+		err = doubt
+	}
+	return fresh, err
 }
 
 // decideEach is decide for a load that has its shape, and numbers its rows from next.
@@ -403,16 +412,23 @@ func (l *load) decideEach(ctx context.Context, next uint64) (fresh []*plan, err 
 	if err := l.findOwned(ctx); err != nil {
 		return nil, err
 	}
+	taken := map[string]bool{}
 	for _, f := range l.files {
 		if err = l.compare(ctx, f); err == nil {
 			f.past.belongsToOthers = l.owned
 			f.parts, err = f.past.decide(l.Options, l.run, next)
 		}
+		if err == nil {
+			err = l.addLostParts(ctx, f)
+		}
 		if err != nil {
 			return nil, f.fault(err)
 		}
 		// A file that is given twice, or has a twin, is written once.
-		f.parts = slices.DeleteFunc(f.parts, func(p *plan) bool { return slices.Contains(fresh, p) })
+		f.parts = slices.DeleteFunc(f.parts, func(p *plan) bool { return taken[p.ID] })
+		for _, p := range f.parts {
+			taken[p.ID] = true
+		}
 		f.result.Earlier = f.result.Rows
 		if len(f.parts) == 0 {
 			continue
@@ -422,7 +438,7 @@ func (l *load) decideEach(ctx context.Context, next uint64) (fresh []*plan, err 
 			if err := l.checkMarks(f.schema.Marks); err != nil {
 				return nil, f.fault(err)
 			}
-			p.Run, p.Shape, p.Marks = l.run, new(l.shape), f.schema.Marks
+			p.Run, p.Shape, p.Marks, p.Recovery = l.run, new(l.shape), f.schema.Marks, l.recoveries.Last()
 			l.ledger.add(p)
 			fresh, next = append(fresh, p), max(next, p.Offset+p.Rows)
 		}

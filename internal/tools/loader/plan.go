@@ -37,6 +37,10 @@ type plan struct {
 	// Priority and DelayMillis are the rows'. A resumed load must repeat them, since they are part of each request.
 	Priority    uint8  `json:"priority,omitempty"`
 	DelayMillis uint64 `json:"delay_ms,omitempty"`
+	// Recovery is the number of the cluster's last one before the rows were sent.
+	Recovery uint64 `json:"recovery,omitempty"`
+	// Resent is set if the plan is older than that recovery.
+	Resent bool `json:"resent,omitempty"`
 
 	// turn is a new plan's place among those of its name. Of concurrent plans with one turn, only one is recorded.
 	turn int

@@ -90,7 +90,8 @@ func (s *sender) await(ctx context.Context, left int) error {
 	var done []*plan
 	for _, f := range s.written {
 		for _, part := range f.parts {
-			part.Done, done = true, append(done, part)
+			part.Resent = part.Resent || part.Recovery < s.recoveries.Last()
+			part.Done, part.Recovery, done = true, s.recoveries.Last(), append(done, part)
 		}
 		if alias := f.past.alias(s.shape); alias != nil {
 			done = append(done, alias)

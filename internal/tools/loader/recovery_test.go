@@ -1,0 +1,88 @@
+package loader
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
+)
+
+// startLosing returns a lab whose batches or plans, by their area, are lost, until a function reports a recovery of every shard.
+func startLosing(t *testing.T, area wire.Area) (l lab, recovered func()) {
+	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4})
+	var isRecovered atomic.Bool
+	s, err := session.Dial(t.Context(), session.Config{Addrs: cluster.Addrs(), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		return clustertest.DialRelayed(ctx, addr, func(r *wire.Request) {
+			if r.Op == wire.OpOut && r.Area == area && !isRecovered.Load() && (r.Name != "" || string(tuple.Fields(r.Tuples, nil)[0].Data) == planTag) {
+				r.Name, r.Area = "", wire.Waiting
+				r.Tuples, _ = tuple.Append(nil, "lost")
+			}
+		}, func(r *wire.Reply) {
+			if r.Space != 0 && isRecovered.Load() {
+				r.Body, _ = json.Marshal(admin.Recoveries{7, 7, 7, 7})
+			}
+		})
+	}})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	id, err := s.SpaceID(t.Context(), "default")
+	require.NoError(t, err)
+	return newLab(t, bulk.Space{Session: s, ID: id, MaxWait: time.Minute}), func() {
+		isRecovered.Store(true)
+		_, err := s.LookUpSpace(t.Context(), "default")
+		require.NoError(t, err)
+	}
+}
+
+func TestALoadWritesTheRowsThatARecoveryLost(t *testing.T) {
+	l, recovered := startLosing(t, wire.Waiting)
+	l.mustLoad(l.save("a.csv", "smiles\nCCO\n"), Options{})
+	l.mustLoad(l.save("a.csv", "smiles\nCCO\nCCN\n"), Options{})
+	recovered()
+	require.Empty(t, l.jobs())
+	l.saveAll("a.csv", "smiles\nCCO\nCCN\nCCC\n", "twin.csv", "smiles\nCCO\nCCN\nCCC\n")
+	for _, earlier := range []uint64{0, 3} {
+		require.Equal(t, earlier, l.mustLoad(l.dir, Options{}).Earlier)
+		require.Equal(t, map[string][]uint64{"CCO": {0}, "CCN": {1}, "CCC": {2}}, l.jobs())
+		require.False(t, l.pending())
+	}
+}
+
+func TestALoadDoesNotVouchForAWideBagAfterARecovery(t *testing.T) {
+	l, recovered := startLosing(t, wire.Waiting)
+	path := l.save("a.csv", "smiles\nCCO\n")
+	pattern := l.mustLoad(path, Options{}).Pattern
+	body, _ := json.Marshal(admin.BagChoice{Width: admin.Wide})
+	_, err := l.space.Call(t.Context(), wire.Request{Op: wire.OpSetBag, Pattern: pattern, Body: body})
+	require.NoError(t, err)
+	recovered()
+	_, err = l.load(t.Context(), path, Options{})
+	require.ErrorIs(t, err, errMayBeLost)
+	l.mustLoad(path, Options{Again: true})
+	l.mustLoad(path, Options{})
+	require.Equal(t, map[string][]uint64{"CCO": {0}}, l.jobs())
+}
+
+func TestANumberedLoadWhoseRecordWasLostIsNotDoubled(t *testing.T) {
+	l, recovered := startLosing(t, wire.Loading)
+	path := l.save("a.csv", "smiles\nCCO\n")
+	l.mustLoad(path, Options{})
+	recovered()
+	_, err := l.load(t.Context(), path, Options{})
+	require.ErrorContains(t, err, "no recorded load")
+	l.mustLoad(l.save("b.csv", "smiles\nCCN\n"), Options{Again: true})
+	l.mustLoad(l.save("c.csv", "smiles\nCCC\n"), Options{})
+	require.Equal(t, map[string][]uint64{"CCO": {0}, "CCN": {1}, "CCC": {2}}, l.jobs())
+}
