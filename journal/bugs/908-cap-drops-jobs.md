@@ -5,4 +5,4 @@
 - **Cause.** `HasJobs` guessed from present claims and display tallies, only the present span was asked, and nothing stopped a claim between the question and the cap.
 - **Fix.** From version 5, a first claim leaves a lasting mark, and every shard logs `BarClaims` before the catalog records a cap (`machine/job_bags.go`). The gateway lifts the bar if the cap is refused. A bar never lapses, since the catalog may record the cap at any later time.
 - **Test.** `raceCapAndClaim` in `sim.TestCappedBags`.
-- **Cost.** Setting a cap needs all shards. If its gateway dies, claims may be refused until `--keep all`, which their error names. Past 1,024 claimed bags of one shape on a shard, no bag of that shape can get a cap.
+- **Cost.** Setting a cap needs all shards. If its gateway dies, claims may be refused until `--keep all`, which their error names. Its bound on the marks caused bug 1113.

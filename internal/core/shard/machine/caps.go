@@ -78,7 +78,7 @@ func (m *Machine) capped(bag store.BagKey) *cappedBag {
 
 // HasJobs reports whether a bag's tuples are known to have been claimed here.
 func (m *Machine) HasJobs(bag store.BagKey) bool {
-	return m.jobBags.has(bag) || m.Claimed(bag) > 0 || m.FinishedIn(bag) > 0 || m.Live(bag.In(wire.Parked)) > 0 || m.HasRetries(bag)
+	return m.wasClaimedFrom(bag) || m.Claimed(bag) > 0 || m.FinishedIn(bag) > 0 || m.Live(bag.In(wire.Parked)) > 0 || m.HasRetries(bag)
 }
 
 var errCappedJobs = errcode.New(errcode.Invalid,
@@ -105,7 +105,7 @@ func (m *Machine) setCap(c *command.SetCap) {
 		return
 	}
 	b := newCappedBag(key, c.Cap)
-	if m.jobBags.has(key) { // Another owner's choice has ended the bar too early.
+	if m.wasClaimedFrom(key) { // Another owner's choice has ended the bar too early.
 		b.Keep = 0
 	}
 	m.jobBags.endBars(key, c.Cap.Serial)

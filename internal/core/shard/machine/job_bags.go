@@ -15,7 +15,7 @@ import (
 // No bag is both claimed from and capped. From version 5 on, its first claim leaves a lasting mark. Before the catalog
 // records a cap, every shard logs a bar, which fails on a marked bag and otherwise keeps claims away.
 
-// markedBags bounds the marks of one space and shape, since jobs may each have a bag. Past it, all such bags count as marked.
+// markedBags bounds the ledger's marks of one space and shape, since jobs may each have a bag. Further marks are records on disk.
 const markedBags = 1024
 
 type jobBags struct {
@@ -36,11 +36,14 @@ func markOf(bag store.BagKey) (spaceShape, uint64) {
 	return spaceShape{bag.Space(), string(signature.Shape())}, xxhash.Sum64(signature)
 }
 
-func (j *jobBags) has(bag store.BagKey) bool {
+func (m *Machine) wasClaimedFrom(bag store.BagKey) bool {
 	shape, hash := markOf(bag)
-	hashes, isKnown := j.marks[shape]
+	hashes := m.jobBags.marks[shape]
 	_, found := slices.BinarySearch(hashes, hash)
-	return found || isKnown && len(hashes) == 0
+	if !found && len(hashes) >= markedBags {
+		_, found = m.store.Get(shape.space, numberedKey(jobBagPrefix, hash))
+	}
+	return found
 }
 
 func (m *Machine) noteClaimed(bag store.BagKey) {
@@ -48,26 +51,31 @@ func (m *Machine) noteClaimed(bag store.BagKey) {
 	if bag == j.last || m.Version() < wire.Version5 {
 		return
 	}
-	if j.last = bag; j.has(bag) {
-		return
-	}
+	j.last = bag
 	shape, hash := markOf(bag)
-	if hashes := j.marks[shape]; len(hashes) < markedBags {
-		at, _ := slices.BinarySearch(hashes, hash)
+	hashes := j.marks[shape]
+	switch at, found := slices.BinarySearch(hashes, hash); {
+	case found:
+	case len(hashes) < markedBags:
 		j.marks[shape] = slices.Concat(hashes[:at], []uint64{hash}, hashes[at:])
-	} else {
-		j.marks[shape] = nil
+	default: // It may be there already, but a claim must not wait for the disk.
+		m.store.Put(shape.space, numberedKey(jobBagPrefix, hash), nil)
 	}
 }
 
-// noteEarlierClaims has the same result in any order.
+// noteEarlierClaims goes in order, so that all replicas have the same marks in their ledgers.
 func (m *Machine) noteEarlierClaims() {
+	var bags []store.BagKey
 	for bag := range m.ClaimedBags() {
 		if m.Claimed(bag.Plain()) > 0 {
-			m.noteClaimed(bag)
+			bags = append(bags, bag)
 		}
 	}
 	for bag := range m.Finished() {
+		bags = append(bags, bag)
+	}
+	slices.Sort(bags)
+	for _, bag := range bags {
 		m.noteClaimed(bag)
 	}
 }
@@ -79,7 +87,7 @@ func (m *Machine) barClaims(c *command.BarClaims, _ *command.Decision) command.O
 	case m.Dropped(c.Space):
 		return command.SpaceDropped()
 	case c.Lifts:
-	case j.has(bag):
+	case m.wasClaimedFrom(bag):
 		return command.Outcome{Status: command.Missed}
 	default:
 		j.bars = append(j.bars, barRecord{Bag: string(bag), After: max(c.After, m.Cap(bag).Serial), Attempt: c.Attempt})

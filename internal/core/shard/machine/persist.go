@@ -28,6 +28,7 @@ const (
 	convertedPrefix  = "F"
 	tryPrefix        = "T"
 	capPrefix        = "K"
+	jobBagPrefix     = "J"
 	relocationPrefix = "P"
 	groupPrefix      = "G"
 	// movedMembersKey is in a space to which a move has brought members of another space's groups.

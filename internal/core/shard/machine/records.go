@@ -165,7 +165,7 @@ type ledgerRecord struct {
 type jobBagsRecord struct {
 	Space uint64 `msg:"s"`
 	Shape string `msg:"p"`
-	// Hashes are those of their signatures, in order. None stands for all bags.
+	// Hashes are those of their signatures, in order. Those past markedBags have records of their own.
 	Hashes []uint64 `msg:"h"`
 }
 
