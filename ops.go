@@ -71,6 +71,16 @@ func (c *Client) InpMany(ctx context.Context, p Pattern, n int, opts ...Option) 
 	return c.takeMany(ctx, wire.OpInp, p, n, opts)
 }
 
+// Acknowledge frees the copy that a take with [WithID] keeps of its tuples. Give that take's pattern, its n, which is 1
+// for In and Inp, and its ID. A repeat of the take then removes nothing, and fails with [ErrOutcomeUnknown].
+func (c *Client) Acknowledge(ctx context.Context, p Pattern, n int, id string) error {
+	most, err := batchMax(n, limits.BatchTuples)
+	if err == nil {
+		_, err = c.match(ctx, &wire.Request{Op: wire.OpAcknowledge, Max: most, Name: id}, p, nil)
+	}
+	return err
+}
+
 func (c *Client) matchOne(ctx context.Context, op wire.Op, p Pattern, opts []Option) (Tuple, bool, error) {
 	reply, err := c.match(ctx, &wire.Request{Op: op}, p, opts)
 	if err != nil || reply.Count == 0 {

@@ -43,6 +43,21 @@ func TestOutReadTake(t *testing.T) {
 	})
 }
 
+func TestAcknowledgeFreesANamedTake(t *testing.T) {
+	routes(t, func(t *testing.T, s *space, jobs sl.Pattern) {
+		s.out("job", 1)
+		_, err := s.In(s.ctx, jobs, sl.WithID("a"))
+		require.NoError(t, err)
+		require.ErrorIs(t, s.Acknowledge(s.ctx, jobs, 1, ""), sl.ErrInvalid)
+		require.ErrorIs(t, s.Acknowledge(s.ctx, jobs, 2, "a"), sl.ErrIDMismatch)
+		require.NoError(t, s.Acknowledge(s.ctx, jobs, 1, "a"))
+		s.out("job", 2)
+		_, err = s.In(s.ctx, jobs, sl.WithID("a"))
+		require.ErrorIs(t, err, sl.ErrOutcomeUnknown)
+		s.requireCounts(jobs, sl.Counts{Waiting: 1})
+	})
+}
+
 func TestEachOutGoesToOneWaiter(t *testing.T) {
 	routes(t, func(t *testing.T, s *space, jobs sl.Pattern) {
 		taken := make([]sl.Tuple, 60)

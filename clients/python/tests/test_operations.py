@@ -29,6 +29,16 @@ def test_the_two_apis_have_the_same_methods_and_parameters():
     assert surface(aio.Job) == surface(shardline.Job)
 
 
+@pytest.mark.parametrize("pattern", [("job", int), (ANY, int)])
+def test_acknowledge_frees_a_named_take(space, pattern):
+    for take, arguments in (space.take, {"id": "a"}), (space.take_many, {"id": "b", "limit": 3}):
+        space.out("job", 1)
+        assert take(*pattern, **arguments) == take(*pattern, **arguments)
+        space.acknowledge(*pattern, **arguments)
+        with pytest.raises(shardline.OutcomeUnknown, match="acknowledged"):
+            take(*pattern, **arguments)
+
+
 @pytest.mark.parametrize("pattern", [("job", int, str), (ANY, ..., str)])
 def test_out_read_and_take(space, pattern):
     assert space.try_read(*pattern) is None

@@ -53,6 +53,28 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 	})
 }
 
+func newAcknowledgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "acknowledge PATTERN",
+		Short:   "Free the tuples that a take with --id keeps for its repeats",
+		Example: `  shardline acknowledge '("job", ?int, ?string)' --id w1-3`,
+	}
+	id := cmd.Flags().String("id", "", "the take's --id")
+	most := cmd.Flags().IntP("max", "n", 1, "the take's --max")
+	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
+		switch {
+		case *id == "":
+			return errors.New("give the take's --id")
+		case *most < 1:
+			return errors.New("--max must be at least 1")
+		}
+		return flags.withCaller(cmd, flags.bounded, func(ctx context.Context, call caller) error {
+			_, err := call(ctx, wire.Request{Op: wire.OpAcknowledge, Pattern: pattern.Encoded, Max: uint32(min(*most, limits.BatchTuples)), Name: *id})
+			return err
+		})
+	})
+}
+
 // holdEndingSignals makes each signal that would end the process cancel the result instead, and
 // a closed pipe an error, so that a take which has won can still print its tuple or put it back.
 func holdEndingSignals(ctx context.Context) context.Context {

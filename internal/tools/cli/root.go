@@ -108,7 +108,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newGuardCommand(), newWaitCommand(), newExportCommand(),
 		newStatusCommand(), newHeldCommand(), newHistoryCommand(), newParkedCommand(), newCancelCommand(), newMoveCommand(), newPauseCommand(), newUnpauseCommand(),
 		newBagCommand(), newSpaceCommand())
-	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
+	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(), newAcknowledgeCommand(),
 		newUpdateCommand(), newCountCommand(), newScanCommand(), newWatchCommand(), newTopCommand(), newValueCommand())
 	addGroup(root, "Hold jobs by hand:", newClaimCommand(), newFinishCommand(), newReleaseCommand(), newFailCommand(), newRenewCommand())
 	return root

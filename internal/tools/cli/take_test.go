@@ -12,6 +12,17 @@ import (
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
+func TestAcknowledgeFreesANamedTake(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, startCluster(t))
+	s.ok("out", `("job", 1, "C")`)
+	s.ok("in", jobs, "--id", "a", "--max", "3")
+	s.ok("acknowledge", jobs, "--id", "a", "--max", "3")
+	repeat := s.start("in", jobs, "--id", "a", "--max", "3")
+	repeat.exits(3)
+	require.Contains(t, repeat.stderr.String(), "the take was acknowledged")
+}
+
 func TestATakePutsBackOnlyWhatItHasNotWritten(t *testing.T) {
 	t.Parallel()
 	const tuples = 10_000 // far more than a pipe holds

@@ -183,6 +183,11 @@ class Space:
             operations.take_many(self.name, wire.INP, pattern, limit, id), timeout
         )
 
+    async def acknowledge(
+        self, *pattern: object, id: str, limit: int = 1, timeout: float | None = None
+    ) -> None:
+        await self._run(operations.acknowledge(self.name, pattern, limit, id), timeout)
+
     async def read(self, *pattern: object, timeout: float | None = None) -> Tuple:
         return await self._run(operations.match(self.name, wire.RD, pattern), timeout)
 

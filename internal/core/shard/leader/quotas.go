@@ -172,7 +172,8 @@ func (l *leader) endWaits(q *quota) {
 		switch {
 		case w.call.endsIfWithdrawn():
 		case l.keepsTooMuch(q):
-			l.refuseWrite(w.call, fmt.Sprintf("the space %q has a quota of %s, and its takes with request IDs keep %s for their retries; acknowledge those takes, or have the quota raised",
+			l.refuseWrite(w.call, fmt.Sprintf("the space %q has a quota of %s, and its takes with request IDs keep %s for their retries; "+
+				"call `acknowledge` with each take's ID and pattern, or have the quota raised",
 				q.name, humanize.IBytes(uint64(q.limit)), humanize.IBytes(uint64(l.keptBytes(q)))))
 		case q.mayBook(own, w.bytes) && w.bytes <= q.forWrites:
 			q.forWrites -= w.bytes

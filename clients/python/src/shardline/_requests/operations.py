@@ -173,6 +173,12 @@ def take_many(
     return new_call(space, {"op": op, "pattern": encode_pattern(pattern), "max": most}, many, name)
 
 
+def acknowledge(space: str, pattern: Fields, limit: int, name: str) -> Call[None]:
+    most = positive("limit", limit, wire.MAX_BATCH_TUPLES)
+    request = {"op": wire.ACKNOWLEDGE, "pattern": encode_pattern(pattern), "max": most}
+    return new_call(space, request, ignore, name)
+
+
 def update(space: str, change: Update, name: str | None) -> Call[Updated]:
     def parse(reply: Message) -> Updated:
         return Updated(_one(reply), reply.get("changed", False))
