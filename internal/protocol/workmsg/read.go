@@ -26,6 +26,9 @@ const readBytes = 4 << 10
 // ErrTooLarge is a message that no finish could carry.
 var ErrTooLarge = errcode.New(errcode.TooLarge, "a message is larger than the limit of %d bytes", limits.OutputBytes)
 
+// SyntaxError is for bytes that cannot be decoded as a map, unlike a message with the wrong keys.
+type SyntaxError struct{ error }
+
 // Message has the keys of every message that a worker receives.
 type Message struct {
 	Type string
@@ -141,7 +144,7 @@ func (r *Reader) Next() (*Message, error) {
 	encoded, err := r.cut()
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, SyntaxError{err}
 	case len(encoded) > limits.OutputBytes || encoded == nil && len(r.buffer)-r.start > limits.OutputBytes:
 		return nil, ErrTooLarge
 	case encoded == nil:
@@ -208,7 +211,10 @@ func unmarshal(text []byte, into any) error {
 func (m *Message) decodeJSON(line []byte) error {
 	var values map[string]jsontext.Value
 	if err := unmarshal(line, &values); err != nil {
-		return fmt.Errorf("the line %.60q is no JSON object: %w", line, err)
+		if err = fmt.Errorf("the line %.60q is no JSON object: %w", line, err); errors.Is(err, jsontext.ErrDuplicateName) {
+			return err
+		}
+		return SyntaxError{err}
 	}
 	for key, value := range values {
 		if field := m.field([]byte(key)); field != nil && string(value) != "null" {

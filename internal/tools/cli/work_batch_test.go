@@ -1,8 +1,6 @@
 package cli_test
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,20 +37,21 @@ func batchSlips(s *shell) {
 	s.add("a", "b")
 	s.fails(2, "--persistent", "work", jobs, "--batch", "2", "--", "true")
 	s.fails(2, "65536", "work", jobs, "--persistent", "--batch", "0", "--", "true")
-	unable := s.batchChild("", "''")
-	unable.exits(2)
-	require.Contains(s, unable.stderr.String(), "must say batch")
 	for says, child := range map[string][2]string{
-		"one tuple for each": {`,"batch":true`, `'{"type":"rows","n":1,"outs":[["result",0]]}'`},
-		"without results":    {`,"batch":true`, `'{"type":"done","n":1,"outs":[["result",0]]}'`},
-		"one done or fail":   {`,"batch":true`, `'{"type":"done","n":2,"outs":[["result",0]]}' '{"type":"done","n":2}'`},
+		"must say batch":   {"", "''"},
+		"without results":  {`,"batch":true`, `'{"type":"done","n":1,"outs":[["result",0]]}'`},
+		"one done or fail": {`,"batch":true`, `'{"type":"done","n":2,"outs":[["result",0]]}' '{"type":"done","n":2}'`},
+		"come before":      {`,"batch":true`, `'{"type":"done","n":2}' '{"type":"rows","n":1,"outs":[["result",0],["result",1]]}'`},
 	} {
 		worker := s.batchChild(child[0], child[1])
-		s.awaitFile("halved")
-		worker.signal(syscall.SIGTERM).exits(0)
-		require.NoError(s, os.Remove(filepath.Join(s.dir, "halved")))
+		worker.exits(2)
 		require.Contains(s, worker.stderr.String(), says)
 	}
+	// One job may be why a row is missing.
+	worker := s.batchChild(`,"batch":true`, `'{"type":"rows","n":1,"outs":[["result",0]]}'`)
+	s.awaitFile("halved")
+	worker.signal(syscall.SIGTERM).exits(0)
+	require.Contains(s, worker.stderr.String(), "one tuple for each")
 	s.isUntouched(2)
 }
 

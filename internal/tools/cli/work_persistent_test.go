@@ -96,10 +96,10 @@ func TestPersistentChildren(t *testing.T) {
 
 		"abort":             endsTheWorker("", "abort", 2, "no licence"),
 		"noise":             failsItsLoneJob("noise", "docking"),
-		"wrong job":         failsItsLoneJob("wrong job", "answered job 3 when job 2 was next"),
-		"misspelt key":      failsItsLoneJob("misspelt key", `unknown key "out"`),
-		"wrong type":        failsItsLoneJob("wrong type", `"finish" is no type of answer`),
-		"needless skip":     failsItsLoneJob("skip", "has no start_by_ms"),
+		"wrong job":         endsTheWorker("", "wrong job", 2, "answered job 2 when job 1 was next"),
+		"misspelt key":      endsTheWorker("", "misspelt key", 2, `unknown key "out"`),
+		"wrong type":        endsTheWorker("", "wrong type", 2, `"finish" is no type of answer`),
+		"needless skip":     endsTheWorker("", "skip", 2, "has no start_by_ms"),
 		"abort at start":    endsTheWorker("abort", "ok", 2, "no licence"),
 		"another version":   endsTheWorker("newer", "ok", 2, "ready has version 2"),
 		"no ready":          endsTheWorker("not ready", "ok", 2, "and not ready"),
@@ -112,6 +112,41 @@ func TestPersistentChildren(t *testing.T) {
 		"stop": stopsChild, "killed worker": killedWorkerLeavesNoChild, "drain": drains, "held endings": heldEndingsGoBack,
 		"own results as reads": childsReadsSeeEarlierResults,
 		"slow job":             slowJobKeepsNoOthers, "own calls": childSeesEarlierResults, "queued jobs": childFindsQueuedJobs, "new session": newSessionEndsToo,
+	})
+}
+
+// startBash starts a worker whose child says that it is ready, and then runs these lines.
+func (s *shell) startBash(lines string, flags ...string) *process {
+	return s.start(slices.Concat([]string{"work", jobs, "--persistent", "--until-done", "--signal-grace", "50ms", "--tries", "1"}, flags,
+		[]string{"--", "bash", "-c", `exec <&3 >&3; echo '{"type":"ready","version":1,"batch":true}'; ` + lines})...)
+}
+
+func TestAChildsOwnFaultParksNoJob(t *testing.T) {
+	// With a time-out of 0, read only looks whether there is input.
+	const neverReads = "until read -t 0; do sleep 0.01; done; exit 1"
+	isBroken := func(flags ...string) func(*shell) {
+		return func(s *shell) {
+			s.add("a", "b")
+			worker := s.startBash(neverReads, flags...)
+			worker.exits(4)
+			require.Contains(s, worker.stderr.String(), "exited with code 1 without reading its job")
+			s.isUntouched(2)
+		}
+	}
+	runAll(t, map[string]func(*shell){
+		"never reads": isBroken(), "in two slots": isBroken("-j", "2"), "in batches": isBroken("--batch", "2"),
+		"a job that no worker reads is parked in the end": func(s *shell) {
+			s.add("a")
+			s.startBash(neverReads).exits(4)
+			s.counts(jobs, 1, 0, 0)
+			s.startBash(neverReads, "--allow-parked").exits(0)
+			s.counts(jobs, 0, 0, 1)
+		},
+		"repeated key": func(s *shell) {
+			s.add("a")
+			s.startBash(`read -r job; echo '{"type":"done","n":1,"n":1}'; read -r job`).exits(2)
+			s.isUntouched(1)
+		},
 	})
 }
 

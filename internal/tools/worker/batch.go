@@ -37,9 +37,9 @@ func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]lo
 	said := make([]batchJob, len(jobs))
 	m, err := w.awaitBatch(ctx, c, said)
 	if err != nil {
-		err = s.endWithoutAnswer(ctx, c.sent, err)
+		err = w.endWithoutAnswer(ctx, s, c.sent, len(jobs), err)
 	} else {
-		err = s.errorOf(m)
+		err = w.errorOf(s, m)
 	}
 	if _, isCrash := errors.AsType[*jobFailure](err); (isCrash || m != nil && m.Type == "fail") && len(jobs) > (w.Loop.Batches.Size+1)/2 {
 		cause, _, _ := strings.Cut(err.Error(), "\n")
@@ -104,8 +104,10 @@ func addRows(jobs []batchJob, m *workmsg.Message) error {
 	for i := range jobs {
 		rest, err := msgp.Skip(rows)
 		switch j := &jobs[i]; {
-		case err != nil || wire.StartsWithSchedule(rows) || i == len(jobs)-1 && len(rest) > 0 || j.isAnswered || m.Updates != nil:
-			return fmt.Errorf("rows must have just one tuple for each of the batch's %d jobs, and come before their own answers", len(jobs))
+		case err == nil && wire.StartsWithSchedule(rows) || j.isAnswered || m.Updates != nil:
+			return errors.New("rows must have only tuples, and come before the jobs' own answers")
+		case err != nil || i == len(jobs)-1 && len(rest) > 0:
+			return unreadableRows{fmt.Errorf("rows must have just one tuple for each of the batch's %d jobs", len(jobs))}
 		case len(j.outs) <= limits.RequestBytes: // beyond that, its finish is refused
 			j.outs = append(j.outs, rows[:len(rows)-len(rest)]...)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/workmsg"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/worker/process"
@@ -104,9 +105,9 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 	n := s.send(c, job)
 	m, err := w.awaitAnswer(ctx, s, n)
 	if err != nil {
-		return nil, s.endWithoutAnswer(ctx, n, err)
+		return nil, w.endWithoutAnswer(ctx, s, n, 1, err)
 	}
-	if err := s.errorOf(m); err != nil {
+	if err := w.errorOf(s, m); err != nil {
 		return nil, err
 	}
 	f := w.finishOfAnswer(job, readAnswer(m))
@@ -117,7 +118,10 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 }
 
 // errorOf heeds an answer's hold, and returns the handler's error for it.
-func (s *slot) errorOf(m *workmsg.Message) error {
+func (w *worker) errorOf(s *slot, m *workmsg.Message) error {
+	if !w.hasAnswer.Load() {
+		w.hasAnswer.Store(true)
+	}
 	if s.leavers = 0; m.Hold {
 		s.inLoop.Load().Defer()
 	}
@@ -202,20 +206,21 @@ func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Me
 	}
 }
 
-// endWithoutAnswer deals with a child that has not answered job n because of cause, and returns the handler's error.
-func (s *slot) endWithoutAnswer(ctx context.Context, n int64, cause error) error {
+// endWithoutAnswer deals with a child that has not answered its jobs, of which n is the last, because of cause, and returns the handler's error.
+func (w *worker) endWithoutAnswer(ctx context.Context, s *slot, n int64, jobs int, cause error) error {
 	c := s.child.Load()
 	s.unqueue()
 	c.isLeaving = true
 	_, aborted := errors.AsType[abort](cause)
 	_, timedOut := errors.AsType[timeLimit](cause)
 	_, isUnreadable := errors.AsType[unreadableRows](cause)
-	isGone := errors.Is(cause, errGone)
+	_, isGarbled := errors.AsType[workmsg.SyntaxError](cause)
+	isGone, isUnread := errors.Is(cause, errGone), errors.Is(cause, errUnread) && c.lastUnqueued == n && c.sent == n
 	if isGone && c.lastUnqueued == n && c.wasRefused {
 		return s.endUnsent(ctx)
 	}
 	// The child may have been leaving anyway, or the job may have killed it while it was being read. A new child shows which.
-	if errors.Is(cause, errUnread) && c.lastUnqueued == n && c.sent == n && s.leavers == 0 {
+	if isUnread && s.leavers == 0 {
 		s.leavers++
 		return loop.ErrRunAgain
 	}
@@ -227,6 +232,9 @@ func (s *slot) endWithoutAnswer(ctx context.Context, n int64, cause error) error
 	case ctx.Err() != nil:
 		s.dismissChild(0)
 		return context.Cause(ctx)
+	case isUnread && jobs == 1 && !w.hasAnswer.Load():
+		s.dismissChild(process.KillGrace)
+		return w.endUnread(c)
 	case isGone:
 		s.dismissChild(process.KillGrace)
 		s.inLoop.Load().Defer()
@@ -234,10 +242,23 @@ func (s *slot) endWithoutAnswer(ctx context.Context, n int64, cause error) error
 	case timedOut || isUnreadable || cause == workmsg.ErrTooLarge: //nolint:errorlint // errors.Is would match any error of that code
 		s.dismissChild(0)
 		return &jobFailure{cause, c.output.Tail()}
-	default:
+	case isGarbled: // One job's result, such as a NaN, may be the cause.
 		s.dismissChild(0)
 		return &jobFailure{breach(cause), c.output.Tail()}
+	default:
+		s.dismissChild(0)
+		return loop.Abort(breach(cause))
 	}
+}
+
+// endUnread returns the handler's error for a job that was left unread, while nothing shows that the program can read any.
+// The worker gives up before it alone could cost a job a try. The job's shard counts too, so one job cannot stop every worker.
+func (w *worker) endUnread(c *child) error {
+	what := describeExit(c.state) + " without reading its job"
+	if w.unreadJobs.Add(1) > limits.FreeInterruptions {
+		return loop.Abort(c.brokenStart(what + ", and none has answered a job"))
+	}
+	return loop.Interruption((&jobFailure{errors.New("a child " + what), c.output.Tail()}).Error())
 }
 
 // endUnsent returns the handler's error for a job that has not reached the slot's child.

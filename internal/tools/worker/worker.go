@@ -70,6 +70,9 @@ type worker struct {
 	shapes  results.ShapeWatch
 	// finishes has a *finish for each job whose results a launcher is to be told. Equal jobs differ by their first field's address.
 	finishes sync.Map
+	// hasAnswer is set once a child has answered a job. Until then, unreadJobs counts those that two children in a row left unread.
+	hasAnswer  atomic.Bool
+	unreadJobs atomic.Int64
 
 	mu     sync.Mutex
 	totals Totals
