@@ -6,3 +6,4 @@
 - **Fix.** A log that has applied nothing for half a second counts as a pause of its leader.
 - **Test.** `leader.TestTheTimeInWhichALeaderCannotCommitIsNotTheClaims`.
 - **Cost.** A dead worker's job comes back later by the length of the stall.
+- **Measured.** With every sync taking 2 s, a lease of 5 s lasted 22 to 24 s, against 8 s before.

@@ -40,7 +40,7 @@ func (x *exchange) beginUpload(ctx context.Context, op wire.Op) error {
 	if err := x.takeRoom(ctx, x.handler.rooms.bodies, size); err != nil {
 		return err
 	}
-	x.handler.AwaitMemory(int(size))
+	x.handler.AwaitMemory(int(max(x.r.ContentLength, 0)))
 	return nil
 }
 
@@ -64,6 +64,9 @@ func (x *exchange) receive(ctx context.Context, op wire.Op, body *bytes.Buffer) 
 		return errcode.New(errcode.Invalid, "the body did not arrive whole: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
+	if x.r.ContentLength < 0 {
+		x.handler.AwaitMemory(body.Len())
+	}
 	return nil
 }
 

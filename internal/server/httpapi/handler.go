@@ -23,7 +23,7 @@ var openAPI []byte
 
 // Handler serves every path under /v1/.
 type Handler struct {
-	// AwaitMemory is called before a large body is read. It may be replaced before the first request.
+	// AwaitMemory is called before a large body is read, or once its size is known. It may be replaced before the first request.
 	AwaitMemory func(bytes int)
 
 	mux       *http.ServeMux

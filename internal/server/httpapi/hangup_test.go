@@ -163,3 +163,14 @@ func TestASessionThatMayHaveToUndoATakeIsNotEvicted(t *testing.T) {
 	require.NoError(t, taken.Undo(t.Context(), 0))
 	require.True(t, p.evictIdle())
 }
+
+func TestABodyOfUnknownLengthAwaitsOnlyTheMemoryThatItTakes(t *testing.T) {
+	h, awaited := startNode(t).handler(), 0
+	h.AwaitMemory = func(bytes int) { awaited += bytes }
+	body := `{"tuple":["job",1]}` + strings.Repeat(" ", 2*smallBodyBytes)
+	request, reply := post(t.Context(), "out", body), httptest.NewRecorder()
+	request.ContentLength = -1
+	h.ServeHTTP(reply, request)
+	require.Equal(t, http.StatusOK, reply.Code)
+	require.Equal(t, len(body), awaited)
+}
