@@ -7,11 +7,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 93 | Loss, Wrong answer | [Open](93-clones.md) |
 | 242 | Loss | [Open](242-no-room-for-a-kept-snapshot.md) |
 | 456 | Loss | [Open](456-first-row-of-column-words.md) |
-| 900 | Loss | Fixed; awaits a tester |
+| 900 | Loss | Fixed, and tried by a tester |
 | 908 | Loss | Fixed, and tried by a tester |
 | 909 | Loss, Wrong answer | Fixed; awaits a tester |
 | 910 | Loss | Fixed; awaits a tester |
-| 912 | Loss | Fixed; awaits a tester |
+| 912 | Loss | Fixed, and tried by a tester |
 | 913 | Loss | Fixed, and tried by a tester |
 | 923 | Loss | Fixed, and tried by a tester |
 | 929 | Loss | Fixed; awaits a tester |
@@ -40,32 +40,35 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1107 | Loss | Fixed; awaits a tester |
 | 1120 | Loss | Fixed; awaits a tester |
 | 1121 | Loss | Fixed; awaits a tester |
+| 1130 | Loss | Open |
+| 1131 | Loss | Open |
+| 1144 | Loss | Fixed; awaits a tester |
 | 1150 | Loss | Fixed, and tried by a tester |
 | 1170 | Loss | Fixed; awaits a tester |
 | 1171 | Loss | Fixed; awaits a tester |
 | 1172 | Loss | Fixed; awaits a tester |
 | 1175 | Loss | Fixed; awaits a tester |
 | 1176 | Loss | Fixed; awaits a tester |
-| 1180 | Loss | Fixed; awaits a tester |
-| 1181 | Loss | Fixed; awaits a tester |
-| 1182 | Loss | Fixed; awaits a tester |
-| 1183 | Loss | Fixed; awaits a tester |
-| 1184 | Loss | Fixed; awaits a tester |
-| 1188 | Loss | Open |
+| 1180 | Loss | Fixed, and tried by a tester |
+| 1181 | Loss | Fixed, and tried by a tester |
+| 1182 | Loss | Fixed, and tried by a tester |
+| 1183 | Loss | Fixed, and tried by a tester |
+| 1184 | Loss | Fixed; awaits a tester; if no survivor knows that the cap was lifted, `recover` can only list it |
+| 1188 | Loss | Fixed; awaits a tester |
 | 1191 | Loss | Open |
 | 1195 | Loss | Fixed, and tried by a tester |
 | 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md) |
 | 457 | Wrong answer | [Open](457-stage-that-02-finished.md) |
 | 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md) |
-| 901 | Wrong answer | Fixed; awaits a tester |
+| 901 | Wrong answer | Fixed, and tried by a tester |
 | 902 | Wrong answer | Fixed, and tried by a tester |
 | 903 | Wrong answer | Fixed, and tried by a tester |
 | 904 | Wrong answer | Fixed, and tried by a tester |
 | 905 | Wrong answer | Fixed; awaits a tester |
 | 906 | Wrong answer | Fixed, and tried by a tester |
 | 907 | Wrong answer | Fixed, and tried by a tester |
-| 911 | Wrong answer, Hang | Fixed; awaits a tester |
-| 914 | Wrong answer | Fixed; awaits a tester |
+| 911 | Wrong answer, Hang | Fixed, and tried by a tester |
+| 914 | Wrong answer | Fixed, and tried by a tester |
 | 915 | Wrong answer | Fixed, and tried by a tester |
 | 916 | Wrong answer | Fixed, and tried by a tester |
 | 917 | Wrong answer | Fixed, and tried by a tester |
@@ -77,11 +80,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 924 | Wrong answer | Fixed; awaits a tester |
 | 925 | Wrong answer | Fixed; awaits a tester |
 | 926 | Wrong answer | [Open](926-earlier-results-over-http.md) |
-| 927 | Wrong answer | Fixed; awaits a tester |
+| 927 | Wrong answer | Fixed, and tried by a tester |
 | 928 | Wrong answer | [Open](928-group-signal-stores-half-a-job.md) |
 | 932 | Wrong answer | Fixed; awaits a tester |
 | 933 | Wrong answer | Fixed; awaits a tester |
-| 937 | Wrong answer | Fixed; awaits a tester |
+| 937 | Wrong answer | Fixed, and tried by a tester |
 | 938 | Wrong answer | Fixed; awaits a tester |
 | 940 | Wrong answer | Fixed, and tried by a tester |
 | 942 | Wrong answer | Fixed, and tried by a tester |
@@ -110,7 +113,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 989 | Wrong answer | Fixed; awaits a tester |
 | 1000 | Wrong answer | Fixed, and tried by a tester |
 | 1033 | Wrong answer | Open |
-| 1034 | Wrong answer | Fixed; awaits a tester |
+| 1034 | Wrong answer | Fixed, and tried by a tester |
 | 1035 | Wrong answer | Fixed; awaits a tester |
 | 1041 | Wrong answer | Open |
 | 1042 | Wrong answer | Open |
@@ -121,17 +124,23 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1104 | Wrong answer | Fixed; awaits a tester |
 | 1106 | Wrong answer | Fixed; awaits a tester |
 | 1109 | Wrong answer | Open |
+| 1147 | Wrong answer | Fixed; awaits a tester |
 | 1151 | Wrong answer | Fixed, and tried by a tester |
+| 1152 | Wrong answer | Fixed; awaits a tester |
+| 1153 | Wrong answer | Fixed; awaits a tester |
+| 1154 | Wrong answer | Fixed; awaits a tester |
+| 1156 | Wrong answer | Fixed; awaits a tester |
+| 1160 | Wrong answer | Fixed; awaits a tester |
 | 1161 | Wrong answer | [Open](1161-late-undo-of-a-member.md) |
-| 1173 | Wrong answer | Open |
-| 1174 | Wrong answer | Open |
-| 1177 | Wrong answer | Fixed; awaits a tester |
+| 1173 | Wrong answer | Fixed; awaits a tester |
+| 1174 | Wrong answer | Fixed; awaits a tester |
+| 1177 | Wrong answer | Fixed, and tried by a tester |
 | 1186 | Wrong answer | Fixed; awaits a tester |
 | 1190 | Wrong answer | Fixed; awaits a tester |
 | 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md) |
 | 1193 | Wrong answer | Fixed, and tried by a tester |
-| 1194 | Wrong answer | Fixed, and tried by a tester |
-| 460 | Security | [Open](460-formula-behind-a-semicolon.md) |
+| 1194 | Wrong answer | Fixed, and tried by a tester; each call gets a seed derived from the program's, so its finder's case, which asks for the plain call's number, fails |
+| 460 | Security | [Open](460-formula-behind-a-semicolon.md); a fix was undone, since it changed ordinary data |
 | 760 | Security | Fixed, and tried by a tester |
 | 990 | Security | Fixed; awaits a tester |
 | 991 | Security, Wrong answer | Fixed; awaits a tester |
@@ -156,11 +165,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 983 | Hang | Fixed, and tried by a tester |
 | 999 | Hang | Fixed, and tried by a tester |
 | 1001 | Hang | [Open](1001-jobs-with-values-deadlock.md) |
-| 1002 | Hang | Fixed; awaits a tester |
+| 1002 | Hang | Fixed, and tried by a tester |
 | 1003 | Hang | Fixed, and tried by a tester |
 | 1004 | Hang | Fixed; awaits a tester |
 | 1005 | Hang | Fixed; awaits a tester |
-| 1006 | Hang | Fixed; awaits a tester |
+| 1006 | Hang | Fixed, and tried by a tester |
 | 1007 | Hang | Open |
 | 1008 | Hang | Fixed, and tried by a tester |
 | 1009 | Hang | [Open](1009-named-takes-wait-for-the-home.md) |
@@ -171,11 +180,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1016 | Hang | Open |
 | 1017 | Hang | Open |
 | 1018 | Hang | Fixed; awaits a tester |
-| 1022 | Hang | Fixed; awaits a tester |
+| 1022 | Hang | Fixed, and tried by a tester |
 | 1023 | Hang | Fixed; awaits a tester |
-| 1024 | Hang | Fixed; awaits a tester |
+| 1024 | Hang | Fixed, and tried by a tester |
 | 1025 | Hang | Fixed; awaits a tester |
-| 1026 | Hang | Fixed; awaits a tester |
+| 1026 | Hang | Fixed, and tried by a tester |
 | 1027 | Hang | Fixed; awaits a tester |
 | 1028 | Hang | Fixed; awaits a tester |
 | 1029 | Hang | Fixed; awaits a tester |
@@ -183,6 +192,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1031 | Hang | Fixed; awaits a tester |
 | 1032 | Hang | Fixed; awaits a tester |
 | 1122 | Hang | Fixed; awaits a tester |
+| 1132 | Hang | Open |
+| 1148 | Hang | Fixed; awaits a tester |
+| 1155 | Hang | Fixed; awaits a tester |
+| 1162 | Hang | Fixed; awaits a tester |
+| 1179 | Hang | Fixed; awaits a tester |
 | 1187 | Hang | [Open](1187-export-waits-for-other-shards.md) |
 | 823 | Other | Open |
 | 963 | Other | Fixed; awaits a tester |
@@ -195,7 +209,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1013 | Other | Fixed; awaits a tester |
 | 1019 | Other | Fixed; awaits a tester |
 | 1020 | Other | Open |
-| 1021 | Other | Fixed; awaits a tester |
+| 1021 | Other | Fixed, and tried by a tester |
 | 1036 | Other | Fixed, and tried by a tester |
 | 1037 | Other | Fixed; awaits a tester |
 | 1038 | Other | Fixed, and tried by a tester |
@@ -205,7 +219,15 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1101 | Other | Fixed, and tried by a tester |
 | 1108 | Other | Fixed; awaits a tester |
 | 1111 | Other | Fixed; awaits a tester |
+| 1112 | Other | Fixed; awaits a tester; the libraries gained `acknowledge`, without which its finder's case still fails |
+| 1113 | Other | Fixed; awaits a tester |
 | 1123 | Other | Open |
+| 1141 | Other | Fixed; awaits a tester |
+| 1142 | Other | Fixed; awaits a tester |
+| 1143 | Other | Fixed; awaits a tester |
+| 1145 | Other | Fixed; awaits a tester |
+| 1146 | Other | Fixed; awaits a tester |
+| 1163 | Other | Open |
 | 1165 | Other | Fixed; awaits a tester |
 | 1166 | Other | Fixed; awaits a tester |
 | 1178 | Other | Fixed; awaits a tester |
