@@ -17,4 +17,4 @@ with Cluster(nodes=1, shards=1) as c:
     deadline = time.monotonic() + 15
     while (left := int(c.cli("count", '("job", ?int, 0)').stdout)) and time.monotonic() < deadline:
         time.sleep(0.2)
-    verdict(left == 0, f"{left} of the {200 - LACKING} jobs that have their parameter are still waiting")
+    verdict(left == 0, f"{left} of the {200 - LACKING} jobs with a parameter still wait")
