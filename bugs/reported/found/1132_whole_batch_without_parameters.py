@@ -13,7 +13,19 @@ LACKING = 5 if os.environ.get("CONTROL") else 12
 
 with Cluster(nodes=1, shards=1) as c:
     c.http().must("out", tuples=[["param", 0]] + [["job", n, int(n < LACKING)] for n in range(200)])
-    c.spawn("work", JOBS, "--persistent", "--batch", "10", "--read", '("param", @2)', "--", "bash", "-c", CHILD)
+    c.spawn(
+        "work",
+        JOBS,
+        "--persistent",
+        "--batch",
+        "10",
+        "--read",
+        '("param", @2)',
+        "--",
+        "bash",
+        "-c",
+        CHILD,
+    )
     deadline = time.monotonic() + 15
     while (left := int(c.cli("count", '("job", ?int, 0)').stdout)) and time.monotonic() < deadline:
         time.sleep(0.2)
