@@ -30,9 +30,12 @@ def outcomes_of(executor: str) -> str:
     return f"shardline.outcome/{executor}"
 
 
-def sign_of(executor: str) -> tuple[str, str, bytes]:
-    """Return the tuple that exists while an executor without a name wants its calls run."""
-    return "shardline.open", executor, b""
+def sign_of(executor: str) -> tuple[str, str, int, bytes, bytes]:
+    """Return the tuple that exists while an executor without a name wants its calls run.
+
+    It has the shape of a call, so that a pattern which spares calls spares it too.
+    """
+    return "shardline.open", executor, 0, b"", b""
 
 
 def join(*parts: Part) -> bytes:

@@ -157,7 +157,8 @@ def lists_values(given: Any) -> bool:
     """
     if isinstance(given, (tuple, list, Sequence, MappingView)):
         return not isinstance(given, (str, bytes, bytearray))
-    is_flat = not hasattr(given, "shape") or len(given.shape) == 1
+    shape = getattr(given, "shape", None)
+    is_flat = not isinstance(shape, tuple) or len(shape) == 1
     return is_flat and hasattr(given, "__iter__") and not isinstance(given, (Mapping, Set))
 
 
