@@ -93,3 +93,9 @@ def test_the_known_issues_are_the_bugs_that_have_cases():
     known_issues = (HERE.parent / "docs/known-issues.md").read_text()
     rows = re.findall(r"^\| (\d+) \|", known_issues, re.MULTILINE)
     assert sorted(map(int, rows)) == sorted({number_of(case) for case in CASES})
+
+
+def test_the_readme_lists_the_bugs_that_have_cases():
+    readme = (HERE.parent / "README.md").read_text().partition("## Known issues")[2]
+    rows = re.findall(r"^\| (\d+) \|", readme, re.MULTILINE)
+    assert sorted(map(int, rows)) == sorted({number_of(case) for case in CASES + REPORTED})

@@ -10,7 +10,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 900 | Loss | Fixed, and tried by a tester |
 | 908 | Loss | Fixed, and tried by a tester |
 | 909 | Loss, Wrong answer | Fixed; awaits a tester |
-| 910 | Loss | Fixed; awaits a tester |
+| 910 | Loss | Fixed, and tried by a tester |
 | 912 | Loss | Fixed, and tried by a tester |
 | 913 | Loss | Fixed, and tried by a tester |
 | 923 | Loss | Fixed, and tried by a tester |
@@ -25,30 +25,31 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 950 | Loss | Fixed, and tried by a tester |
 | 951 | Loss | Fixed, and tried by a tester |
 | 952 | Loss | Fixed, and tried by a tester |
-| 953 | Loss | Fixed; awaits a tester |
-| 954 | Loss | Fixed; awaits a tester |
+| 953 | Loss | Fixed, and tried by a tester |
+| 954 | Loss | Fixed, and tried by a tester |
 | 965 | Loss | Fixed, and tried by a tester |
 | 966 | Loss | Fixed, and tried by a tester |
-| 967 | Loss | Fixed; awaits a tester |
+| 967 | Loss | Fixed, and tried by a tester |
 | 968 | Loss | Fixed, and tried by a tester |
 | 969 | Loss | Fixed, and tried by a tester |
 | 986 | Loss | Fixed, and tried by a tester |
 | 1100 | Loss | Fixed, and tried by a tester |
 | 1102 | Loss | Fixed; awaits a tester |
-| 1103 | Loss | Fixed; awaits a tester |
-| 1105 | Loss | Fixed; awaits a tester |
-| 1107 | Loss | Fixed; awaits a tester |
+| 1103 | Loss | Fixed, and tried by a tester |
+| 1105 | Loss | Fixed, and tried by a tester |
+| 1107 | Loss | Fixed, and tried by a tester |
 | 1120 | Loss | Fixed; awaits a tester |
 | 1121 | Loss | Fixed; awaits a tester |
-| 1130 | Loss | Open |
-| 1131 | Loss | Open |
+| 1130 | Loss | Fixed; awaits a tester |
+| 1131 | Loss | Fixed; awaits a tester |
 | 1144 | Loss | Fixed; awaits a tester |
 | 1150 | Loss | Fixed, and tried by a tester |
+| 1167 | Loss | Fixed; awaits a tester |
 | 1170 | Loss | Fixed; awaits a tester |
-| 1171 | Loss | Fixed; awaits a tester |
+| 1171 | Loss | Fixed, and tried by a tester |
 | 1172 | Loss | Fixed; awaits a tester |
-| 1175 | Loss | Fixed; awaits a tester |
-| 1176 | Loss | Fixed; awaits a tester |
+| 1175 | Loss | Fixed, and tried by a tester |
+| 1176 | Loss | Fixed, and tried by a tester |
 | 1180 | Loss | Fixed, and tried by a tester |
 | 1181 | Loss | Fixed, and tried by a tester |
 | 1182 | Loss | Fixed, and tried by a tester |
@@ -95,7 +96,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 947 | Wrong answer | Fixed; awaits a tester |
 | 948 | Wrong answer | Fixed, and tried by a tester |
 | 949 | Wrong answer | Fixed, and tried by a tester |
-| 955 | Wrong answer | Fixed; awaits a tester |
+| 955 | Wrong answer | Fixed, and tried by a tester |
 | 970 | Wrong answer | Fixed, and tried by a tester |
 | 971 | Wrong answer | Fixed, and tried by a tester |
 | 972 | Wrong answer | Fixed, and tried by a tester |
@@ -105,62 +106,66 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 976 | Wrong answer | Fixed, and tried by a tester |
 | 977 | Wrong answer | Fixed, and tried by a tester |
 | 978 | Wrong answer | Fixed, and tried by a tester |
-| 979 | Wrong answer | Fixed; awaits a tester |
+| 979 | Wrong answer | Fixed, and tried by a tester |
 | 980 | Wrong answer | Fixed, and tried by a tester |
 | 981 | Wrong answer | Fixed, and tried by a tester |
-| 987 | Wrong answer | Fixed; awaits a tester |
+| 987 | Wrong answer | Fixed, and tried by a tester |
 | 988 | Wrong answer | Fixed, and tried by a tester |
-| 989 | Wrong answer | Fixed; awaits a tester |
+| 989 | Wrong answer | Fixed, and tried by a tester |
 | 1000 | Wrong answer | Fixed, and tried by a tester |
 | 1033 | Wrong answer | Open |
 | 1034 | Wrong answer | Fixed, and tried by a tester |
-| 1035 | Wrong answer | Fixed; awaits a tester |
+| 1035 | Wrong answer | Fixed, and tried by a tester |
 | 1041 | Wrong answer | Open |
 | 1042 | Wrong answer | Open |
 | 1043 | Wrong answer | Open |
 | 1044 | Wrong answer | Open |
 | 1045 | Wrong answer | Open |
 | 1046 | Wrong answer | Open |
-| 1104 | Wrong answer | Fixed; awaits a tester |
-| 1106 | Wrong answer | Fixed; awaits a tester |
+| 1104 | Wrong answer | Fixed, and tried by a tester |
+| 1106 | Wrong answer | Fixed, and tried by a tester |
 | 1109 | Wrong answer | Open |
 | 1147 | Wrong answer | Fixed; awaits a tester |
 | 1151 | Wrong answer | Fixed, and tried by a tester |
 | 1152 | Wrong answer | Fixed; awaits a tester |
 | 1153 | Wrong answer | Fixed; awaits a tester |
-| 1154 | Wrong answer | Fixed; awaits a tester |
-| 1156 | Wrong answer | Fixed; awaits a tester |
+| 1154 | Wrong answer | Fixed, and tried by a tester |
+| 1156 | Wrong answer | Fixed, and tried by a tester |
+| 1157 | Wrong answer | Open |
+| 1158 | Wrong answer | Open |
+| 1159 | Wrong answer | Open |
 | 1160 | Wrong answer | Fixed; awaits a tester |
 | 1161 | Wrong answer | [Open](1161-late-undo-of-a-member.md) |
-| 1173 | Wrong answer | Fixed; awaits a tester |
-| 1174 | Wrong answer | Fixed; awaits a tester |
+| 1173 | Wrong answer | Fixed, and tried by a tester |
+| 1174 | Wrong answer | Fixed, and tried by a tester |
 | 1177 | Wrong answer | Fixed, and tried by a tester |
 | 1186 | Wrong answer | Fixed; awaits a tester |
-| 1190 | Wrong answer | Fixed; awaits a tester |
+| 1190 | Wrong answer | Fixed, and tried by a tester |
 | 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md) |
 | 1193 | Wrong answer | Fixed, and tried by a tester |
 | 1194 | Wrong answer | Fixed, and tried by a tester; each call gets a seed derived from the program's, so its finder's case, which asks for the plain call's number, fails |
 | 460 | Security | [Open](460-formula-behind-a-semicolon.md); a fix was undone, since it changed ordinary data |
 | 760 | Security | Fixed, and tried by a tester |
-| 990 | Security | Fixed; awaits a tester |
-| 991 | Security, Wrong answer | Fixed; awaits a tester |
+| 990 | Security | Fixed, and tried by a tester |
+| 991 | Security, Wrong answer | Fixed, and tried by a tester |
 | 992 | Security | Fixed; awaits a tester |
 | 993 | Security | Fixed; awaits a tester |
 | 994 | Security | Fixed; awaits a tester |
 | 995 | Security | Fixed; awaits a tester |
 | 996 | Security | Fixed, and tried by a tester |
 | 1110 | Security | Open |
+| 1168 | Security | Open |
 | 88 | Hang | Open |
 | 89 | Hang | Open |
 | 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
 | 641 | Hang | [Open](641-wide-updates-stall.md) |
-| 956 | Hang | Fixed; awaits a tester |
+| 956 | Hang | Fixed, and tried by a tester |
 | 957 | Hang | Fixed, and tried by a tester |
-| 958 | Hang | Fixed; awaits a tester |
-| 959 | Hang | Fixed; awaits a tester |
+| 958 | Hang | Fixed, and tried by a tester |
+| 959 | Hang | Fixed, and tried by a tester |
 | 960 | Hang | Fixed, and tried by a tester |
-| 961 | Hang | Fixed; awaits a tester |
-| 962 | Hang | Fixed; awaits a tester |
+| 961 | Hang | Fixed, and tried by a tester |
+| 962 | Hang | Fixed, and tried by a tester |
 | 982 | Hang | Fixed, and tried by a tester |
 | 983 | Hang | Fixed, and tried by a tester |
 | 999 | Hang | Fixed, and tried by a tester |
@@ -179,7 +184,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1015 | Hang | Open |
 | 1016 | Hang | Open |
 | 1017 | Hang | Open |
-| 1018 | Hang | Fixed; awaits a tester |
+| 1018 | Hang | Fixed, and tried by a tester |
 | 1022 | Hang | Fixed, and tried by a tester |
 | 1023 | Hang | Fixed; awaits a tester |
 | 1024 | Hang | Fixed, and tried by a tester |
@@ -187,48 +192,53 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1026 | Hang | Fixed, and tried by a tester |
 | 1027 | Hang | Fixed; awaits a tester |
 | 1028 | Hang | Fixed; awaits a tester |
-| 1029 | Hang | Fixed; awaits a tester |
-| 1030 | Hang | Fixed; awaits a tester |
+| 1029 | Hang | Fixed, and tried by a tester |
+| 1030 | Hang | Fixed, and tried by a tester |
 | 1031 | Hang | Fixed; awaits a tester |
-| 1032 | Hang | Fixed; awaits a tester |
-| 1122 | Hang | Fixed; awaits a tester |
-| 1132 | Hang | Open |
+| 1032 | Hang | Fixed, and tried by a tester |
+| 1122 | Hang | Fixed, and tried by a tester |
+| 1132 | Hang | [Open](1132-whole-batch-without-parameters.md) |
 | 1148 | Hang | Fixed; awaits a tester |
-| 1155 | Hang | Fixed; awaits a tester |
+| 1155 | Hang | Fixed, and tried by a tester |
 | 1162 | Hang | Fixed; awaits a tester |
 | 1179 | Hang | Fixed; awaits a tester |
 | 1187 | Hang | [Open](1187-export-waits-for-other-shards.md) |
+| 1196 | Hang | [Open](1196-recovered-copy-stops-the-original.md) |
+| 1197 | Hang | Open |
 | 823 | Other | Open |
-| 963 | Other | Fixed; awaits a tester |
-| 964 | Other | Fixed; awaits a tester |
+| 963 | Other | Fixed, and tried by a tester |
+| 964 | Other | Fixed, and tried by a tester |
 | 984 | Other | Fixed, and tried by a tester |
 | 985 | Other | Fixed, and tried by a tester |
 | 997 | Other | Fixed, and tried by a tester |
 | 998 | Other | Fixed, and tried by a tester |
 | 1012 | Other | [Open](1012-wide-outs-on-a-full-disk.md) |
-| 1013 | Other | Fixed; awaits a tester |
-| 1019 | Other | Fixed; awaits a tester |
+| 1013 | Other | Fixed, and tried by a tester |
+| 1019 | Other | Fixed, and tried by a tester |
 | 1020 | Other | Open |
 | 1021 | Other | Fixed, and tried by a tester |
 | 1036 | Other | Fixed, and tried by a tester |
 | 1037 | Other | Fixed; awaits a tester |
 | 1038 | Other | Fixed, and tried by a tester |
-| 1039 | Other | Fixed; awaits a tester |
-| 1040 | Other | Fixed; awaits a tester |
+| 1039 | Other | Fixed, and tried by a tester |
+| 1040 | Other | Fixed, and tried by a tester |
 | 1047 | Other | Fixed, and tried by a tester |
 | 1101 | Other | Fixed, and tried by a tester |
 | 1108 | Other | Fixed; awaits a tester |
 | 1111 | Other | Fixed; awaits a tester |
-| 1112 | Other | Fixed; awaits a tester; the libraries gained `acknowledge`, without which its finder's case still fails |
-| 1113 | Other | Fixed; awaits a tester |
+| 1112 | Other | Fixed, and tried by a tester; the libraries gained `acknowledge`, without which its finder's case still fails |
+| 1113 | Other | Fixed, and tried by a tester |
 | 1123 | Other | Open |
+| 1133 | Other | [Open](1133-results-out-of-order.md) |
 | 1141 | Other | Fixed; awaits a tester |
 | 1142 | Other | Fixed; awaits a tester |
 | 1143 | Other | Fixed; awaits a tester |
 | 1145 | Other | Fixed; awaits a tester |
 | 1146 | Other | Fixed; awaits a tester |
 | 1163 | Other | Open |
-| 1165 | Other | Fixed; awaits a tester |
-| 1166 | Other | Fixed; awaits a tester |
-| 1178 | Other | Fixed; awaits a tester |
+| 1165 | Other | Fixed, and tried by a tester |
+| 1166 | Other | Fixed, and tried by a tester |
+| 1169 | Other | Fixed; awaits a tester |
+| 1178 | Other | Fixed, and tried by a tester |
 | 1185 | Other | Open |
+| 1189 | Other | Open |

@@ -26,8 +26,8 @@ func (c *Cluster) halted() *errcode.Error {
 // LeftOut returns the refusal of a node that a recovery has gone on without, or nil.
 func (c *Cluster) LeftOut() *errcode.Error {
 	if by := c.gate.LeftOutBy(); by != "" {
-		return errcode.New(errcode.Unavailable, "a recovery on %s went on without this node; start this one from an empty folder, "+
-			"or if that was a rehearsal, start %[1]s on its own disk", by)
+		return errcode.New(errcode.Unavailable, "a recovery on %s went on without this node; if that was a rehearsal, keep this node's folder, "+
+			"stop the copy and restart this node; otherwise start this one from an empty folder", by)
 	}
 	return nil
 }
