@@ -1,6 +1,6 @@
 # The state of every bug
 
-The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Version 5 is not released, and may still change. Bugs 1041 to 1046 have no expected-to-fail case yet.
+The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Version 5 is not released, and may still change. Some testers only reran a bug's case. The dashboard's cases each show one of their bug's symptoms.
 
 | Bug | Kind | State |
 |--:|---|---|
@@ -242,3 +242,53 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1178 | Other | Fixed, and tried by a tester |
 | 1185 | Other | Open |
 | 1189 | Other | Open |
+
+## Promises that changed
+
+The changelog has each upgrade step.
+
+| Bug | Change |
+|--:|---|
+| 927, 1177 | `--until-done` fails if a limit, idleness or an emptied space ends it. |
+| 996, 1112 | A space with a quota refuses writes while unacknowledged named takes keep twice that quota. |
+| 997 | Writes that need more of a quota wait while shard 0 is down. |
+| 901 | A moved member stays in its group. |
+| 908 | Setting a cap needs every shard. |
+| 917 | A claim whose read times out ends with `outcome_unknown`. |
+| 1022 | An undecodable answer costs its job a try, and no longer ends the worker. |
+| 945 | Workers of futures must be upgraded with their programs, and calls refuse more of what they cannot copy. |
+| 1178 | A backup's pause may last one round trip, if that is over half a second. |
+| 941, 1156 | The manual says less than it did: any background process that keeps the output open fails its job, and `1.234` beside `7` is a fraction. |
+
+## Checks that failed
+
+All of these ran beside other work, with about two runnable threads for each core.
+
+| Check | Outcome |
+|---|---|
+| `TestSchedules/priorities` | It failed once, which is [bug 1133](1133-results-out-of-order.md). |
+| `TestShortForm`, seed 3783812850 | It broke `live` before any fault. That may be bug 171, and is not explained. So did seed 822257824 before the fixes of the servers, with a move after `recover`. |
+| `faultcheck --faults recover` | It broke `live` in three of four runs, and passed twice with `--ops 500`. |
+| `TestDataFolders/another_user's` | Once, a new node logged nothing for 60 s. That is not explained. |
+| The 318 cases of earlier bugs | 310 passed. Five show the open bugs 88, 89 and 823, and `work_ends_wrongly` is known to need an edit. Two that time the cluster failed, and passed on quieter cores. |
+| The testers' `mix` and `ferry` workloads | They assume the old rules of groups, and pass once they allow for the new ones. |
+
+## Still to do
+
+- The fault check for 30 minutes, 2,000 seeds, all planted bugs, a million slots, and a record of requests after the last fix.
+- Spin models of barring claims before a cap, converting sums, the relay of stuck rounds, left-out nodes and mending values. Those protocols changed without one.
+- About 30 new tests were never seen to fail without their fixes, among them those of 900, 905, 912, 914, 917 to 920, 925, 929, 938, 940, 992 to 995 and 1002 to 1004. Their bugs' cases did fail before.
+- Moves and puts in the fault check's quotas, and every kind of request in the test of limited tokens.
+- A reading of the code against the source of raft and Pebble.
+
+## Leads without a case
+
+These come from reading, or were seen once.
+
+- Moves may pass a quota while their target is cut off from shard 0. A leader with an old catalog ignores a new quota.
+- A drain's put-back may leave its group. Pauses, `--ordered` and watches do not follow sums that become floats.
+- `cancel` of a wide bag removes nothing while one of its shards is down.
+- Python's `load` refuses series that are mixed with tuples, and picks by label if their labels are ints. After `finish_many` has refused an ID, its jobs take no more results.
+- `work` takes millions of unseeded draws for a seed. Signal handlers in native code hide a preemption from a call.
+- Repeating an acknowledged take on the command line advises repeating it again.
+- With 500 quotas, idle nodes used three times the memory of 0.4.
