@@ -3,6 +3,7 @@ finishes a stage that a later field names. The node is upgraded, and one more wo
 CONTROL=1 runs this release from the start."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -20,7 +21,9 @@ with Cluster(nodes=1, shards=1, bins={0: earlier}) as c:
     c.bins = {}
     c.start(0)
     assert c.ready()
-    while "The cluster version is 4." not in c.cli("status").stdout:
+    deadline = time.monotonic() + 60
+    while not re.search(r"The cluster version is (?![12]\.)", c.cli("status").stdout):
+        assert time.monotonic() < deadline, "the cluster's version did not rise"
         time.sleep(0.2)
     late = c.cli(*WORK)
     verdict(not late.returncode, f"the late worker exited with {late.returncode}: {late.stderr!r}")
