@@ -86,7 +86,7 @@ func (o operation) serve(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := checkProxied(x.r.Header, request); err != nil {
+	if err := checkProxied(x.r, request); err != nil {
 		return err
 	}
 	if timeout == 0 && !waitsForMatch(o.op) {
