@@ -111,3 +111,8 @@ def either_api(request, shardline_space, shardline_cluster):
     with Driven(loop.run_until_complete(opening), loop) as driven:
         yield driven
     loop.close()
+
+
+@pytest.fixture
+def own_cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("SHARDLINE_CACHE", str(tmp_path / "cache"))

@@ -9,6 +9,7 @@ import sys
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from types import ModuleType
 
 import pytest
 
@@ -198,3 +199,34 @@ def test_no_call_or_outcome_holds_a_token(secured):
     assert "return space" in stored
     assert token not in stored
     assert "secret" not in stored
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "lambda: len(TOKEN),",
+        "lambda: [each in {TOKEN, 'b'} for each in 'ab'],",
+        "len, bTOKEN",
+        "len, bytearray(bTOKEN)",
+        "len, bytes(100_000) + bTOKEN",
+    ],
+)
+def test_a_call_is_refused_however_it_holds_the_token(secured, call):
+    address, folder = secured
+    token = json.loads((folder / "worker.json").read_text())["token"]
+    space = shardline.connect(address, credentials=folder / "worker.json")
+    with space, pytest.raises(shardline.Invalid, match="has the client's token"):
+        space.executor().submit(*eval(call.replace("TOKEN", repr(token)), {}))
+
+
+def test_a_module_is_sent_without_the_parts_that_hold_the_token(secured):
+    address, folder = secured
+    token = json.loads((folder / "worker.json").read_text())["token"]
+    helpers = ModuleType("helpers")
+    exec(f"RAW, RADIUS = b{token!r}, 2\ndef connect(): return {token!r}", vars(helpers))
+    space = shardline.connect(address, credentials=folder / "worker.json")
+    with space, space.executor(processes=1) as executor:
+        assert executor.submit(lambda: helpers.RADIUS).result() == 2
+        for use in (lambda: helpers.connect()), (lambda: helpers.RAW.decode()):
+            with pytest.raises(shardline.Invalid, match="has the client's token"):
+                executor.submit(use).result()

@@ -34,9 +34,7 @@ class Picky(Exception):
         super().__init__(f"code {code}")
 
 
-@pytest.fixture(autouse=True)
-def cache(tmp_path, monkeypatch):
-    monkeypatch.setenv("SHARDLINE_CACHE", str(tmp_path / "cache"))
+pytestmark = pytest.mark.usefixtures("own_cache")
 
 
 @pytest.fixture
@@ -230,6 +228,25 @@ def test_closing_the_space_withdraws_unnamed_calls(space, shardline_cluster):
 def test_a_program_waits_for_its_unnamed_calls_before_it_ends(space, run):
     run("space.executor(processes=1).submit(space.out, 'done')")
     assert space.try_take("done")
+    assert_empty(space)
+
+
+def test_a_program_waits_for_an_executor_that_is_tidying(space, run):
+    run("""
+        import os, threading, time
+        executor, tidying = space.executor(processes=1), threading.Event()
+        close = executor._mailbox.close
+
+        def close_slowly(*args, **keys):
+            tidying.set()
+            time.sleep(1)
+            close(*args, **keys)
+
+        executor._mailbox.close = close_slowly
+        executor.submit(len, os.urandom(100_000))
+        executor.shutdown(wait=False)
+        tidying.wait()
+    """)
     assert_empty(space)
 
 

@@ -82,6 +82,8 @@ class Executor(concurrent.futures.Executor):
         self._is_shut_down = self._knows_earlier_calls = False
         self._broken_by: BaseException | None = None
         self._attached = threading.Event()
+        # The thread that is removing what this executor has left in the space.
+        self._tidier: int | None = None
 
         lifecycle.before_closing[self._leave] = given
         in_use.append(self)
@@ -424,11 +426,24 @@ class Executor(concurrent.futures.Executor):
     def _leave(self) -> None:
         """End at once. A name's calls go on, and any others are withdrawn.
 
-        The first request that is not answered in time ends the tidying.
+        A second caller waits for the first, so that the program does not end amid the tidying.
         """
-        if lifecycle.before_closing.pop(self._leave, None) is None:
-            return
-        in_use.remove(self)
+        with self._lock:
+            if self not in in_use:
+                self._has_changed.wait_for(lambda: self._tidier in (None, threading.get_ident()))
+                return
+            in_use.remove(self)
+            self._tidier = threading.get_ident()
+        try:
+            self._tidy()
+        finally:
+            with self._lock:
+                lifecycle.before_closing.pop(self._leave, None)
+                self._tidier = None
+                self._has_changed.notify_all()
+
+    def _tidy(self) -> None:
+        """The first request that is not answered in time ends this."""
         may_have_calls = bool(self._pending or self._broken_by)
         self._break(Closed("the client was closed"))
         self._chores.put(None)

@@ -8,9 +8,11 @@ from __future__ import annotations
 
 import hashlib
 import io
+import marshal
 import operator
 import os
 import pickle
+import re
 import sys
 import threading
 from collections.abc import Container
@@ -89,7 +91,10 @@ class _Pickler(pickler.Pickler):
     def packed(self, carried: list[Setting]) -> Packed:
         self.finish(carried)
         with self._file:
-            return list(map(_part, (self._file.getvalue(), *self._buffers)))
+            parts = self._file.getvalue(), *self._buffers
+        if any(map(self.has_token, parts)):
+            raise refusals.error(f"the call holds something that {_TOKEN}")
+        return list(map(_part, parts))
 
     def is_current(self) -> bool:
         """Return whether a new copy would be the same."""
@@ -103,8 +108,12 @@ class _Pickler(pickler.Pickler):
         except (KeyError, ValueError):  # A variable or a cell has been emptied.
             return False
 
-    def has_token(self, value: object) -> bool:
-        return type(value) is str and bool(self._token) and self._token in value
+    def has_token(self, value: Any) -> bool:
+        if not self._token:
+            return False
+        if type(value) in (bytes, bytearray, memoryview):
+            return re.search(re.escape(self._token.encode()), value) is not None
+        return type(value) is str and self._token in value
 
     def lines_of(self, code: CodeType, last: int) -> dict[int, str]:
         lines = super().lines_of(code, last)
@@ -112,9 +121,9 @@ class _Pickler(pickler.Pickler):
 
     def persistent_id(self, value: Any) -> Any:
         kind = type(value)
+        if kind in (str, bytes, bytearray) and self.has_token(value):
+            return pickler.Recipe(self.reduce_unsendable(value, _TOKEN))
         if kind is str:
-            if self._token and self._token in value:
-                return pickler.Recipe(self.reduce_unsendable(value, _TOKEN))
             return None
         if id(value) in self._functions_own:
             self.shared_with_function.add(id(value))
@@ -138,6 +147,11 @@ class _Pickler(pickler.Pickler):
         if self.is_constant and reduced is not NotImplemented:
             self._note_copy(value)
         return reduced
+
+    def copy_function(self, function: FunctionType) -> Reduced:
+        if self.has_token(marshal.dumps(function.__code__)):
+            return self.reduce_unsendable(function, _TOKEN)
+        return super().copy_function(function)
 
     def _note_copy(self, value: Any) -> None:
         kind, namespaces = type(value), []

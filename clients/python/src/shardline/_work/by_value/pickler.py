@@ -378,14 +378,18 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     # Functions and classes.
 
     def _reduce_function(self, function: FunctionType) -> Any:
-        namespace, code = function.__globals__, function.__code__
-        is_librarys = self._is_librarys(namespace)
+        namespace = function.__globals__
         is_own = (
             function.__module__ in self.modules.own or namespace.get("__name__") in self.modules.own
         )
         if not is_own and super().reducer_override(function) is NotImplemented:
             self._note_use(function)
             return NotImplemented  # A child finds it by name.
+        return self.copy_function(function)
+
+    def copy_function(self, function: FunctionType) -> Reduced:
+        namespace, code = function.__globals__, function.__code__
+        is_librarys = self._is_librarys(namespace)
         needed: list[object] = [] if is_librarys else self._needed_by(function)
         if not is_librarys and namespace.get(function.__qualname__) is function:
             needed += self._variables(namespace, [function.__qualname__])  # Pickle looks there.
