@@ -73,6 +73,7 @@ func (c *Client) InpMany(ctx context.Context, p Pattern, n int, opts ...Option) 
 
 // Acknowledge frees the copy that a take with [WithID] keeps of its tuples. Give that take's pattern, its n, which is 1
 // for In and Inp, and its ID. A repeat of the take then removes nothing, and fails with [ErrOutcomeUnknown].
+// It does the same for a claim or an update.
 func (c *Client) Acknowledge(ctx context.Context, p Pattern, n int, id string) error {
 	most, err := batchMax(n, limits.BatchTuples)
 	if err == nil {

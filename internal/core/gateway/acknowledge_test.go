@@ -28,7 +28,11 @@ func TestANamedInCanBeAcknowledgedToo(t *testing.T) {
 		call.answer(mismatch)
 		second, call := expectCall[*command.Acknowledge](r)
 		require.Equal(t, digest, second.Digest)
-		call.answer(last)
+		if call.answer(last); code != "" {
+			third, call := expectCall[*command.Acknowledge](r)
+			require.Equal(t, command.AnyCopy, third.Digest)
+			call.answer(last)
+		}
 		require.Equal(t, code, w.expectReply().Code)
 	}
 }

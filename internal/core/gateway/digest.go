@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -38,6 +39,9 @@ func (r *Request) setDigests(view *topology.View) {
 			digests, others = others, digests
 		}
 		digests = append(digests, others...)
+	}
+	if r.Op == wire.OpAcknowledge && view.ClusterVersion >= wire.Version5 {
+		digests = append(digests, command.AnyCopy)
 	}
 	r.digest, r.otherDigests = digests[0], digests[1:]
 }

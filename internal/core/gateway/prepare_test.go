@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -14,7 +15,7 @@ func TestANamedTakeInAnyAreaCanBeAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	for _, area := range []wire.Area{wire.Waiting, wire.Parked, wire.Loading} {
 		digestOf := func(op wire.Op) uint64 {
-			p, err := new(preparer).prepare(&wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, tuple.Placement{Shards: 1})
+			p, err := (&preparer{view: new(topology.View)}).prepare(&wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, tuple.Placement{Shards: 1})
 			require.NoError(t, err)
 			return p.digest
 		}

@@ -133,6 +133,8 @@ const (
 	QuotaWriteMargin, QuotaClaimMargin = 10, 4
 	// A space refuses writes while its named takes keep KeptQuotas times its quota, and at least LeastKeptBytes.
 	KeptQuotas, LeastKeptBytes = 2, 64 << 20
+	// UncountedCopyBytes is how much of a named claim's or update's answer is left out of that.
+	UncountedCopyBytes = 4 << 10
 	QuotaBytes                 = 1_000_000_000 << 30
 	Share                      = 1000
 	WorkerSpaces               = 64

@@ -86,7 +86,7 @@ const (
 	OpWait                      // Pattern
 	OpRequeue                   // Pattern, Max, Walk, Cursor → Count parked jobs put back, Cursor, Walked; without Walk, 0 is "none"
 	OpAdmin                     // Name, Body → Body. See package admin.
-	OpAcknowledge               // a named OpIn's or OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
+	OpAcknowledge               // a named take's, claim's or update's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
 	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
 	OpTop                       // Pattern, Field, Lowest, Max → Tuples (the best first), Count
 	OpMove                      // Pattern, Max, ToSpace, ToPriority → Count waiting matches moved; 0 is "none"

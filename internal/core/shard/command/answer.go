@@ -48,6 +48,8 @@ type Outcome struct {
 	Changed bool `msg:"c,omitempty"`
 	// Directed marks an answer to Home or Advance that is the outcome of attempt 0, and not an attempt in force. It is not recorded.
 	Directed bool `msg:"d,omitempty"`
+	// IsCopy marks the record of a named claim or update, whose tuples were not taken for good. It needs version 5.
+	IsCopy bool `msg:"y,omitempty"`
 	// Priority is that of the tuples that were taken.
 	Priority uint8 `msg:"p,omitempty"`
 	// MixedBytes is set if the Tuples of a large take may have column blocks, and is their size as rows. Replicas differ in that, but not in the rows.

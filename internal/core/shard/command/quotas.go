@@ -67,6 +67,9 @@ type FindTake struct {
 	Sum   uint64
 }
 
+// AnyCopy is the Digest with which an Acknowledge finds a named claim or update, whose arguments it does not have.
+const AnyCopy uint64 = 1<<64 - 1
+
 // SumOfRows is a hash of a mixed batch's tuples. That of several batches is the sum of theirs.
 func SumOfRows(batch []byte) (sum uint64) {
 	for rest := tuple.Rows(batch); len(rest) > 0; {

@@ -143,7 +143,18 @@ func (l *leader) keptBytes(q *quota) int64 { return l.machine.KeptBytes(q.space)
 
 // keepsTooMuch is a bound of its own, since a space that named takes have drained must have room again.
 func (l *leader) keepsTooMuch(q *quota) bool {
-	return l.keptBytes(q) >= max(limits.KeptQuotas*q.limit, limits.LeastKeptBytes)
+	return l.keptBytes(q) >= q.mostKept()
+}
+
+// keepsFarTooMuch also stops what can keep more without a write. The jobs that the space had by then have all had room to run.
+func (l *leader) keepsFarTooMuch(q *quota) bool { return q != nil && l.keptBytes(q)/2 >= q.mostKept() }
+
+func (q *quota) mostKept() int64 { return max(limits.KeptQuotas*q.limit, limits.LeastKeptBytes) }
+
+func (l *leader) refusalForKept(q *quota) string {
+	return fmt.Sprintf("the space %q has a quota of %s, and its takes, claims and updates with request IDs keep %s for their retries; "+
+		"call `acknowledge` with each one's ID and pattern, or have the quota raised",
+		q.name, humanize.IBytes(uint64(q.limit)), humanize.IBytes(uint64(l.keptBytes(q))))
 }
 
 func (q *quota) isGranted(own int64) bool { return own <= q.booked && !q.elsewhere.IsPartial }
@@ -172,9 +183,7 @@ func (l *leader) endWaits(q *quota) {
 		switch {
 		case w.call.endsIfWithdrawn():
 		case l.keepsTooMuch(q):
-			l.refuseWrite(w.call, fmt.Sprintf("the space %q has a quota of %s, and its takes with request IDs keep %s for their retries; "+
-				"call `acknowledge` with each take's ID and pattern, or have the quota raised",
-				q.name, humanize.IBytes(uint64(q.limit)), humanize.IBytes(uint64(l.keptBytes(q)))))
+			l.refuseWrite(w.call, l.refusalForKept(q))
 		case q.mayBook(own, w.bytes) && w.bytes <= q.forWrites:
 			q.forWrites -= w.bytes
 			w.call.takeRoom(q, w.bytes)
@@ -232,19 +241,32 @@ func (l *leader) awaitsRoom(c *call) bool {
 	return true
 }
 
-// withholdForQuota changes a call that is about to be logged, if it would claim far above its space's limit.
+// withholdForQuota changes a call that is about to be logged, if it would claim or keep an answer far above its space's limit.
 // A Settle then only ends its claims.
 func (l *leader) withholdForQuota(c *call) {
-	if q := l.quotas.bySpace[c.Space]; c.Pick != nil && c.lease != nil && l.refusesClaims(q) {
-		if l.dropPick(c); c.Kind == command.KindTake {
-			c.refuseForQuota(q.refusal(l.recentSize(q), "no further job starts"))
-		}
+	q, claims := l.quotas.bySpace[c.Space], c.Pick != nil && c.lease != nil
+	var refusal string
+	switch {
+	case (claims || c.Kind == command.KindUpdate && c.isNamed()) && l.keepsFarTooMuch(q):
+		refusal = l.refusalForKept(q)
+	case claims && l.refusesClaims(q):
+		refusal = q.refusal(l.recentSize(q), "no further job starts")
+	default:
+		return
+	}
+	if claims {
+		l.dropPick(c)
+	} else {
+		c.Decision = command.Decision{}
+	}
+	if c.Kind != command.KindSettle {
+		c.refuseForQuota(refusal)
 	}
 }
 
 // refusesClaims is false for nil.
 func (l *leader) refusesClaims(q *quota) bool {
-	return q != nil && l.recentSize(q) > q.limit+q.limit/limits.QuotaClaimMargin
+	return l.keepsFarTooMuch(q) || q != nil && l.recentSize(q) > q.limit+q.limit/limits.QuotaClaimMargin
 }
 
 // recentSize has only what was heard lately, since another shard's outage must not keep a job from its worker.

@@ -5,23 +5,48 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A named take's record keeps its tuples until it is acknowledged. From version 5 on the ledger adds up their sizes, so that a quota can bound them.
+// It does the same for named claims and updates, but leaves out small answers, whose callers thus need acknowledge nothing.
 
-// KeptBytes is the size of the tuples that a space's named takes keep on this shard.
+// KeptBytes is the size of the tuples that a space's named requests keep on this shard.
 func (m *Machine) KeptBytes(space uint64) int64 { return int64(m.ledger.kept[space]) }
 
 func (m *Machine) countKept(c command.Command, outcome *command.Outcome) {
 	if take, isTake := c.(*command.Take); isTake && take.Name != "" && take.Lease == nil && len(outcome.Tuples) > 0 && m.Version() >= wire.Version5 {
-		m.ledger.kept[take.Space] += uint64(outcome.RowBytes())
+		m.ledger.kept[take.Space] += keptBytesOf(outcome)
 	}
+}
+
+// countCopy is for the outcome of a claim or an update, before it is recorded.
+func (m *Machine) countCopy(c *command.Request, outcome *command.Outcome) {
+	if c.Name == "" || len(outcome.Tuples) == 0 || outcome.IsCopy || m.Version() < wire.Version5 {
+		return
+	}
+	outcome.IsCopy = true
+	if bytes := keptBytesOf(outcome); bytes > 0 {
+		m.ledger.kept[c.Space] += bytes
+	}
+}
+
+func keptBytesOf(outcome *command.Outcome) uint64 {
+	if outcome.IsCopy {
+		return uint64(max(0, outcome.RowBytes()-limits.UncountedCopyBytes))
+	}
+	return uint64(outcome.RowBytes())
+}
+
+// leadsToCopy reports whether a record is one that command.AnyCopy may see.
+func (m *Machine) leadsToCopy(prefix string, outcome *command.Outcome) bool {
+	return m.Version() >= wire.Version5 && (prefix == homePrefix || outcome.IsCopy || outcome.Status == command.Missed)
 }
 
 // uncountKept may get a take from before version 5, which was never counted.
 func (m *Machine) uncountKept(space uint64, outcome *command.Outcome) {
-	if bytes := uint64(outcome.RowBytes()); bytes < m.ledger.kept[space] {
+	if bytes := keptBytesOf(outcome); bytes < m.ledger.kept[space] {
 		m.ledger.kept[space] -= bytes
 	} else {
 		delete(m.ledger.kept, space)

@@ -110,6 +110,9 @@ func (m *Machine) runAndRecord(logged *command.Logged, c *command.Request, slot 
 }
 
 func (m *Machine) recordWithTrace(c *command.Request, slot *slotRecord, outcome *command.Outcome, kind command.Kind) {
+	if kind == command.KindUpdate {
+		m.countCopy(c, outcome)
+	}
 	if m.record(c, slot, outcome) == nil && c.Client != 0 && m.leavesTrace(kind) {
 		m.recordSlot(c, slot, &command.Outcome{})
 	}
@@ -125,7 +128,9 @@ func (m *Machine) leavesTrace(kind command.Kind) bool {
 func (m *Machine) record(c *command.Request, slot *slotRecord, outcome *command.Outcome) *slotRecord {
 	switch {
 	case c.Name != "" && closesName(outcome):
-		outcome.Attempt = c.Attempt
+		if outcome.Attempt = c.Attempt; outcome.Secret != 0 {
+			m.countCopy(c, outcome)
+		}
 		m.putNamed(namePrefix, c, outcome)
 	case c.Client != 0:
 		return m.recordSlot(c, slot, outcome)
@@ -255,8 +260,9 @@ func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 		return named
 	case len(named.Tuples) > 0:
 		m.uncountKept(c.Space, &named)
-		refusal := acknowledged()
-		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))
+		refusal := namedRecord{m.namedRecord(namePrefix, c).Digest, acknowledged()}
+		refusal.Outcome.IsCopy = named.IsCopy
+		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&refusal))
 	case named.Status == command.Undecided || named.Status == command.Missed:
 		if later := m.afterAttempts(c); later.Status != command.Undecided {
 			return later
@@ -290,16 +296,19 @@ func acknowledged() command.Outcome {
 }
 
 func (m *Machine) named(prefix string, c *command.Request) command.Outcome {
+	return m.namedRecord(prefix, c).Outcome
+}
+
+func (m *Machine) namedRecord(prefix string, c *command.Request) (record namedRecord) {
 	value, ok := m.store.Get(c.Space, prefix+c.Name)
 	if !ok {
-		return command.Outcome{}
+		return record
 	}
-	var record namedRecord
 	decode(value, &record)
-	if record.Digest != c.Digest {
-		return mismatch()
+	if record.Digest != c.Digest && (c.Digest != command.AnyCopy || !m.leadsToCopy(prefix, &record.Outcome)) {
+		record.Outcome = mismatch()
 	}
-	return record.Outcome
+	return record
 }
 
 func (m *Machine) putNamed(prefix string, c *command.Request, outcome *command.Outcome) {

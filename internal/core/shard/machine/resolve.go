@@ -104,6 +104,7 @@ func (m *Machine) recordPending(p *Pending, outcome command.Outcome) {
 	if earlier.Status == command.Undecided {
 		m.recordWithTrace(p.Request, slot, &outcome, command.KindUpdate)
 	} else if p.Request.Name != "" && m.named(namePrefix, p.Request).Status == command.Undecided && closesName(&outcome) {
+		m.countCopy(p.Request, &outcome)
 		m.record(p.Request, nil, &outcome)
 	}
 }

@@ -45,7 +45,7 @@ var machineBugs = []Bug{
 	},
 	{
 		Name:   "acknowledged-take-runs-again",
-		edits:  []edit{{"internal/core/shard/machine/requests.go", "m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))", "_ = refusal\nm.store.Delete(c.Space, namePrefix+c.Name)"}},
+		edits:  []edit{{"internal/core/shard/machine/requests.go", "m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&refusal))", "_ = refusal\nm.store.Delete(c.Space, namePrefix+c.Name)"}},
 		faults: "", flags: []string{"--workloads=drains"}, breaks: []verdict.Promise{verdict.OneAnswer},
 	},
 }
