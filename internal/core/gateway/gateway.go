@@ -62,6 +62,7 @@ type Gateway struct {
 	clients list.List
 	pools   map[queryKey]*reservationPool
 	probes  map[queryKey]*probeQueue
+	starved map[queryKey]bool
 	// contests counts the updates that queue among takers.
 	contests     int
 	stockTables  map[queryKey]*stockTable
@@ -128,7 +129,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	memory := int(cmp.Or(memoryBytes, 1<<30))
 	g := &Gateway{
 		env: e, links: links, cluster: c, spans: span.NewCache(links), memory: memory,
-		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
+		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, starved: map[queryKey]bool{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		fleets: fleets{}, directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 		turns: map[string]*grantedTurn{},

@@ -43,12 +43,18 @@ func (r *Request) meetsPause() bool {
 
 // passesOverPaused reports whether a take must not be offered the matches in some paused bag. If this
 // node has yet to hear of the pause, the take's attempts miss until it has.
-func (r *Request) passesOverPaused() bool { return r.Op == wire.OpClaim && r.meetsPause() }
+func (r *Request) passesOverPaused() bool {
+	return (r.Op == wire.OpClaim || r.probesOnlyForJobs()) && r.meetsPause()
+}
+
+func (r *Request) probesOnlyForJobs() bool {
+	return r.Op == wire.OpRdp && r.ForJobs && r.gateway.clusterVersion() >= wire.Version5
+}
 
 // notePause keeps a worker from taking a paused bag for an empty one.
 func (r *Request) notePause(reply *wire.Reply) {
 	hasTimedOut := r.Op == wire.OpClaim && reply.Code == string(errcode.Timeout)
-	if reply.Paused = (hasTimedOut || r.Op == wire.OpRdp) && r.meetsPause(); !reply.Paused || !hasTimedOut {
+	if reply.Paused = (hasTimedOut || r.Op == wire.OpRdp && !r.probesOnlyForJobs()) && r.meetsPause(); !reply.Paused || !hasTimedOut {
 		return
 	}
 	reply.Message = "timed out while a bag that the pattern matches is paused; nothing was changed"

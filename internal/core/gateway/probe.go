@@ -205,7 +205,7 @@ func (p *sharedProbe) startRounds() {
 		shards = append(shards, each.span.Shards()...)
 		stages = append(stages, slices.Repeat([]*stage{each}, each.span.Len())...)
 	}
-	p.rounds = &probe.Probe{Links: g.links, Shards: shards, UntilMatch: p.follower != nil, Pace: p.pace, Done: p.answered}
+	p.rounds = &probe.Probe{Links: g.links, Shards: shards, UntilMatch: p.follower != nil, IsForJobs: p.key.isForJobs, Pace: p.pace, Done: p.answered}
 	p.rounds.Watch = func(i int) *command.Watch {
 		key := p.key
 		key.area, key.pattern = stages[i].area, stages[i].pattern
@@ -311,9 +311,12 @@ func (p *sharedProbe) checkSpans(stages []*stage, home uint32, epoch uint64) {
 
 func (p *sharedProbe) answered(index int, a *command.Answer) {
 	p.queue.workAt, p.queue.foundWork = index, p.key.mode == probeWork && a.Outcome.Status == command.Done
-	if a.Outcome.Status == command.None && p.unchecked > 0 {
+	switch {
+	case a.Outcome.Status == command.Missed && p.key.isForJobs:
+		p.startRounds()
+	case a.Outcome.Status == command.None && p.unchecked > 0:
 		p.none = new(a.Outcome)
-	} else {
+	default:
 		p.finish(&a.Outcome)
 	}
 }

@@ -11,7 +11,7 @@ type directedRead struct {
 }
 
 func (o *directedRead) start() {
-	if o.isWide() {
+	if o.isWide() || o.passesOverPaused() {
 		o.runAs(new(openRead))
 		return
 	}
@@ -42,7 +42,9 @@ func (o *openRead) start() {
 	if o.probes() {
 		mode = probeOnce
 	}
-	o.gateway.probeFor(&o.seat, o.probeScope(), mode, func(outcome *command.Outcome) { o.concludeRead(&readOutcome{Outcome: *outcome}) })
+	scope := o.probeScope()
+	scope.key.isForJobs = o.passesOverPaused()
+	o.gateway.probeFor(&o.seat, scope, mode, func(outcome *command.Outcome) { o.concludeRead(&readOutcome{Outcome: *outcome}) })
 }
 
 func (o *openRead) leave() { o.seat.leave() }

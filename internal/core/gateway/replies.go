@@ -143,6 +143,7 @@ func (r *Request) reply(reply *wire.Reply) { r.replyAfter(nil, reply) }
 func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 	reply.HeldBack = reply.HeldBack || r.wasMostlyHeld()
 	r.notePause(reply)
+	r.noteVainPoll(reply)
 	switch {
 	case r.ended:
 	case len(r.otherDigests) > 0 && reply.Code == string(errcode.IDMismatch):

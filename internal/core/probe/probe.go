@@ -52,6 +52,8 @@ type Probe struct {
 	UntilMatch bool
 	// IsForUpdate sends each watch as a command.Seek.
 	IsForUpdate bool
+	// IsForJobs sends each as a command.WatchJobs.
+	IsForJobs bool
 	// Own is how many of Shards, from the first on, the owner leads itself. Round two does not ask those, but begins
 	// with ConfirmOwn, if that is set. Unless it reports true for their tokens, the probe ends with Missed.
 	Own        int
@@ -81,9 +83,12 @@ func (p *Probe) Start() {
 	p.askAll(Watching, func(i int) {
 		watch := p.Watch(i)
 		p.space, watch.Marked = watch.Space, marked && i >= p.Own
-		if p.IsForUpdate {
+		switch {
+		case p.IsForUpdate:
 			p.call(i, &command.Seek{Watch: *watch}, p.watched)
-		} else {
+		case p.IsForJobs:
+			p.call(i, &command.WatchJobs{Query: watch.Query}, p.watched)
+		default:
 			p.call(i, watch, p.watched)
 		}
 	})

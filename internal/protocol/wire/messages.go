@@ -231,6 +231,9 @@ type Request struct {
 	ForClaim *ClaimID `msg:"for_claim,omitempty"`
 	// Park makes an OpFail an EndPark. Versions below 4 ignore it.
 	Park bool `msg:"park,omitempty"`
+	// ForJobs says that an OpRdp is from a worker, which will claim a match. From cluster version 5 on, it passes
+	// over paused bags, and its reply then never has Paused.
+	ForJobs bool `msg:"for_jobs,omitempty"`
 	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. It is not sent.
 	Discard bool `msg:"-"`
 }

@@ -2314,8 +2314,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(47)
-	var zb0001Mask uint64 /* 47 bits */
+	zb0001Len := uint32(48)
+	var zb0001Mask uint64 /* 48 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2492,6 +2492,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Park == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
+	}
+	if z.ForJobs == false {
+		zb0001Len--
+		zb0001Mask |= 0x800000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2796,6 +2800,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "park"
 			o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x6b)
 			o = msgp.AppendBool(o, z.Park)
+		}
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+			// string "for_jobs"
+			o = append(o, 0xa8, 0x66, 0x6f, 0x72, 0x5f, 0x6a, 0x6f, 0x62, 0x73)
+			o = msgp.AppendBool(o, z.ForJobs)
 		}
 	}
 	return
@@ -3291,6 +3300,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Park")
 				return
 			}
+		case "for_jobs":
+			z.ForJobs, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForJobs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3349,7 +3364,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 5 + msgp.BoolSize
+	s += 5 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

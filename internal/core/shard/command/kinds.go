@@ -85,6 +85,7 @@ const (
 	KindUrgency     Kind = 80
 	KindSupply      Kind = 81
 	KindFindTake    Kind = 82
+	KindWatchJobs   Kind = 83
 	KindStarved     Kind = 85
 	KindAwaitRuns   Kind = 87
 	KindCarryOn     Kind = 88
@@ -189,6 +190,7 @@ var kinds = [Kinds]struct {
 	KindHeartbeat:   {empty[Heartbeat], wire.Version4},
 	KindReport:      {empty[Report], wire.Version4},
 	KindFindTake:    {empty[FindTake], wire.Version5},
+	KindWatchJobs:   {empty[WatchJobs], wire.Version5},
 	KindStarved:     {empty[Starved], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindSupply:      {empty[Supply], wire.Version4},

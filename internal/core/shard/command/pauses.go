@@ -6,7 +6,7 @@ import "github.com/shardline/shardline/internal/protocol/tuple"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Pause ReserveJob
+//msgp:tuple Pause ReserveJob WatchJobs
 
 // Pause is a copy of what one version of a cluster's catalog says of a space: the patterns of its paused bags, end to end.
 type Pause struct {
@@ -32,9 +32,13 @@ type ReserveJob struct {
 	IsQueue bool
 }
 
+// WatchJobs is a Watch that passes over paused bags. It gets Missed if those change. It needs cluster version 5.
+type WatchJobs struct{ Query }
+
 func (c *Pause) space() uint64 { return c.Space }
 
 //revive:disable:exported
 
 func (*Pause) Kind() Kind      { return KindPause }
 func (*ReserveJob) Kind() Kind { return KindReserveJob }
+func (*WatchJobs) Kind() Kind  { return KindWatchJobs }

@@ -148,6 +148,7 @@ func init() {
 		// Paused bags
 		command.KindPause:      {serve: typed(l.servePause)},
 		command.KindReserveJob: {serve: typed(l.serveReserveJob)},
+		command.KindWatchJobs:  {serve: l.serveWatchJobs},
 
 		// Upkeep
 		command.KindKeep: {serve: l.propose},

@@ -78,6 +78,13 @@ func (l *leader) serveReserveJob(c *call, asked *command.ReserveJob) {
 	l.serveReserve(c)
 }
 
+func (l *leader) serveWatchJobs(c *call) {
+	watch := &command.Watch{Query: c.Query}
+	c.isForJobs = true
+	c.become(watch)
+	l.acceptWatch(c, watch)
+}
+
 func (c *call) seeksJobs() bool { return c.lease != nil || c.isForJobs }
 
 // groupFor returns the group in which a call looks for free matches.
@@ -99,6 +106,7 @@ func (l *leader) regroupClaims(space uint64) {
 		if g.paused != nil {
 			g.free.restart()
 			g.present.restart()
+			missWatches(g)
 			l.wake(g)
 		}
 		l.moveClaims(g)
@@ -108,6 +116,15 @@ func (l *leader) regroupClaims(space uint64) {
 		c.group = l.groupFor(c)
 		c.group.users++
 		l.leave(before)
+	}
+}
+
+// missWatches has the probes for jobs start again, since a bag that they have passed over may be open now.
+func missWatches(g *group) {
+	for g.readers.Len() > 0 {
+		c := g.readers.Front().Value.(*call)
+		c.unpark()
+		c.answer(command.Outcome{Status: command.Missed})
 	}
 }
 

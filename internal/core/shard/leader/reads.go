@@ -208,7 +208,10 @@ func (l *leader) noMatch(c *call, budget *int) {
 
 // tellDry tells a Watch that it has no match. It stays, to be answered by the next.
 func (l *leader) tellDry(c *call) {
-	token, _ := l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
+	var token uint64
+	if !c.isForJobs { // It sees fewer bags, so it must not confirm other watches.
+		token, _ = l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
+	}
 	c.watch = cmp.Or(token, l.host.env.Random()|1)
 	if c.inProgress {
 		c.watch ^= waitTokenBit

@@ -37,13 +37,15 @@ class TryClaim:
         )
 
     def steps(self) -> Steps[Claimed | None]:
-        """Only the probe or a pause says None, since another worker may win a job that was seen."""
+        """Only the probe says None, since another worker may win a job that was seen."""
         patience = _CLAIM_SECONDS
         while True:
-            began, request = time.monotonic(), {"op": wire.RDP, "pattern": self._pattern}
-            probe = new_call(self._space, request, lambda reply: bool(reply.get("count")))
+            began = time.monotonic()
+            request = {"op": wire.RDP, "pattern": self._pattern, "for_jobs": True}
+            probe = new_call(self._space, request, lambda reply: reply)
             probe.timeout = None if self._deadline == math.inf else self._left()
-            if not (yield probe):
+            seen = yield probe
+            if not seen.get("count"):
                 return None
             self.latest, steps = self._claim(
                 min(patience + 4 * (time.monotonic() - began), self._left())
@@ -51,7 +53,8 @@ class TryClaim:
             try:
                 return (yield from steps)[0]
             except Timeout as timeout:
-                if timeout.paused:
+                # Before cluster version 5, a probe cannot pass over paused bags.
+                if timeout.paused and seen.get("paused"):
                     return None
                 if not self._left():
                     raise
