@@ -235,6 +235,8 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 		}
 		b.ahead.handBack(jobs[1:]...)
 		answers = []Answer{{Err: err}}
+	} else {
+		run.answers = len(answers)
 	}
 	err = nil
 	b.slot.noteTry(run, jobs[:len(answers)]...)

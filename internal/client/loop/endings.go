@@ -68,6 +68,7 @@ func (l *loop) conclude(claim *claimed.Job, run jobRun, err error) (health.Verdi
 		l.resultsRefused.Store(isRefused)
 	}
 	if err != nil {
+		l.meter.waste(run.share())
 		return l.blame(claim, run, err, "its results were refused")
 	}
 	if !run.isNoted {

@@ -20,6 +20,8 @@ const (
 	sampleEvery, samplesInReport, samplesInFirstReport = time.Second, 10, 2
 	// A loop stays silent for up to longestSilence while its figures change by less than this share of its slots.
 	longestSilence, notableShare = time.Minute, 0.05
+	// It also reports once its runs' mean age has changed by notableAge, since its death would lose that time.
+	notableAge = 5 * time.Second
 	// lastReportWait is how long a loop's end waits for its node.
 	lastReportWait = 200 * time.Millisecond
 )
@@ -29,7 +31,7 @@ type slotMeter struct {
 	samples atomic.Int64
 	// since has for each slot one more than the samples before its job started, or 0 if it is idle.
 	since []atomic.Int64
-	// wasted is the time of the runs that have failed since the last report.
+	// wasted is the time of the runs that have ended without a result since the last report.
 	wasted atomic.Int64
 }
 
@@ -77,17 +79,21 @@ func (l *loop) reportSlots(reporting context.Context) {
 		_, _ = l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpPing, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)}) // it is only for display
 	}
 	var toldBusy float64
-	var toldAt time.Duration
+	var toldAt, toldRunning time.Duration
 	for pace.Sleep(reporting, sampleEvery) {
 		nowBusy, running := l.meter.sample()
 		busy, idle, samples = busy+nowBusy, idle+l.idleSlots(nowBusy), samples+1
-		if samples == samplesInReport || report.IsFirst && samples == samplesInFirstReport {
+		// The node of a new connection has yet to hear of the loop.
+		age := l.space.Session.ConnectionAge()
+		hasMoved := !report.IsFirst && age > 0 && age < clock()-toldAt
+		if hasMoved || samples == samplesInReport || report.IsFirst && samples == samplesInFirstReport {
 			report.Busy, report.RunningMillis = float64(busy)/float64(samples), delayMillis(running)
 			report.Slots = report.Busy + idle/float64(samples)
 			change := math.Abs(report.Busy-toldBusy) + float64(l.meter.wasted.Load())/float64(samplesInReport*sampleEvery)
-			// The node of a new connection has yet to hear of the loop.
-			if report.IsFirst || change >= notableShare*float64(l.Slots) || clock()-toldAt >= min(longestSilence, l.space.Session.ConnectionAge()) {
-				report.WastedMillis, toldBusy, toldAt = delayMillis(time.Duration(l.meter.wasted.Swap(0))), report.Busy, clock()
+			hasChanged := change >= notableShare*float64(l.Slots) || (running-toldRunning).Abs() >= notableAge*time.Duration(l.Slots)
+			if report.IsFirst || hasMoved || hasChanged || clock()-toldAt >= longestSilence {
+				report.WastedMillis = delayMillis(time.Duration(l.meter.wasted.Swap(0)))
+				toldBusy, toldRunning, toldAt = report.Busy, running, clock()
 				send(reporting, report, samplesInReport*sampleEvery)
 			}
 			report.IsFirst, busy, idle, samples = false, 0, 0, 0

@@ -47,6 +47,7 @@ func (all activities) summarize(bag *admin.Bag) (overdue []command.HeldJob) {
 	finished := sum.Lengths.From(0)
 	if finished > 0 {
 		bag.MedianMillis, bag.P95Millis = max(sum.Lengths.Percentile(50), 1), max(sum.Lengths.Percentile(95), 1)
+		bag.MeanMillis = max(sum.Lengths.Total()/finished, 1)
 	}
 	if youngest := slices.IndexFunc(sum.Ages, func(claims uint32) bool { return claims > 0 }); youngest >= 0 && !sum.Partial {
 		bag.YoungestMillis = command.BucketStart(youngest)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -15,13 +16,19 @@ import (
 // Reports are only for display, so those beyond these bounds are left out.
 const mostFleets, mostLoopsOfClient, fleetPatternBytes = 256, 256, 512
 
+// A loop reports every 70 s or sooner, so one that has not for frozenAfter does no work.
+const frozenAfter = 80 * time.Second
+
 // fleets has the sums for each pattern.
 type fleets map[queryKey]*admin.SlotUse
 
 // reportedLoop is a loop's last report, and the sums that include it.
 type reportedLoop struct {
 	wire.SlotReport
-	fleet *admin.SlotUse
+	fleet   *admin.SlotUse
+	heardAt time.Duration
+	// frozenMillis is what a freeze has added to the sums. The loop will report that time again if it thaws.
+	frozenMillis uint64
 }
 
 // count adds the loop to its sums, or with a sign of -1 takes it out.
@@ -46,13 +53,19 @@ func (f fleets) of(space uint64, pattern []byte) *admin.SlotUse {
 
 func (c *Client) hearSlotReport(r *wire.Request) {
 	const steps = 1024 // Sums of such fractions are exact.
-	var loop reportedLoop
+	loop := reportedLoop{heardAt: c.gateway.env.Now()}
 	if wire.Decode(r.Body, &loop.SlotReport) != nil || !(0 <= loop.Busy && loop.Busy <= loop.Slots && loop.Slots <= math.MaxUint32) {
 		return
 	}
 	loop.Slots, loop.Busy = math.Round(loop.Slots*steps)/steps, math.Round(loop.Busy*steps)/steps
 	if i := slices.IndexFunc(c.loops, func(known reportedLoop) bool { return known.Loop == loop.Loop }); i >= 0 {
 		c.loops[i].count(-1)
+		known := c.loops[i].frozenMillis
+		if known > 0 {
+			known += uint64(c.loops[i].Slots * float64(max(loop.heardAt-c.loops[i].heardAt-frozenAfter, 0).Milliseconds()))
+		}
+		repeated := min(known, loop.WastedMillis)
+		loop.WastedMillis, loop.frozenMillis = loop.WastedMillis-repeated, known-repeated
 		c.loops = slices.Delete(c.loops, i, i+1)
 	}
 	if loop.fleet = c.gateway.fleets.of(r.Space, r.Pattern); loop.fleet == nil || len(c.loops) == mostLoopsOfClient {
@@ -67,6 +80,19 @@ func (c *Client) hearSlotReport(r *wire.Request) {
 	}
 	loop.count(1)
 	c.loops = append(c.loops, loop)
+	heardAt := loop.heardAt
+	c.gateway.after(frozenAfter, func() { c.freezeLoops(heardAt) })
+}
+
+// freezeLoops takes the runs of the loops that have not reported since then for lost, and their slots for idle.
+func (c *Client) freezeLoops(heardAt time.Duration) {
+	for i := range c.loops {
+		if loop := &c.loops[i]; loop.heardAt == heardAt && loop.Busy > 0 {
+			lost := loop.RunningMillis + uint64(loop.Busy*float64(frozenAfter.Milliseconds()))
+			loop.fleet.Add(admin.SlotUse{BusySlots: -loop.Busy, WastedMillis: lost})
+			loop.Busy, loop.RunningMillis, loop.frozenMillis = 0, 0, lost
+		}
+	}
 }
 
 // forgetLoops takes a closed connection's loops for dead, unless it was told to move. Then they report to another node.

@@ -1,5 +1,11 @@
 package admin
 
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+)
+
 // SetSpace changes a space's quota or share. Its body is a SpaceChange, it answers with the Space, and it needs cluster version 4.
 const SetSpace = "space.set"
 
@@ -9,6 +15,15 @@ type SpaceChange struct {
 	// MaxBytes of 0 ends the quota.
 	MaxBytes *int64 `json:"max_bytes,omitempty"`
 	Share    *int   `json:"share,omitempty"`
+}
+
+// QuotaAdvice is empty unless the space is known to be full, or so nearly that its writes may be refused.
+func (s Space) QuotaAdvice() string {
+	if s.MaxBytes == 0 || s.Bytes == nil || *s.Bytes < s.MaxBytes-s.MaxBytes/50 {
+		return ""
+	}
+	return fmt.Sprintf("The space %q holds %s of its quota of %s, so it refuses writes, and at a quarter more, claims too. "+
+		"Drain it, or raise its quota with `shardline space set`.", s.Name, humanize.IBytes(uint64(*s.Bytes)), humanize.IBytes(uint64(s.MaxBytes)))
 }
 
 // SpaceQuery is the body of ListSpaces, if that has one.

@@ -48,7 +48,7 @@ func startWith(t *testing.T, options localcluster.Options) (*page, *shardline.Cl
 func TestACampaignShowsItsProgress(t *testing.T) {
 	p, client, _ := start(t, 1, 4)
 	ctx := t.Context()
-	p.showsText("#bags", "No tuples yet")
+	p.showsText("#bags", "There are no tuples")
 	for i := range 100 {
 		require.NoError(t, client.Out(ctx, tuple{"job", i}))
 	}
@@ -147,7 +147,7 @@ func TestATokenSeesOnlyItsSpaces(t *testing.T) {
 	wholePage := func() string { return evaluate[string](p, "document.documentElement.outerHTML") }
 	p.showsText("#sign-in", "needs a token")
 	p.submit("#token", "ada.WRONG")
-	p.shows("#refusal", "token")
+	p.shows("#refusal", "^the token")
 
 	p.submit("#token", read(adminFile).Token)
 	p.showsText("#bags", "note of theirs")
@@ -196,9 +196,7 @@ func TestAThousandShardsFitTheMap(t *testing.T) {
 }
 
 func TestRatesAndTimeLeft(t *testing.T) {
-	server := httptest.NewServer(dashboard.New(http.NotFoundHandler()))
-	defer server.Close()
-	p := openPage(t, needChromium(t), server.URL)
+	p := withoutCluster(t)
 	// A refresh is [time, counts, missing shards].
 	for name, c := range map[string]struct{ refreshes, want string }{
 		"one refresh":    {`[0, {waiting: 9, done: 1}]`, "– –"},

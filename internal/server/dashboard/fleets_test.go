@@ -3,8 +3,6 @@ package dashboard_test
 import (
 	"context"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,12 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/server/dashboard"
 )
 
 func TestWorkersAtEveryNodeAreCountedUntilTheyEndOrDie(t *testing.T) {
 	p, client, cluster := start(t, 3, 4)
-	p.showsText("#bags", "No tuples yet")
+	p.showsText("#bags", "There are no tuples")
 	writeJobs(t, client, "job", 3)
 	p.showsText("#bags", "shardline work PATTERN")
 	doomed := command(t, cluster, "work", `("job", ?int)`, "-j", "4")
@@ -38,7 +35,7 @@ func TestWorkersAtEveryNodeAreCountedUntilTheyEndOrDie(t *testing.T) {
 	p.showsText(".fleet dl", "Workers 1 Busy slots 3 Idle slots 1")
 	require.NoError(t, doomed.Process.Kill())
 	_ = doomed.Wait() // it was killed
-	p.shows(".fleet dl", `Workers 0 Busy slots 0 Idle slots 0 Lost time \d+% Came \d Went 4`)
+	p.shows(".fleet dl", `Workers 0 Busy slots 0 Idle slots 0 Lost time \d+% Came 4 Went 4`)
 }
 
 func TestBestScoresArePlotted(t *testing.T) {
@@ -51,7 +48,7 @@ func TestBestScoresArePlotted(t *testing.T) {
 		require.NoError(t, client.Out(t.Context(), tuple{"hit", 0.5, int(4 * score)}))
 		p.showsText("#scores", fmt.Sprintf(`("hit", ?float, ?int) default %d`, int(4*score)))
 	}
-	p.showsText("#scores", `("best", ?int, ?float) default -9.25`)
+	p.showsText("#scores", `("best", ?int, ?float) default Field 2 -9.25`)
 	require.Positive(t, p.count("#scores polyline"))
 }
 
@@ -82,7 +79,7 @@ func TestErrorsThatDifferByNumbersAreOneGroupAndPythonsCauseComesFirst(t *testin
 
 func TestAClusterThatIsSlowToAnswerDoesNotLookHealthy(t *testing.T) {
 	p, _, cluster := start(t, 1, 4)
-	p.showsText("#bags", "No tuples yet")
+	p.showsText("#bags", "There are no tuples")
 	require.NoError(t, cluster.Signal(0, syscall.SIGSTOP))
 	p.showsText("#notices", "slow to answer")
 	require.NoError(t, cluster.Signal(0, syscall.SIGCONT))
@@ -90,15 +87,16 @@ func TestAClusterThatIsSlowToAnswerDoesNotLookHealthy(t *testing.T) {
 }
 
 func TestTheTimeLeftOfUnevenCampaigns(t *testing.T) {
-	server := httptest.NewServer(dashboard.New(http.NotFoundHandler()))
-	defer server.Close()
-	p := openPage(t, needChromium(t), server.URL)
+	p := withoutCluster(t)
 	// A campaign is its counts at each time. The page refreshes every 2 s, and is read at each of the times.
 	for name, c := range map[string]struct{ counts, times, want string }{
 		"the only worker stops": {`t < 10 ? {waiting: 900 - t, claimed: 1, done: t} : {waiting: 891, done: 10}`, "8, 12", "14 min 53 s, –"},
 		"long jobs in waves": {
-			`({waiting: 64 - 16 * Math.floor(t / 25), claimed: 16, done: 16 + 16 * Math.floor(t / 25), median_ms: 25000})`, "0, 24, 26, 52", "1 min 53 s, 1 min 53 s, 1 min 28 s, 1 min 3 s",
+			`({waiting: 64 - 16 * Math.floor(t / 25), claimed: 16, done: 16 + 16 * Math.floor(t / 25), median_ms: 25000, mean_ms: 25000})`, "0, 24, 26, 52", "1 min 53 s, 1 min 53 s, 1 min 28 s, 1 min 3 s",
 		},
+		"no long job has ended yet": {`({waiting: 32, claimed: 4, done: 4, median_ms: 180000, mean_ms: 180000, p95_ms: 180000})`, "0, 100", "25 min 30 s, 25 min 30 s"},
+		"every fifth job is long":   {`({waiting: 44, claimed: 8, done: 80, median_ms: 10000, mean_ms: 16000})`, "10", "1 min 36 s"},
+		"results are kept back":     {`({waiting: 256, claimed: t % 3 ? 4 : 8, done: 40, median_ms: 4000, mean_ms: 4000})`, "0, 12", "–, 3 min 14 s"},
 		"every fifth job is parked": {`({waiting: 399 - 5 * t, claimed: 1, done: 4 * t, parked: t, failed: 5 * t, error: "bad"})`, "20", "1 min"},
 	} {
 		require.Equal(t, c.want, evaluate[string](p, `(async () => {

@@ -47,7 +47,15 @@ func serveStatus(x *exchange) error {
 func serveSpaces(x *exchange) error {
 	var spaces []admin.Space
 	err := x.admin(admin.ListSpaces, admin.SpaceQuery{Sizes: true}, &spaces)
-	return x.reply(object{"spaces": append([]admin.Space{}, spaces...)}, err)
+	type advised struct {
+		admin.Space
+		Advice string `json:"advice,omitempty"`
+	}
+	rows := make([]advised, len(spaces))
+	for i, space := range spaces {
+		rows[i] = advised{space, space.QuotaAdvice()}
+	}
+	return x.reply(object{"spaces": rows}, err)
 }
 
 func createSpace(x *exchange) error {

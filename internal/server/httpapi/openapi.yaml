@@ -953,6 +953,7 @@ components:
         share: {type: integer, description: "Absent, it is 1."}
         bytes: {type: integer, description: "The size of the space's tuples."}
         at_least: {type: boolean, description: "True if some shard's part is missing from bytes."}
+        advice: {type: string, description: "Present in a list while the space is full."}
         paused: {type: array, items: {type: string}, description: "The paused patterns, as text."}
     PausedBags: {type: object, additionalProperties: false, required: [pattern], properties: {pattern: {$ref: "#/components/schemas/Pattern"}}}
     Width: {type: string, enum: [auto, ordered, wide]}
@@ -1044,6 +1045,7 @@ components:
         urgent: {type: object, additionalProperties: {type: integer}, description: The waiting tuples of each priority above 0.}
         workers: {type: integer, description: "The clients that hold claims, and the requests that made detached ones."}
         median_ms: {type: integer, description: About how long recent jobs took from claim to finish.}
+        mean_ms: {type: integer}
         p95_ms: {type: integer}
         overdue: {type: integer, description: Jobs that have been claimed for far longer than the rest.}
         oldest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}}

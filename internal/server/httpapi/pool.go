@@ -70,6 +70,9 @@ func (p *pool) borrow(token string) (*pooled, error) {
 			Dial: func(ctx context.Context, _ string) (net.Conn, error) { return p.dial(ctx) },
 		})
 		cancel()
+		if refusal, ok := errors.AsType[*errcode.Error](entry.err); ok {
+			entry.err = refusal // The address above means nothing to a caller.
+		}
 		close(entry.dialed)
 	}
 	<-entry.dialed

@@ -153,12 +153,18 @@ func readStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spa
 	var (
 		report             = &statusReport{at: time.Now(), Bags: []bagReport{}, Blocked: []blockedReport{}}
 		bags               admin.Bags
-		spaces             []admin.Space
+		spaces, sized      []admin.Space
 		bagsErr, spacesErr error
 		calls              sync.WaitGroup
 	)
 	calls.Go(func() { bagsErr = callAdmin(brief, space, admin.ListBags, &bags) })
-	calls.Go(func() { spacesErr = callAdmin(brief, space, admin.ListSpaces, &spaces) })
+	calls.Go(func() {
+		spacesErr = callAdmin(brief, space, admin.ListSpaces, &spaces)
+		if slices.ContainsFunc(spaces, func(s admin.Space) bool { return s.MaxBytes > 0 }) {
+			// A status does without the sizes if a shard is silent.
+			_ = space.Session.Admin(brief, admin.ListSpaces, admin.SpaceQuery{Sizes: true}, &sized)
+		}
+	})
 	calls.Go(func() {
 		// A status does without this if the space is gone, forbidden or silent.
 		own := space
@@ -180,6 +186,11 @@ func readStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spa
 		shown = slices.DeleteFunc(slices.Clone(spaces), func(other admin.Space) bool { return other.Name != flags.space })
 	}
 	report.addBags(bags, shown)
+	for _, other := range sized {
+		if advice := other.QuotaAdvice(); advice != "" {
+			report.Advice = append(report.Advice, advice)
+		}
+	}
 	for _, load := range report.Loads {
 		report.Advice = append(report.Advice, pendingAdvice(load))
 	}

@@ -111,6 +111,10 @@ func (r *statusReport) pace(bag bagReport, since *statusReport) string {
 		return "-\t-"
 	}
 	rate := float64(bag.Done-since.Bags[i].Done) / r.at.Sub(since.at).Seconds()
+	// Long jobs end in waves, so the few seconds that have been watched say too little.
+	if claimed := bag.Claimed - bag.Delayed; claimed > 0 && time.Duration(bag.MeanMillis)*time.Millisecond > r.at.Sub(since.at) {
+		rate = 1000 * float64(claimed) / float64(bag.MeanMillis)
+	}
 	left := min(float64(bag.Waiting+bag.Claimed)/rate, 1e9)
 	return fmt.Sprintf("%.1f\t%v", rate, time.Duration(left)*time.Second)
 }

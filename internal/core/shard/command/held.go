@@ -106,13 +106,23 @@ func (h Histogram) From(bucket int) (total uint64) {
 	return total
 }
 
+func bucketMiddle(bucket int) uint64 { return (BucketStart(bucket) + BucketStart(bucket+1)) / 2 }
+
+// Total returns about the sum of the spans.
+func (h Histogram) Total() (millis uint64) {
+	for bucket, count := range h {
+		millis += uint64(count) * bucketMiddle(bucket)
+	}
+	return millis
+}
+
 // Percentile returns the middle of the bucket that this share of the spans reaches, or 0 if there are none.
 func (h Histogram) Percentile(percent uint64) (millis uint64) {
 	wanted, seen := h.From(0)*percent, uint64(0)
 	for bucket, count := range h {
 		seen += uint64(count)
 		if count > 0 && 100*seen >= wanted {
-			return (BucketStart(bucket) + BucketStart(bucket+1)) / 2
+			return bucketMiddle(bucket)
 		}
 	}
 	return 0

@@ -17,12 +17,27 @@ const (
 	timedBags = 256
 	// The counts of lengths are halved whenever they reach rememberedLengths, so that they follow recent jobs.
 	rememberedLengths = 8192
+	// Where jobs end slowly, over fewestLengths of them are halved once fadeMillis have passed.
+	fewestLengths, fadeMillis = 128, 10_000
 )
 
 // jobLengths counts how long finished jobs were claimed. Every replica does, so that a new leader knows. It is not saved.
 type jobLengths struct {
-	counts command.Histogram
-	total  int
+	counts  command.Histogram
+	total   int
+	fadedAt uint64
+}
+
+// fade halves the counts if that is due. Odd counts are rounded up and down in turns, so that rare lengths keep their share.
+func (l *jobLengths) fade(now uint64) {
+	if l.total < rememberedLengths && (l.total <= fewestLengths || now < l.fadedAt+fadeMillis) {
+		return
+	}
+	l.total, l.fadedAt = l.total/2, now
+	var rest uint32
+	for i, count := range l.counts {
+		l.counts[i], rest = (count+rest)/2, (count+rest)%2
+	}
 }
 
 // originOf gives no stamp where a checkpoint would not keep it, since all replicas must list claims in one order.
@@ -74,12 +89,7 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 		}
 	}
 	lengths.total += len(claims)
-	if lengths.total >= rememberedLengths {
-		lengths.total /= 2
-		for i := range lengths.counts {
-			lengths.counts[i] /= 2
-		}
-	}
+	lengths.fade(m.stamp)
 }
 
 func (m *Machine) dropLeastLengths() {

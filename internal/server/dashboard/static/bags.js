@@ -1,7 +1,7 @@
 // The panels about tuples: campaigns, bags, hot tuples and blocked patterns.
 
 import { progressBar, rateChart, sparkline } from "./charts.js";
-import { badge, byId, errorText, figure, heading, html, patternLink, quiet, show, table } from "./dom.js";
+import { badge, byId, errorText, figure, heading, html, limited, patternLink, quiet, show, table } from "./dom.js";
 import { NONE, count, counted, duration, errorSummary, percent, plainError, rate } from "./format.js";
 import { isAllOverdue, isDeserted, isFailing, isHung, isJobs, pace, recentRate, secondsLeft, series, shapeOf, stalledSeconds, unprovenSeconds } from "./history.js";
 import { overdueJobs, urgentJobs, workFigures } from "./work.js";
@@ -20,7 +20,6 @@ const cancelled = (bag) => (isJobs(bag) ? bag.removed : 0);
 const size = (bag) => bag.waiting + bag.claimed + bag.delayed + bag.done + bag.parked + bag.dropped + cancelled(bag);
 const nameOf = (space, first) => JSON.stringify([space, first]);
 const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed + bag.delayed > 0;
-const limited = (rows, most) => rows.length > most && quiet(`And ${count(rows.length - most)} more.`);
 
 // A read often waits for a tuple that has yet to be written, beside others of its name.
 export const takesWrongTypes = (row) => row.advice && !row.only_reads;
@@ -56,24 +55,26 @@ function states(bag) {
   return [["done", bag.done], ...rare, ["parked", bag.parked], ["claimed", bag.claimed], ["waiting", bag.waiting], ...delayed];
 }
 
+const heldBack = (bag) => (bag.paused || bag.over_quota) && badge("warn", bag.paused ? "paused" : "held back by its quota");
+
 function state(bag) {
   if (!bag.whole) return badge("warn", "counts are incomplete");
   if (bag.loading) return badge("warn", "load is unfinished");
   if (!isRunning(bag)) {
     if (bag.mistyped) return badge("warn", "jobs of other types are waiting");
-    if (bag.mayBeFed) return bag.parked > 0 ? badge("warn", "empty but for parked jobs") : badge("", "empty while other jobs run");
     const notDone = states(bag).filter(([kind, amount]) => kind !== "done" && amount > 0).map(([kind]) => kind);
+    if (bag.mayBeFed) return notDone.length ? badge("warn", `empty, with ${notDone.join(" and ")} jobs`) : badge("", "empty while other jobs run");
     return notDone.length ? badge("warn", `ended with ${notDone.join(" and ")} jobs`) : badge("good", "finished");
   }
-  if (bag.paused) return badge("warn", "paused");
-  if (bag.over_quota) return badge("warn", "held back by its quota");
+  if (heldBack(bag)) return heldBack(bag);
   if (isFailing(bag) && !isHung(bag)) return badge("bad", "tries are failing");
-  if (stalledSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
+  if (stalledSeconds(bag) > unprovenSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
   if (isAllOverdue(bag)) return badge("warn", "every claimed job is overdue");
   if (unprovenSeconds(bag)) return badge("warn", `every claim is over ${duration(unprovenSeconds(bag))} old`);
   if (bag.retries && bag.claimed === 0 && !(pace(bag) > 0)) return badge("warn", "jobs have failed, and nothing is claimed");
   if (bag.waiting + bag.claimed === 0) return badge("", "the rest is delayed");
   if (pace(bag) > 0 && !isDeserted(bag)) return badge("good", "running");
+  if (bag.claimed > 0 && bag.retries && !bag.median_ms) return badge("warn", "jobs have failed, with no finish seen yet");
   return bag.claimed > 0 ? badge("", "running, with no finish seen yet") : badge("warn", "nothing is claimed");
 }
 
@@ -121,13 +122,13 @@ function asides(bag) {
 }
 
 // A campaign that has no card still shows its state and its error.
-const standing = (bag) => (isJobs(bag) || bag.paused) &&
-  html("small", { class: "aside standing" }, isJobs(bag) ? state(bag) : badge("warn", "paused"), isFailing(bag) && ` ${errorSummary(bag.error)}`);
+const standing = (bag) => (isJobs(bag) || heldBack(bag)) &&
+  html("small", { class: "aside standing" }, isJobs(bag) ? state(bag) : heldBack(bag), isFailing(bag) && ` ${errorSummary(bag.error)}`);
 
 function bagTable(hasCampaigns, bags, whole, space) {
   const title = hasCampaigns ? "Other bags" : "Bags";
   const command = (words, end = "") => `\`shardline ${words}${space && space !== "default" ? ` --space ${space}` : ""}${end}\``;
-  const example = `No tuples yet. Write one with ${command(`out '("job", 1)'`)}, or a file of jobs with ${command("load jobs.csv --as job")}.`;
+  const example = `There are no tuples. Write one with ${command(`out '("job", 1)'`)}, or a file of jobs with ${command("load jobs.csv --as job")}.`;
   const none = whole ? example : "Not known, since not every shard answers.";
   if (!bags.length) return [heading(title), quiet(none)];
   const row = (bag) => [
@@ -140,7 +141,7 @@ function bagTable(hasCampaigns, bags, whole, space) {
     heading(title, "Tuples of one name and the same types"),
     table(["Bag", "Waiting", "Claimed", "Done", "Parked", "Given up", "Rate", "Over time", "Time left"], bags.slice(0, BAG_ROWS).map(row)),
     limited(bags, BAG_ROWS),
-    !hasCampaigns && quiet(`No job has been claimed yet. Start a worker with ${command("work PATTERN", " -- ./dock.sh")}.`),
+    !hasCampaigns && !bags.every((bag) => bag.over_quota) && quiet(`No job has been claimed yet. Start a worker with ${command("work PATTERN", " -- ./dock.sh")}.`),
   ];
 }
 

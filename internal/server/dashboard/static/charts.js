@@ -57,7 +57,7 @@ function range(values, fromZero) {
 export function lineChart(title, lines, { format = rate, fromZero = true } = {}) {
   const known = (points) => points.filter(([, value]) => value !== undefined);
   const [times, values] = [lines[0][1], lines.flatMap(([, points]) => known(points).map(([, value]) => value))];
-  if (times.length < 2 || !values.length) return html("div", { class: "chart empty" }, quiet(`${title}: not known yet`));
+  if (!secondsOf(times) || !values.length) return html("div", { class: "chart empty" }, quiet(`${title}: not known yet`));
   const [bottom, top] = range(values, fromZero);
   const shapes = lines.map(([, points], i) => svg("polyline", { class: `line${i}`, points: trace(known(points), times, bottom, top) }));
   const key = [title, lines.map(([name], i) => name && html("i", { class: `line${i}` }, name))];

@@ -1,6 +1,6 @@
 // Builds and updates the page. A string only ever becomes a text node or an attribute.
 
-import { startsWithCause } from "./format.js";
+import { count, startsWithCause } from "./format.js";
 
 export const byId = (id) => document.getElementById(id);
 
@@ -47,16 +47,22 @@ export const badge = (level, text) => html("span", { class: `badge ${level}` }, 
 export const figure = (label, value, kind = "") => html("div", { class: kind }, html("dt", {}, label), html("dd", {}, value));
 
 // The first column is text, and the rest are aligned as numbers.
+// Says how many of the rows are left out, if any are.
+export const limited = (rows, most) => rows.length > most && quiet(`And ${count(rows.length - most)} more.`);
+
 export function table(titles, rows) {
   const line = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
   return html("div", { class: "scroll" },
     html("table", {}, html("thead", {}, line("th", titles)), html("tbody", {}, rows.map((cells) => line("td", cells)))));
 }
 
+// A browser would break a line after the question mark of a type.
+const words = (text) => text.split(/(\?[a-z]+)/).map((part, i) => (i % 2 ? html("span", {}, part) : part));
+
 // A click on it tries the pattern.
 export const patternLink = ({ space, text }) =>
   html("span", { class: "located" },
-    html("button", { class: "pattern", "data-space": space, "data-pattern": text, title: `Try ${text}` }, text),
+    html("button", { class: "pattern", "data-space": space, "data-pattern": text, title: `Try ${text}` }, words(text)),
     badge("", space));
 
 // The style sheet starts it scrolled to its last lines, where a traceback names its cause, unless that comes first.

@@ -1,9 +1,9 @@
 // The panels about workers: their slots, the time that they lose, and their jobs' lengths.
 
 import { lineChart } from "./charts.js";
-import { byId, figure, html, patternLink, show } from "./dom.js";
-import { NONE, count, jobLength, rate } from "./format.js";
-import { keyOf, shapeOf } from "./history.js";
+import { byId, figure, html, limited, patternLink, quiet, show } from "./dom.js";
+import { NONE, count, duration, jobLength, rate } from "./format.js";
+import { keyOf, shapeOf, withSamples } from "./history.js";
 
 const FLEETS = 3;
 // A failed run's time is reported at its end, so shares and counts cover this long.
@@ -19,6 +19,23 @@ export function withLengths(fleets, bags) {
   });
 }
 
+const NOBODY = { workers: 0, slots: 0, busy_slots: 0, joined: 0, left: 0, wasted_ms: 0 };
+const wasAtWork = ({ samples }) => samples.some((sample) => sample.workers > 0);
+
+// Gives each fleet its samples. There are no earlier fleets at the first refresh, whose own get `foundAt`.
+// A later one starts from nothing, and one that the nodes have forgotten in a restart stays.
+export function followFleets(fleets, earlier, now) {
+  if (!earlier) return withSamples(fleets.map((fleet) => ({ ...fleet, foundAt: now.time })), [], now);
+  const known = new Map(earlier.map((fleet) => [keyOf(fleet), fleet]));
+  const present = new Set(fleets.map(keyOf));
+  const forgotten = earlier.filter((fleet) => !present.has(keyOf(fleet)) && wasAtWork(fleet)).map(({ space, text }) => ({ space, text, ...NOBODY }));
+  const rows = [...fleets, ...forgotten].map((fleet) => ({ ...fleet, foundAt: known.get(keyOf(fleet))?.foundAt }));
+  return withSamples(rows, rows.map((fleet) => known.get(keyOf(fleet)) ?? { ...fleet, samples: [{ ...NOBODY, ...now }] }), now);
+}
+
+// The share of a run that the page has seen, if that run ends with this sample.
+const seenShare = ({ time, foundAt, median_ms }) => (foundAt === undefined || !median_ms ? 1 : Math.min((1000 * (time - foundAt)) / median_ms, 1));
+
 // What happened in the seconds before a sample.
 function before(samples, last, seconds) {
   const sums = { paid: 0, idle: 0, wasted: 0, joined: 0, left: 0 };
@@ -28,7 +45,7 @@ function before(samples, last, seconds) {
     sums.idle += (to.slots - to.busy_slots) * (to.time - from.time);
     // Sums over different nodes say nothing, and a node that restarts counts from 0.
     if (!from.whole || !to.whole || ["wasted_ms", "joined", "left"].some((counter) => to[counter] < from[counter])) continue;
-    sums.wasted += (to.wasted_ms - from.wasted_ms) / 1000;
+    sums.wasted += (seenShare(to) * (to.wasted_ms - from.wasted_ms)) / 1000;
     sums.joined += to.joined - from.joined;
     sums.left += to.left - from.left;
   }
@@ -48,18 +65,20 @@ function card(fleet) {
   return html("section", { class: "card fleet" },
     html("h2", {}, html("span", { class: "located" }, html("span", {}, "Workers on"), patternLink(fleet))),
     html("dl", {},
-      figure("Workers", count(fleet.workers)), figure("Busy slots", count(fleet.busy_slots)), figure("Idle slots", count(Math.round(fleet.slots) - Math.round(fleet.busy_slots))),
+      figure("Workers", count(fleet.workers) + (samples.at(-1).whole ? "" : " or more")),
+      figure("Busy slots", count(fleet.busy_slots)), figure("Idle slots", count(Math.round(fleet.slots) - Math.round(fleet.busy_slots))),
       figure("Lost time", asPercent(share(all.idle + all.wasted, all.paid))), figure("Came", count(all.joined)), figure("Went", count(all.left))),
+    quiet(`The lost time and the workers that came and went are those of the last ${duration(samples.at(-1).time - samples[0].time)}.`),
     html("div", { class: "plots" },
       lineChart("Slots", [line("busy", (s) => s.busy_slots), line("idle", (s) => s.slots - s.busy_slots)]),
       lineChart("Lost time", [
-        line("idle", ({ recent }) => share(recent.idle, recent.paid)), line("tries without a result", ({ recent }) => share(recent.wasted, recent.paid)),
+        line("tries without a result", ({ recent }) => share(recent.wasted, recent.paid)), line("idle", ({ recent }) => share(recent.idle, recent.paid)),
       ], { format: asPercent }),
       lineChart("Workers", [line("present", (s) => s.workers), line("went in a minute", (s) => s.recent.left), line("came", (s) => s.recent.joined)]),
-      lineChart("Job length", [line("median", (s) => s.median_ms), line("95% within", (s) => s.p95_ms)], { format: jobLength })));
+      lineChart("Claim to finish", [line("median", (s) => s.median_ms), line("95% within", (s) => s.p95_ms)], { format: jobLength })));
 }
 
 export function showFleets(fleets) {
-  const seenAtWork = fleets.filter(({ samples }) => samples.some((sample) => sample.workers > 0));
-  show(byId("fleets"), seenAtWork.sort((a, b) => b.slots - a.slots).slice(0, FLEETS).map(card));
+  const seenAtWork = fleets.filter(wasAtWork);
+  show(byId("fleets"), seenAtWork.sort((a, b) => b.slots - a.slots).slice(0, FLEETS).map(card), limited(seenAtWork, FLEETS));
 }

@@ -10,6 +10,8 @@ const RATE_LENGTHS = 8;
 // Claimed jobs have stalled once none has finished for this long, and for this many of the usual gaps.
 const STALL_SECONDS = 30;
 const STALL_GAPS = 5;
+// A wave of long jobs ends within this many times the length of 95% of them.
+const STALL_LENGTHS = 2;
 // The nodes call no younger claim overdue.
 const LEAST_OVERDUE_SECONDS = 3;
 
@@ -63,10 +65,12 @@ function addStep(steps, before, now, start, end) {
   const growth = (counter) => (now[counter] < before[counter] ? null : now[counter] - before[counter]);
   const done = now.done - before.done;
   const idle = done + before.claimed + now.claimed === 0;
-  steps.push({ start, end, done, idle, parked: growth("parked"), written: growth("written"), failed: growth("failed"), drained: unfinished(before) - unfinished(now) });
+  const claimed = now.claimed * (end - start);
+  steps.push({ start, end, done, idle, claimed, parked: growth("parked"), written: growth("written"), failed: growth("failed"), drained: unfinished(before) - unfinished(now) });
 }
 
 // The recent rate of "done", "written", "failed", "parked" or "drained", or null if it is not known yet.
+// That of "claimed" is the mean number of claims.
 export function recentRate({ steps }, counter, leastEvents = 0, leastSeconds = RATE_SECONDS) {
   let [events, seconds] = [0, 0];
   for (const step of steps.toReversed()) {
@@ -102,7 +106,7 @@ export function stalledSeconds(bag) {
   const since = finishes.at(-1)?.end ?? steps[0].start;
   const usualGap = finishes.length ? (since - steps[0].start) / finishes.length : 0;
   const seconds = steps.at(-1).end - since;
-  return seconds >= Math.max(STALL_SECONDS, STALL_GAPS * usualGap) ? seconds : 0;
+  return seconds >= Math.max(STALL_SECONDS, STALL_GAPS * usualGap, (STALL_LENGTHS * (bag.p95_ms ?? 0)) / 1000) ? seconds : 0;
 }
 
 // The tries that ended in the last steps, reaching back until there are some, or null if none was seen to end.
@@ -147,7 +151,12 @@ export function secondsLeft(bag) {
   // Until it has seen enough long jobs end, the page goes by their length. The claimed ones are half done.
   const steps = workingSteps(bag);
   const seen = steps.length ? steps.at(-1).end - steps[0].start : 0;
-  if (bag.claimed > 0 && RATE_LENGTHS * medianSeconds(bag) > Math.max(seen, RATE_SECONDS)) return (bag.waiting / bag.claimed + 0.5) * medianSeconds(bag);
+  const length = (bag.mean_ms ?? 0) / 1000;
+  if (bag.claimed > 0 && RATE_LENGTHS * length > Math.max(seen, RATE_SECONDS)) {
+    // A slot has two claims for a second after each job, so one count says little of short jobs.
+    if (length < RATE_SECONDS && seen < Math.min(2 * length, RATE_SECONDS / 2)) return null;
+    return (bag.waiting / (recentRate({ steps }, "claimed") ?? bag.claimed) + 0.5) * length;
+  }
   const perSecond = isJobs(bag) ? pace(bag) + pace(bag, "parked") : recentRate(bag, "drained");
   return perSecond > 0 ? due / perSecond : null;
 }

@@ -4,7 +4,7 @@ import { forgetToken, get, hasToken, setToken } from "./api.js";
 import { showBags, takesWrongTypes } from "./bags.js";
 import { lostMajority, showCluster } from "./cluster.js";
 import { byId, html, notice, show, showOptions } from "./dom.js";
-import { showFleets, withLengths } from "./fleets.js";
+import { followFleets, showFleets, withLengths } from "./fleets.js";
 import { counted } from "./format.js";
 import { History, withSamples } from "./history.js";
 import { clearPreview, previewSpace } from "./preview.js";
@@ -15,15 +15,18 @@ const HIDDEN_REFRESH_SECONDS = 30;
 const TIMEOUT_SECONDS = 5;
 const LATE_SECONDS = 1.5;
 const NOTICES_OF_A_KIND = 3;
-const NO_TUPLES = { bags: [], blocked: [], loads: [], fleets: [], scores: [], whole: false };
+const NO_TUPLES = { bags: [], blocked: [], loads: [], scores: [], whole: false };
 
 const main = document.querySelector("main");
 let history = new History();
 let tuples = NO_TUPLES;
 let problems = [];
+let fullSpaces = [];
 let nodes = []; // as last heard
 let absentSpace; // named in the address, but not among the spaces
 let timer; // set only between refreshes
+
+const chosen = (row) => [row.space, ""].includes(byId("space").value);
 
 async function refresh() {
   clearTimeout(timer);
@@ -43,6 +46,7 @@ async function refresh() {
     show(byId("health"));
   }
   if (spaces.value) {
+    fullSpaces = spaces.value.spaces.filter(({ advice }) => advice).map(({ name, advice }) => ({ space: name, advice }));
     const options = spaces.value.spaces.map(({ name }) => [name, name]);
     const named = new URLSearchParams(location.search).get("space");
     absentSpace = options.some(([name]) => name === named) ? null : named;
@@ -69,7 +73,7 @@ function showLate() {
 
 function withHistory({ value, scores, time }) {
   const bags = history.record(value.bags.map(withDelayedApart), value.missing, time);
-  const fleets = withSamples(withLengths(value.fleets ?? [], bags), tuples.fleets, { time, whole: !value.fleets_at_least });
+  const fleets = followFleets(withLengths(value.fleets ?? [], bags), tuples.fleets, { time, whole: !value.fleets_at_least });
   return { ...value, bags, fleets, scores: scores ? withSamples(scores, tuples.scores, { time }) : tuples.scores };
 }
 
@@ -79,7 +83,7 @@ const withDelayedApart = ({ delayed = 0, ...bag }) => ({ ...bag, delayed, claime
 // The time is when the request left, as shards that do not answer delay the reply.
 async function getBags() {
   const reply = { time: performance.now() / 1000, ...(await get("v1/bags?exact=true&fleets=true", TIMEOUT_SECONDS)) };
-  if (reply.value && !reply.value.missing) reply.scores = await readScores(reply.value.bags, tuples.scores);
+  if (reply.value && !reply.value.missing) reply.scores = await readScores(reply.value.bags.filter(chosen), tuples.scores);
   return reply;
 }
 
@@ -112,16 +116,16 @@ function listProblems(status, bags) {
 }
 
 function showTuples() {
-  const chosen = (row) => [row.space, ""].includes(byId("space").value);
   const blocked = tuples.blocked.filter(chosen);
   const mismatches = blocked.filter(takesWrongTypes).slice(0, NOTICES_OF_A_KIND);
   const loads = tuples.loads.filter(chosen);
   showBags({ bags: tuples.bags.filter(chosen), blocked, loads, whole: tuples.whole, space: byId("space").value });
-  showFleets(tuples.fleets.filter(chosen));
-  showScores(tuples.scores.filter(chosen));
+  showFleets(tuples.fleets?.filter(chosen) ?? []);
+  showScores(tuples.scores.filter(chosen), tuples.bags.filter(chosen));
   show(byId("notices"),
     absentSpace && notice("warn", `There is no space ${JSON.stringify(absentSpace)}, so this page shows all spaces.`),
     problems.map(([level, text, more]) => notice(level, text, more?.())),
+    fullSpaces.filter(chosen).slice(0, NOTICES_OF_A_KIND).map(({ advice }) => notice("warn", advice)),
     loads.slice(0, NOTICES_OF_A_KIND).map((load) => notice("warn", `In ${load.space}: ${load.advice}`)),
     mismatches.map((row) => notice("warn", `Workers are waiting on the wrong types. ${row.advice}`)));
 }
@@ -129,7 +133,7 @@ function showTuples() {
 // Polling rests until there is a token, and what the last one saw is forgotten.
 function askForToken(refusal) {
   forgetToken();
-  [history, tuples, problems, nodes, absentSpace] = [new History(), NO_TUPLES, [], [], null];
+  [history, tuples, problems, fullSpaces, nodes, absentSpace] = [new History(), NO_TUPLES, [], [], [], null];
   showTuples();
   clearPreview();
   byId("try-form").reset();

@@ -37,18 +37,23 @@ async function tryPattern() {
 const list = (rows) => html("ul", {}, rows.map((row) =>
   html("li", {}, html("code", {}, row.text), row.failures > 0 && html("small", {}, ` Failed ${counted(row.failures, "time")}`))));
 
-const commonestFirst = (rows, partOf) => [...Map.groupBy(rows, (row) => withoutNumbers(partOf(row.error)))].sort(([, a], [, b]) => b.length - a.length);
+const commonestFirst = (rows, partOf) => [...Map.groupBy(rows, (row) => partOf(row.error))].sort(([, a], [, b]) => b.length - a.length);
 
-// Errors that start and end alike share a heading. Each job is listed under a whole text that differs from its own at most by numbers.
-const byError = (rows) => commonestFirst(rows, errorSummary).map(([masked, alike]) => {
+// Lists jobs whose errors differ at most by numbers. The commonest error is shown whole, and of the others the lines that differ.
+const byNumbers = (rows) => commonestFirst(rows, errorCause).map(([cause, jobs], i, [[first]]) => {
+  const shown = new Set(first.split("\n"));
+  return [i ? cause.split("\n").filter((line) => !shown.has(line)).join("\n") || cause : plainError(jobs[0].error), jobs];
+});
+
+// Errors that start and end alike share a heading.
+const byError = (rows) => commonestFirst(rows, (error) => withoutNumbers(errorSummary(error))).map(([masked, alike]) => {
   const summaries = new Set(alike.map((row) => errorSummary(row.error)));
   const [summary] = summaries.size === 1 ? summaries : [masked];
   return html("div", { class: "group" },
     html("h4", {}, `${counted(alike.length, "job")}: ${summary || "no error was given"}`),
-    commonestFirst(alike, errorCause).map(([, jobs]) => [
+    commonestFirst(alike, (error) => withoutNumbers(errorCause(error))).map(([, jobs]) => [
       jobs.length < alike.length && quiet(`${counted(jobs.length, "job")}:`),
-      plainError(jobs[0].error) !== summary && errorText(plainError(jobs[0].error)),
-      list(jobs),
+      byNumbers(jobs).map(([text, same]) => [text !== summary && errorText(text), list(same)]),
     ]));
 });
 

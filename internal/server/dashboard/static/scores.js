@@ -1,38 +1,48 @@
-// The panel of best scores and sums. A bag has one if it keeps its best tuples, or if its only tuple has been updated.
+// The panel of best scores and sums. A bag has one if it keeps its best tuples, and may have one if it holds a single tuple.
 
 import { post } from "./api.js";
 import { lineChart } from "./charts.js";
-import { byId, heading, html, patternLink, show } from "./dom.js";
+import { byId, heading, html, limited, patternLink, show } from "./dom.js";
+import { count } from "./format.js";
 import { isJobs, keyOf } from "./history.js";
 
 const SCORES = 4;
+const MOST_FIELDS = 6;
 const TIMEOUT_SECONDS = 1;
 
-const score = new Intl.NumberFormat("en", { maximumSignificantDigits: 7 }).format;
-const firstField = ({ pattern }, type) => pattern.findIndex((field) => field.any === type);
-const fieldOf = (bag) => bag.cap?.field ?? [firstField(bag, "float"), firstField(bag, "int")].find((field) => field > 0);
+const rounded = new Intl.NumberFormat("en", { maximumSignificantDigits: 7 }).format;
+// JavaScript has rounded a larger int already.
+const exact = (n) => (Number.isSafeInteger(n) ? count(n) : Number.isInteger(n) ? n.toExponential(6) : String(n));
+
+// Only a cap says which field ranks a bag's tuples, so of the others every number is shown.
+const fieldsOf = ({ pattern, cap }) => (cap ? [cap.field] : [...pattern.keys()].filter((i) => i > 0 && ["int", "float"].includes(pattern[i].any)));
+const hasScore = (bag) => !isJobs(bag) && fieldsOf(bag).length > 0 && (bag.cap ? bag.waiting > 0 : bag.waiting === 1) && !bag.text.startsWith('("shardline.');
 
 async function read(bag) {
-  const { space, text, pattern, cap } = bag;
+  const { space, text, pattern, cap, isUpdated } = bag;
   const [operation, ranking] = cap ? ["top", { field: cap.field, lowest: Boolean(cap.lowest), max: 1 }] : ["rdp", {}];
   const { value } = await post(`v1/spaces/${encodeURIComponent(space)}/${operation}`, { pattern, ...ranking }, TIMEOUT_SECONDS);
-  const number = (value?.tuples?.[0] ?? value?.tuple)?.[fieldOf(bag)];
-  return { space, text, score: typeof number === "number" ? number : undefined };
+  const numbers = (value?.tuples?.[0] ?? value?.tuple ?? []).map((field) => (typeof field === "number" ? field : undefined));
+  return { space, text, isUpdated, fields: fieldsOf(bag), numbers };
 }
 
-// A new leader counts writes from 0, so the bags that are shown stay shown.
+// Tuples that are known to change come before those that may be parameters. A new leader counts writes from 0.
 export function readScores(bags, shown) {
-  const known = new Set(shown.map(keyOf));
-  const hasScore = (bag) => (bag.cap ? bag.waiting > 0 : bag.waiting === 1 && (bag.written > 1 || known.has(keyOf(bag))));
-  const merit = (bag) => 4 * known.has(keyOf(bag)) + 2 * Boolean(bag.cap) + (firstField(bag, "float") > 0);
-  const chosen = bags.filter((bag) => !isJobs(bag) && fieldOf(bag) && hasScore(bag)).sort((a, b) => merit(b) - merit(a));
-  return Promise.all(chosen.slice(0, SCORES).map(read));
+  const known = new Map(shown.map((row) => [keyOf(row), row]));
+  const all = bags.filter(hasScore).map((bag) => ({ ...bag, isUpdated: Boolean(bag.cap || bag.written > 1 || known.get(keyOf(bag))?.isUpdated) }));
+  const merit = (bag) => 4 * bag.isUpdated + 2 * known.has(keyOf(bag)) + Boolean(bag.cap);
+  return Promise.all(all.sort((a, b) => merit(b) - merit(a)).slice(0, SCORES).map(read));
 }
 
-export function showScores(scores) {
-  const plot = (row) => html("div", {},
-    html("h2", {}, patternLink(row), row.score !== undefined && score(row.score)),
-    lineChart("Value", [["", row.samples.map((sample) => [sample.time, sample.score])]], { format: score, fromZero: false }));
+function plots(row) {
+  const plot = (field) => html("div", {},
+    html("h2", {}, patternLink(row), row.fields.length > 1 && html("small", {}, `Field ${field}`), row.numbers[field] !== undefined && exact(row.numbers[field])),
+    lineChart("Value", [["", row.samples.map(({ time, numbers }) => [time, numbers[field]])]], { format: rounded, fromZero: false }));
+  return [row.fields.slice(0, MOST_FIELDS).map(plot), limited(row.fields, MOST_FIELDS)];
+}
+
+export function showScores(scores, bags) {
   byId("scores").hidden = scores.length === 0;
-  show(byId("scores"), heading("Best scores and sums"), html("div", { class: "plots" }, scores.map(plot)));
+  show(byId("scores"), heading("Best scores and sums", "Capped bags and single tuples"),
+    html("div", { class: "plots" }, scores.map(plots)), limited(bags.filter(hasScore), SCORES));
 }
