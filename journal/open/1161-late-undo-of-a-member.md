@@ -1,7 +1,8 @@
 # 1161. A member comes back after its last job has appeared
 
-- **Found by.** The fix of bug 901, which leaves it.
-- **How it shows.** A take removes a group's last members, and puts them back more than 3 s later. The last job has appeared by then. A drain's put-back is a plain `out`, so by reading, its members leave their group at once.
-- **Cause.** A take can be undone for a day, and a taker that has gone away sends no receipt. The shard cannot tell it from one that will undo.
-- **What is left to try.** Libraries could keep a take's hold alive as they do a claim. That would cover slow callers, but not an undo by ID after the taker's death, and not the libraries of 0.4.
+- **Found by.** The fix of bug 901, which left it.
+- **How it showed.** A take removed a group's last members, and put them back more than 3 s later. The last job had appeared by then.
+- **Fixed.** A taken member now holds its group as a claim would. The libraries confirm each such take, by an undo that keeps all its tuples. Until then the taker's gateway keeps the hold alive, and the shard gives up only after a minute without a word. `sim.TestHowLongATakenMemberHoldsItsGroup` shows it.
+- **Cost.** Each take of members logs one more entry. If a taker dies between its take's commit and its confirmation, the last job comes a minute late.
+- **Open.** An undo still comes too late after a minute without a connection, or after 3 s from a library of 0.4, which confirms nothing. No rule can mend the first. A shard cannot tell a dead taker from one that will return, so it must hold the group for the day in which an undo is allowed, or refuse the undo and lose the tuples, or let it come late.
 - **Case.** `bugs/reported/found/1161_late_undo_of_a_member.py`.

@@ -1,7 +1,8 @@
 """A take that is undone has changed nothing, so its members hold their last job back (docs/reference/guarantees.md). Here `in` takes
-all of a group's members, and its reader goes away after 6 s. With CONTROL=1 it does so after 1 s."""
+all of a group's members, is without a connection for 70 s, and then loses its reader. With CONTROL=1 that lasts 20 s."""
 
 import os
+import signal
 import subprocess
 import time
 
@@ -13,7 +14,12 @@ with Cluster(nodes=1, shards=1) as c:
     space.group([("relax", n, "C" * 10_000) for n in range(40)], then=("choose", 1))
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
     take = c.spawn("in", '("relax", ?int, ?string)', "--max", 40, **pipes)
-    time.sleep(1 if os.environ.get("CONTROL") else 6)
+    time.sleep(1)
+    take.send_signal(signal.SIGSTOP)
+    c.kill(0)
+    c.start(0)
+    time.sleep(20 if os.environ.get("CONTROL") else 70)
+    take.send_signal(signal.SIGCONT)
     take.stdout.close()
     take.wait(30)
     assert c.cli("rdp", '("relax", ?int, ?string)').stdout, "no member was put back"

@@ -58,3 +58,11 @@ def test_an_endless_group_is_refused(space):
     with pytest.raises(shardline.TooLarge, match="a group may have"):
         space.group(iter(lambda: ("part", 7, 0), None), then=("reduce", 7))
     assert space.count("part", int, int).waiting == 0
+
+
+@pytest.mark.parametrize("remove", ["take", "cancel"])
+def test_an_idle_taker_of_a_member_lets_its_group_go_on(space, behind_proxy, remove):
+    space.group([("member", 1)], then=("last", 1))
+    getattr(behind_proxy, remove)("member", int)
+    assert space.read("last", int, timeout=30) == ("last", 1)
+    behind_proxy.out("next", 1)

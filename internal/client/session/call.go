@@ -39,6 +39,9 @@ type call struct {
 	delivers, undelivered bool
 	// haulSpace is set from the answer to a large take until the slot's next request. It is that take's space.
 	haulSpace uint64
+	// unconfirmed counts the tuples of a take for which a group waits. isConfirmation marks the undo that keeps them all.
+	unconfirmed    int
+	isConfirmation bool
 	// throttle, if it is set, has counted the call as under way since throttledAt.
 	throttle    *throttle
 	throttledAt time.Duration
@@ -138,10 +141,10 @@ func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 	if err := s.awaitEnd(ctx, c); err != nil {
 		return wire.Reply{}, err
 	}
-	reply, err := c.reply, c.err
+	reply, err, confirms := c.reply, c.err, c.unconfirmed > 0
 	s.mu.Lock()
 	s.recycle(c)
-	if len(s.unreleased) > 0 {
+	if confirms || len(s.unreleased) > 0 {
 		s.startReleases()
 		s.unlockAndFlushLater()
 	} else {
@@ -297,6 +300,7 @@ func (s *Session) signalIfSettled() {
 }
 
 func (s *Session) recycle(c *call) {
+	s.confirm(c)
 	c.request, c.reply, c.err, c.sentOn = wire.Request{}, wire.Reply{}, nil, nil
 	if s.slots[c.slot] == c { // unless its undo has taken over
 		s.free = append(s.free, c)

@@ -56,6 +56,18 @@ func (s *Session) startUndo(take *call, kept int) *call {
 	return undo
 }
 
+func holdsGroupBack(r *wire.Request, reply *wire.Reply) bool {
+	return (r.Op == wire.OpIn || r.Op == wire.OpInp) && r.Name == "" && r.Area == wire.Waiting && wire.HasMember(reply.Notes)
+}
+
+// confirm lets a group go on, once the take of its members will not be undone. Unlike a receipt, an undo finds its shard through any node.
+func (s *Session) confirm(take *call) {
+	if take.unconfirmed > 0 && s.slots[take.slot] == take && !s.isShutDown {
+		s.startUndo(take, take.unconfirmed).isConfirmation = true
+	}
+	take.unconfirmed, take.isConfirmation = 0, false
+}
+
 func (s *Session) undoPending(undo *wire.Request, cause error) error {
 	return &UndoPending{ID: undoid.Of(s.knownAs, undo), cause: outcomeUnknown(cause)}
 }
@@ -88,7 +100,7 @@ func (s *Session) Take(ctx context.Context, request *wire.Request) (*Delivery, e
 	}
 	d, err := &Delivery{Reply: c.reply, session: s}, c.err
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockAndFlushLater()
 	if c.undelivered {
 		d.take, c.request.Pattern = c, bytes.Clone(c.request.Pattern)
 		return d, nil
@@ -107,7 +119,7 @@ func (d *Delivery) CanUndo() bool { return d.take != nil }
 func (d *Delivery) Keep() {
 	if d.take != nil {
 		d.session.mu.Lock()
-		defer d.session.mu.Unlock()
+		defer d.session.unlockAndFlushLater()
 		d.release()
 	}
 }
@@ -170,7 +182,7 @@ func (s *Session) concludeUndo(undo *call, reply *wire.Reply) {
 		})
 	default:
 		err := s.undoPending(&undo.request, reply.Err())
-		if undo.orphan && s.config.Log != nil {
+		if undo.orphan && !undo.isConfirmation && s.config.Log != nil {
 			go s.config.Log("a take could not be undone: " + err.Error())
 		}
 		s.end(undo, err)

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -62,24 +64,30 @@ func (o *receipt) start() { o.reply(&wire.Reply{}) }
 type haul struct {
 	shard uint32
 	take  command.Request
+	// hasMembers is set while a group waits for its taker. since is the time of the answer, or of the last sign of life.
+	hasMembers bool
+	since      time.Duration
 }
 
 func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
-	tookMembers := outcome.Secret == 0 && wire.HasMember(outcome.Notes)
+	tookMembers := outcome.Secret == 0 && r.askedArea == wire.Waiting && wire.HasMember(outcome.Notes)
 	if len(outcome.Tuples) < largeHaulBytes && !tookMembers || r.Name != "" {
 		return
 	}
 	if r.client.hauls == nil {
 		r.client.hauls = map[uint32]haul{}
 	}
-	r.client.hauls[r.Slot] = haul{shard, r.identity()}
+	r.client.hauls[r.Slot] = haul{shard, r.identity(), tookMembers, r.gateway.env.Now()}
+	if tookMembers {
+		r.client.awaitConfirmations()
+	}
 }
 
 func (c *Client) acknowledgeHaul(next *Request) {
 	if last, ok := c.hauls[next.Slot]; ok && last.take.Seq < next.Seq {
 		delete(c.hauls, next.Slot)
-		// An undo needs that answer, and another take or update on the same shard replaces it.
-		if next.Op != wire.OpUndo && !next.recordsOn(last.shard) {
+		// An undo needs that answer, and another take or update on the same shard replaces it. A group cannot wait for that, since it may block.
+		if next.Op != wire.OpUndo && (last.hasMembers || !next.recordsOn(last.shard)) {
 			c.gateway.call(last.shard, &command.Acknowledge{Request: last.take}, nil)
 		}
 	}

@@ -38,6 +38,8 @@ type Hello struct {
 	Receipts bool `msg:"receipts,omitempty"`
 	// Pauses says that the client knows Reply.Paused.
 	Pauses bool `msg:"pauses,omitempty"`
+	// Confirms says that the client follows each unnamed take of a group's members with an OpUndo, if only one that keeps them all.
+	Confirms bool `msg:"confirms,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.

@@ -310,8 +310,8 @@ func (z *Group) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -356,6 +356,10 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Pauses == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Confirms == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -428,6 +432,11 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "pauses"
 			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.Pauses)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "confirms"
+			o = append(o, 0xa8, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x73)
+			o = msgp.AppendBool(o, z.Confirms)
 		}
 	}
 	return
@@ -561,6 +570,12 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
+		case "confirms":
+			z.Confirms, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Confirms")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -575,7 +590,7 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize
+	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

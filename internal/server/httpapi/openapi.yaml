@@ -25,6 +25,8 @@ paths:
                 tuples: {$ref: "#/components/schemas/Tuples"}
                 priority: {$ref: "#/components/schemas/Priority"}
                 delay_ms: {$ref: "#/components/schemas/Delay"}
+                then: {$ref: "#/components/schemas/Tuple"}
+                allow_parked: {type: boolean}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -214,6 +216,8 @@ paths:
                 updates: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Update"}}
                 priority: {$ref: "#/components/schemas/Priority"}
                 delay_ms: {$ref: "#/components/schemas/Delay"}
+                then: {$ref: "#/components/schemas/Tuple"}
+                allow_parked: {type: boolean}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}

@@ -38,6 +38,8 @@ type client struct {
 	unnumbered  bool
 	// only, if set, is the one node that it knows.
 	only *server
+	// confirms is set if its user confirms each take of a group's members.
+	confirms bool
 	// cannotResend makes it a client that follows no resends.
 	cannotResend bool
 	// servesHTTP, with cannotResend, makes it like the session of a node's HTTP requests.
@@ -85,8 +87,10 @@ const codeDied = "died"
 
 func (s *simulation) newClient() *client { return s.newClientAt(nil) }
 
-func (s *simulation) newClientAt(only *server) *client {
-	c := &client{s: s, id: s.Rand.Uint64() | 1, only: only}
+func (s *simulation) newClientAt(only *server) *client { return s.startClient(&client{only: only}) }
+
+func (s *simulation) startClient(c *client) *client {
+	c.s, c.id = s, s.Rand.Uint64()|1
 	s.clients = append(s.clients, c)
 	c.watch()
 	return c
@@ -290,7 +294,7 @@ func (c *client) reconnect() {
 			conn.toClient(c.reconnect)
 		}
 	})
-	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend, Machine: c.machine}
+	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend, Confirms: c.confirms, Machine: c.machine}
 	if c.connections++; !c.unnumbered {
 		hello.Number = c.connections
 	}

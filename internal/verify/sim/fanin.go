@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -32,7 +33,7 @@ func (s *simulation) startFanIn() {
 		return
 	}
 	var rounds int
-	s.actor(s.newClient(), func(t *world.Task, c *client) {
+	s.actor(s.startClient(&client{confirms: true}), func(t *world.Task, c *client) {
 		rounds++
 		f := &fanIn{simulation: s, c: c, round: rounds, allowParked: s.Chance(0.5)}
 		if members := s.Rand.IntN(4); f.write(t, members) {
@@ -119,7 +120,7 @@ func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
 			t.Sleep(0, f.pace)
 		}
 	}
-	cancel := func(t *world.Task) { f.must(t, wire.Request{Op: wire.OpIn, Pattern: member}) }
+	cancel := func(t *world.Task) { f.takeForGood(t, member) }
 	switch f.Rand.IntN(4) {
 	case 0:
 		f.must(t, wire.Request{Op: wire.OpRelease, Claim: claim, DelayMillis: f.someSchedule().DelayMillis})
@@ -141,6 +142,14 @@ func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
 	f.results++
 	return func(t *world.Task) {
 		f.must(t, wire.Request{Op: wire.OpFinish, Claim: claim, Tuples: encode("partial", f.round)})
+	}
+}
+
+// takeForGood confirms its take, as the libraries do.
+func (f *fanIn) takeForGood(t *world.Task, member []byte) {
+	reply := f.must(t, wire.Request{Op: wire.OpIn, Pattern: member})
+	if take := f.c.calls[reply.Slot]; take.reply == reply {
+		f.c.undo(take, 1).wait(t)
 	}
 }
 
@@ -170,7 +179,7 @@ func (f *fanIn) sendOnDetour(t *world.Task) {
 		take.wait(t)
 		t.Sleep(0, f.pace)
 		f.counts["members put back"] += int(f.c.undo(take, 0).wait(t).Count)
-		f.wasUndoneLate = f.wasUndoneLate || f.Now()-take.began > 2*time.Second
+		f.wasUndoneLate = f.wasUndoneLate || f.Now()-take.began > limits.LostGatewayLeases*limits.DefaultLease
 	}
 }
 

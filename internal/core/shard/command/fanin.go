@@ -4,7 +4,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple FanIn Ended EndedMembers GroupReport GroupChange ReportTaken Recount
+//msgp:tuple FanIn Ended EndedMembers GroupReport GroupChange TakeID ReportTaken KeepTaken Recount
 
 // FanIn ties a run to a group of jobs. The run's schedule says whether it has members or the last job.
 type FanIn struct {
@@ -48,8 +48,18 @@ type GroupChange struct {
 	Members int64
 }
 
-// ReportTaken is logged by a leader. It sends the reports that wait for an undo, up to this serial number.
-type ReportTaken struct{ Through uint64 }
+// TakeID is the library ID of a take of members.
+type TakeID struct {
+	Client uint64
+	Slot   uint32
+	Seq    uint64
+}
+
+// ReportTaken sends the reports that wait for a take's undo. The take can still be undone.
+type ReportTaken struct{ Take TakeID }
+
+// KeepTaken tells a leader that a taker is still connected, and has yet to confirm or undo its take.
+type KeepTaken struct{ Take TakeID }
 
 // Recount is logged by each leader after a recovery, with no Stage. With one, it is a message. See machine/recount.go.
 type Recount struct {
@@ -116,3 +126,4 @@ func (l *Message) Recount() (c Recount, err error) {
 //revive:disable:exported
 func (*ReportTaken) Kind() Kind { return KindReportTaken }
 func (*Recount) Kind() Kind     { return KindRecount }
+func (*KeepTaken) Kind() Kind   { return KindKeepTaken }

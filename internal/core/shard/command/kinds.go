@@ -86,6 +86,7 @@ const (
 	KindSupply      Kind = 81
 	KindFindTake    Kind = 82
 	KindWatchJobs   Kind = 83
+	KindKeepTaken   Kind = 84
 	KindStarved     Kind = 85
 	KindAwaitRuns   Kind = 87
 	KindCarryOn     Kind = 88
@@ -191,6 +192,7 @@ var kinds = [Kinds]struct {
 	KindReport:      {empty[Report], wire.Version4},
 	KindFindTake:    {empty[FindTake], wire.Version5},
 	KindWatchJobs:   {empty[WatchJobs], wire.Version5},
+	KindKeepTaken:   {empty[KeepTaken], wire.Version5},
 	KindStarved:     {empty[Starved], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindSupply:      {empty[Supply], wire.Version4},

@@ -5,37 +5,45 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// undoPatience is how long a group waits for the undo of a take of its members, if the taker says nothing more.
-const undoPatience = 3 * time.Second
+const (
+	// takerPatience is how long a group waits for a taker of its members of whom nothing is heard. A claim whose node is lost lasts as long.
+	takerPatience    = limits.LostGatewayLeases * limits.DefaultLease
+	checkTakersEvery = time.Second
+)
 
 // fanIns is a leader's part in groups of jobs.
 type fanIns struct {
-	// taken has the times at which it first saw reports that wait for an undo, oldest first. See machine/taken_members.go.
-	taken []takenAt
+	// silences has, for each take whose reports wait for an undo, how long nothing has been heard. See machine/taken_members.go.
+	silences  map[command.TakeID]time.Duration
+	checkedAt time.Duration
 	// recounted is the Base of the last Recount that it has proposed.
 	recounted uint64
 }
 
-type takenAt struct {
-	serial uint64
-	at     time.Duration
-}
-
+// tickTakenMembers counts checks and not time, so that a pause of this node costs no taker anything.
 func (l *leader) tickTakenMembers() {
-	f, last := &l.fanIns, l.machine.LastTaken()
-	if last == 0 {
-		f.taken = nil
+	f := &l.fanIns
+	if l.now()-f.checkedAt < checkTakersEvery {
 		return
 	}
-	if n := len(f.taken); n == 0 || f.taken[n-1].serial < last {
-		f.taken = append(f.taken, takenAt{last, l.now()})
+	before := f.silences
+	f.silences, f.checkedAt = map[command.TakeID]time.Duration{}, l.now()
+	for _, take := range l.machine.UnconfirmedTakes() {
+		if before[take] < takerPatience {
+			f.silences[take] = before[take] + checkTakersEvery
+		} else {
+			l.proposeOwn(&command.ReportTaken{Take: take})
+		}
 	}
-	for ; len(f.taken) > 0 && l.now()-f.taken[0].at >= undoPatience; f.taken = f.taken[1:] {
-		l.proposeOwn(&command.ReportTaken{Through: f.taken[0].serial})
-	}
+}
+
+func (l *leader) serveKeepTaken(c *call, asked *command.KeepTaken) {
+	delete(l.fanIns.silences, asked.Take)
+	c.answer(command.Outcome{Status: command.Done})
 }
 
 // recountGroups logs Recount once for each generation of the catalog. A shard that has lost writes does so before it serves a call.

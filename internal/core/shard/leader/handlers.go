@@ -40,6 +40,8 @@ func init() {
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
 		command.KindUndo:        {serve: l.propose, applied: l.undoApplied},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
+		command.KindReportTaken: {serve: l.propose},
+		command.KindKeepTaken:   {serve: typed(l.serveKeepTaken)},
 		command.KindRequeue:     {serve: typed(l.serveRequeue)},
 
 		// Open takes

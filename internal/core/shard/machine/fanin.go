@@ -18,11 +18,10 @@ type groups struct {
 	// early has, by group, the messages that told of ended members before the last job had arrived.
 	// They are running (running.go) until it has, so that a wait for those members goes on.
 	early map[uint64]earlyRecord
-	// taken and lastTaken are explained in taken_members.go. due are the reports that the present command has freed.
-	taken     map[slotID]takenRecord
-	lastTaken uint64
-	due       []postedMessage
-	recount   recountRecord
+	// taken is explained in taken_members.go. due are the reports that the present command has freed.
+	taken   map[slotID]takenRecord
+	due     []postedMessage
+	recount recountRecord
 	// isUncounted is set while a message is stored that was on its way during a recount.
 	isUncounted bool
 }
@@ -172,7 +171,7 @@ func (m *Machine) saveGroups(record *ledgerRecord) {
 	for _, group := range slices.Sorted(maps.Keys(m.groups.early)) {
 		record.Early = append(record.Early, m.groups.early[group])
 	}
-	record.Taken, record.LastTaken = m.takenInOrder(), m.groups.lastTaken
+	record.Taken = m.takenInOrder()
 	if recount := m.groups.recount; recount.Logged != 0 {
 		recount.Stages = slices.Clone(recount.Stages)
 		record.Recount = &recount
@@ -181,7 +180,7 @@ func (m *Machine) saveGroups(record *ledgerRecord) {
 
 // loadGroups follows loadPending.
 func (m *Machine) loadGroups(record *ledgerRecord) {
-	m.groups = groups{early: map[uint64]earlyRecord{}, taken: map[slotID]takenRecord{}, lastTaken: record.LastTaken}
+	m.groups = groups{early: map[uint64]earlyRecord{}, taken: map[slotID]takenRecord{}}
 	for _, early := range record.Early {
 		m.groups.early[early.Group] = early
 		for _, message := range early.Messages {

@@ -170,7 +170,7 @@ func TestAMemberWhoseTakeIsUndoneStaysInItsGroup(t *testing.T) {
 		require.False(t, g.hasLastJob())
 
 		g.take(shard, 14, command.Take{Request: g.request(1)})
-		g.run(shard, &command.ReportTaken{Through: g.shards[shard].LastTaken()}, nil)
+		g.run(shard, &command.ReportTaken{Take: g.shards[shard].UnconfirmedTakes()[0]}, nil)
 		require.False(t, g.hasLastJob())
 		require.False(t, g.holdsWait(shard))
 		g.run(shard, &command.Undo{Request: g.request(1)}, nil)

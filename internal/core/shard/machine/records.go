@@ -133,11 +133,10 @@ type ledgerRecord struct {
 	ValuesMended uint64 `msg:"vm,omitempty"`
 	// Reports is empty before version 4.
 	Reports []reportRecord `msg:"gr,omitempty"`
-	// These four are empty before cluster version 5.
-	Early     []earlyRecord  `msg:"ge,omitempty"`
-	Taken     []takenRecord  `msg:"gt,omitempty"`
-	LastTaken uint64         `msg:"gl,omitempty"`
-	Recount   *recountRecord `msg:"gc,omitempty"`
+	// These three are empty before cluster version 5.
+	Early   []earlyRecord  `msg:"ge,omitempty"`
+	Taken   []takenRecord  `msg:"gt,omitempty"`
+	Recount *recountRecord `msg:"gc,omitempty"`
 	// Pending and LastPending are empty before version 4.
 	Pending     []pendingRecord `msg:"pu,omitempty"`
 	LastPending uint64          `msg:"lp,omitempty"`
@@ -207,7 +206,7 @@ type earlyRecord struct {
 // takenRecord has the reports of a slot's last take, which may yet be undone.
 type takenRecord struct {
 	Slot    slotID
-	Serial  uint64
+	Seq     uint64
 	Reports []postedMessage
 }
 

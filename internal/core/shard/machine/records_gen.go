@@ -1542,8 +1542,8 @@ func (z *jobBagsRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(44)
+	var zb0001Mask uint64 /* 44 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1641,65 +1641,61 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.LastTaken == 0 {
+	if z.Recount == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Recount == nil {
+	if z.Pending == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Pending == nil {
+	if z.LastPending == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.LastPending == 0 {
+	if z.Conversions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Conversions == nil {
+	if z.Running == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Running == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Capped == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Moves == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Tenures == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Pauses == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Usage == nil {
+	if z.Bookings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Bookings == nil {
+	if z.JobBags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.JobBags == nil {
+	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Bars == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80000000000
-	}
 	if z.Kept == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000000
+		zb0001Mask |= 0x80000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2028,11 +2024,6 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "gl"
-			o = append(o, 0xa2, 0x67, 0x6c)
-			o = msgp.AppendUint64(o, z.LastTaken)
-		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "gc"
 			o = append(o, 0xa2, 0x67, 0x63)
 			if z.Recount == nil {
@@ -2045,7 +2036,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
@@ -2063,12 +2054,12 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "lp"
 			o = append(o, 0xa2, 0x6c, 0x70)
 			o = msgp.AppendUint64(o, z.LastPending)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "cv"
 			o = append(o, 0xa2, 0x63, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Conversions)))
@@ -2080,7 +2071,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "rn"
 			o = append(o, 0xa2, 0x72, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
@@ -2092,7 +2083,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "cb"
 			o = append(o, 0xa2, 0x63, 0x62)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
@@ -2100,7 +2091,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Capped[za0033])
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "rk"
 			o = append(o, 0xa2, 0x72, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
@@ -2111,7 +2102,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Moves[za0034].Value)
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "tn"
 			o = append(o, 0xa2, 0x74, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
@@ -2123,7 +2114,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "ps"
 			o = append(o, 0xa2, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
@@ -2135,7 +2126,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -2147,7 +2138,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "bk"
 			o = append(o, 0xa2, 0x62, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
@@ -2159,7 +2150,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "jb"
 			o = append(o, 0xa2, 0x6a, 0x62)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
@@ -2171,7 +2162,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "bc"
 			o = append(o, 0xa2, 0x62, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
@@ -2188,7 +2179,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Bars[za0040].Attempt)
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
@@ -3031,12 +3022,6 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "gl":
-			z.LastTaken, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LastTaken")
-				return
-			}
 		case "gc":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3467,7 +3452,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0028 := range z.Taken {
 		s += z.Taken[za0028].Msgsize()
 	}
-	s += 3 + msgp.Uint64Size + 3
+	s += 3
 	if z.Recount == nil {
 		s += msgp.NilSize
 	} else {
@@ -4844,7 +4829,7 @@ func (z *takenRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Slot.client)
 	o = msgp.AppendUint32(o, z.Slot.slot)
-	o = msgp.AppendUint64(o, z.Serial)
+	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
 	for za0001 := range z.Reports {
 		o, err = z.Reports[za0001].MarshalMsg(o)
@@ -4888,9 +4873,9 @@ func (z *takenRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Slot", "slot")
 		return
 	}
-	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Serial")
+		err = msgp.WrapError(err, "Seq")
 		return
 	}
 	var zb0003 uint32

@@ -24,7 +24,7 @@ type departures struct {
 	places map[groupPath]int
 	bags   map[store.BagKey]bool
 	// taker is set if the command is a take that may be undone.
-	taker *slotID
+	taker *command.Request
 }
 
 // reportPath leads from the space of some members to the space and shard of their last job.
@@ -126,7 +126,7 @@ func (m *Machine) reportDepartures(finished []*Claim, after []command.Receipt) {
 		for _, posted.Message = range m.reportMessages(path, byPath[path]) {
 			switch {
 			case d.taker != nil:
-				m.holdForUndo(*d.taker, posted)
+				m.holdForUndo(d.taker, posted)
 			case len(after) == 0:
 				m.sendReport(posted)
 			default:

@@ -12,18 +12,18 @@ import (
 // A member whose take is undone stays in its group. So the report of such a take waits until its slot's record changes, which
 // an undo, the taker's receipt and its next request all bring about. An undo first reports that its members have come back.
 //
-// A taker may also just go away, so the leader has the report sent after a while. A later undo still counts, unless the last job has appeared.
+// A taker may also die, so the leader has the report sent once it has long heard nothing of it. A later undo still counts, unless the last job has appeared.
 
 // noteTaker is for a take that hands its tuples to its caller.
 func (m *Machine) noteTaker(c *command.Take) {
 	if len(m.departures.groups) > 0 && c.Name == "" && c.Client != 0 && c.Area == wire.Waiting && m.Version() >= wire.Version5 {
-		m.departures.taker = new(slotOf(&c.Request))
+		m.departures.taker = &c.Request
 	}
 }
 
-func (m *Machine) holdForUndo(slot slotID, report postedMessage) {
-	m.groups.lastTaken++
-	m.groups.taken[slot] = takenRecord{slot, m.groups.lastTaken, append(m.groups.taken[slot].Reports, report)}
+func (m *Machine) holdForUndo(take *command.Request, report postedMessage) {
+	slot := slotOf(take)
+	m.groups.taken[slot] = takenRecord{slot, take.Seq, append(m.groups.taken[slot].Reports, report)}
 }
 
 // freeReports has the reports of a slot's last take sent at the end of this command.
@@ -41,22 +41,22 @@ func (m *Machine) sendFreedReports() {
 	m.groups.due = nil
 }
 
-// LastTaken returns a serial number that covers all the reports which wait for an undo, or zero if none does.
-func (m *Machine) LastTaken() uint64 {
-	if len(m.groups.taken) == 0 {
-		return 0
+// UnconfirmedTakes returns, in order, the takes whose reports wait for an undo.
+func (m *Machine) UnconfirmedTakes() (takes []command.TakeID) {
+	for _, taken := range m.takenInOrder() {
+		takes = append(takes, command.TakeID{Client: taken.Slot.client, Slot: taken.Slot.slot, Seq: taken.Seq})
 	}
-	return m.groups.lastTaken
+	return takes
 }
 
 func (m *Machine) reportTaken(c *command.ReportTaken) {
-	for _, taken := range m.takenInOrder() {
-		if taken.Serial <= c.Through {
-			m.freeReports(taken.Slot)
-		}
+	if slot := (slotID{c.Take.Client, c.Take.Slot}); m.groups.taken[slot].Seq == c.Take.Seq {
+		m.freeReports(slot)
 	}
 }
 
 func (m *Machine) takenInOrder() []takenRecord {
-	return slices.SortedFunc(maps.Values(m.groups.taken), func(a, b takenRecord) int { return cmp.Compare(a.Serial, b.Serial) })
+	return slices.SortedFunc(maps.Values(m.groups.taken), func(a, b takenRecord) int {
+		return cmp.Or(cmp.Compare(a.Slot.client, b.Slot.client), cmp.Compare(a.Slot.slot, b.Slot.slot))
+	})
 }

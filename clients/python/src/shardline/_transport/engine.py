@@ -10,6 +10,7 @@ says which side won, and a take whose caller has left is undone.
 from __future__ import annotations
 
 import math
+import weakref
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -37,6 +38,9 @@ _CONFIRM_SECONDS = 1.0
 _ASK_IF_DONE_AFTER = 0.05
 _STAY_AT_LEAST = 1.0
 _UNDO_AGAIN_AFTER = 0.5
+# A take that was collected this long ago has reached its caller, whatever still refers to it.
+_SURELY_DELIVERED_AFTER = 3.0
+_LOOK_IF_DELIVERED_AFTER = 0.01
 # Nothing wakes the engine when a caller lets go of a won take's slot.
 _LOOK_FOR_SLOTS_AFTER = 0.01
 _MAX_HINTS = 256
@@ -170,6 +174,9 @@ class Engine:
         for take in self._won.takes():
             if take.reply is not None and take.win_prize():
                 self._put_back(take, take.reply)
+            elif confirmation := self._won.confirmations.get(take.request["slot"]):
+                self._won.remove(take)
+                self._confirm(confirmation)
         for claim in self.holdings.releasable() - ending:
             self.holdings.release(claim, self.holdings.claims[claim])
         self._acknowledge_large_answers()
@@ -178,7 +185,7 @@ class Engine:
         """Give their slots one more request. Otherwise the shards keep the tuples for a day."""
         if self.stream is None:
             return
-        self._won.move_unused(self._free_slots)
+        self._won.move_unused(self._free_slots, self._confirm)
         for slot in self._large_answers.keys() & set(self._free_slots):
             self._free_slots.remove(slot)
             self._free_slots.append(slot)  # The next request takes the last.
@@ -343,7 +350,7 @@ class Engine:
     def _send_unsent(self) -> None:
         if self.is_paused:
             return
-        self._won.move_unused(self._free_slots)
+        self._won.move_unused(self._free_slots, self._confirm)
         while self.stream is not None and (call := self._queue.pop(self._slots_in_use)):
             request = call.request
             if request["op"] == wire.PING and call.space is not None:
@@ -484,10 +491,8 @@ class Engine:
         call.ended = True
         del self._calls[call]
         self._queue.remove(call)
-        if isinstance(outcome, dict) and "tuples" in outcome and _undo.returns_tuples(call):
-            call.sent, call.prize = False, [True]
-            del self._slots[call.request["slot"]]
-            self._won.add(call)
+        if isinstance(outcome, dict) and "tuples" in outcome:
+            self._keep_slot_of_take(call, outcome)
         self._free_slot(call)
         if call.companion is not None and not call.companion.ended:
             self._cancel(call.companion)
@@ -522,6 +527,49 @@ class Engine:
 
     # Takes whose tuples will not reach their callers.
 
+    def _keep_slot_of_take(self, call: Call[Any], reply: Message) -> None:
+        if _undo.returns_tuples(call):
+            call.sent, call.prize = False, [True]
+            del self._slots[call.request["slot"]]
+            self._won.add(call)
+        if "notes" not in reply or not _undo.holds_group_back(call.request, reply):
+            return
+        confirmation = _undo.undo_of(call.request) | {"kept": reply["count"]}
+        if call.discards:
+            call.sent = False
+            self._confirm(confirmation)
+        else:
+            self._won.confirmations[confirmation["slot"]] = confirmation
+            self._await_delivery(weakref.ref(call), confirmation, math.inf)
+
+    def _await_delivery(
+        self, ref: weakref.ref[Call[Any]], confirmation: Message, due: float
+    ) -> None:
+        """Keep the engine awake, since each tick confirms the takes that nothing refers to."""
+        take = ref()
+        if take is None or self._won.confirmations.get(confirmation["slot"]) is not confirmation:
+            return
+        if not take.prize:
+            due = min(due, self.clock.now + _SURELY_DELIVERED_AFTER)
+        if self.clock.now >= due and self._won.remove(take):
+            self._confirm(confirmation)
+        else:
+            again = partial(self._await_delivery, ref, confirmation, due)
+            self.clock.after(_LOOK_IF_DELIVERED_AFTER, again)
+
+    def _confirm(self, confirmation: Message) -> None:
+        undo = Call(confirmation, ignore)
+        undo.notify = ignore
+        self._send_in_slot(undo)
+
+    def _send_in_slot(self, undo: Call[None]) -> None:
+        undo.sent = True
+        self._seq += 1  # so that the slot's next request has a higher one than the undo
+        self._calls[undo], self._slots[undo.request["slot"]] = None, undo
+        self._send(undo)
+        if self._is_stopped:
+            self._end(undo, errors.Closed("the client was closed"))
+
     def _can_undo(self, call: Call[Any]) -> bool:
         """Whether call is an undecided take that an undo can end."""
         return call.sent and _undo.returns_tuples(call)
@@ -542,13 +590,9 @@ class Engine:
     def _start_undo(self, take: Call[Any]) -> Message:
         """Give a take's slot to its undo, and return that request."""
         undo = Call(_undo.undo_of(take.request), ignore)
-        undo.notify, undo.sent = partial(self._warn_unless_undone, undo), True
+        undo.notify = partial(self._warn_unless_undone, undo)
         undo.on_settled, take.on_settled = take.on_settled, ignore
-        self._seq += 1  # so that the slot's next request has a higher one than the undo
-        self._calls[undo], self._slots[undo.request["slot"]] = None, undo
-        self._send(undo)
-        if self._is_stopped:
-            self._end(undo, errors.Closed("the client was closed"))
+        self._send_in_slot(undo)
         return undo.request
 
     def _send_again(self, call: Call[Any]) -> None:

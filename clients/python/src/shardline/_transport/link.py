@@ -362,7 +362,7 @@ class Link:
     def _hello(self) -> wire.Message:
         hello: wire.Message = {"version": wire.VERSION, "client": self._engine.client_id}
         hello.update(host=_machine_name(), machine=_machine_name(), process=os.getpid())
-        hello.update(resends=True, receipts=True, pauses=True)
+        hello.update(resends=True, receipts=True, pauses=True, confirms=True)
         if self._engine.holdings.claims:
             hello["claims"] = claim_lists.for_hello(self._engine.holdings)
         if self.cluster_version:

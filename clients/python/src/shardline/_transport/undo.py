@@ -11,6 +11,7 @@ import struct
 import weakref
 import zlib
 from collections import deque
+from collections.abc import Callable
 from typing import Any
 
 from . import wire
@@ -27,11 +28,17 @@ def returns_tuples(call: Call[Any]) -> bool:
 
 
 def needs_receipt(request: Message, reply: Message) -> bool:
-    """Whether the shard keeps many bytes, or holds a group back, until the slot's next request."""
+    """Whether the shard keeps many bytes until the slot's next request."""
     if request["op"] not in (wire.IN, wire.INP, wire.UPDATE) or "name" in request:
         return False
-    has_member = any("g" in note for note in reply.get("notes", ()))
-    return has_member or len(reply.get("tuples", b"")) >= _LARGE_ANSWER_BYTES
+    return len(reply.get("tuples", b"")) >= _LARGE_ANSWER_BYTES
+
+
+def holds_group_back(request: Message, reply: Message) -> bool:
+    """Whether a group waits until this take is confirmed or undone."""
+    if request["op"] not in (wire.IN, wire.INP) or "name" in request or request.get("area"):
+        return False
+    return any("g" in note for note in reply.get("notes", ()))
 
 
 def undo_of(take: Message) -> Message:
@@ -59,6 +66,8 @@ class WonTakes:
 
     def __init__(self) -> None:
         self._slots: dict[weakref.ref[Call[Any]], int] = {}
+        # A take of a group's members is followed by an undo that keeps them all.
+        self.confirmations: dict[int, Message] = {}
         # Any thread appends to this.
         self._dropped: deque[weakref.ref[Call[Any]]] = deque()
 
@@ -70,11 +79,17 @@ class WonTakes:
 
     def remove(self, take: Call[Any]) -> bool:
         """Return whether the take was here. Its slot is then the caller's."""
-        return self._slots.pop(weakref.ref(take), None) is not None
+        if (slot := self._slots.pop(weakref.ref(take), None)) is not None:
+            self.confirmations.pop(slot, None)
+        return slot is not None
 
     def takes(self) -> list[Call[Any]]:
         return [take for ref in self._slots if (take := ref()) is not None]
 
-    def move_unused(self, free_slots: list[int]) -> None:
+    def move_unused(self, free_slots: list[int], confirm: Callable[[Message], None]) -> None:
         while self._dropped:
-            free_slots.append(self._slots.pop(self._dropped.popleft()))
+            slot = self._slots.pop(self._dropped.popleft())
+            if slot in self.confirmations:
+                confirm(self.confirmations.pop(slot))
+            else:
+                free_slots.append(slot)
