@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
@@ -162,3 +163,13 @@ def test_a_cluster_of_an_old_version_is_refused_at_once(proxy):
     proxy.hidden.add("cluster_version")
     with pytest.raises(shardline.VersionMismatch, match=r"has version 1.*upgrade every node"):
         shardline.connect(proxy.address, timeout=None)
+
+
+def test_a_frozen_zone_costs_one_time_out(shardline_cluster, monkeypatch):
+    monkeypatch.setattr("shardline._transport.scout._LAST_WAIT", 20)
+    with ExitStack() as stack:
+        frozen = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(7)]
+        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in frozen]
+        addresses += shardline_cluster.addresses.split(",")
+        monkeypatch.setattr(Dialer, "candidates", lambda _: list(addresses))
+        shardline.connect(addresses, timeout=30).close()

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -64,9 +66,9 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				tokenRefused = tokenRefused || errors.Is(err, &errcode.Error{Code: errcode.Unauthorized}) && !errors.Is(err, errUntrusted)
 			case errors.Is(err, context.DeadlineExceeded):
 				handshake = min(2*handshake+rand.N(handshake), maxHandshake)
-				if !hasScouted && nodes > 2 && !errors.Is(err, errNoGreeting) {
+				if !hasScouted && nodes > 2 {
 					hasScouted = true
-					s.scout(ctx)
+					s.scout(ctx, errors.Is(err, errNoGreeting))
 				}
 			}
 			if last == nil || ctx.Err() == nil {
@@ -86,22 +88,44 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 	return nil, notConnected(ctx.Err(), last)
 }
 
-// scout follows a node whose port was out of reach. Its whole zone may be gone, and waiting for each of
+// scout follows a node that was out of reach or frozen. Its whole zone may be gone, and waiting for each of
 // those in turn could take many seconds. So this finds a port that answers, and makes its node the next to try.
-func (s *Session) scout(ctx context.Context) {
+func (s *Session) scout(ctx context.Context, isFrozen bool) {
 	ctx, cancel := context.WithTimeout(ctx, connectWait)
 	defer cancel()
 	s.mu.Lock()
 	addrs := slices.Clone(s.addrs)
 	s.mu.Unlock()
-	if found := dial.Race(ctx, addrs, s.dial); found.Err == nil {
-		_ = found.Conn.Close() // Nothing was sent on it.
+	reach := s.dial
+	if isFrozen {
+		reach = s.dialRunning
+	}
+	if found := dial.Race(ctx, addrs, reach); found.Err == nil {
+		_ = found.Conn.Close() // It has served its purpose.
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if at := slices.Index(s.addrs, found.Addr); at > 0 {
 			s.addrs = slices.Concat(s.addrs[at:], s.addrs[:at])
 		}
 	}
+}
+
+// dialRunning also awaits a byte, since the kernel accepts connections for a frozen node. Any node answers
+// plain HTTP, if only with a refusal, and that costs a busy one no handshake.
+func (s *Session) dialRunning(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := s.dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if _, err = io.WriteString(conn, "HEAD /healthz HTTP/1.0\r\n\r\n"); err == nil {
+		_, err = conn.Read(make([]byte, 1))
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // rereadAddrs follows a cluster that has come back on other hosts, and said so in its connection file.

@@ -53,12 +53,25 @@ func TestFrozenNodeCostsUnderASecond(t *testing.T) {
 }
 
 func TestALostZoneCostsUnderThreeSecondsInTheWorstOrder(t *testing.T) {
+	loseZone(t, func(ctx context.Context) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+}
+
+func TestAFrozenZoneCostsNoMoreThanALostOne(t *testing.T) {
+	loseZone(t, func(context.Context) (net.Conn, error) {
+		unread, _ := net.Pipe()
+		return unread, nil
+	})
+}
+
+func loseZone(t *testing.T, dialLost func(context.Context) (net.Conn, error)) {
 	inBubble(t, func(t *testing.T, all *nodes) {
 		var lost sync.Map
 		config := Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if _, isLost := lost.Load(addr); isLost {
-				<-ctx.Done()
-				return nil, ctx.Err()
+				return dialLost(ctx)
 			}
 			return all.dial(ctx, addr)
 		}}

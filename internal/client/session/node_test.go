@@ -109,6 +109,10 @@ func (all *nodes) dial(_ context.Context, addr string) (net.Conn, error) {
 func (n *node) serve(welcome *wire.Welcome, accepted chan<- *node) {
 	defer close(n.requests)
 	reader := bufio.NewReader(n.conn)
+	if first, _ := reader.Peek(4); string(first) == "HEAD" {
+		_, _ = io.WriteString(n.conn, "HTTP/1.0 200 OK\r\n\r\n")
+		return
+	}
 	_, _ = io.CopyN(io.Discard, reader, int64(len(wire.ClientPreamble)))
 	body, err := wire.ReadFrame(reader, limits.FrameBytes)
 	if err != nil || wire.Decode(body, &n.hello) != nil {

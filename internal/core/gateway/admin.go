@@ -53,7 +53,8 @@ func (o *catalogCommand) run(next func(body []byte)) {
 // ask runs a command of the catalog. Programs use spaces while they work, so those commands wait
 // out a lost majority as other requests do. The others are an operator's, who is told the cause.
 func (o *catalogCommand) ask(command string, body []byte, done func([]byte, error)) {
-	waits := slices.Contains([]string{admin.CreateSpace, admin.SetSpace, admin.Pause, admin.Unpause, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
+	waits := command == admin.SetBag ||
+		slices.Contains([]string{admin.CreateSpace, admin.SetSpace, admin.Pause, admin.Unpause, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
 	answered := func() {}
 	if waits {
 		answered = o.moveIfUnanswered()

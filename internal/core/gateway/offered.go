@@ -52,12 +52,13 @@ func (t *openTake) reserveAlone() {
 
 // stopReserving gives back at once a match whose offer crosses the withdrawal.
 func (r *Request) stopReserving(reserving *link.Call) {
-	r.gateway.links.Withdraw(reserving, r.declineIfOffered)
+	shard := reserving.Shard()
+	r.gateway.links.Withdraw(reserving, func(a *command.Answer) { r.declineIfOffered(shard, a) })
 }
 
-func (r *Request) declineIfOffered(a *command.Answer) {
+func (r *Request) declineIfOffered(shard uint32, a *command.Answer) {
 	if a.Outcome.Status == command.Done {
-		r.gateway.decline(wire.Attempt{Shard: r.span.Home(), Reservation: a.Token})
+		r.gateway.decline(wire.Attempt{Shard: shard, Reservation: a.Token})
 	}
 }
 
@@ -89,7 +90,7 @@ func (o *directedTake) endPatience() {
 		o.after(0, o.endPatience)
 	default:
 		o.reserving = o.gateway.call(o.span.Home(), &command.Reserve{Query: o.query()}, func(a *command.Answer) {
-			o.declineIfOffered(a)
+			o.declineIfOffered(o.span.Home(), a)
 			o.leave()
 			o.cancel()
 		})

@@ -238,14 +238,9 @@ func (t *openTake) stopListening() {
 		t.stopReserving(t.reserving)
 		t.reserving = nil
 	}
-	if asked := t.askingUrgent; asked != nil {
+	if t.askingUrgent != nil {
+		t.stopReserving(t.askingUrgent)
 		t.askingUrgent = nil
-		shard := asked.Shard()
-		t.gateway.links.Withdraw(asked, func(a *command.Answer) {
-			if a.Outcome.Status == command.Done {
-				t.gateway.decline(wire.Attempt{Shard: shard, Reservation: a.Token})
-			}
-		})
 	}
 	t.seat.leave()
 }

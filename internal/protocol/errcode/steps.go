@@ -8,6 +8,9 @@ const (
 	TimedOutAtNode   = "timed out; nothing was changed"
 )
 
+// Acknowledged is the message with which a shard answers the repeat of a take whose tuples it has freed.
+const Acknowledged = "the take was acknowledged"
+
 var withoutPromise = strings.NewReplacer(TimedOutAtClient, "timed out", TimedOutAtNode, "timed out")
 
 // OfLaterStep returns err as the error of a step that followed a change, so its text no longer says that nothing changed.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -27,7 +28,7 @@ type take struct {
 func (t *take) run(ctx context.Context) error {
 	taken, err := t.session.Take(ctx, &t.request)
 	switch {
-	case errors.Is(err, shardline.ErrOutcomeUnknown) && t.request.Name != "":
+	case errors.Is(err, shardline.ErrOutcomeUnknown) && t.request.Name != "" && errcode.From(err).Message != errcode.Acknowledged:
 		return fmt.Errorf("%w; to get any tuple that it took, repeat it with --id %s", err, t.request.Name)
 	case err != nil:
 		return withUndoFlag(err)

@@ -21,6 +21,7 @@ func TestAcknowledgeFreesANamedTake(t *testing.T) {
 	repeat := s.start("in", jobs, "--id", "a", "--max", "3")
 	repeat.exits(3)
 	require.Contains(t, repeat.stderr.String(), "the take was acknowledged")
+	require.NotContains(t, repeat.stderr.String(), "repeat it")
 }
 
 func TestATakePutsBackOnlyWhatItHasNotWritten(t *testing.T) {

@@ -292,7 +292,7 @@ func (m *Machine) replaceAnswer(record *slotRecord, outcome command.Outcome) {
 }
 
 func acknowledged() command.Outcome {
-	return command.Refuse(errcode.New(errcode.OutcomeUnknown, "the take was acknowledged"))
+	return command.Refuse(errcode.New(errcode.OutcomeUnknown, errcode.Acknowledged))
 }
 
 func (m *Machine) named(prefix string, c *command.Request) command.Outcome {

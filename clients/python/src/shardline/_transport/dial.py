@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from .. import errors
-from . import owner, wire
+from . import owner, scout, wire
 from .addresses import AddressBook
 from .backoff import random_fraction
 from .fork import no_fork
@@ -25,6 +25,7 @@ DEFAULT_ADDRESS = "127.0.0.1:7400"
 _CERTIFICATE_NAME = "shardline"
 _BAD_DATES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED
 _REDIRECT_TRIES = 4
+_SCOUTED = 16
 # A node gets this long for each step of connecting, and two to three times as long after a failure.
 _LEAST_WAIT = 0.5
 _MOST_WAIT = 16.0
@@ -161,6 +162,13 @@ class Dialer:
         order[free:] = sorted(order[free:], key=lambda each: each not in self._target.addresses)
         preferred, self.preferred = self.preferred, ""
         return list(dict.fromkeys((preferred, *order))) if preferred else order
+
+    def running_first(self, addresses: list[str]) -> list[str]:
+        """Reorder addresses after a time-out, since trying a dead zone's in turn takes long."""
+        first = None
+        with contextlib.suppress(OSError, errors.Invalid):
+            first = scout.first_running({each: _split(each) for each in addresses[:_SCOUTED]})
+        return sorted(addresses, key=lambda each: each != first)
 
     def prefer_once(self, address: str) -> bool:
         """Begin the next round with address, unless the search for a node has been there."""

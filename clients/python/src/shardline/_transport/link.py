@@ -427,14 +427,18 @@ class Link:
     def _dial(self, delay: float, hello: wire.Message) -> None:
         time.sleep(delay)
         failures: list[Exception] = []
-        for address in self._dialer.candidates():
+        untried, has_scouted = self._dialer.candidates(), False
+        while untried:
             if self.ended:
                 return
+            address = untried.pop(0)
             try:
                 connection = self._dialer.open(address, hello)
             except (OSError, errors.ShardlineError) as error:
                 failures.append(error)
                 self._post(partial(self._engine.disconnected, f"{address}: {error}"))
+                if isinstance(error, TimeoutError) and len(untried) > 2 and not has_scouted:
+                    untried, has_scouted = self._dialer.running_first(untried), True
             else:
                 self._post(partial(self._connected, hello, *connection))
                 return

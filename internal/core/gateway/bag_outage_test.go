@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestABagsSettingOutlastsASilentCatalog(t *testing.T) {
+	r, asks := newRig(t, wire.LatestVersion), 0
+	r.catalog = func(string) error {
+		if asks++; asks == 1 {
+			return errcode.New(errcode.OutcomeUnknown, errcode.CatalogSilent)
+		}
+		return nil
+	}
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpSetBag, Pattern: encode("job", tuple.Int), Body: []byte(`{"width":"ordered"}`)})
+	require.True(t, w.expectReply().Move)
+	require.Equal(t, 2, asks)
+}
