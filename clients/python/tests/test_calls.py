@@ -363,3 +363,89 @@ def test_map_sends_an_argument_as_it_is_now_although_the_function_has_it_too(spa
     with space.executor(processes=1) as executor:
         found = executor.map(lambda given: (given.get("size"), given is box), sweep())
         assert list(found) == [(size, True) for size in range(3)]
+
+
+def test_a_resumed_sweep_draws_new_numbers(run):
+    sweep = """
+        import random
+        random.seed(42)
+        with space.executor("sweep", processes=1) as executor:
+            executor.submit(lambda: random.random())
+            print(len({each.result() for each in executor.futures()}))
+    """
+    assert [run(sweep), run(sweep)] == ["1\n", "2\n"]
+
+
+class Simulation:
+    def __init__(self, seed):
+        self.rng = numpy.random.default_rng(seed)
+
+    def run(self, draws):
+        return self.rng.random() if draws else 0
+
+
+def test_calls_of_one_method_do_not_share_its_generator(space):
+    with space.executor(processes=1) as executor:
+        futures = [executor.submit(Simulation(1).run, True) for _ in range(3)]
+        assert [each.result() for each in futures] == 3 * [Simulation(1).run(True)]
+        assert list(executor.map(Simulation(1).run, [False, False])) == [0, 0]
+        with pytest.raises(shardline.Invalid, match="random generator"):
+            list(executor.map(Simulation(1).run, [True, True]))
+        shared = Simulation(1)
+        executor.submit(shared.run, True).result()
+        with pytest.raises(shardline.Invalid, match="random generator"):
+            executor.submit(shared.run, True).result()
+
+
+def test_a_patch_between_two_calls_arrives(with_library):
+    library = "def mean(): return 2\nclass Scale:\n    def unit(self): return 1\n"
+    script = """
+        import lab
+        from unittest import mock
+        def score(): return lab.mean() * lab.Scale().unit()
+        assert call(score) == call(score) == 2
+        with mock.patch.object(lab, "mean", lambda: 7):
+            assert call(score) == 7
+        with mock.patch.object(lab.Scale, "unit", lambda _: 3):
+            assert call(score) == 6
+    """
+    with_library(library, script)
+
+
+SLOW_IMPORT = """
+        import sys, threading, time
+        importing = threading.Event()
+
+        class Slow:
+            def find_spec(self, name, *_):
+                if name.startswith("%s.") and not importing.is_set():
+                    importing.set()
+                    time.sleep(2)
+
+        sys.meta_path.insert(0, Slow())
+"""
+
+
+def test_submit_works_while_a_result_imports_a_library(run):
+    script = """
+        def score():
+            import numpy
+            return numpy.ones(1)
+
+        with space.executor(processes=1) as executor:
+            executor.submit(score)
+            importing.wait()
+            print(executor.submit(lambda: 7).result())
+    """
+    assert run(SLOW_IMPORT % "numpy" + script) == "7\n"
+
+
+def test_an_executor_starts_while_the_program_imports_a_library(run):
+    script = """
+        space.executor().shutdown()  # The next one starts at once.
+        threading.Thread(target=__import__, args=["multiprocessing"]).start()
+        importing.wait()
+        with space.executor(processes=1) as executor:
+            print(executor.submit(lambda: 7).result())
+    """
+    assert run(SLOW_IMPORT % "multiprocessing" + script) == "7\n"

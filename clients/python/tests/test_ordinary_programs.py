@@ -65,6 +65,7 @@ def test_the_calls_of_a_seeded_program_draw_different_numbers_that_repeat(with_e
         draw = lambda _: m.random()
         print(first, call(draw, 0), call(draw, []), *executor.map(draw, [0, 0]))
         assert m.random() == first
+        executor.clear()
         """).split()
 
     numbers = drawn(1)
@@ -137,3 +138,32 @@ def test_a_global_writer_ends_before_its_compressed_file(run, tmp_path, writer):
         space.work(save, "job", setup=setup, processes=1, until_done=True)
     """)
     assert gzip.decompress((tmp_path / "poses").read_bytes()).count(b"$$$$") == 50
+
+
+def test_a_writers_finalizer_sees_the_programs_plain_variables(run):
+    script = """
+        import gzip
+        writers = {}
+        COLUMNS = ["n"]
+
+        class Writer:
+            def __init__(self): self.file = gzip.open("rows.gz", "wt")
+            def __del__(self):
+                self.file.write(repr(COLUMNS))
+                self.file.close()
+
+        def setup(): writers["rows"] = Writer()
+
+        space.out("job", 1)
+        space.work(lambda job: None, "job", int, setup=setup, until_done=True)
+        print(gzip.open("rows.gz", "rt").read())
+    """
+    assert run(script) == "['n']\n"
+
+
+def test_a_setter_of_the_number_of_threads_refuses_no_call(with_executor):
+    with_executor("""
+        import pyarrow
+        pyarrow.set_cpu_count(2)
+        assert call(lambda: len(pyarrow.array([1, 2]))) == 2
+    """)

@@ -101,3 +101,9 @@ func (c Config) getenv(name string) string {
 func SplitAddrs(list string) []string {
 	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })
 }
+
+// Only returns a resolved config that reaches the node at addr, or none.
+func (c Config) Only(addr string) Config {
+	c.Addrs, c.FixedAddrs, c.addrsFile, c.spareAddrs = []string{addr}, true, "", nil
+	return c
+}

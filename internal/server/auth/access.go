@@ -175,8 +175,7 @@ func (n *Node) Show(g *Grant, command string, body []byte, catalog Catalog) []by
 			*spaces = slices.DeleteFunc(*spaces, func(s admin.Space) bool { return g.checkName(s.Name) != nil })
 		})
 	default:
-		// A client can reuse a slot to pair one command's reply with another's name, so
-		// even here nothing passes but what the right reply could hold.
+		// Even here nothing passes but what the right reply could hold.
 		return rewrite(body, func(*admin.Space) {})
 	}
 }

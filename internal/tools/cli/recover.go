@@ -85,10 +85,9 @@ If this command is interrupted, the nodes may stay paused until it is run again.
 
 // askNode runs an administrative command on one node, over a connection of its own.
 func (f *clientFlags) askNode(ctx context.Context, config session.Config, addr, command string, request, reply any) error {
-	config.Addrs = []string{addr}
 	dialing, cancel := context.WithTimeout(ctx, cmp.Or(f.timeout, recoverDialWait))
 	defer cancel()
-	s, err := session.Dial(dialing, config)
+	s, err := session.Dial(dialing, config.Only(addr))
 	if err != nil {
 		return err
 	}

@@ -98,6 +98,7 @@ class Executor(concurrent.futures.Executor):
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """Have a worker call fn, with its variables as they are now."""
+        self._attached.wait()
         future = self._submit(*self._packer.function(fn).call(args, kwargs))
         if self._mailbox.keeps_outcomes:
             self._await_storing(future)
@@ -106,7 +107,8 @@ class Executor(concurrent.futures.Executor):
     def map(self, fn: Callable[..., T], *iterables: Iterable[Any], **options: Any) -> Iterator[T]:
         """This copies fn once for all its calls."""
         runs_program = bool(options.get("buffersize")) or any(map(is_lazy, iterables))
-        mapper = _Mapper(self, self._packer.function(fn), runs_program)
+        self._attached.wait()
+        mapper = _Mapper(self, self._packer.function(fn, is_mapped=True), runs_program)
         try:
             results = mapper.map(fn, *iterables, **options)
         except Exception:
@@ -157,7 +159,6 @@ class Executor(concurrent.futures.Executor):
         self, function: Packed, arguments: Packed, after: Future[Any] | None = None
     ) -> Future[Any]:
         """If the call that it comes after has been refused, so is this one."""
-        self._attached.wait()
         future: Future[Any] = Future(self, 0, [])
         try:
             self._check_open()
@@ -309,7 +310,7 @@ class Executor(concurrent.futures.Executor):
                 return
             for number in numbers:
                 self._add(EarlierFuture(self, number, []))
-            self._knows_earlier_calls = True
+            self._knows_earlier_calls, self._packer.earlier_calls = True, len(numbers)
         self._attached.set()
         for outcome in self._mailbox.outcomes(self._on_quiet):
             self._deliver(outcome)

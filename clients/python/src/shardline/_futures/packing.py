@@ -15,8 +15,8 @@ import pickle
 import re
 import sys
 import threading
-from collections.abc import Container
-from functools import cached_property
+from collections.abc import Callable, Container
+from functools import cached_property, partial
 from itertools import repeat
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -26,7 +26,7 @@ from .._work.by_value import pickler, rebuild
 from .._work.by_value.modules import Modules, Namespace
 from .._work.by_value.objects import Reduced, Unsendable
 from .._work.by_value.settings import Setting
-from . import caller, refusals, unpacking
+from . import caller, generators, refusals, unpacking
 from .fingerprints import Fingerprints
 from .program import Program
 from .tuples import INLINE_BYTES
@@ -58,7 +58,15 @@ _WRITABLE_MAP = (
 
 
 class _Pickler(pickler.Pickler):
-    def __init__(self, client: Client, modules: Modules, shared: dict[int, object]) -> None:
+    def __init__(
+        self,
+        client: Client,
+        modules: Modules,
+        shared: dict[int, object],
+        owns: Callable[[object], bool],
+    ) -> None:
+        """owns says whether a random generator outside any variable is this call's alone."""
+        self._owns = owns
         self._file = io.BytesIO()
         super().__init__(self._file, modules, shared)
         self._client, self._token = client, client.target.token
@@ -132,9 +140,12 @@ class _Pickler(pickler.Pickler):
             if len(buffer) > INLINE_BYTES:
                 self._buffers.append(buffer)
                 return len(self._buffers), kind is not bytes and not buffer.readonly
-        elif kind not in _PLAIN and self.objects.is_random(value) and self.is_in_variable:
+        elif kind not in _PLAIN and self.objects.is_random(value):
             # Pickle must not remember the placeholder, since this may be an argument too.
-            return pickler.Recipe(self.reducer_override(value))
+            if self.is_in_variable:
+                return pickler.Recipe(self.reducer_override(value))
+            if not self._owns(value):
+                return pickler.Recipe(super().reduce_unsendable(value, generators.SHARED))
         return super().persistent_id(value)
 
     def reducer_override(self, value: Any) -> Any:
@@ -220,8 +231,11 @@ def _part(data: bytes | memoryview) -> bytes | Large:
 class Copy:
     """A function and the program's settings, as they were at one moment."""
 
-    def __init__(self, client: Client, program: Program, function: object) -> None:
-        self._client, self._program, self._function = client, program, function
+    def __init__(
+        self, packer: Packer, program: Program, function: object, owns: Callable[[object], bool]
+    ) -> None:
+        self._client, self._earlier_calls = packer.client, packer.earlier_calls
+        self._program, self._function, self._owns = program, function, owns
         self._header = program.header()
         self._shared: dict[int, object] = {}
         self._copy_function()
@@ -229,7 +243,7 @@ class Copy:
             self._copy_function()
 
     def _copy_function(self) -> None:
-        first = _Pickler(self._client, self._program.modules, self._shared)
+        first = _Pickler(self._client, self._program.modules, self._shared, self._owns)
         first.is_constant = cannot_change(self._function)
         with pickler.copying():
             first.dump(self._function)
@@ -270,7 +284,7 @@ class Copy:
         """
         with pickler.lock:
             first, entangled = self._first, self._header[1]
-            arguments = args, keys, self._program.next_seeds()
+            arguments = args, keys, self._program.next_seeds(self._earlier_calls)
             given = (*args, *keys.values())
             is_plain = _PLAIN.issuperset(map(type, given)) and not any(map(first.has_token, given))
             if is_plain and not entangled and not self._program.changes_for(first):
@@ -279,7 +293,7 @@ class Copy:
                     return self._parts, [b"", plain]
             is_new = False
             while True:
-                dumper = _Pickler(self._client, self._program.modules, {})
+                dumper = _Pickler(self._client, self._program.modules, {}, lambda _: True)
                 with pickler.copying():
                     dumper.dump_arguments(self._first, arguments)
                     packed = dumper.packed([*entangled, *self._program.changes_for(dumper)])
@@ -301,14 +315,22 @@ class Packer:
     def __init__(self, client: Client) -> None:
         self.client = client
         self._last: Copy | None = None
+        self._generators = generators.Generators()
+        # How many calls the executor's name had when it was opened.
+        self.earlier_calls = 0
 
-    def function(self, function: object) -> Copy:
+    def _owns(self, copy: object, is_mapped: bool, generator: object) -> bool:
+        if caller.acted_for.get():  # joblib has the arguments inside its function.
+            return True
+        return not is_mapped and self._generators.is_own(copy, generator)
+
+    def function(self, function: object, *, is_mapped: bool = False) -> Copy:
         """Return the last call's copy, if nothing in it can have changed."""
         with pickler.lock:
             if Packer._program is None or not Packer._program.is_current():
                 Packer._program = Program()
             if self._last and self._last.is_current(Packer._program, function):
                 return self._last
-            copy = Copy(self.client, Packer._program, function)
+            copy = Copy(self, Packer._program, function, partial(self._owns, object(), is_mapped))
             self._last = copy if copy.is_constant else None
             return copy

@@ -25,14 +25,17 @@ from .._work import randomness
 from .._work.by_value import changes, pickler, settings, unsent
 from .._work.by_value.modules import Modules
 from . import caller, unpacking
+from .patches import Patches
 
 # Its default is the number of this machine's cores.
 _OF_THIS_MACHINE = "torch.set_num_threads"
 _ALSO_FOR_QUERIES = {"execute", "executemany", "sql", "query"}
-# These change only messages, or what a call gets with Matplotlib's settings and `_FORMATS`.
+# These change only messages, where work runs, or what a call gets with Matplotlib's settings and
+# `_FORMATS`.
 _CARRIED_SETTERS = (
     r".*\.(set_verbosity\w*|set_log_?level|(en|dis)able_progress_bars?)"
     r"|.*\.logging\.(en|dis)able_(default_handler|propagation)"
+    r"|dask\.config\.set|pyarrow\.(lib\.)?set_(cpu|io_thread)_count"
     r"|seaborn\.(.*\.)?set(_theme|_style|_context|_palette)?"
     r"|polars\..*\.set_(tbl_\w+|fmt_str_lengths|fmt_table_cell_list_len|ascii_tables)"
 )
@@ -52,6 +55,7 @@ class Program:
         # The functions for which the libraries have been searched, and the places that were found.
         self._searched: set[str] | None = None
         self._places: set[tuple[str, tuple[str, ...]]] = set()
+        self._patches = Patches()
         self._state: object = None
         self._header = b""
         # The known settings that hold objects of the program, and so are copied with the call.
@@ -86,12 +90,12 @@ class Program:
             self._state = known
         return self._header, self._entangled
 
-    def next_seeds(self) -> dict[str, int]:
+    def next_seeds(self, earlier_calls: int) -> dict[str, int]:
         seeded = randomness.seeded_by_program()
         # This finds a seed from before this package was imported.
         if "random" not in seeded and self._changes.calls(random.seed):
             seeded.add("random")
-        return randomness.next_seeds(seeded)
+        return randomness.next_seeds(seeded, earlier_calls)
 
     def changes_for(self, copied: pickler.Pickler) -> list[settings.Setting]:
         """Return the program's changes to its libraries, for a call of which this is the copy."""
@@ -121,7 +125,8 @@ class Program:
 
     def _found(self, copied: pickler.Pickler) -> Iterator[settings.Setting]:
         """Yield the program's functions in libraries. The search is too slow for every call."""
-        if self._searched is None or not copied.functions <= self._searched:
+        is_patched = self._patches.may_be_new(copied.libraries(), copied.names)
+        if is_patched or self._searched is None or not copied.functions <= self._searched:
             self._searched = copied.functions | (self._searched or set())
             found = settings.variables(self.modules, set(), public=False)
             self._places |= {(each[0], path) for each in found for path in settings.places_of(each)}

@@ -5,13 +5,13 @@ from __future__ import annotations
 import atexit
 import functools
 import os
-import sys
 import threading
 import weakref
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
+from .._libraries import if_imported
 from ..errors import Closed, Invalid
 from .addresses import AddressBook
 from .dial import Target, find_cluster
@@ -162,7 +162,7 @@ def _close_at_end_of_process(_pid: int) -> None:
         finally:
             close_all()
 
-    multiprocessing = sys.modules.get("multiprocessing")
+    multiprocessing = if_imported("multiprocessing")
     if not multiprocessing:
         return
     from multiprocessing.util import Finalize, register_after_fork

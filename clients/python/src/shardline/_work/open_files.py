@@ -64,13 +64,16 @@ def close_compressed(pid: int) -> None:
 def _drop_writers(files: tuple[type, ...]) -> None:
     """Empty the program's variables, since a writer in one may hold rows until it is freed."""
     from .by_value.modules import Modules
+    from .by_value.settings import is_plain
 
     kept = *files, type, FunctionType, type(len), ModuleType, str, bytes, int, float
     variables = [
         (not hasattr(type(namespace[name]), "__del__"), namespace, name)
         for namespace in Modules((), copies_only_main=False).own.values()
         for name in reversed(list(namespace))
-        if not name.startswith("__") and not issubclass(type(namespace[name]), kept)
+        if not name.startswith("__")
+        and not issubclass(type(namespace[name]), kept)
+        and not is_plain(namespace[name])
     ]
     # A finalizer that is written in Python may need the other variables.
     for turn in False, True:

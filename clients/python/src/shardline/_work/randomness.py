@@ -63,15 +63,18 @@ def seeded_by_program() -> set[str]:
     return {name for name in loaded if _GENERATORS[name][0](sys.modules[name])}
 
 
-def next_seeds(seeded: set[str]) -> dict[str, int]:
-    """Return a call's seed for each of these modules. The program's own numbers stay the same."""
+def next_seeds(seeded: set[str], earlier_calls: int) -> dict[str, int]:
+    """Return a call's seed for each of these modules. The program's own numbers stay the same.
+
+    earlier_calls are those that other runs of the program have left under the executor's name.
+    """
     if not seeded:
         return {}
     from hashlib import blake2b
 
     number, seeds = next(_seeded_calls), {}
     for name in sorted(seeded):
-        origin = repr((number, _GENERATORS[name][1](sys.modules[name])))
+        origin = repr((earlier_calls, number, _GENERATORS[name][1](sys.modules[name])))
         seeds[name] = int.from_bytes(blake2b(origin.encode(), digest_size=8).digest(), "big")
     return seeds
 

@@ -14,6 +14,7 @@ from importlib import import_module
 from operator import attrgetter
 from typing import IO, Any, NamedTuple
 
+from .._libraries import if_imported
 from ..errors import Invalid
 from . import randomness
 from .batch import WorkBatch
@@ -48,7 +49,7 @@ def pack(function: Function, setup: Setup, replaced: Iterable[str]) -> Iterator[
     is_copied = callable(function) or callable(setup)
     variables = {name: os.environ.get(name) for name in replaced}
     seeded = randomness.seeded_by_program() if callable(function) else set()
-    multiprocessing = sys.modules.get("multiprocessing")
+    multiprocessing = if_imported("multiprocessing")
     authkey = multiprocessing and bytes(multiprocessing.current_process().authkey)
     with _nameless_file() as file:
         pickle.dump((sys.argv, variables, authkey, is_copied), file)
