@@ -30,7 +30,9 @@ func AllowParked() Option {
 }
 
 // Wait blocks until no match is waiting or claimed, and the effects of the finished ones are stored.
-// It then returns [ErrParked] if a job of any stage is parked. Its options are [After] and [AllowParked].
+// It then returns [ErrParked] if a job of any stage is parked. Like [Client.Work] with [UntilDone], it returns
+// [ErrJobsLeft] or [ErrNoJobs] for a pattern that misses its jobs, so do not wait for an empty batch.
+// Its options are [After] and [AllowParked].
 func (c *Client) Wait(ctx context.Context, p Pattern, opts ...Option) error {
 	o := gather(opts)
 	if o != (options{work: workOptions{after: o.work.after, allowParked: o.work.allowParked}}) {
@@ -40,7 +42,7 @@ func (c *Client) Wait(ctx context.Context, p Pattern, opts ...Option) error {
 	if err != nil {
 		return err
 	}
-	return c.space.Wait(ctx, &awaited)
+	return c.space.AwaitCampaign(ctx, &awaited)
 }
 
 // campaign returns the campaign whose last stage is p.

@@ -1,7 +1,10 @@
 package test
 
 import (
+	"context"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,4 +70,16 @@ func TestEachOfManyFinishedTargetsHasAPast(t *testing.T) {
 	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
 	require.Equal(t, wire.PastSome, s.pastOf(sl.Pattern{"job", targets - 1}))
 	require.NotEqual(t, wire.PastSome, s.pastOf(sl.Pattern{"job", targets}))
+}
+
+func TestAWaitThatMissesItsJobsFails(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out("job", 1, 2)
+	require.ErrorIs(t, s.Wait(s.ctx, sl.Pattern{"job", sl.Int, sl.Float}), sl.ErrJobsLeft)
+	require.ErrorIs(t, s.Wait(s.ctx, sl.Pattern{strings.Repeat("x", 600)}), sl.ErrPastUnknown)
+	briefly, cancel := context.WithTimeout(s.ctx, 300*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, s.Wait(briefly, sl.Pattern{"jbo", sl.Int, sl.Int}), sl.ErrTimeout)
+	require.NoError(t, s.claim(sl.Pattern{"job", sl.Int, sl.Int}).Finish(s.ctx, sl.Effects{}))
+	require.NoError(t, s.Wait(s.ctx, sl.Pattern{"job", 1, 2}))
 }

@@ -1,4 +1,4 @@
-# 457. A late worker of a stage that 0.2 finished exits with 1
+# 457. A late worker of a stage that 0.2 finished fails
 
 This is what [400](../bugs/400-upgrade-denies-a-finished-stage.md) left. It needs a pattern with a value or a range after its first field, such as `("job", "dock", ?int)`, whose jobs were all finished before cluster version 3.
 A worker that starts afterwards with `--until-done` waits 30 s, and fails. That of 0.2 exited with 0. No job is lost or repeated.
@@ -27,3 +27,11 @@ So such records could prove a stage only by luck, and only until they are forgot
 | Succeeding when the bag has had jobs, as `wait` does | That is the first option above. |
 
 `shardline wait` did exit with 0 for the stage after both restores, so a script that only needs to know that nothing is left can use it.
+
+## What was built around it
+
+The bug itself is given up, on the proof above. [938](../bugs/938-late-worker-of-a-finished-target.md) keeps more values. "Cannot tell" has the exit code 6, and `PastUnknown` in the libraries, so a script can accept it and still catch a pattern that surely had no job (`cli.TestWait`). `wait` gives that answer at once.
+
+A worker still waits its 30 s. "Cannot tell" is also the answer for a new stage with a range or two values in a used bag, and for any new value once one of the bag's jobs was cancelled. A worker that was started just before such a stage's load would exit, and leave its jobs undone.
+
+The case once ran to its time limit, because it waited for cluster version 4, which an upgraded node now passes.

@@ -121,3 +121,20 @@ def test_a_limit_does_not_make_a_campaign_done(space, loop):
     with pytest.raises(shardline.Unfinished):
         loop(space, limit=2)
     loop(space, limit=2)
+
+
+def test_a_wait_that_misses_its_jobs_fails(space, monkeypatch):
+    space.out("job", 1, 2)
+    with pytest.raises(shardline.JobsLeft):
+        space.wait("job", int, float)
+    with pytest.raises(shardline.PastUnknown):
+        space.wait("x" * 600)
+    with pytest.raises(shardline.Timeout):
+        space.wait("jbo", int, int, timeout=0.3)
+    monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
+    with pytest.raises(shardline.NoJobs, match="none ever has"):
+        space.wait("jbo", int, int, allow_parked=True)
+    space.claim("job", int, int).finish()
+    space.wait("job", 1, 2)
+    with pytest.raises(shardline.NoJobs, match="ruogh"):
+        space.wait("job", int, int, after=("ruogh", int))

@@ -84,8 +84,11 @@ func (l *loop) endAtLimit() error {
 }
 
 // AwaitCampaign is Wait with the checks of a loop that runs until done, for a caller that claims no job.
+// It is the wait of the library, HTTP and the command line.
 func (s *Space) AwaitCampaign(ctx context.Context, c *Campaign) error {
-	return newEndWatch(s, c, ctx, s.pastOfPart).await(ctx)
+	w := newEndWatch(s, c, ctx, s.pastOfPart)
+	w.claimsNothing = true
+	return w.await(ctx)
 }
 
 // endWatch waits for a campaign to begin and end.
@@ -98,10 +101,12 @@ type endWatch struct {
 	// pasts is what is known of each stage.
 	pasts    []uint8
 	deadline time.Time
+	// claimsNothing makes an unknown past an error at once. A worker stays, since it may have started before its load.
+	claimsNothing bool
 }
 
 func newEndWatch(s *Space, c *Campaign, unclaimed context.Context, pastOf func(context.Context, *tuple.Pattern) uint8) *endWatch {
-	return &endWatch{c, s, unclaimed, pastOf, make([]uint8, len(c.Stages)), time.Now().Add(firstJobWait)}
+	return &endWatch{Campaign: c, space: s, unclaimed: unclaimed, pastOf: pastOf, pasts: make([]uint8, len(c.Stages)), deadline: time.Now().Add(firstJobWait)}
 }
 
 func (w *endWatch) await(ctx context.Context) error {
@@ -119,12 +124,13 @@ func (w *endWatch) await(ctx context.Context) error {
 			unbegun = still
 			continue
 		}
+		expired = expired || w.claimsNothing && past == wire.PastUnknown
 		// Parked jobs of an earlier stage may be why a later one has had none.
 		switch err := w.space.CheckNoneLeft(ctx, w.Pattern, own); {
 		case err != nil || unbegun == nil || expired && parked != nil:
 			return cmp.Or(err, parked)
 		case expired && past == wire.PastUnknown:
-			return fmt.Errorf("%w, or the cluster no longer knows of one: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
+			return fmt.Errorf("%w: none matches %s", ErrPastUnknown, notation.Text(unbegun.Encoded))
 		case expired && past == wire.PastNone:
 			return fmt.Errorf("%w: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
 		}
@@ -140,7 +146,7 @@ func (w *endWatch) await(ctx context.Context) error {
 // known of that stage, which is wire.PastUntold if the cluster did not answer.
 func (w *endWatch) stageNotBegun(ctx context.Context) (*tuple.Pattern, uint8) {
 	own := &w.pasts[len(w.pasts)-1]
-	if w.unclaimed.Err() != nil {
+	if w.unclaimed.Err() != nil && !w.claimsNothing {
 		*own = wire.PastSome
 	}
 	for i, stage := range slices.Backward(w.Stages) {

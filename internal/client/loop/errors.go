@@ -3,6 +3,7 @@ package loop
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -14,6 +15,7 @@ var (
 	ErrWorkerBroken = errors.New("this worker seems broken")
 	ErrJobsLeft     = errors.New("jobs are left that differ from the pattern only by int against float")
 	ErrNoJobs       = errors.New("the pattern has never had a job")
+	ErrPastUnknown  = fmt.Errorf("%w, or the cluster no longer knows of one", ErrNoJobs)
 )
 
 // reaction is what a loop does when one of its own requests fails. Python's loops do the same, since

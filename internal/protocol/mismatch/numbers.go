@@ -9,20 +9,33 @@ import (
 // mostNumberPatterns bounds NumberPatterns, which doubles with each whole number in a pattern.
 const mostNumberPatterns = 64
 
+// With up to mostDirectedNumbers numbers, each mix of types gets a pattern, so that only those bags' shards are needed.
+const mostDirectedNumbers = 3
+
 // NumberPatterns returns patterns that together match the tuples which differ from a valid
 // pattern only by int against float. They match others too: see [DiffersByNumberType].
 func NumberPatterns(pattern []any) [][]any {
 	encoded, _ := tuple.Append(nil, pattern...) // it is valid
 	loose, loosened := slices.Clone(pattern), false
 	fields := tuple.Fields(encoded, nil)
+	var typed []int
 	for i, field := range fields {
 		if field.Wild && !field.IsRange() && field.Kind.IsNumber() {
+			typed = append(typed, i)
+		}
+	}
+	isOther := func(field tuple.Field) bool { return !field.Kind.IsNumber() }
+	if len(slices.DeleteFunc(slices.Clone(fields), isOther)) > mostDirectedNumbers {
+		for _, i := range typed {
 			loose[i], loosened = tuple.Any, true
 		}
 	}
 	patterns := [][]any{loose}
 	for i, field := range fields {
 		other, ok := otherType(field)
+		if !loosened && slices.Contains(typed, i) {
+			other, ok = tuple.Int+tuple.Float-field.Kind, true
+		}
 		if !ok || len(patterns) == mostNumberPatterns {
 			continue
 		}

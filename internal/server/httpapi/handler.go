@@ -153,6 +153,9 @@ var statuses = map[errcode.Code]int{
 	errcode.ClaimLost:      http.StatusConflict,
 	errcode.ScanLost:       http.StatusConflict,
 	errcode.Overflow:       http.StatusConflict,
+	jobsLeft:               http.StatusConflict,
+	noJobs:                 http.StatusConflict,
+	pastUnknown:            http.StatusConflict,
 	errcode.DiskFull:       http.StatusTooManyRequests, // not 507: every refusal is a 4xx
 	errcode.Overloaded:     http.StatusTooManyRequests,
 	errcode.Unauthorized:   http.StatusUnauthorized,

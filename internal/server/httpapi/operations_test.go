@@ -176,6 +176,8 @@ func exerciseClaims(a *api) {
 	a.expect("fail", held+`,"error":"broken"}`, `{"parked":true}`)
 	a.expect("parked", `{`+anyJob+`}`, `{"cursor":null,"jobs":[{"tuple":["job",5],"failures":2,"error":"broken"}]}`)
 	a.expect("wait", `{`+anyJob+`}`, `{"parked":1}`)
+	a.ok("out", `{"tuple":["later"]}`)
+	a.ok("inp", `{"pattern":["later"]}`)
 	a.expect("wait", `{"pattern":["later"],"after":[["job",5]]}`, `{"parked":1}`)
 	a.expect("requeue", `{`+anyJob+`}`, `{"requeued":1}`)
 

@@ -3,29 +3,53 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardline/shardline/internal/client/campaign"
+	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// The codes of a wait whose pattern misses its jobs. The libraries find that out themselves.
+const (
+	jobsLeft    errcode.Code = "jobs_left"
+	noJobs      errcode.Code = "no_jobs"
+	pastUnknown errcode.Code = "past_unknown"
 )
 
 // serveWait answers at the campaign's end, with the number of jobs that are parked.
 func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Request) error {
-	parked, err := campaign.Wait(*request, func(step *wire.Request) (wire.Reply, error) {
-		d, err := x.callInSpace(ctx, step)
+	var awaited loop.Campaign
+	for _, encoded := range append(slices.Clip(request.After), request.Pattern) {
+		stage, err := tuple.ParsePattern(encoded)
 		if err != nil {
-			return wire.Reply{}, err
+			return err
 		}
-		d.Keep()
-		return d.Reply, nil
-	})
-	if err != nil {
-		return err
+		awaited.Stages = append(awaited.Stages, stage)
+	}
+	awaited.Pattern, _, _ = tuple.Decode(request.Pattern) // it has been parsed
+	space := loop.NewSpace(x.session, x.r.PathValue("space"))
+	err := space.AwaitCampaign(ctx, &awaited)
+	if errcode.Is(err, errcode.NoSpace) { // An emptied space has a new ID.
+		err = space.AwaitCampaign(ctx, &awaited)
 	}
 	d := &session.Delivery{}
-	if parked != nil {
+	switch parked, isParked := errors.AsType[*campaign.Parked](err); {
+	case isParked:
 		d.Parked = parked.Jobs
+	case errors.Is(err, loop.ErrJobsLeft):
+		return errcode.New(jobsLeft, "%v", err)
+	case errors.Is(err, loop.ErrPastUnknown):
+		return errcode.New(pastUnknown, "%v", err)
+	case errors.Is(err, loop.ErrNoJobs):
+		return errcode.New(noJobs, "%v", err)
+	case err != nil:
+		return err
 	}
 	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, &d.Reply) })
 }

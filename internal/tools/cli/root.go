@@ -25,6 +25,7 @@ const (
 	exitNoAnswer = 3
 	exitFailed   = 4 // stopped after changing something, or a check failed
 	exitParked   = 5
+	exitUnsure   = 6 // no job is left, and the cluster cannot tell whether there was one
 )
 
 // errorCodeFlag is for the Python library, which runs load and export and raises their errors as its own.

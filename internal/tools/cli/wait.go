@@ -21,7 +21,8 @@ func newWaitCommand() *cobra.Command {
 		Long: `Wait until the campaign is over: every match is finished or parked, and no load of them is unfinished.
 
 The exit code is 5 if any job is parked, unless you pass --allow-parked. It is 1 if the pattern has never
-had a job and none comes in 30 seconds, as when its name is misspelt.`,
+had a job and none comes in 30 seconds, as when its name is misspelt. It is 6 if no job is left, and the
+cluster cannot tell whether there was one.`,
 	}
 	after := addAfterFlag(cmd)
 	allowParked := addAllowParkedFlag(cmd)
@@ -48,7 +49,7 @@ had a job and none comes in 30 seconds, as when its name is misspelt.`,
 				return exitError{exitFailed, err}
 			case errors.Is(err, shardline.ErrNoJobs):
 				flags.explain(cmd, pattern, true)
-				return exitError{exitNoMatch, err}
+				return withNoJobsExit(err)
 			default:
 				return err
 			}
@@ -58,6 +59,13 @@ had a job and none comes in 30 seconds, as when its name is misspelt.`,
 
 func addAllowParkedFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("allow-parked", false, "exit with 0, not 5, if the campaign ends with parked jobs")
+}
+
+func withNoJobsExit(err error) error {
+	if errors.Is(err, shardline.ErrPastUnknown) {
+		return exitError{exitUnsure, err}
+	}
+	return exitError{exitNoMatch, err}
 }
 
 // withParkedExit gives the error of parked jobs its exit code and the command line's remedies. It leaves any other as it is.

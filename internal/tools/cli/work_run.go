@@ -69,7 +69,7 @@ func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfte
 		err = nil
 	case errors.Is(err, shardline.ErrNoJobs):
 		flags.explain(cmd, pattern, true)
-		return exitError{exitNoMatch, err}
+		return withNoJobsExit(err)
 	case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, shardline.ErrJobsLeft):
 		err = exitError{exitFailed, err}
 	case errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit):

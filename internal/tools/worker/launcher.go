@@ -183,6 +183,8 @@ func (l *Launcher) End(ctx context.Context, totals Totals, err error) {
 		m.Text("error", aborted.message).Text("code", aborted.code)
 	} else if parked, ok := errors.AsType[*campaign.Parked](err); ok {
 		m.Text("error", parked.Summary()).Text("code", shardline.ErrorCode(err)) // the launcher knows its own remedy
+	} else if errors.Is(err, shardline.ErrPastUnknown) {
+		m.Text("error", err.Error()).Text("code", "past_unknown")
 	} else if err != nil {
 		m.Text("error", err.Error()).Text("code", shardline.ErrorCode(err))
 	}

@@ -165,6 +165,12 @@ class NoJobs(LoopError):
     code = "no_jobs"
 
 
+class PastUnknown(NoJobs):
+    """No job is left, and the cluster cannot tell whether there was one."""
+
+    code = "past_unknown"
+
+
 class Unfinished(LoopError):
     """`idle_timeout` or `stop_event` ended a loop that was to run until done."""
 

@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 from .._log import warn
 from .._requests import operations
-from .._requests.fields import as_fields, encode_pattern
+from .._requests.fields import Tuple, as_fields, encode_pattern
 from .._requests.operations import Counts, Fields, new_call
 from .._transport import wire
-from .._transport.call import Steps, ignore, seconds
+from .._transport.call import Call, Steps, ignore, seconds
 from .._transport.wire import Message
 from ..errors import (
     Invalid,
@@ -22,6 +22,7 @@ from ..errors import (
     NoJobs,
     NoSpace,
     Parked,
+    PastUnknown,
     ShardlineError,
     Timeout,
     Unavailable,
@@ -95,24 +96,93 @@ def wait(
     """Return once no match is left, and no earlier stage could make one."""
     earlier, last = _encode_stages(after), encode_pattern(pattern)
     deadline = math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
+    steps, answer = _await_campaign(space, [*earlier, last], allow_parked), None
+    with suppress(StopIteration):
+        while True:
+            step = steps.send(answer)
+            if isinstance(step, Call):
+                step.timeout = _seconds_until(deadline)
+            elif time.monotonic() >= deadline:
+                raise Timeout(f"timed out before a first job of {survey.describe(last)} came")
+            else:
+                step = min(step, max(0.0, deadline - time.monotonic()))
+            answer = yield step
+
+
+def _await_campaign(space: str, stages: list[bytes], allow_parked: bool) -> Steps[None]:
+    """Follow "When a loop is done" in docs/reference/workers.md, without claiming."""
+    began = time.monotonic()
+    # Only a wait that starts after the campaign has begun can tell its end from its beginning.
+    unbegun = yield from _find_unbegun(space, stages, stages[-1])
     while True:
-        call = new_call(space, _wait_request(earlier, last), ignore)
-        call.timeout = _seconds_until(deadline)
-        yield call
-        if allow_parked or (yield from _is_all_finished(space, [*earlier, last], deadline)):
+        expired = time.monotonic() - began >= FIRST_JOB_SECONDS
+        parked = yield from _await_end(space, stages, allow_parked)
+        before, unbegun = unbegun, (yield from _find_unbegun(space, list(unbegun), stages[-1]))
+        if unbegun.keys() != before.keys():
+            continue
+        _refuse_twin(stages[-1], (yield from survey.find_twin(space, stages[-1])))
+        if not unbegun:
+            if parked:
+                raise parked
             return
+        stage, past = next(iter(unbegun.items()))
+        if expired or past is None:
+            raise parked or _no_jobs(space, stage, past)
+        yield _LOOK_AGAIN_SECONDS
 
 
-def _is_all_finished(space: str, stages: list[bytes], deadline: float = math.inf) -> Steps[bool]:
+def _await_end(space: str, stages: list[bytes], allow_parked: bool) -> Steps[Parked | None]:
+    while True:
+        yield new_call(space, _wait_request(stages[:-1], stages[-1]), ignore)
+        try:
+            if allow_parked or (yield from _is_all_finished(space, stages)):
+                return None
+        except Parked as parked:
+            return parked
+
+
+def _find_unbegun(space: str, stages: list[bytes], last: bytes) -> Steps[dict[bytes, bool | None]]:
+    pasts = {}
+    for stage in stages:
+        pasts[stage] = yield from survey.part_has_had_job(space, stage)
+    return _unbegun_of(pasts, last)
+
+
+def _unbegun_of(pasts: dict[bytes, bool | None], last: bytes) -> dict[bytes, bool | None]:
+    # Where the cluster cannot tell, the last stage's jobs speak for the stages that make them.
+    begun = (True, None) if pasts.get(last, True) else (True,)
+    return {stage: past for stage, past in pasts.items() if past not in begun}
+
+
+def _no_jobs(space: str, stage: bytes, past: bool | None) -> NoJobs:
+    where = f"{survey.describe(stage)} in the space {space!r}"
+    advice = "check its values, and compare its types with the bags of `shardline status`"
+    if past is None:
+        return PastUnknown(
+            f"no job matches {where}, and the cluster knows of none that ever has; {advice}"
+        )
+    return NoJobs(
+        f"no job matched {where} within {FIRST_JOB_SECONDS:g} s, and none ever has; {advice}"
+    )
+
+
+def _refuse_twin(pattern: bytes, twin: Tuple | None) -> None:
+    if twin is not None:
+        raise JobsLeft(
+            f"jobs such as {twin!r:.200} are still waiting, and differ from "
+            f"{survey.describe(pattern)} only by int against float; "
+            "write them with one type, or put shardline.ANY in that field"
+        )
+
+
+def _is_all_finished(space: str, stages: list[bytes]) -> Steps[bool]:
     """After a wait, raise Parked if a stage has parked jobs.
 
     Return False if one has work again, since that may be parked jobs which were just requeued.
     """
     parked, work = {}, 0
     for stage in dict.fromkeys(stages):
-        call = survey.count(space, stage)
-        call.timeout = _seconds_until(deadline)
-        counts: Counts = yield call
+        counts: Counts = yield survey.count(space, stage)
         work += counts.waiting + counts.claimed
         if counts.parked:
             parked[stage] = counts.parked
@@ -254,30 +324,17 @@ class Campaign:
         """Note which stages have begun. If one has not, pause."""
         found = yield from insist(partial(survey.has_had_job, self.options.space, self._unbegun))
         expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
-        pasts = dict(zip(self._unbegun, found, strict=True))
-        # Where the cluster cannot tell, the loop's own jobs speak for the stages that make them.
-        begun = (True, None) if pasts.get(self.options.pattern, True) else (True,)
-        self._unbegun = [stage for stage, past in pasts.items() if past not in begun]
+        pasts = _unbegun_of(dict(zip(self._unbegun, found, strict=True)), self.options.pattern)
+        self._unbegun = list(pasts)
         if not self._unbegun:
             return
         yield from self._refuse_twins()
         if expired:
-            is_sure = pasts[self._unbegun[0]] is not None
-            past = "none ever has" if is_sure else "the cluster knows of none that ever has"
             # Parked jobs of an earlier stage may be why a later one has had none.
-            raise self.parked or NoJobs(
-                f"no job matched {survey.describe(self._unbegun[0])} in the space "
-                f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and {past}; "
-                "check its values, and compare its types with the bags of `shardline status`"
-            )
+            raise self.parked or _no_jobs(self.options.space, *next(iter(pasts.items())))
         yield _LOOK_AGAIN_SECONDS
 
     def _refuse_twins(self) -> Steps[None]:
         options = self.options
         twin = yield from insist(partial(survey.find_twin, options.space, options.pattern))
-        if twin is not None:
-            raise JobsLeft(
-                f"jobs such as {twin!r:.200} are still waiting, and differ from "
-                f"{survey.describe(self.options.pattern)} only by int against float; "
-                "write them with one type, or put shardline.ANY in that field"
-            )
+        _refuse_twin(options.pattern, twin)

@@ -22,6 +22,8 @@ _NUMBERS = (int, float)
 _PASTS = {1: False, 3: True}
 # Each whole number in a pattern doubles the scans, so later ones are left open instead.
 _MOST_SPELLED_OUT = 4
+# With so few numbers, each mix of types is scanned, and only those bags' shards are needed.
+_MOST_DIRECTED = 3
 
 
 def count(space: str, pattern: bytes) -> Call[Counts]:
@@ -34,6 +36,8 @@ def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
     if not any(_kind(field) in _NUMBERS for field in wanted):
         return None
     for loosened in itertools.product(*_spellings(wanted)):
+        if encode_pattern(loosened) == pattern:
+            continue
         for area in (wire.DELAYED, wire.WAITING):  # a tuple passes through them in this order
             twin = yield from _find(space, loosened, area, partial(_is_twin, wanted))
             if twin is not None:
@@ -63,6 +67,15 @@ def has_had_job(space: str, patterns: list[bytes]) -> Steps[list[bool | None]]:
     for pattern in patterns:
         answers.append((yield from _has_had_job(space, pattern)))
     return answers
+
+
+def part_has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
+    """Where the cluster has not kept a pattern's values, go by its name and types."""
+    past = yield from _has_had_job(space, pattern)
+    if past is None:
+        first, *later = decode_pattern(pattern)
+        return (yield from _has_had_job(space, encode_pattern([first, *map(_kind, later)])))
+    return past
 
 
 def _has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
@@ -138,9 +151,12 @@ def _allows(field: object, value: object) -> bool:
 def _spellings(wanted: Fields) -> list[Fields]:
     """For each field, the pattern fields that between them match it as an int and as a float."""
     spellings: list[Fields] = []
+    is_directed = sum(_kind(field) in _NUMBERS for field in wanted) <= _MOST_DIRECTED
     for field in wanted:
         if _kind(field) not in _NUMBERS:
             spellings.append([field])
+        elif isinstance(field, type) and is_directed:
+            spellings.append(_NUMBERS)
         elif isinstance(field, type) or sum(len(s) > 1 for s in spellings) == _MOST_SPELLED_OUT:
             spellings.append([ANY])
         elif isinstance(field, Range):

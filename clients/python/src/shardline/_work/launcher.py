@@ -239,6 +239,8 @@ class Launcher:
             raise self._stopped_by.result()
         if reason == "parked":
             raise errors.Parked(f"{text}; {PARKED_REMEDY}")
+        if end.get("code") == errors.PastUnknown.code:
+            raise errors.PastUnknown(text)
         if reason in _ERRORS:
             raise _ERRORS[reason](text)
         if reason == "stopped" and not self._is_draining:
