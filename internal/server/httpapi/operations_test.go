@@ -190,6 +190,8 @@ func exerciseClaims(a *api) {
 			"updates":[{"kind":"add","pattern":["n",{"any":"int"}],"field":1,"delta":1,"initial":["n",0]}]}`, `{}`)
 	}
 	a.expect("wait", `{`+anyJob+`}`, `{"parked":0}`)
+	a.ok("out", `{"tuple":["earlier",1]}`)
+	a.ok("inp", `{"pattern":["earlier",1]}`)
 	a.expect("wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]]}`, `{"parked":0}`)
 	a.refused("POST", inDefault+"wait", `{`+anyJob+`,"after":[["result",{"any":"int"}]],"timeout_ms":20}`, 504, "timeout", "")
 	a.expect("inp", `{"pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)
