@@ -396,9 +396,8 @@ func (l *load) decide(ctx context.Context) (fresh []*plan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	doubt := l.checkLostRecord(next)
-	if fresh, err = l.decideEach(ctx, next); err == nil && len(fresh) > 0 {
-		err = doubt
+	if fresh, err = l.decideEach(ctx, next); err == nil {
+		err = l.checkLostRecord(ctx, fresh)
 	}
 	return fresh, err
 }

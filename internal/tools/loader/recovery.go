@@ -4,17 +4,17 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A recovery takes some shards back in time, so it can leave a plan without its rows, or rows without their plan.
 
-// exposure is what recoveries may have done to the load's bag.
+// exposure is what recoveries may have done to a bag.
 type exposure struct {
 	// recovery is the last one that may have lost some of its tuples.
 	recovery uint64
@@ -22,24 +22,27 @@ type exposure struct {
 	isOnOneShard bool
 }
 
-func (l *load) findExposure(ctx context.Context) error {
-	if l.exposure != nil {
-		return nil
+func (l *load) findExposure(ctx context.Context) (err error) {
+	if l.exposure == nil {
+		l.exposure, err = l.exposureOf(ctx, l.shape.pattern(l.name))
 	}
+	return err
+}
+
+func (l *load) exposureOf(ctx context.Context, bag []byte) (*exposure, error) {
 	var span admin.BagSpan
-	reply, err := l.space.Call(ctx, wire.Request{Op: wire.OpBag, Pattern: l.shape.pattern(l.name)})
+	reply, err := l.space.Call(ctx, wire.Request{Op: wire.OpBag, Pattern: bag})
 	if err == nil {
 		err = json.Unmarshal(reply.Body, &span)
 	}
 	switch isKeyed := errors.Is(err, &errcode.Error{Code: errcode.Invalid}); {
 	case err != nil && !isKeyed:
-		return err
+		return nil, err
 	case len(span.Shards) != 1 || span.Width == admin.Wide || reply.Changed: // The home may have forgotten the other shards.
-		l.exposure = &exposure{recovery: l.recoveries.Last()}
+		return &exposure{recovery: l.recoveries.Last()}, nil
 	default:
-		l.exposure = &exposure{recovery: l.recoveries.Of(span.Shards[0]), isOnOneShard: true}
+		return &exposure{recovery: l.recoveries.Of(span.Shards[0]), isOnOneShard: true}, nil
 	}
-	return nil
 }
 
 var errMayBeLost = errors.New("a recovery may have lost some rows of its earlier load, and nothing shows which; " +
@@ -81,14 +84,31 @@ func (l *load) addLostParts(ctx context.Context, f *file) error {
 	return nil
 }
 
-// checkLostRecord refuses to count on from next if the numbers below it may be those of the load's own rows.
-// A plan that was made since the recovery has passed all such numbers.
-func (l *load) checkLostRecord(next uint64) error {
-	recorded, last := max(l.ledger.nextNumber(), l.movedIn), l.recoveries.Last()
-	isLater := func(p *plan) bool { return p.Recovery >= last && !p.Resent }
-	if !l.Number || l.Again || last == 0 || next <= recorded || slices.ContainsFunc(l.ledger.sorted, isLater) {
+var errMayBeLoaded = errors.New("a recovery may have lost the record of an earlier load, and the bag may have had rows that no recorded load gave; " +
+	"leave out the files that were loaded before the recovery, and load the others with --again")
+
+// checkLostRecord refuses new plans whose rows may have been sent under plans that a recovery has lost.
+// A plan that was made since the recovery has passed this check, or its user has overridden it.
+func (l *load) checkLostRecord(ctx context.Context, fresh []*plan) error {
+	if l.Again || len(fresh) == 0 || l.recoveries.Last() == 0 {
 		return nil
 	}
-	return fmt.Errorf("the bag has numbers up to %d that no recorded load gave, and a recovery may have lost that load's record; "+
-		"if they are these rows, leave their files out, and load only the others with --again", next-1)
+	plans, _ := tuple.Append(nil, planTag, tuple.String, tuple.String) // these fields are valid
+	record, err := l.exposureOf(ctx, plans)
+	if err != nil || record.recovery == 0 {
+		return err
+	}
+	isLater := func(p *plan) bool { return p.Recovery >= record.recovery && !p.Resent && !slices.Contains(fresh, p) }
+	if slices.ContainsFunc(l.ledger.sorted, isLater) {
+		return nil
+	}
+	// Without numbers, the same file makes the same batches, and one shard knows those that it has had.
+	if err := l.findExposure(ctx); err != nil || !l.Number && l.exposure.isOnOneShard {
+		return err
+	}
+	rows, err := l.space.Call(ctx, wire.Request{Op: wire.OpCount, Pattern: l.shape.pattern(l.name)})
+	if err != nil || rows.Count+rows.Claimed+rows.Parked == 0 && rows.Past == wire.PastNone {
+		return err
+	}
+	return errMayBeLoaded
 }

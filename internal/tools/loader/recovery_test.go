@@ -81,8 +81,42 @@ func TestANumberedLoadWhoseRecordWasLostIsNotDoubled(t *testing.T) {
 	l.mustLoad(path, Options{})
 	recovered()
 	_, err := l.load(t.Context(), path, Options{})
-	require.ErrorContains(t, err, "no recorded load")
+	require.ErrorIs(t, err, errMayBeLoaded)
 	l.mustLoad(l.save("b.csv", "smiles\nCCN\n"), Options{Again: true})
 	l.mustLoad(l.save("c.csv", "smiles\nCCC\n"), Options{})
 	require.Equal(t, map[string][]uint64{"CCO": {0}, "CCN": {1}, "CCC": {2}}, l.jobs())
+}
+
+func TestALostRecordBringsNoDoneJobBack(t *testing.T) {
+	l, recovered := startLosing(t, wire.Loading)
+	pattern := l.mustLoad(l.save("a.csv", "smiles\nCCO\n"), Options{}).Pattern
+	second := l.save("b.csv", "smiles\nCCN\n")
+	l.mustLoad(second, Options{})
+	_, err := l.space.RemoveAll(t.Context(), wire.Waiting, pattern)
+	require.NoError(t, err)
+	recovered()
+	_, err = l.load(t.Context(), second, Options{})
+	require.ErrorIs(t, err, errMayBeLoaded)
+	require.Empty(t, l.jobs())
+	require.False(t, l.pending())
+	l.name = "a new name"
+	l.mustLoad(second, Options{})
+}
+
+func TestALostRecordDoublesNoRowOfAWideBag(t *testing.T) {
+	l, recovered := startLosing(t, wire.Loading)
+	paths := []string{l.save("a.csv", "smiles\nCCO\n")}
+	load := func(name string) error {
+		_, err := Load(t.Context(), l.space, paths, Options{As: name})
+		return err
+	}
+	wide, _ := tuple.Append(nil, "wide", tuple.String)
+	body, _ := json.Marshal(admin.BagChoice{Width: admin.Wide})
+	_, err := l.space.Call(t.Context(), wire.Request{Op: wire.OpSetBag, Pattern: wide, Body: body})
+	require.NoError(t, err)
+	require.NoError(t, load("wide"))
+	require.NoError(t, load("narrow"))
+	recovered()
+	require.ErrorIs(t, load("wide"), errMayBeLoaded)
+	require.NoError(t, load("narrow"))
 }
