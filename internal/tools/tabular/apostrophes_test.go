@@ -26,3 +26,13 @@ func TestAStrayApostropheDoesNotMakeOtherColumnsText(t *testing.T) {
 		{file: `"job","1","'+44 20"` + "\n", rows: `("job", 1, "+44 20")`, Options: Options{NameFirst: true, Header: new(false)}},
 	})
 }
+
+func TestAConstantFirstCellDoesNotMakeNumbersText(t *testing.T) {
+	const header, rows = `"kind","well"` + "\n", `"'+ve","1"` + "\n" + `"'+ve","2"` + "\n"
+	const want = `("+ve", 1)("+ve", 2)`
+	checkOutcomes(t, []outcome{
+		{file: header + rows, rows: want, Options: Options{Header: new(true)}},
+		{file: header + rows, rows: want, Options: Options{Header: new(true), NameFirst: true}},
+		{file: rows, rows: want, Options: Options{Header: new(false)}},
+	})
+}

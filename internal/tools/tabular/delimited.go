@@ -122,7 +122,9 @@ type delimitedRows struct {
 	hashIsData bool
 	// marked is set if only the quotes around its first cell tell the header from a row.
 	marked bool
-	notes  NoteRows
+	// quotesAll is set if the header has quotes that no export would give it.
+	quotesAll bool
+	notes     NoteRows
 }
 
 func (d *delimitedRows) line() int       { return d.start }

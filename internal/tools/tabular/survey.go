@@ -36,8 +36,6 @@ type survey struct {
 	// unquoted is set if some filled cell has no quotes, or shows an export
 	// as a name that needs quotes, so that quotes around others mean something.
 	unquoted bool
-	// guardedLabel is set if the label has an apostrophe, which shows an export too.
-	guardedLabel bool
 }
 
 func (s *survey) fork(t *Table) *survey {
@@ -50,7 +48,7 @@ func (s *survey) fork(t *Table) *survey {
 }
 
 func (s *survey) equals(other *survey) bool {
-	return s.label == other.label && s.unquoted == other.unquoted && s.guardedLabel == other.guardedLabel &&
+	return s.label == other.label && s.unquoted == other.unquoted &&
 		slices.EqualFunc(s.tallies, other.tallies, func(a, b *tally) bool { return *a == *b })
 }
 
@@ -159,10 +157,11 @@ func (s *survey) add(row []cell, line int) error {
 		}
 	}
 	if first := cellAt(row, s.tallies[0].index); !s.hasRows {
-		s.label, s.guardedLabel = string(first.text), first.guarded
-		s.unquoted = s.options.NameFirst && !isPlain(first.text)
+		s.label = string(first.text)
+		d, isDelimited := s.rows.(*delimitedRows)
+		s.unquoted = s.options.NameFirst && !isPlain(first.text) && (!isDelimited || !d.quotesAll)
 	} else if s.label != string(first.text) {
-		s.label, s.guardedLabel = "", false
+		s.label = ""
 	}
 	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return !c.quoted && !c.outside && len(c.text) > 0 })
 	size := s.options.PrefixBytes
@@ -262,7 +261,7 @@ func (s *survey) schema() (*Schema, error) {
 
 // quotedAsText reports whether quotes mark a column as text, as they do in exported files.
 func (s *survey) quotedAsText(t *tally) bool {
-	return (s.unquoted || s.guardedLabel) && t.quoted && !t.unmarked && !t.given
+	return s.unquoted && t.quoted && !t.unmarked && !t.given
 }
 
 // settle gives a column its decimal mark and its type.

@@ -150,7 +150,7 @@ func TestParquetRecordsNoBoundsThatAreLargeOrWrong(t *testing.T) {
 func TestRowsOfNothingButTextLoadAsText(t *testing.T) {
 	for _, name := range []string{"@hit", "2d", "a,b", "7"} {
 		first, second := fmt.Sprintf(`(%q, "2244")`, name), fmt.Sprintf(`(%q, "702")`, name)
-		rows, _, err := read(t, write(t, Layout{Format: CSV}, `(?, ?)`, first, second), Options{NameFirst: name != "@hit"})
+		rows, _, err := read(t, write(t, Layout{Format: CSV}, `(?, ?)`, first, second), Options{NameFirst: true})
 		require.NoError(t, err)
 		require.Equal(t, first+second, rows)
 	}
