@@ -82,6 +82,13 @@ def test_load_lines_up_series_by_their_labels(space):
         space.load([pandas.Series([1, 2], ["a", "a"])], "twice")
 
 
+def test_load_takes_series_among_tuples(space):
+    series = [pandas.Series({"a": 1, "b": 2}), pandas.Series({"b": 4, "a": 3})]
+    for name, rows in ("after", [*series, (5, 6)]), ("before", [(5, 6), *series]):
+        space.load(rows, name)
+        assert sorted(space.scan(name, int, int)) == [(name, 1, 2), (name, 3, 4), (name, 5, 6)]
+
+
 def test_load_refuses_a_column_whose_bytes_are_private(space):
     objects = polars.DataFrame({"id": [1], "x": polars.Series([object()], dtype=polars.Object)})
     about = '{"type_name": "bignum", "vendor_name": "DuckDB"}'

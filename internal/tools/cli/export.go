@@ -61,7 +61,7 @@ files, and with --follow it goes on doing so as results arrive.`,
 	// Verbatim text reaches other programs unchanged. It is off because a
 	// spreadsheet would run a cell such as =1+1. Turn it on for files that only programs read. See
 	// journal/reading-files.md.
-	set.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, put no apostrophe before text that a spreadsheet would run")
+	set.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, neither guard nor refuse text that a spreadsheet could run")
 	set.IntVar(&f.top, "top", 0, "keep only the best `N`, best first")
 	set.IntVar(&f.by, "by", 0, "the `field` that --top ranks by, counted from 0 (default: the last)")
 	set.BoolVar(&f.lowest, "lowest", false, "for --top, lower is better")
@@ -106,7 +106,7 @@ files, and with --follow it goes on doing so as results arrive.`,
 			}
 			export.Progress = seen.add
 			if f.output == "" && isTerminal(cmd.OutOrStdout()) {
-				_, err = export.Write(ctx, cmd.OutOrStdout())
+				_, err = export.Write(ctx, tabular.Screen{Writer: cmd.OutOrStdout()})
 				return err
 			}
 			bar := newProgressBar(cmd, "exporting", -1, progressbar.OptionShowIts(), progressbar.OptionSetItsString("tuples"))

@@ -16,10 +16,13 @@ import (
 // Each bag costs five probes of every shard for each further field, so beyond mostProbedBags a scan finds the bags.
 const mostProbedBags = 32
 
-// straysWait bounds the search for the bags that are left out, which serves only for a note.
+// straysWait bounds each search that needs the shards of bags which are left out.
 const straysWait = 5 * time.Second
 
-var errManyBags = errors.New("too many bags to probe")
+var (
+	errManyBags    = errors.New("too many bags to probe")
+	errLacksShards = errors.New("some shard does not answer")
+)
 
 // FindBags makes the export cover the waiting tuples that differ from its pattern only by
 // int against float, as a score of -11 does from one of -7.5. It returns a tuple for each
@@ -34,9 +37,14 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 			open[i] = tuple.Field{Kind: f.Kind, Wild: true} // a value would make the probe build an index
 		}
 	}
-	found, strays, err := e.probeBags(ctx, open, typed)
+	e.lacksShards = false
+	mixes := e.mixes(typed)
+	found, strays, err := e.probeBags(ctx, open, typed, mixes != nil)
 	if errors.Is(err, errManyBags) {
 		found, strays, err = e.scanBags(ctx, open, typed)
+	} else if errors.Is(err, errLacksShards) {
+		e.lacksShards = true
+		found, err = e.probeEach(ctx, mixes)
 	}
 	if err != nil {
 		return nil, err
@@ -77,10 +85,17 @@ func (e *Export) noteLeftOut(stray []byte, why string) {
 
 // probeBags settles one typed field at a time with probes that leave the later ones open, so the
 // number of requests grows with the bags that exist, and not with those that could.
-func (e *Export) probeBags(ctx context.Context, open []tuple.Field, typed []int) (found [][]tuple.Field, strays [][]byte, err error) {
+// With mayGiveUp, a probe that is not answered in time gives errLacksShards.
+func (e *Export) probeBags(ctx context.Context, open []tuple.Field, typed []int, mayGiveUp bool) (found [][]tuple.Field, strays [][]byte, err error) {
 	found = [][]tuple.Field{open}
 	briefly, cancel := context.WithCancel(ctx)
 	defer cancel()
+	needed, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	patience := min(straysWait, e.Space.MaxWait/2)
+	if mayGiveUp {
+		defer time.AfterFunc(patience, giveUp).Stop()
+	}
 	var others []session.Awaited
 	for _, i := range typed {
 		if len(found) > mostProbedBags {
@@ -93,7 +108,7 @@ func (e *Export) probeBags(ctx context.Context, open []tuple.Field, typed []int)
 				probe := slices.Clone(fields)
 				probe[i].Kind = kind
 				probes = append(probes, probe)
-				asking := ctx
+				asking := needed
 				if !e.covers(i, kind) {
 					asking = briefly
 				}
@@ -103,7 +118,9 @@ func (e *Export) probeBags(ctx context.Context, open []tuple.Field, typed []int)
 		for n, probe := range probes {
 			if !e.covers(i, probe[i].Kind) {
 				others = append(others, replies[n])
-			} else if reply, err := replies[n](); err != nil {
+			} else if reply, err := replies[n](); err != nil && needed.Err() != nil && ctx.Err() == nil {
+				return nil, nil, errLacksShards
+			} else if err != nil {
 				return nil, nil, err
 			} else if len(reply.Tuples) > 0 {
 				narrowed = append(narrowed, probe)
@@ -111,13 +128,52 @@ func (e *Export) probeBags(ctx context.Context, open []tuple.Field, typed []int)
 		}
 		found = narrowed
 	}
-	defer time.AfterFunc(straysWait, cancel).Stop()
+	defer time.AfterFunc(patience, cancel).Stop()
 	for _, other := range others {
-		if reply, err := other(); err == nil && len(reply.Tuples) > 0 {
+		if reply, err := other(); err != nil {
+			e.lacksShards = true
+		} else if len(reply.Tuples) > 0 {
 			strays = append(strays, reply.Tuples)
 		}
 	}
 	return found, strays, nil
+}
+
+// mixes returns the pattern with each mix of types that the export covers, or nil if there are too many.
+func (e *Export) mixes(typed []int) [][]tuple.Field {
+	mixes := [][]tuple.Field{e.Pattern.Fields}
+	for _, i := range typed {
+		own := e.Pattern.Fields[i].Kind
+		other := tuple.Int + tuple.Float - own
+		if !isNumber(own) || !e.covers(i, other) {
+			continue
+		}
+		if 2*len(mixes) > mostProbedBags {
+			return nil
+		}
+		for _, known := range mixes {
+			mix := slices.Clone(known)
+			mix[i].Kind = other
+			mixes = append(mixes, mix)
+		}
+	}
+	return mixes
+}
+
+// probeEach returns the mixes that have a match. It needs only their own shards.
+func (e *Export) probeEach(ctx context.Context, mixes [][]tuple.Field) (found [][]tuple.Field, err error) {
+	for i, mix := range mixes {
+		pattern := tuple.AppendFields(nil, mix)
+		switch reply, err := e.Space.Call(ctx, wire.Request{Op: wire.OpRdp, Pattern: pattern}); {
+		case err != nil && i > 0:
+			return nil, fmt.Errorf("cannot tell whether %s has matches, which --strict-types would leave out: %w", notation.Text(pattern), err)
+		case err != nil:
+			return nil, err
+		case len(reply.Tuples) > 0:
+			found = append(found, mix)
+		}
+	}
+	return found, nil
 }
 
 // scanBags finds what probeBags would, by reading every match of open.

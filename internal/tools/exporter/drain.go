@@ -20,7 +20,7 @@ package exporter
 //
 // A drain to a folder (folder.go) also ends a round at a take's number, which it saves before the round begins.
 //
-// Tuples that have a priority are put back, and their take counts as a "none", so the round soon ends.
+// A take is put back if its tuples have a priority, or one has text that the file refuses. It counts as a "none", so the round soon ends.
 
 import (
 	"cmp"
@@ -70,6 +70,8 @@ type drain struct {
 	// isDue, if set, reports whether a bounded round should end before its bound. One that replays an earlier run's takes cannot.
 	isDue    func() bool
 	isReplay bool
+	// refusal is set once this run has put back a take for its text.
+	refusal error
 }
 
 func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
@@ -177,6 +179,9 @@ func (d *drain) conclude() (uint64, error) {
 	if d.state.Returned {
 		err = Flawed{errors.Join(err, fmt.Errorf("%s has %d tuples, and the drain left the rest in the space: %w", d.path, d.state.Tuples, errPriorities))}
 	}
+	if d.refusal != nil {
+		err = Flawed{errors.Join(err, fmt.Errorf("%s has %d tuples, and the drain left the rest in the space: %w", d.path, d.state.Tuples, d.refusal))}
+	}
 	return d.state.Tuples, err
 }
 
@@ -222,7 +227,7 @@ func (d *drain) run(ctx context.Context) error {
 		if err == nil {
 			err = d.round(ctx, write)
 		}
-		if err == nil && len(bags) == 0 && d.widened && !d.state.Returned {
+		if err == nil && len(bags) == 0 && d.widened && !d.state.Returned && d.refusal == nil {
 			if bags, err = d.otherBagsWithMatches(ctx); len(bags) > 0 && d.roundTakes > 0 && d.state.Take >= d.roundTakes {
 				bags, d.isCut = nil, true
 			}
@@ -301,7 +306,8 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 		if err != nil {
 			return err
 		}
-		if d.mustReturn(&reply) {
+		if refusal := d.Layout.CheckText(reply.Tuples); refusal != nil || d.mustReturn(&reply) {
+			d.refusal = cmp.Or(d.refusal, refusal)
 			if err := d.putBack(ctx, &reply, save); err != nil {
 				return err
 			}

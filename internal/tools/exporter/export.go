@@ -10,10 +10,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
@@ -27,8 +25,8 @@ type Export struct {
 	// KeepsInts leaves out the tuples that have a float for an ?int, or an int for a ?float that a float would round,
 	// so that all files of a pattern have the same columns.
 	KeepsInts bool
-	// widened is set once FindBags has run.
-	widened bool
+	// widened is set once FindBags has run, and lacksShards if one did not answer it in time.
+	widened, lacksShards bool
 	// hasBegun is set once a drain to a folder has written a part, and so can no longer be refused.
 	hasBegun bool
 	// notedStrays are the types of the bags that the user knows to be left out.
@@ -67,8 +65,7 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 		return 0, err
 	}
 	for _, pattern := range scans.patterns {
-		scan := wire.Request{Pattern: pattern, Columns: e.Layout.Format.IsTyped() && e.Ranking == nil && !scans.checksRanges}
-		for page, err := range session.Pages(ctx, scan, e.Space.Start) {
+		for page, err := range scans.pages(ctx, pattern) {
 			if err != nil {
 				return count, err
 			}

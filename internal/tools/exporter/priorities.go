@@ -86,7 +86,7 @@ func (d *drain) mustReturn(take *wire.Reply) bool {
 // putBack stores the present take's tuples again, once however often it is repeated. It first saves
 // that decision, so that no later run writes them as well.
 func (d *drain) putBack(ctx context.Context, take *wire.Reply, save func() error) error {
-	d.state.Returning, d.state.Returned = true, !d.state.Forgets
+	d.state.Returning, d.state.Returned = true, d.state.Returned || take.Priority > 0 && !d.state.Forgets
 	if err := save(); err != nil {
 		return err
 	}

@@ -1,8 +1,12 @@
 package exporter
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,4 +80,54 @@ func TestAnExportHasEachRowOnceWhileRowsAreReplaced(t *testing.T) {
 			call(wire.Request{Op: wire.OpOut, Tuples: encode("capped", "better", rows)})
 		}
 	}))
+}
+
+func (b bench) addOne(fields ...any) {
+	update := wire.Update{Kind: wire.Add, Pattern: b.encode(fields...), Field: uint32(len(fields) - 1), Operand: b.encode(1)}
+	_, err := b.space.Call(b.Context(), wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{update}})
+	require.NoError(b, err)
+}
+
+func TestAFirstUpdateThatMakesNoFloatFailsNoExport(t *testing.T) {
+	b := newBench(t)
+	for name, other := range map[string]any{"ints": 2, "mixed": 2.5} {
+		b.out(name, "a", 1)
+		b.out(name, "b", other)
+		e := b.export(name, tuple.String, tuple.Where(tuple.Int).Ge(1))
+		e.Progress = func(uint64, uint8) { b.addOne(name, "a", tuple.Int) }
+		count, err := e.Write(t.Context(), io.Discard)
+		require.NoError(t, err, name)
+		require.EqualValues(t, 2, count)
+	}
+}
+
+// The relay makes each request wait that is not for one bag of numbers, as the loss of all other shards would.
+func TestAnExportNeedsOnlyTheShardsOfItsOwnBags(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4})
+	never := bench{T: t}.encode("never")
+	s, err := session.Dial(t.Context(), session.Config{Addrs: cluster.Addrs(), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		return clustertest.DialRelayed(ctx, addr, func(r *wire.Request) {
+			if r.Pattern != nil && slices.ContainsFunc(tuple.Fields(r.Pattern, nil)[1:], func(f tuple.Field) bool { return !isNumber(f.Kind) }) {
+				r.Op, r.Pattern, r.Max = wire.OpRd, never, 0
+			}
+		}, func(*wire.Reply) {})
+	}})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	space := bulk.Space{Session: s, MaxWait: 30 * time.Second}
+	space.ID, err = s.SpaceID(t.Context(), "default")
+	require.NoError(t, err)
+	for name, rows := range map[string][2][]any{"one": {{1}, {2}}, "two": {{1, -11}, {2, -7.5}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := bench{T: t, space: space}
+			for _, row := range rows {
+				b.out(append([]any{name}, row...)...)
+			}
+			e := b.export(append([]any{name}, slices.Repeat([]any{tuple.Int}, len(rows[0]))...)...)
+			count, err := e.Write(t.Context(), io.Discard)
+			require.NoError(t, err)
+			require.EqualValues(t, len(rows), count)
+		})
+	}
 }

@@ -57,7 +57,10 @@ func (l Layout) Check(p *tuple.Pattern) error {
 	}
 	switch l.Format {
 	case CSV, TSV:
-		return nil
+		if l.Names == nil {
+			return nil
+		}
+		return l.CheckText(tuple.AppendFields(nil, l.header()))
 	case JSONLines:
 		for i, name := range l.Names {
 			if slices.Contains(l.Names[:i], name) {
@@ -89,19 +92,16 @@ func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer
 		return l.newArrowWriter(w, p)
 	}
 	t := &textWriter{out: w, parts: make([]formatter, maxParts)}
+	_, isScreen := w.(Screen)
 	for i := range t.parts {
-		t.parts[i].Layout = l
+		t.parts[i].Layout, t.parts[i].checksText = l, l.guardsText() && !isScreen
 	}
 	if continued {
 		return t, nil
 	}
 	first := &t.parts[0]
 	if l.HasHeader() {
-		header := make([]tuple.Field, len(l.Names))
-		for i, name := range l.Names {
-			header[i] = tuple.Field{Kind: tuple.String, Data: []byte(name)}
-		}
-		first.text = first.appendRecord(first.text, header)
+		first.text = first.appendRecord(first.text, l.header())
 		if name := l.Names[0]; first.text[0] != '"' && string(p.Fields[0].Data) == name {
 			// The rows start with the same word, so only these quotes tell load that this is none of them.
 			first.text = slices.Concat([]byte(`"`+name+`"`), first.text[len(name):])
@@ -112,6 +112,14 @@ func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer
 	}
 	_, err := w.Write(first.packed)
 	return t, err
+}
+
+func (l Layout) header() []tuple.Field {
+	header := make([]tuple.Field, len(l.Names))
+	for i, name := range l.Names {
+		header[i] = tuple.Field{Kind: tuple.String, Data: []byte(name)}
+	}
+	return header
 }
 
 // A batch is formatted, and compressed, on up to maxParts cores, in parts of leastPartBytes or more.
@@ -147,6 +155,7 @@ func (t *textWriter) WriteBatch(batch []byte) error {
 // formatter turns tuples into a piece of a text file. With gzip, that is a whole member.
 type formatter struct {
 	Layout
+	checksText   bool
 	fields       []tuple.Field
 	text, packed []byte
 	zip          *gzip.Writer
@@ -158,6 +167,11 @@ func (t *formatter) format(batch []byte) (err error) {
 	for len(batch) > 0 {
 		if fields, batch, err = tuple.Read(batch, fields); err != nil {
 			return err
+		}
+		if t.checksText {
+			if err := t.checkRecord(fields); err != nil {
+				return err
+			}
 		}
 		if t.Format == JSONLines {
 			text = t.appendJSON(text, fields)

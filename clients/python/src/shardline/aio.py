@@ -396,6 +396,7 @@ class Space:
         follow: bool = False,
         every: float | None = None,
         forget_priorities: bool = False,
+        verbatim: bool = False,
         values: str | os.PathLike[str] | None = None,
         value_fields: Sequence[int] | None = None,
         timeout: float | None = None,
@@ -404,6 +405,7 @@ class Space:
 
         arguments = tables.drain_arguments(pattern, to, names, follow, every, forget_priorities)
         arguments += tables.value_arguments(values, value_fields)
+        arguments += ["--verbatim"] if verbatim else []
         command = tables.Command(self._client, self.name, timeout)
         return await _in_thread(command, partial(tables.drain, command, arguments))
 

@@ -8,14 +8,14 @@ import json
 import os
 import re
 import zlib
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import islice
 from typing import IO, TYPE_CHECKING, Any
 
 from .._log import warn
 from .._requests import schedule
-from .._requests.fields import as_fields, as_value
+from .._requests.fields import as_fields, as_value, lists_values
 from .._requests.operations import Fields, Loaded, check_name
 from .._transport.call import seconds
 from ..errors import Invalid, InvalidField, ScanLost, ShardlineError
@@ -34,7 +34,7 @@ _LAYOUT = ("format", "encoding", "delimiter", "decimal", "header", "notes", "par
 # The flags that the program's messages name, in the form of arguments.
 _ARGUMENTS = {
     **{name: f"{name}=" for name in (*_LAYOUT, "columns", "types", "names")},
-    **{name: f"{name}=True" for name in ("again", "number", "header")},
+    **{name: f"{name}=True" for name in ("again", "number", "header", "verbatim")},
     "file-by-file": "file_by_file=True",
     "forget-priorities": "forget_priorities=True",
     "no-header": "header=False",
@@ -240,11 +240,27 @@ def _write_rows(rows: Iterable[Any], sink: IO[bytes]) -> None:
     """Write JSON Lines inside gzip, whose end tells the program that no row is missing."""
     zipper = zlib.compressobj(level=0, wbits=_GZIP_BITS)
     encode = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
-    numbered = enumerate(rows, 1)
+    numbered = enumerate(_in_one_form(rows), 1)
     sink.write(zipper.flush(zlib.Z_SYNC_FLUSH))
     while lines := [_line(encode, *each) for each in islice(numbered, _ROWS_AT_ONCE)]:
         sink.write(zipper.compress(("\n".join(lines) + "\n").encode()))
     sink.write(zipper.flush())
+
+
+def _in_one_form(rows: Iterable[Any]) -> Iterator[Any]:
+    """Let pandas Series mix with sequences, whose order is that of the first Series."""
+    labels: list[object] = []
+    has_names = False
+    for number, row in enumerate(rows):
+        if type(row) is not tuple and is_labelled(row):
+            labels, has_names = labels or list(row.index), has_names or number == 0
+            if not has_names and row.index.is_unique and set(row.index) == set(labels):
+                yield [row.iloc[row.index.get_loc(label)] for label in labels]
+                continue
+        elif has_names and lists_values(row) and len(cells := tuple(row)) == len(labels):
+            yield dict(zip(labels, cells, strict=True))
+            continue
+        yield row
 
 
 def _line(encode: Callable[[object], str], number: int, row: Any) -> str:
