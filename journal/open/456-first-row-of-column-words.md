@@ -36,4 +36,16 @@ So the argument stands for the kind, though any one row could be moved to the re
 
 `herb,2019` and `excipient,24,48,72` became jobs. Such a row is now refused if its numbers are years or rise in even steps, and those of no row below it do (`tabular.TestAHeaderOfYearsOrStepsMakesNoJob`). A header such as `herb,5,10` is still taken for data.
 
-Asking for a flag whenever only likely words prove a header was not built. It would refuse `solvent,yield` and `catalyst,ee`, which `TestOrdinaryHeadersNeedNoFlag` requires to load, and `ligand` above `receptor` would still be dropped.
+## Given up
+
+The last idea was to ask for a flag whenever only likely words prove a header, as in `sugar,rt`. It was built as a trial, and measured on the first 220 rows of pydataset's tables of up to 30 columns, without their row names.
+
+| Files with a header | Number | Refused now | Newly refused |
+|---|--:|--:|--:|
+| Whole tables | 746 | 63 | 9, such as `weight,group` |
+| Pairs of neighbouring columns | 2,690 | 533 | 32, such as `country,year` |
+| The headers above a name and a number in `TestOrdinaryHeadersNeedNoFlag` | 29 | 0 | 15, such as `solvent,yield` and `inhibitor,vina_score` |
+
+So it would refuse half of those headers in a lab's style, all of which load today. It would spare only the first of the six kinds of row above, and was not kept.
+
+The bug is given up on the proof that the same bytes have two meanings. Only a required flag can end it.
