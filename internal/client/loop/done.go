@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/client/campaign"
 	"github.com/shardline/shardline/internal/protocol/mismatch"
@@ -149,11 +152,13 @@ func (w *endWatch) stageNotBegun(ctx context.Context) (*tuple.Pattern, uint8) {
 	if w.unclaimed.Err() != nil && !w.claimsNothing {
 		*own = wire.PastSome
 	}
-	for i, stage := range slices.Backward(w.Stages) {
+	var asking sync.WaitGroup
+	for i, stage := range w.Stages {
 		if w.pasts[i] != wire.PastSome {
-			w.pasts[i] = w.pastOf(ctx, stage)
+			asking.Go(func() { w.pasts[i] = w.pastOf(ctx, stage) })
 		}
 	}
+	asking.Wait()
 	for i, past := range w.pasts {
 		// Where the cluster cannot tell, the last stage's jobs speak for the stages that make them.
 		if past != wire.PastSome && (past != wire.PastUnknown || *own != wire.PastSome) {
@@ -191,19 +196,29 @@ func (s *Space) pastOfPart(ctx context.Context, stage *tuple.Pattern) uint8 {
 // CheckNoneLeft returns [ErrJobsLeft] if a tuple is waiting or delayed that differs from a pattern only by int
 // against float. It is given the pattern both as values and parsed.
 func (s *Space) CheckNoneLeft(ctx context.Context, pattern []any, wanted *tuple.Pattern) error {
+	var searches errgroup.Group
 	for _, loose := range mismatch.NumberPatterns(pattern) {
-		encoded, err := tuple.Append(nil, loose...)
-		if err != nil {
-			return err
-		}
-		for _, area := range [...]wire.Area{wire.Delayed, wire.Waiting} { // A tuple passes through them in this order.
-			for job, err := range s.scan(ctx, area, encoded) {
-				if err != nil {
-					return err
-				}
-				if mismatch.DiffersByNumberType(wanted, job) {
-					return fmt.Errorf("%w, such as %.200s. A ? in that field of %s matches both", ErrJobsLeft, notation.Text(job), notation.Text(wanted.Encoded))
-				}
+		searches.Go(func() error { return s.checkMatches(ctx, loose, wanted) })
+	}
+	return searches.Wait()
+}
+
+// checkMatches counts first, since a count asks all its shards at once, and a scan one after another.
+func (s *Space) checkMatches(ctx context.Context, loose []any, wanted *tuple.Pattern) error {
+	encoded, err := tuple.Append(nil, loose...)
+	if err != nil {
+		return err
+	}
+	if counts, err := s.Call(ctx, &wire.Request{Op: wire.OpCount, Pattern: encoded}); err != nil || counts.Count+counts.Claimed == 0 {
+		return err
+	}
+	for _, area := range [...]wire.Area{wire.Delayed, wire.Waiting} { // A tuple passes through them in this order.
+		for job, err := range s.scan(ctx, area, encoded) {
+			if err != nil {
+				return err
+			}
+			if mismatch.DiffersByNumberType(wanted, job) {
+				return fmt.Errorf("%w, such as %.200s. A ? in that field of %s matches both", ErrJobsLeft, notation.Text(job), notation.Text(wanted.Encoded))
 			}
 		}
 	}

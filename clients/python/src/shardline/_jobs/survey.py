@@ -36,7 +36,9 @@ def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
     if not any(_kind(field) in _NUMBERS for field in wanted):
         return None
     for loosened in itertools.product(*_spellings(wanted)):
-        if encode_pattern(loosened) == pattern:
+        encoded = encode_pattern(loosened)
+        # A count asks all its shards at once, and a scan one after another.
+        if encoded == pattern or not any((yield count(space, encoded))):
             continue
         for area in (wire.DELAYED, wire.WAITING):  # a tuple passes through them in this order
             twin = yield from _find(space, loosened, area, partial(_is_twin, wanted))
