@@ -86,7 +86,7 @@ func (l *loop) endAtLimit() error {
 	return ErrLimit
 }
 
-// AwaitCampaign is Wait with the checks of a loop that runs until done, for a caller that claims no job.
+// AwaitCampaign waits with the checks of a loop that runs until done, for a caller that claims no job.
 // It is the wait of the library, HTTP and the command line.
 func (s *Space) AwaitCampaign(ctx context.Context, c *Campaign) error {
 	w := newEndWatch(s, c, ctx, s.pastOfPart)
@@ -118,18 +118,22 @@ func (w *endWatch) await(ctx context.Context) error {
 	unbegun, _ := w.stageNotBegun(ctx)
 	for {
 		expired := time.Now().After(w.deadline)
-		parked := w.space.Wait(ctx, w.Campaign)
+		var still *tuple.Pattern
+		var past uint8
+		var err error
+		parked := w.space.wait(ctx, w.Campaign,
+			func() { still, past = w.stageNotBegun(ctx) },
+			func() { err = w.space.CheckNoneLeft(ctx, w.Pattern, own) })
 		if parked != nil && !errors.Is(parked, campaign.ErrParked) {
 			return parked
 		}
-		still, past := w.stageNotBegun(ctx)
 		if still != unbegun { // it began during the wait
 			unbegun = still
 			continue
 		}
 		expired = expired || w.claimsNothing && past == wire.PastUnknown
 		// Parked jobs of an earlier stage may be why a later one has had none.
-		switch err := w.space.CheckNoneLeft(ctx, w.Pattern, own); {
+		switch {
 		case err != nil || unbegun == nil || expired && parked != nil:
 			return cmp.Or(err, parked)
 		case expired && past == wire.PastUnknown:
@@ -225,19 +229,31 @@ func (s *Space) checkMatches(ctx context.Context, loose []any, wanted *tuple.Pat
 	return nil
 }
 
-// Wait returns once there has been an instant at which no stage had work. Parked jobs are then
-// a *[campaign.Parked], unless they are allowed.
-func (s *Space) Wait(ctx context.Context, c *Campaign) error {
+// wait returns once there has been an instant at which no stage had work. Parked jobs are then
+// a *[campaign.Parked], unless they are allowed. The checks run after that instant, beside the count of those.
+func (s *Space) wait(ctx context.Context, c *Campaign, checks ...func()) error {
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	call := func(request *wire.Request) (wire.Reply, error) {
+		reply, err := s.Call(ctx, request)
+		if err == nil && request.Op == wire.OpWait {
+			checking.Wait()
+			for _, check := range checks {
+				checking.Go(check)
+			}
+		}
+		return reply, err
+	}
 	last := len(c.Stages) - 1
 	request := wire.Request{Op: wire.OpWait, Pattern: c.Stages[last].Encoded}
 	for _, earlier := range c.Stages[:last] {
 		request.After = append(request.After, earlier.Encoded)
 	}
 	if c.AllowParked {
-		_, err := s.Call(ctx, &request)
+		_, err := call(&request)
 		return err
 	}
-	parked, err := campaign.Wait(request, func(request *wire.Request) (wire.Reply, error) { return s.Call(ctx, request) })
+	parked, err := campaign.Wait(request, call)
 	if parked != nil {
 		return parked
 	}
