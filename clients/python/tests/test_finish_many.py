@@ -76,3 +76,14 @@ def test_a_result_is_refused_while_the_finish_is_on_its_way(space, behind_proxy,
     proxy.answer = add_result
     behind_proxy.finish_many([job])
     assert refused
+
+
+def test_jobs_take_results_after_an_id_was_refused(either_api, jobs):
+    with pytest.raises(shardline.Invalid, match="id must be"):
+        either_api.finish_many(jobs, id="")
+    jobs[0].out("result", 0)
+    with pytest.raises(shardline.Invalid, match="id must be"):
+        jobs[1].finish(id="")
+    jobs[1].out("result", 1)
+    either_api.finish_many(jobs)
+    assert either_api.count("result", int).waiting == 2

@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from .._log import warn
 from .._requests import operations, schedule
 from .._requests.fields import Tuple, decode_tuples, encode_pattern
-from .._requests.operations import Fields, new_call
+from .._requests.operations import Fields, check_name, new_call
 from .._transport import lifecycle, wire
 from .._transport.call import Call, Steps, T, ignore, seconds
 from .._transport.lifecycle import Client
@@ -247,6 +247,8 @@ def finish_many(
     shared.out_many(tuples)
     for change in updates:
         shared.update(change)
+    if name is not None:
+        check_name("id", name)
     were_open = [job for job in group if not job._is_sent]
     results._take_over(*group, shared)
 
@@ -404,6 +406,8 @@ class BaseJob(Results):
 
     def _finish(self, name: str | None) -> Call[bool]:
         request = self._request(wire.FINISH)
+        if name is not None:
+            check_name("id", name)
         self._put_into(request)
         call = new_call(None, request, self._note_finish, name)
         if self._loop is not None and name is None:  # a name must be repeated with the same request
