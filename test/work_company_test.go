@@ -131,6 +131,71 @@ func TestAMissingReadHoldsUpNoOtherJobOfItsBatch(t *testing.T) {
 	s.requireDoneOnce(3)
 }
 
+func TestWholeBatchesWithoutReadsHoldUpNoOthers(t *testing.T) {
+	const all, lacking = 30, 12
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(all)))
+	for id := lacking; id < all; id++ {
+		s.out("param", id)
+	}
+	ended := s.startAs(5, finishClaim, ownParam, sl.WithBatchWait(0))
+	s.awaitCounts(results, sl.Counts{Waiting: all - lacking})
+	for id := 1; id < lacking; id++ {
+		s.out("param", id)
+	}
+	s.awaitCounts(results, sl.Counts{Waiting: all - 1})
+	s.out("param", 0)
+	require.NoError(t, <-ended)
+	s.requireDoneOnce(all)
+}
+
+func TestFewBatchesWaitForTheirReadsAndAllGoBack(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(100)))
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	ended := make(chan error, 1)
+	go func() { ended <- s.WorkBatches(ctx, intJobs, 2, new(batchLog).succeed, ownParam) }()
+	s.awaitCounts(intJobs, sl.Counts{Waiting: 68, Claimed: 32})
+	stop()
+	require.NoError(t, <-ended)
+	counts, err := s.Count(s.ctx, intJobs)
+	require.NoError(t, err)
+	require.EqualValues(t, 100, counts.Waiting)
+}
+
+func TestEachJobOfAStoppedBatchHasARecord(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(3)))
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	require.NoError(t, s.WorkBatches(ctx, intJobs, 3, func(ctx context.Context, _ []*sl.BatchJob) error {
+		stop()
+		return ctx.Err()
+	}, sl.WithRecord()))
+	var records [][]any
+	for try, err := range s.History(s.ctx, intJobs) {
+		require.NoError(t, err)
+		records = append(records, []any{try.Job[1], try.Ending, try.Batch})
+	}
+	require.ElementsMatch(t, [][]any{{int64(0), "released", 3}, {int64(1), "released", 3}, {int64(2), "released", 3}}, records)
+}
+
+func TestARecordLeavesOutTheWaitForARead(t *testing.T) {
+	singlyAndInBatches(t, func(t *testing.T, size int) {
+		s := newSpace(t, nil)
+		s.out(job(0)...)
+		ended := s.startAs(size, finishClaim, ownParam, sl.WithBatchWait(0), sl.WithRecord())
+		s.awaitCounts(intJobs, sl.Counts{Claimed: 1})
+		written := time.Now().Truncate(time.Microsecond)
+		s.out("param", 0)
+		require.NoError(t, <-ended)
+		tries, err := s.Slowest(s.ctx, intJobs, 1)
+		require.NoError(t, err)
+		require.False(t, tries[0].Started.Before(written))
+	})
+}
+
 func TestAMissingReadHoldsUpNoOtherSpace(t *testing.T) {
 	singlyAndInBatches(t, func(t *testing.T, size int) {
 		a, b := twoSpaces(t, 0)

@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import subprocess
 import sys
 import time
 
@@ -43,6 +44,22 @@ def test_each_try_has_its_own_output_time_and_memory(either_api):
     if sys.platform == "linux":
         assert heavy.cpu_seconds > 0.25 > light.cpu_seconds
         assert heavy.peak_bytes > 200 << 20 > light.peak_bytes
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux measures a running process")
+def test_the_memory_of_a_program_counts_for_the_job_that_ran_it(space):
+    def dock(job):
+        _, mebibytes, seconds = job.tuple
+        if not mebibytes:
+            os._exit(1)
+        program = f"import time; n = {mebibytes} << 20; ballast = b'x' * n; time.sleep({seconds})"
+        subprocess.run([sys.executable, "-c", program], check=True)
+
+    jobs = [("job", 250, 0), ("job", 150, 3), ("job", 0, 0)]
+    space.out_many(jobs)
+    space.work(dock, "job", int, int, record=True, tries=1, until_done=True, allow_parked=True)
+    brief, smaller, crashed = (space.history(*job)[0].peak_bytes >> 20 for job in jobs)
+    assert brief >= 250 > smaller >= 150 > crashed
 
 
 def test_the_jobs_of_a_batch_are_recorded_one_by_one(space):

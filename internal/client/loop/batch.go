@@ -80,15 +80,7 @@ func (l *loop) runBatch(slot *Slot, jobs []*claimed.Job, endTurn func(mustWait b
 		l.ahead.handBack(b.unready...)
 		return verdict, err
 	}
-	// No job could run, so the first waits as it would alone. It then joins a new batch.
-	first := b.unready[0]
-	l.ahead.handBack(b.unready[1:]...)
-	if err := l.beforeAged(func(ctx context.Context) error { return (&Slot{loop: l}).awaitReads(ctx, first) }); err != nil {
-		return l.blame(first, jobRun{started: clock()}, err, "its reads were refused")
-	}
-	l.slowReads.Add(1)
-	l.ahead.handBack(first)
-	l.drain(l.claiming)
+	l.setAside(b.unready)
 	return verdict, nil
 }
 
@@ -233,13 +225,14 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 		case b.isChargeable(err) && b.split(jobs):
 			return verdict, nil
 		}
-		b.ahead.handBack(jobs[1:]...)
 		answers = []Answer{{Err: err}}
 	} else {
 		run.answers = len(answers)
 	}
+	if b.slot.noteTry(run, jobs...); err != nil {
+		b.handBackCutShort(jobs[1:], err)
+	}
 	err = nil
-	b.slot.noteTry(run, jobs[:len(answers)]...)
 	for i, answer := range answers {
 		if !errors.Is(answer.Err, ErrNotStarted) {
 			b.judged++
@@ -249,6 +242,17 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 		err = cmp.Or(err, own)
 	}
 	return verdict, err
+}
+
+// handBackCutShort returns the jobs that shared a run with the one which answers for its end, and records their tries.
+func (b *batch) handBackCutShort(jobs []*claimed.Job, cause error) {
+	if !errors.Is(cause, ErrNotStarted) {
+		if b.working.Err() != nil {
+			cause = nil
+		}
+		b.recordAll(jobs, JobReleased, cause)
+	}
+	b.ahead.handBack(jobs...)
 }
 
 // split has jobs run again in halves, under the same claims. It reports false for a single job.

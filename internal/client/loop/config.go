@@ -29,6 +29,8 @@ type Config struct {
 	Slots int
 	// Ahead is the most unstarted jobs that the loop holds. If it is nil, the loop decides.
 	Ahead *int
+	// HasUnseenReads says that jobs may read in ways that the loop cannot hold up, such as by HTTP. It then works ahead only if Ahead says so.
+	HasUnseenReads bool
 	// Record keeps a tuple for each try; see record.go.
 	Record bool
 	// UntilDone ends the loop with the campaign.
@@ -45,15 +47,21 @@ type Config struct {
 	SignalGrace time.Duration
 }
 
-// defersInBackground reports whether a slot goes on during the signal grace. Only an explicit 0 jobs ahead makes it wait.
-func (c *Config) defersInBackground() bool {
-	return c.SignalGrace > 0 && (c.Ahead == nil || *c.Ahead > 0)
+// defersInBackground reports whether a slot goes on during the signal grace.
+func (c *Config) defersInBackground() bool { return c.SignalGrace > 0 && !c.StoresFirst() }
+
+// StoresFirst reports whether a slot starts a job only once its last one is stored.
+func (c *Config) StoresFirst() bool {
+	if c.Ahead == nil {
+		return c.HasUnseenReads
+	}
+	return *c.Ahead == 0
 }
 
 // aheadLimit returns the most unstarted jobs that a loop may hold.
 func (c *Config) aheadLimit() int {
 	switch {
-	case c.Lease.Detached || c.Batches.Size > 0:
+	case c.Lease.Detached || c.Batches.Size > 0 || c.StoresFirst():
 		return 0
 	case c.Ahead != nil:
 		return *c.Ahead

@@ -17,7 +17,7 @@ import (
 
 // A scheduler signals each of a worker's processes, and may come to the worker last. A program that traps the
 // signal can by then have exited with 0 and half its results. So the ending of a job that ran a program is deferred
-// for the signal grace, and the job goes back if the loop is stopped meanwhile. Its slot goes on at once.
+// for the signal grace, and the job goes back if the loop is stopped meanwhile. Its slot goes on at once if it may work ahead.
 
 // deferredBytes bounds the deferred endings. Each counts at least leastDeferredBytes, which bounds their number too.
 const deferredBytes, leastDeferredBytes = 64 << 20, 8 << 10
@@ -28,6 +28,10 @@ type deferral struct {
 	effects claimed.Effects
 	// stored is closed once the claim has ended.
 	stored chan struct{}
+	// placed is closed once the ending has joined the request whose end closes settled.
+	placed, settled chan struct{}
+	// previous is the slot's deferred finish before this one, which is stored first.
+	previous *deferral
 }
 
 // Defer says that the running job has run another program, so that its ending must wait for the signal grace.
@@ -48,17 +52,17 @@ func (l *loop) finishAfterGrace(own *ending) (*claimed.Job, health.Verdict, erro
 	if !l.resultsRefused.Load() {
 		l.noteSuccess(claim, &run)
 	}
-	d := &deferral{job: claim.Tuple, effects: effects.Clone()}
+	d := &deferral{job: claim.Tuple, effects: effects.Clone(), previous: slot.lastFinish}
 	finish := func() error {
 		e := ending{claim, wire.EndFinish, d.effects, run}
-		if l.ahead != nil && l.ahead.storeDeferred(e) {
+		if l.storeInOrder(d, e) {
 			return nil
 		}
 		_, err := l.finish(claim, d.effects, false)
 		return l.concludeInBackground(e, err)
 	}
 	if l.deferInBackground(slot, claim, d, run, finish) {
-		if l.ahead != nil {
+		if slot.lastFinish = d; l.ahead != nil {
 			l.ahead.update(func(time.Duration) { l.ahead.planner.Succeeded(run.took, claim.Size+effects.Size()) })
 			slot.awaitRoom()
 		}
@@ -97,7 +101,7 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 		l.deferredRoom.Release(size)
 		return false
 	}
-	d.stored = make(chan struct{})
+	d.stored, d.placed = make(chan struct{}), make(chan struct{})
 	slot.deferrals.Store(d, nil)
 	l.background.Go(func() {
 		if l.outlastsGrace(run) {
@@ -106,6 +110,7 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 			l.stopOn(l.releaseOnStop(claim))
 		}
 		slot.deferrals.Delete(d)
+		d.previous = nil
 		close(d.stored)
 		l.room.leave()
 		l.deferredRoom.Release(size)
@@ -113,19 +118,37 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 	return true
 }
 
-// storeDeferred lets a finish that has outlasted its grace share a request with others, and waits until that is settled.
-// It reports what gather does.
-func (p *pipeline) storeDeferred(e ending) bool {
-	var stored chan struct{}
+// storeInOrder lets a finish that has outlasted its grace share a request with others, and waits until that is settled.
+// If it reports false, the caller must send the finish. The slot's previous one has ended either way.
+func (l *loop) storeInOrder(d *deferral, e ending) bool {
+	if d.previous != nil {
+		select {
+		case <-d.previous.placed:
+			if l.ahead.storeDeferred(d, e, d.previous.settled) {
+				return true
+			}
+		case <-d.previous.stored:
+		}
+		<-d.previous.stored
+	}
+	return l.ahead != nil && l.ahead.storeDeferred(d, e, nil)
+}
+
+// storeDeferred is gather, and waits until the finish is settled. Unless only is nil, it joins no request but the one with that channel.
+func (p *pipeline) storeDeferred(d *deferral, e ending, only chan struct{}) bool {
 	p.update(func(now time.Duration) {
-		if p.gather(&e, now) {
-			stored = p.openOn(e.claim.Terms.Space, e.claim.ID.Shard).whenStored()
+		if s := p.openOn(e.claim.Terms.Space, e.claim.ID.Shard); only != nil && (s == nil || s.stored != only || !s.fits(&e)) {
+			p.hurry(func(s *settlement) bool { return s.stored == only })
+		} else if p.gather(&e, now) {
+			d.settled = p.openOn(e.claim.Terms.Space, e.claim.ID.Shard).whenStored()
 		}
 	})
-	if stored != nil {
-		<-stored
+	if d.settled == nil {
+		return false
 	}
-	return stored != nil
+	close(d.placed)
+	<-d.settled
+	return true
 }
 
 // writes reports whether the ending could add or change a match. Waiting for it takes long, so tuples are matched exactly.

@@ -82,6 +82,8 @@ type Slot struct {
 	// defers is set by Defer, and deferrals has a key for each of the slot's deferred endings; see grace.go.
 	defers    bool
 	deferrals sync.Map
+	// lastFinish is the latest finish that was deferred.
+	lastFinish *deferral
 	// hasFedReads is set from a result that the slot's jobs' reads could find, until readsFrom, when it is known to be stored.
 	hasFedReads bool
 	readsFrom   time.Duration

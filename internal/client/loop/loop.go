@@ -66,9 +66,9 @@ type loop struct {
 	ahead *pipeline
 	// background has the goroutines that end claims beside the slots.
 	background sync.WaitGroup
-	// deferredRoom is what is left of deferredBytes.
-	deferredRoom *semaphore.Weighted
-	readPatterns []*tuple.Pattern
+	// deferredRoom and asideRoom are what is left of deferredBytes and asideBytes.
+	deferredRoom, asideRoom *semaphore.Weighted
+	readPatterns            []*tuple.Pattern
 
 	// The loop stops in three steps, each with a context. When claiming ends, the jobs in
 	// hand go on. When working ends, their handlers are cancelled. When ending does, the
@@ -138,7 +138,7 @@ func newLoop(space *Space, config Config) *loop {
 	l := &loop{
 		Config: config, space: space, jobs: config.Stages[len(config.Stages)-1],
 		health: health.NewRecordFor(config.Pattern, config.Slots), slotHealth: health.NewSlots(config.Slots), spread: &losses.Spread{Slots: config.Slots},
-		deferredRoom: semaphore.NewWeighted(deferredBytes), readPatterns: config.Reads.Patterns(),
+		deferredRoom: semaphore.NewWeighted(deferredBytes), asideRoom: semaphore.NewWeighted(asideBytes), readPatterns: config.Reads.Patterns(),
 	}
 	l.meter.since = make([]atomic.Int64, l.Slots)
 	lease := cmp.Or(fromMillis(l.Lease.Millis), limits.DefaultLease)
@@ -448,7 +448,7 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 
 // store sees to the finish of a job that has just ended. It returns what endRun does.
 func (l *loop) store(slot *Slot, e *ending) (*claimed.Job, health.Verdict, error) {
-	if l.ahead != nil {
+	if l.ahead != nil && !l.StoresFirst() {
 		if next, taken := l.ahead.finish(e, len(slot.queue) == 0 && !slot.isOwed); taken {
 			slot.awaitRoom()
 			return next, health.Verdict{}, nil
@@ -493,6 +493,8 @@ func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause err
 		return l.chargeInSlot(claim, slot, run, cause)
 	case errors.Is(cause, ErrNotStarted):
 		return verdict, l.returnUnstarted(claim)
+	case interrupted && run.deferring != nil && !l.outlastsGrace(run): // A job that is stopped with its worker never pays for that.
+		return verdict, l.releaseOnStop(claim)
 	case interrupted || errors.Is(l.working.Err(), context.DeadlineExceeded):
 		return verdict, l.interrupt(claim, cause)
 	case l.working.Err() != nil:

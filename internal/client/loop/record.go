@@ -53,15 +53,30 @@ func (l *loop) recordApart(job *claimed.Job, outcome Outcome, cause error) {
 	if outcome == JobHeldUp || job.Try == nil || job.IsRecordedByFinish && (outcome == JobFinished || errors.Is(cause, &errcode.Error{Code: errcode.OutcomeUnknown})) {
 		return
 	}
-	try := *job.Try
-	if try.Ending = outcome.String(); cause != nil {
-		// A program's failure ends with its error output.
-		try.Error = claimed.FitError(strings.TrimSpace(strings.TrimSuffix(cause.Error(), "\n"+strings.TrimRightFunc(try.Output, unicode.IsSpace))))
+	l.recordAll([]*claimed.Job{job}, outcome, cause)
+}
+
+// recordAll writes the records of jobs that have ended alike, in few requests.
+func (l *loop) recordAll(jobs []*claimed.Job, outcome Outcome, cause error) {
+	if !l.Record {
+		return
 	}
-	request := &wire.Request{Op: wire.OpOut, Space: job.Terms.Space, Tuples: try.Encode()}
-	l.background.Go(func() {
-		ctx, cancel := context.WithTimeout(l.ending, recordWait)
-		defer cancel()
-		_, _ = l.space.Session.Call(ctx, request) // no job may suffer for its history
-	})
+	var records []byte
+	for i, job := range jobs {
+		try := *job.Try
+		if try.Ending = outcome.String(); cause != nil {
+			// A program's failure ends with its error output.
+			try.Error = claimed.FitError(strings.TrimSpace(strings.TrimSuffix(cause.Error(), "\n"+strings.TrimRightFunc(try.Output, unicode.IsSpace))))
+		}
+		if records = append(records, try.Encode()...); len(records) < settlementBytes && i < len(jobs)-1 && job.Terms.Space == jobs[i+1].Terms.Space {
+			continue
+		}
+		request := &wire.Request{Op: wire.OpOut, Space: job.Terms.Space, Tuples: records}
+		records = nil
+		l.background.Go(func() {
+			ctx, cancel := context.WithTimeout(l.ending, recordWait)
+			defer cancel()
+			_, _ = l.space.Session.Call(ctx, request) // no job may suffer for its history
+		})
+	}
 }

@@ -35,7 +35,7 @@ type Message struct {
 	// IsJSON is the encoding, which Outs, Updates and Patterns are still in.
 	IsJSON bool
 
-	Version, N                                             int64
+	Version, N, ProgramsPeakBytes                          int64
 	Queue, Batch, Hold, Last, Finishes, Progress, Counting bool
 	Error, Code, Key, Space                                string
 	Files                                                  []int
@@ -59,6 +59,8 @@ func (m *Message) field(key []byte) any {
 		return &m.Updates
 	case "hold":
 		return &m.Hold
+	case "programs_peak_bytes":
+		return &m.ProgramsPeakBytes
 	case "last":
 		return &m.Last
 	case "error":

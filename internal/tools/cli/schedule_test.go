@@ -27,8 +27,7 @@ func priorities(s *shell) {
 	s.prints("job,2,b", "export", jobs, "--priority", "3")
 	s.prints("job,1,a", "export", `("job", ?int<9, ?string)`, "--priority", "0")
 	s.fails(2, "from 0 to 9", "export", jobs, "--priority", "10")
-	// Results that wait out their grace side by side may overtake each other.
-	s.ok("work", jobs, "--until-done", "--ahead", "0", "--priority", "5", "--", "sh", "-c", `printf 'next\t%s\n' "$1"`)
+	s.ok("work", jobs, "--until-done", "--priority", "5", "--", "sh", "-c", `printf 'next\t%s\n' "$1"`)
 	s.prints(`("next", 3)`+"\n"+`("next", 2)`+"\n"+`("next", 1)`+"\n"+`("next", 0)`, "scan", `("next", ?int)`)
 }
 

@@ -58,7 +58,7 @@ func TestFinishedWorkIsKept(t *testing.T) {
 		"a long signal grace at a notice": func(s *shell) {
 			s.add("a", "wait")
 			program := s.script(`[ $3 = wait ] && { echo > waiting; exec sleep 600; }; echo "('result', $2)"`)
-			worker := s.start("work", jobs, "--signal-grace", "14s", "--grace", "1ms", "--", program)
+			worker := s.start("work", jobs, "--ahead", "--signal-grace", "14s", "--grace", "1ms", "--", program)
 			s.awaitFile("waiting")
 			require.Contains(s, worker.signal(syscall.SIGUSR1).exits(0), "1 job finished")
 		},
@@ -97,11 +97,14 @@ func TestDroppedJobsDoNotShowThatAWorkerIsBroken(t *testing.T) {
 }
 
 func TestAResultThatIsStillToComeIsNotLost(t *testing.T) {
-	runAll(t, map[string]func(*shell){"a forgotten wait": func(s *shell) {
-		s.add("a")
-		s.start("work", jobs, "--until-done", "--tries", "1", "--", s.script(`(sleep 600; echo "('result', $2)") &`)).exits(5)
-		require.Contains(s, s.ok("parked", "list", jobs), "could still print results")
-	}})
+	forgetsWait := func(before string) func(*shell) {
+		return func(s *shell) {
+			s.add("a")
+			s.start("work", jobs, "--until-done", "--tries", "1", "--", s.script(before+`(sleep 600; echo "('result', $2)") &`)).exits(5)
+			require.Contains(s, s.ok("parked", "list", jobs), "could still print results")
+		}
+	}
+	runAll(t, map[string]func(*shell){"a forgotten wait": forgetsWait(""), "after another result": forgetsWait(`echo "('result', -1)"; `)})
 }
 
 func TestEmptyingASpaceDoesNotFinishItsCampaign(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,11 +21,17 @@ func TestSignalGrace(t *testing.T) {
 		"killed worker":                  killedWorkerStoresNoHeldResult,
 		"many":                           manyHeldResultsCountOnce,
 
-		"own results":                    seesEarlierResults("", "--signal-grace", "200ms"),
-		"own results, with a time limit": seesEarlierResults("", "--signal-grace", "200ms", "--time-limit", "1h"),
-		"own results, with no grace":     seesEarlierResults("", "--signal-grace", "0"),
-		"own results, with no gate":      seesEarlierResults("unset SHARDLINE_GATE", "--signal-grace", "200ms", "--ahead", "0"),
-		"own results, as reads":          readsSeeEarlierResults,
+		"own results":                       seesEarlierResults("", "--signal-grace", "200ms"),
+		"own results, with a time limit":    seesEarlierResults("", "--signal-grace", "200ms", "--time-limit", "1h", "--ahead"),
+		"own results, with no grace":        seesEarlierResults("", "--signal-grace", "0", "--ahead"),
+		"own results, with no gate":         seesEarlierResults("unset SHARDLINE_GATE", "--signal-grace", "200ms", "--ahead", "0"),
+		"own results, ahead":                seesEarlierResults("", "--signal-grace", "200ms", "--ahead"),
+		"own results, ungated by default":   seesEarlierResults("unset SHARDLINE_GATE"),
+		"own results, ungated at once":      seesEarlierResults("unset SHARDLINE_GATE", "--signal-grace", "0"),
+		"own results, in each slot":         eachSlotSeesItsResults("200ms"),
+		"own results, in each slot at once": eachSlotSeesItsResults("0"),
+		"order":                             heldResultsKeepTheirOrder,
+		"own results, as reads":             readsSeeEarlierResults,
 	})
 }
 
@@ -35,7 +42,7 @@ trap "exit $3" TERM; echo "('result', $2)"; kill $$; echo "('rest', $2)"`
 func lateSignal(flags ...string) func(*shell) {
 	return func(s *shell) {
 		s.add("0", "1", "0", "wait")
-		worker := s.start(slices.Concat([]string{"work", jobs, "--signal-grace", "1h"}, flags, []string{"--", s.script(stoppedScript)})...)
+		worker := s.start(slices.Concat([]string{"work", jobs, "--ahead", "--signal-grace", "1h"}, flags, []string{"--", s.script(stoppedScript)})...)
 		s.awaitFile("waiting")
 		require.Contains(s, worker.signal(syscall.SIGTERM).exits(0), "0 jobs finished, 0 failed (0 parked), 4 handed back")
 		s.isUntouched(4)
@@ -44,7 +51,7 @@ func lateSignal(flags ...string) func(*shell) {
 
 func killedWorkerStoresNoHeldResult(s *shell) {
 	s.add("0", "1", "wait")
-	worker := s.start("work", jobs, "--signal-grace", "1h", "--lease", "1s", "--", s.script(stoppedScript))
+	worker := s.start("work", jobs, "--ahead", "--signal-grace", "1h", "--lease", "1s", "--", s.script(stoppedScript))
 	s.awaitFile("waiting")
 	worker.kill()
 	s.untilPrints("3", "count", jobs)
@@ -55,7 +62,7 @@ func otherPatternsDoNotWait(s *shell) {
 	s.add("a", "b")
 	s.ok("out", `("param", 1)`, `("result", 7)`)
 	program := s.script(`shardline rd '("param", ?int)' >&2 && shardline rd '("result", 7)' >&2 && echo "('result', $2)" && echo > ran.$3`)
-	worker := s.start("work", jobs, "--signal-grace", "1h", "--", program)
+	worker := s.start("work", jobs, "--ahead", "--signal-grace", "1h", "--", program)
 	s.awaitFile("ran.b")
 	require.Contains(s, worker.signal(syscall.SIGTERM).exits(0), "2 handed back")
 }
@@ -90,6 +97,28 @@ func readsSeeEarlierResults(s *shell) {
 	s.add(strings.Fields("a b c d e f")...)
 	s.ok("out", `("sum", 0)`)
 	program := s.script(`echo "('seen', $5)"; echo "('sum', 1)"`)
-	s.ok("work", jobs, "--until-done", "--signal-grace", "100ms", "--add", "sum:1", "--read", `("sum", ?int)`, "--", program)
+	s.ok("work", jobs, "--until-done", "--ahead", "--signal-grace", "100ms", "--add", "sum:1", "--read", `("sum", ?int)`, "--", program)
 	s.sameLines(numbered("(\"seen\", %d)\n", 0, 6), s.ok("scan", `("seen", ?int)`))
+}
+
+// eachSlotSeesItsResults has programs that ask no gate, like those that use HTTP. Each fails unless it finds all its slot's results.
+func eachSlotSeesItsResults(grace string) func(*shell) {
+	return func(s *shell) {
+		s.add(slices.Repeat([]string{"a"}, 30)...)
+		program := s.script(`unset SHARDLINE_GATE; ran=ran.$SHARDLINE_SLOT; touch $ran
+[ $(shardline count "('result', $SHARDLINE_SLOT)") -eq $(wc -l < $ran) ] && echo >> $ran && echo "('result', $SHARDLINE_SLOT)"`)
+		require.Contains(s, s.ok("work", jobs, "--until-done", "-j", "3", "--signal-grace", grace, "--", program), "30 jobs finished, 0 failed (0 parked), 0 handed back")
+	}
+}
+
+// heldResultsKeepTheirOrder suspends a worker until the graces of all its results have passed.
+func heldResultsKeepTheirOrder(s *shell) {
+	const count, grace = 60, 2 * time.Second
+	s.add(slices.Repeat([]string{"a"}, count)...)
+	worker := s.start("work", jobs, "--until-done", "--ahead", "--signal-grace", grace.String(), "--", s.script(`echo "(\"result\", $2)" | tee -a ran`))
+	s.until(func() bool { return strings.Count(s.read("ran"), "result") == count })
+	worker.signal(syscall.SIGSTOP)
+	time.Sleep(grace)
+	worker.signal(syscall.SIGCONT).exits(0)
+	s.prints(strings.TrimSpace(s.read("ran")), "scan", childResults)
 }

@@ -108,7 +108,7 @@ func readsAndAhead(s *shell) {
 		}
 		s.ok(load...)
 		reads := []string{"--read", `("param", @2, ?string, ?int)`, "--read", `["box", {"any":"float"}]`}
-		s.ok(slices.Concat([]string{"work", jobs, "--until-done"}, ahead, reads, []string{"--", program})...)
+		s.ok(slices.Concat([]string{"work", jobs, "--until-done", "--signal-grace", "20ms"}, ahead, reads, []string{"--", program})...)
 		s.sameLines(want.String(), s.ok("in", `("result", ?int, ?string, ?int, ?float)`, "--max", "100"))
 	}
 	s.fails(2, "field 3 of a job that has 3", "work", jobs, "--read", `("param", @3)`, "--", program)
@@ -198,7 +198,7 @@ func TestCampaignSurvivesTheLossOfANodeAndAWorker(t *testing.T) {
 	}
 	pattern := s.ok("load", s.write("library.smi", file.String()), "--as", "job", "--number")
 	work := func(program string) *process {
-		return s.start("work", pattern, "-j", "2", "--lease", "1s", "--until-done", "--keep-max", "best:1", "--", program)
+		return s.start("work", pattern, "-j", "2", "--ahead", "--lease", "1s", "--until-done", "--keep-max", "best:1", "--", program)
 	}
 	doomed := work(s.script("exec sleep 600"))
 	s.untilPrints(`"claimed":2`, "count", pattern, "--json")

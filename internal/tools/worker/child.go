@@ -56,6 +56,8 @@ type child struct {
 	// startBy is when the last queued job expires.
 	startBy time.Time
 	readyAt time.Time
+	// programsPeak is the child's word on the most memory of any program that it has waited for.
+	programsPeak int64
 
 	mu sync.Mutex
 	// isAhead is set while the child may run a job before the slot has taken in its last answer. The listeners wait for that.
@@ -72,7 +74,9 @@ func (w *worker) startChild(slot int) (*child, error) {
 	life, terminate := context.WithCancel(context.Background())
 	c := &child{socket: own, terminate: terminate, exited: make(chan struct{}), gone: make(chan struct{})}
 	cmd, log := w.command(life, slot, nil), w.Log
-	if w.Launcher != nil && !w.Loop.Record {
+	if w.Loop.Record {
+		cmd.Env = append(cmd.Env, "SHARDLINE_RECORDING=1")
+	} else if w.Launcher != nil {
 		log = io.Discard
 	}
 	var started *process.Session
@@ -200,7 +204,7 @@ func (c *child) writeInBackground(write func(*os.File)) {
 // receive returns the child's next message, which is valid until the next call. A zero deadline is none. Whatever the
 // child has written by then comes before errLate, errGone or the cause of ctx's end. Any other error is a breach of the protocol.
 func (c *child) receive(ctx context.Context, deadline time.Time) (*workmsg.Message, error) {
-	if m, err := c.reader.Next(); m != nil || err != nil {
+	if m, err := c.next(); m != nil || err != nil {
 		return m, err
 	}
 	defer context.AfterFunc(ctx, c.socket.wake)()
@@ -208,10 +212,18 @@ func (c *child) receive(ctx context.Context, deadline time.Time) (*workmsg.Messa
 		if err := c.fill(ctx, deadline); err != nil {
 			return nil, err
 		}
-		if m, err := c.reader.Next(); m != nil || err != nil {
+		if m, err := c.next(); m != nil || err != nil {
 			return m, err
 		}
 	}
+}
+
+func (c *child) next() (*workmsg.Message, error) {
+	m, err := c.reader.Next()
+	if m != nil {
+		c.programsPeak = max(c.programsPeak, m.ProgramsPeakBytes)
+	}
+	return m, err
 }
 
 // fill waits until there may be more to read.

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -17,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/tools/worker/process"
+	"github.com/shardline/shardline/internal/tools/worker/witness"
 )
 
 // ClaimVariable has the ID of a program's claim, under which it puts large values.
@@ -25,7 +28,10 @@ const ClaimVariable = "SHARDLINE_CLAIM"
 // runProgram is the handler that runs the program on one job, and turns its output into effects.
 func (w *worker) runProgram(ctx context.Context, _ []any) (loop.Results, error) {
 	job, _ := loop.JobOf(ctx)
-	made, err := w.run(ctx)
+	made, err := w.run(ctx, w.hasWitnesses)
+	if errors.Is(err, witness.ErrNotStarted) {
+		made, err = w.run(ctx, false)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +44,7 @@ func (w *worker) runProgram(ctx context.Context, _ []any) (loop.Results, error) 
 }
 
 // run runs the program in a session that does not outlive it, and returns its results.
-func (w *worker) run(working context.Context) (made []shardline.Tuple, err error) {
+func (w *worker) run(working context.Context, isWitnessed bool) (made []shardline.Tuple, err error) {
 	ctx, cancel := context.WithCancelCause(working)
 	defer cancel(nil)
 	job, slot := loop.JobOf(ctx)
@@ -58,7 +64,7 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	cmd := w.command(ctx, slot, arguments)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, fmt.Sprint("SHARDLINE_FAILURES=", job.Failures), ClaimVariable+"="+job.Handle().String()), stdout, stderr.Pipe
 	cmd.Env = append(cmd.Env, spaceVariable+job.Terms.SpaceName)
-	started, err := w.start(cmd, stderr)
+	started, itsWitness, err := w.startProgram(cmd, stderr, isWitnessed)
 	switch {
 	case errors.Is(err, syscall.E2BIG):
 		return nil, errors.New("its fields are too long to be a program's arguments")
@@ -73,16 +79,21 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		})
 		defer timer.Stop()
 	}
+	began := time.Now()
 	err = cmd.Wait()
+	outsideStop := itsWitness.Dismiss()
+	w.noteIdling(&w.slots[slot], time.Since(began))
 	// A program that traps a signal may exit with any code, so what it printed counts only if nobody has stopped it.
 	stop := context.Cause(ctx)
 	if stop == nil {
 		w.slots[slot].inLoop.Load().Defer()
 	}
-	started.End(err != nil || stop != nil)
+	started.End(err != nil || stop != nil || outsideStop != 0)
 	switch {
 	case stop != nil:
 		err = stop
+	case outsideStop != 0 && (err == nil || errors.Is(err, exec.ErrWaitDelay)):
+		err = loop.Interruption("its process group got " + unix.SignalName(outsideStop) + " from outside, so its output may be incomplete")
 	case errors.Is(err, exec.ErrWaitDelay):
 		err = errors.New("it ended while a process that it started could still print results; wait for that, or send its output to /dev/null")
 	case err == nil:
@@ -92,10 +103,60 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	if cmd.ProcessState != nil {
 		w.slots[slot].inLoop.Load().NoteUsage(usageOf(cmd.ProcessState, tail))
 	}
+	if _, isInterrupted := errors.AsType[loop.Interruption](err); isInterrupted {
+		w.logf(job.Tuple, "nothing is stored: %v", err)
+		return nil, err
+	}
 	if err != nil {
 		return nil, &jobFailure{err, tail}
 	}
 	return made, nil
+}
+
+// wantsWitnesses reports whether each program should have one in its group.
+func (w *worker) wantsWitnesses() bool {
+	if w.Persistent || w.Loop.SignalGrace == 0 || !witness.IsSupported {
+		return false
+	}
+	hasRoom := witness.HasRoom(len(w.slots))
+	if !hasRoom {
+		w.warnUnwitnessed("the limit on processes is tight")
+	}
+	return hasRoom
+}
+
+func (w *worker) startProgram(cmd *exec.Cmd, stderr *process.ErrorOutput, isWitnessed bool) (started *process.Session, its witness.Witness, err error) {
+	start := func() (err error) {
+		started, err = w.start(cmd, stderr)
+		return err
+	}
+	if !isWitnessed {
+		if err = start(); err == nil && w.hasWitnesses {
+			w.warnUnwitnessed("a witness could not be started")
+		}
+		return started, 0, err
+	}
+	defer stderr.Pipe.Close()
+	if its, err = witness.Start(cmd, start); err != nil && started != nil {
+		started.End(false)
+	}
+	return started, its, err
+}
+
+func (w *worker) warnUnwitnessed(why string) {
+	w.unwitnessedOnce.Do(func() {
+		_, _ = fmt.Fprintf(w.Log, "shardline: %s, so a signal to a program's group may go unseen\n", why)
+	})
+}
+
+// noteIdling says once how to go faster, when a slot has waited much longer than its programs have run.
+func (w *worker) noteIdling(s *slot, ran time.Duration) {
+	const notable = 30 * time.Second
+	if s.idleExcess += w.Loop.SignalGrace - ran; s.idleExcess > notable && w.Loop.Ahead == nil {
+		w.idlingOnce.Do(func() {
+			_, _ = fmt.Fprintf(w.Log, "shardline: each slot waits %v after each of these short jobs; pass --ahead, unless they read their earlier results over HTTP or from a container\n", w.Loop.SignalGrace)
+		})
+	}
 }
 
 func arguments(job []tuple.Field) (arguments []string, err error) {

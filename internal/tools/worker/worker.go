@@ -74,6 +74,9 @@ type worker struct {
 	hasAnswer  atomic.Bool
 	unreadJobs atomic.Int64
 
+	hasWitnesses                bool
+	unwitnessedOnce, idlingOnce sync.Once
+
 	mu     sync.Mutex
 	totals Totals
 }
@@ -86,6 +89,8 @@ type slot struct {
 	child atomic.Pointer[child]
 	// leavers counts the children in a row that have gone without reading the slot's job.
 	leavers int
+	// idleExcess is by how much the slot's signal graces exceed the time that its programs have run.
+	idleExcess time.Duration
 }
 
 // Run works until ctx ends, when it stops its programs and hands their jobs back, or
@@ -93,6 +98,7 @@ type slot struct {
 func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals, err error) {
 	connection, space := session.Of(client)
 	c.Env = append(slices.Clip(c.Env), client.ClusterEnv(), spaceVariable+strings.Join(c.Loop.Spaces, ","))
+	c.Loop.HasUnseenReads = !c.Persistent
 	w := &worker{Config: c, slots: make([]slot, c.Loop.Slots)}
 	for _, name := range c.Loop.Spaces {
 		w.clients = append(w.clients, client.Space(name))
@@ -103,6 +109,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	if w.GPUs, err = resolveGPUs(c.GPUs); err != nil {
 		return totals, err
 	}
+	w.hasWitnesses = w.wantsWitnesses()
 	if w.guard, err = process.StartGuard(c.GuardCommand); err != nil {
 		return totals, err
 	}

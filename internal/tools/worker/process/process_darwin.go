@@ -48,5 +48,14 @@ func PeakBytes(state *os.ProcessState) int64 { return state.SysUsage().(*syscall
 // Usage knows nothing of a running process here.
 func Usage(int) (cpu time.Duration, peakBytes int64) { return 0, 0 }
 
+// HasCollectedChildren cannot rule that out here.
+func HasCollectedChildren(int) bool { return true }
+
+// Uptime is not needed here.
+func Uptime() time.Duration { return 0 }
+
+// PeakBelow knows nothing of running processes here.
+func PeakBelow(int, time.Duration) int64 { return 0 }
+
 // ResetPeak does nothing here.
 func ResetPeak(int) {}

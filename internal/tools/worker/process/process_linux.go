@@ -2,6 +2,7 @@ package process
 
 import (
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -10,6 +11,8 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
+
+const tick = 10 * time.Millisecond // USER_HZ is fixed
 
 // processAttributes also ends the program if the worker is killed before it has told its guard.
 func processAttributes() *syscall.SysProcAttr {
@@ -69,7 +72,6 @@ func PeakBytes(state *os.ProcessState) int64 {
 
 // Usage returns a running process's processor time, with that of the children which it has waited for, and its most resident memory since ResetPeak.
 func Usage(pid int) (cpu time.Duration, peakBytes int64) {
-	const tick = 10 * time.Millisecond // USER_HZ is fixed
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return 0, 0
@@ -77,6 +79,41 @@ func Usage(pid int) (cpu time.Duration, peakBytes int64) {
 	stat, _ := process.Stat() // the process may be gone
 	status, _ := process.NewStatus()
 	return tick * time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime), int64(status.VmHWM)
+}
+
+func statOf(pid int) (stat procfs.ProcStat) {
+	if process, err := procfs.NewProc(pid); err == nil {
+		stat, _ = process.Stat() // the process may be gone
+	}
+	return stat
+}
+
+// HasCollectedChildren reports whether a process has ever waited for another.
+func HasCollectedChildren(pid int) bool { return statOf(pid).CMinFlt > 0 }
+
+// Uptime reads the clock by which processes start.
+func Uptime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every kernel has it
+	return time.Duration(now.Nano()).Truncate(tick)
+}
+
+// PeakBelow returns the most resident memory of any living descendant. One that started before since counts with what it has now.
+func PeakBelow(pid int, since time.Duration) (peakBytes int64) {
+	lists, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/children") // the pattern is valid
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // the thread may be gone
+		for number := range strings.FieldsSeq(string(children)) {
+			child, _ := strconv.Atoi(number)
+			key := "VmHWM"
+			if tick*time.Duration(statOf(child).Starttime) < since {
+				key = "VmRSS"
+			}
+			kibibytes, _ := strconv.ParseInt(strings.Trim(statusOf(child, key), " kB"), 10, 64)
+			peakBytes = max(peakBytes, kibibytes<<10, PeakBelow(child, since))
+		}
+	}
+	return peakBytes
 }
 
 // ResetPeak lowers a process's most resident memory to what it has now.

@@ -1,0 +1,65 @@
+package cli_test
+
+import (
+	"crypto/rand"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASignalToAProgramsGroup(t *testing.T) {
+	runAll(t, map[string]func(*shell){
+		"SIGTERM":        groupSignalHandsBack(),
+		"SIGTERM, ahead": groupSignalHandsBack("--ahead"),
+		"another signal is harmless": func(s *shell) {
+			s.add("a")
+			worker := s.start("work", jobs, "--until-done", "--", s.script(`trap 'exit 0' USR1; echo $$ > group; while :; do sleep 0.02; done`))
+			s.signalGroup("USR1")
+			require.Contains(s, worker.exits(0), finishedAtOnce)
+		},
+		"its own is harmless": finishesAtOnce(`trap '' TERM; kill 0`),
+		"that of its own child is harmless": finishesAtOnce(`trap '' TERM; (kill 0; echo > sent; exec sleep 600) > /dev/null &
+until [ -e sent ]; do sleep 0.02; done`),
+		"it leads its group, and has no input": finishesAtOnce(`kill -0 -$$ && [ /proc/$$/fd/0 -ef /dev/null ]`),
+		"no other process looks like it": func(s *shell) {
+			s.add(rand.Text())
+			program := s.script(`echo $3 > name; grep -lsFf name /proc/[0-9]*/cmdline > alike; [ $(wc -l < alike) = 1 ]`)
+			require.Contains(s, s.ok("work", jobs, "--until-done", "--", program), finishedAtOnce)
+		},
+		"no witness is left": func(s *shell) {
+			s.add("a", "b", "c")
+			program := s.script(`[ $(grep -ls "^PPid:.$PPID\$" /proc/[0-9]*/status | xargs grep -ls job-witness | wc -l) = 1 ]`)
+			require.Contains(s, s.ok("work", jobs, "--until-done", "--ahead", "--", program), "3 jobs finished, 0 failed")
+		},
+	})
+}
+
+const finishedAtOnce = "1 job finished, 0 failed (0 parked), 0 handed back"
+
+func finishesAtOnce(script string) func(*shell) {
+	return func(s *shell) {
+		s.add("a")
+		require.Contains(s, s.ok("work", jobs, "--until-done", "--", s.script(script)), finishedAtOnce)
+	}
+}
+
+// signalGroup signals the group that is named in the file "group", from a process that is gone when it returns.
+func (s *shell) signalGroup(name string) {
+	s.until(func() bool { return strings.HasSuffix(s.read("group"), "\n") })
+	require.NoError(s, exec.Command("sh", "-c", "kill -"+name+" -"+s.read("group")).Run())
+}
+
+// groupSignalHandsBack never signals the worker, so only the job's second run may count.
+func groupSignalHandsBack(flags ...string) func(*shell) {
+	return func(s *shell) {
+		s.add("a")
+		program := s.script(`trap 'exit 0' TERM; echo '("result", 1)'
+[ -e group ] || { echo $$ > group; while :; do sleep 0.02; done; }; echo '("result", 2)'`)
+		worker := s.start(append(append([]string{"work", jobs, "--until-done", "--tries", "1"}, flags...), "--", program)...)
+		s.signalGroup("TERM")
+		require.Contains(s, worker.exits(0), "1 job finished, 0 failed (0 parked), 1 handed back")
+		s.sameLines(numbered("(\"result\", %d)\n", 1, 3), s.ok("scan", childResults))
+	}
+}

@@ -1,0 +1,18 @@
+package witness
+
+import (
+	"os/exec"
+	"syscall"
+)
+
+// IsSupported is false here, since a process cannot fork a sibling.
+const IsSupported = false
+
+// HasRoom is always false here.
+func HasRoom(int) bool { return false }
+
+// Start starts nothing here.
+func Start(*exec.Cmd, func() error) (Witness, error) { return 0, ErrNotStarted }
+
+// Dismiss has nothing to report here.
+func (Witness) Dismiss() syscall.Signal { return 0 }
