@@ -9,19 +9,19 @@ A worker can have any two of these: a program starts only when its slot's last r
 
 | Give up | Outcome |
 |---|---|
-| The third | It is safe, and one job a second for each slot. `--ahead 0` does this. |
+| The third | The default for scripts, since it alone is [always right](bugs/926-earlier-results-over-http.md). A slot does one job a second. |
 | The second, for quick jobs with no evidence of a signal | Release 0.3 did, with a grace of 0.25 s. It left [bug 386](bugs/386-quick-script-stopped-by-its-id.md), and still halved the rate of short jobs. |
-| The first | Chosen. The slot goes on, so the grace can be a whole second. |
+| The first | `--ahead`, persistent children, and the default of 0.4. The slot goes on, so the grace can be a whole second. |
 
 Scripts that read their own earlier results relied on the first. So their clients ask at the worker's gate before each call with a pattern. A gate that held every call made each such script take a second,
-so it waits only for results that the pattern matches. `curl` and older libraries know no gate, and need `--ahead 0`.
+so it waits only for results that the pattern matches. `curl` and older libraries know no gate, and must not work ahead.
 
 A failure or a success is judged at once, since their order tells a broken worker from bad jobs. Only the charge or the finish waits. The costs are that a campaign ends a second later, that a chain of jobs makes
 one step a second, and that a stop repeats the jobs of its last second. A lone slot now holds several jobs, so a job that kills its worker counts two losses before its first try.
 
 ## Speed
 
-Jobs a second for eight `sh -c 'sleep T; echo …'` at once, from start to exit, in three alternating runs. One node shared the three cores, on a busy machine. Release 0.3 ran a quarter or an eighth of the jobs.
+Jobs a second for eight `sh -c 'sleep T; echo …'` at once, working ahead and without witnesses, from start to exit, in three alternating runs. One node shared the three cores, on a busy machine. Release 0.3 ran a quarter or an eighth of the jobs.
 
 | Job | Jobs | `xargs -P 8` | `work --jobs 8` | Release 0.3 |
 |---|--:|--:|--:|--:|
@@ -76,3 +76,24 @@ These are two alternating runs on four shared cores, from start to exit. Runs wi
 | 1,024 such slots, once | 4.3 s | 9.5 s |
 
 The witness cannot replace the grace, since it misses a signal to the program's own ID. So a stop still repeats the jobs of its last second.
+
+## A forked witness
+
+This is the one in use. The starter takes over in an early package's `init`, forks with `CLONE_PARENT`, and becomes the program. The copy has one thread, blocks all signals, and reads them with `sigtimedwait`.
+
+- Nothing is traced, so filters do not object and nothing dumps core.
+- It asks for a sender's session at once. A sender that is gone counts as a stranger, since a repeated job is the safe mistake. The program's own ID always counts as its own.
+- The starter reports on descriptor 0, so programs still inherit the worker's others. If it fails, the program is started alone.
+- Four starters run at once, and none under a tight limit on processes. Quick jobs are no exception.
+
+A witness as the program's parent would have to pass on its exit status, and would stop `kill -- -$$` from working. One for each slot cannot join another session. Signals that are pending in `/proc` name no sender.
+
+These are two alternating runs on three shared cores of a busy machine, from start to exit.
+
+| Run | Before | `--ahead`, with witnesses | The default, which also waits |
+|---|--:|--:|--:|
+| Jobs of 250 ms in 8 slots, a second | 20.8, 20.9 | 19.4, 20.5 | 5.8, 5.7 |
+| Jobs without `sleep` in 8 slots, a second | 424, 376 | 125, 136 | 7.2, 7.3 |
+| 1,024 slots of `sleep 2`, once | 7.6 s, 6.5 s | | 12.4 s, 10.2 s |
+
+So a starter costs about 15 ms of a core. `--signal-grace 0` leaves it out.

@@ -4,7 +4,8 @@
 - **How it showed.** Scripts trapped a SIGTERM to their groups and exited with 0. The worker's signal came 3 s later, or reached only a Python handler that set `stop_event`. All four jobs were stored with half their results.
 - **Cause.** The worker goes only by time, and Python passed on a mere notice.
 - **Fixed.** While `space.work` runs on the main thread, Python stops the worker before it calls the program's own handler. `test_sigterm_stops_the_worker_although_the_programs_handler_only_gives_notice` shows that.
-- **Open.** A signal to a script's group, if the worker's comes later than the grace, as in [387](387-signal-later-than-the-grace.md).
+- **Fixed on Linux.** Each script's group has [a forked witness](../late-stops.md#a-forked-witness), and a stop from outside is an interruption. Both cases pass, and `TestASignalToAProgramsGroup` shows it.
+- **Open.** There is no witness on macOS, for persistent children, or under a tight limit on processes. Only the grace protects there, as in [387](387-signal-later-than-the-grace.md).
 
 A [traced witness](../late-stops.md#a-witness-that-never-runs) in each script's group passed the case, and was undone. It missed any sender that exited before the script did, such as `kill`. A tester also showed that it broke workers which 0.4 ran well:
 
@@ -16,4 +17,4 @@ A [traced witness](../late-stops.md#a-witness-that-never-runs) in each script's 
 | The worker is killed | Its witnesses dumped core. |
 | A script waits until it is alone in its group | It never ended. |
 
-A probe at the worker's start might mend the first two. Any witness in the group has the last.
+The forked witness has none of the first four. Any witness in the group has the last, which is accepted as less bad than a wrong result. Such a script needs `--signal-grace 0`.

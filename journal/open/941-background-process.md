@@ -9,3 +9,17 @@ A panic in a worker that has done no job is now an interruption: the job goes to
 The worker cannot tell a monitor from `dock ligand &` with a forgotten `wait`. Killing the process and storing the output would finish the second job without its results, for good.
 The manual said that only a daemon fails the try, and now says what happens. The case asks for the kill, so it still fails. `TestAResultThatIsStillToComeIsNotLost` asks for the opposite.
 A tester who did not write this agrees that the case is wrong. The bug stays open because the manual now promises less.
+
+## No rule serves both
+
+Take `echo A; (sleep T; echo B) &` and `echo A; (sleep T; loop for ever in silence) &`. The second job is done, so the worker must store A at some time W. With T above W, the worker has seen the same output, exit code and idle process
+from both by then, so it stores the first without B. `--results` gives shapes and no counts, so it cannot help. Nor can the process's load: `docker run` and `ssh` idle while they bring results.
+
+Two rules were built, and run on an endless monitor and on late results:
+
+| Rule | Outcome |
+|---|---|
+| Kill the process and succeed, if the script has printed something | The monitor's job was stored, and a job with only a late result still failed. But one with an early and a late result was stored without the second, and the worker exited with 0. |
+| Wait for the end of the output, as a pipe or `$(script)` does | It can lose nothing, but the monitor's job never ended. |
+
+A parked job can be run again and names its remedy, so the failure stays. The old promise holds for every process whose standard output goes elsewhere.
