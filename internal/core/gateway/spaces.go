@@ -33,7 +33,7 @@ func (o *spaceLookup) start() {
 
 func (o *spaceLookup) replySpace(space admin.Space) {
 	reply := &wire.Reply{Space: space.ID, JoinsNumbers: space.JoinsNumbers}
-	if recoveries := o.gateway.cluster.View().Recoveries(); recoveries.Last() != 0 {
+	if recoveries := o.gateway.cluster.View().RecoveriesOf(space.ID); recoveries.Last() != 0 {
 		reply.Body, _ = json.Marshal(recoveries) // plain data
 	}
 	o.reply(reply)

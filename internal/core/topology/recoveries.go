@@ -1,6 +1,45 @@
 package topology
 
-import "github.com/shardline/shardline/internal/protocol/admin"
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
 
-// Recoveries is empty unless a recovery has founded some shard again.
-func (v *View) Recoveries() admin.Recoveries { return v.state.Bases }
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+// recoveriesKey is the setting in which a backup passes its cluster's recoveries on.
+const recoveriesKey = "recoveries"
+
+// RecoveriesOf returns those that may have lost writes of a space.
+func (v *View) RecoveriesOf(space uint64) admin.Recoveries {
+	if v.state.FollowsRebuild(space) {
+		return nil
+	}
+	return v.recoveries()
+}
+
+func (v *View) recoveries() admin.Recoveries {
+	var all admin.Recoveries
+	if value, isRestored := v.Setting(recoveriesKey); !isRestored || json.Unmarshal([]byte(value), &all) != nil || len(all) != int(v.Shards) {
+		return v.state.Bases
+	}
+	inherited := all.Last()
+	for shard, base := range v.state.Bases {
+		if base != 0 {
+			all[shard] = max(base, inherited+1)
+		}
+	}
+	return all
+}
+
+// SettingsToBackUp adds the recoveries to Settings, since a restored cluster's groups start anew.
+func (v *View) SettingsToBackUp() []admin.Setting {
+	settings := slices.DeleteFunc(v.Settings(), func(s admin.Setting) bool { return s.Key == recoveriesKey })
+	if all := v.recoveries(); all.Last() != 0 {
+		value, _ := json.Marshal(all) // plain data
+		settings = append(settings, admin.Setting{Key: recoveriesKey, Value: string(value)})
+		slices.SortFunc(settings, func(a, b admin.Setting) int { return cmp.Compare(a.Key, b.Key) })
+	}
+	return settings
+}

@@ -33,3 +33,12 @@ func (s *State) AwaitingCopies() (count int) {
 	}
 	return count
 }
+
+// FollowsRebuild reports whether a space surely got its ID after the last rebuild, which every recovery includes.
+// That is unsure if the generation's IDs do not start well above those of a restored backup and of the clock.
+func (s *State) FollowsRebuild(space uint64) bool {
+	const centuryOfIDs = 1 << 42
+	generation := s.Version >> generationShift
+	first, clock := generation<<spaceShift, generation>>placeBits*uint64(periodLength.Milliseconds())
+	return first > s.SpaceLead+centuryOfIDs && space >= first+clock
+}
