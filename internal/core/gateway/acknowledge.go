@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// acknowledge goes to the shard that decided a named take: for an open one, that of its last attempt.
+// acknowledge goes to the shard that decided a named take: for an open one, that of its last attempt. So does the undo of a drain's take.
 type acknowledge struct{ Request }
 
 func (o *acknowledge) start() {
@@ -35,7 +35,11 @@ func (o *acknowledge) findLastAttempt() {
 func (o *acknowledge) tell(shard, attempt uint32) {
 	take := o.namedIdentity()
 	take.Attempt = attempt
-	o.call(shard, &command.Acknowledge{Request: take}, func(a *command.Answer) {
+	var asked command.Command = &command.Acknowledge{Request: take}
+	if o.Op == wire.OpUndo {
+		asked = &command.Undo{Request: take}
+	}
+	o.call(shard, asked, func(a *command.Answer) {
 		if a.Outcome.Status == command.Wide {
 			o.findLastAttempt()
 		} else {

@@ -55,6 +55,8 @@ func (r *Request) digestsAsSent(view *topology.View) []uint64 {
 	switch {
 	case r.Op == wire.OpAcknowledge:
 		digests = []uint64{r.digestOf(&arguments{op: wire.OpInp}), r.digestOf(&arguments{op: wire.OpIn})}
+	case r.Op == wire.OpUndo:
+		digests = []uint64{r.digestOf(&arguments{op: wire.OpInp})}
 	case len(r.Reads) > 0:
 		first := second
 		first.reads = nil // The records of release 0.1 leave them out.

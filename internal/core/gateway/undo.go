@@ -14,8 +14,8 @@ type undo struct {
 	decided bool
 }
 
-func (o *undo) check(*preparer) error {
-	if o.Name != "" {
+func (o *undo) check(p *preparer) error {
+	if o.Name != "" && (wire.DrainOf(o.Name) == "" || p.view.ClusterVersion < wire.Version5) {
 		return errcode.New(errcode.Invalid, "a named take cannot be undone; repeat it to get its tuples")
 	}
 	return nil
@@ -35,6 +35,11 @@ func (o *undo) command(g *Gateway, client uint64) *command.Undo {
 }
 
 func (o *undo) start() {
+	if o.Name != "" {
+		o.decided = true
+		o.runAs(new(acknowledge))
+		return
+	}
 	shard, ok := o.shard()
 	if !ok {
 		o.decided = true

@@ -41,6 +41,8 @@ type drainState struct {
 	// Later runs keep to both, whatever their options.
 	Returning bool `json:"returning,omitempty"`
 	Forgets   bool `json:"forgets,omitempty"`
+	// Undoing says that a take which is Returning goes back by an undo, and not by an out.
+	Undoing bool `json:"undoing,omitempty"`
 	// Returned is set if priorities keep this run from emptying its bags.
 	Returned bool `json:"returned,omitempty"`
 	// Acknowledged is the number of the first take that may not be.

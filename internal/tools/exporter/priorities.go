@@ -86,12 +86,19 @@ func (d *drain) mustReturn(take *wire.Reply) bool {
 // putBack stores the present take's tuples again, once however often it is repeated. It first saves
 // that decision, so that no later run writes them as well.
 func (d *drain) putBack(ctx context.Context, take *wire.Reply, save func() error) error {
+	if !d.state.Returning { // Only an undo keeps members in their groups.
+		d.state.Undoing = wire.HasMember(take.Notes) && d.Space.Session.ClusterVersion() >= wire.Version5
+	}
 	d.state.Returning, d.state.Returned = true, d.state.Returned || take.Priority > 0 && !d.state.Forgets
 	if err := save(); err != nil {
 		return err
 	}
 	take.Tuples = tuple.Rows(take.Tuples) // A repeat must have the same bytes.
-	_, err := d.Space.Call(ctx, wire.Request{Op: wire.OpOut, Tuples: take.WriteBack(), Name: wire.PutBackName(d.state.ID, d.state.Take)})
+	request := wire.Request{Op: wire.OpOut, Tuples: take.WriteBack(), Name: wire.PutBackName(d.state.ID, d.state.Take)}
+	if d.state.Undoing {
+		request = d.request(wire.OpUndo, d.state.Take)
+	}
+	_, err := d.Space.Call(ctx, request)
 	d.state.Returning = err != nil
 	return err
 }

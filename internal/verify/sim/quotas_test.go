@@ -51,6 +51,27 @@ func TestGroupsDoNotPassAQuota(t *testing.T) {
 	})
 }
 
+// The link that is cut may be the one over which the target books its room.
+func TestMovesDoNotPassAQuotaBesideACutLink(t *testing.T) {
+	playQuotaScript(t, 40, func(q *quotaRun, t *world.Task, c *client) {
+		q.setQuota(t, c, quotaBytes)
+		from := c.createSpace(t, admin.Space{Name: "source"}).ID
+		job := encode(q.Rand.IntN(100), make([]byte, quotaBytes/4))
+		for range 20 {
+			c.do(t, wire.Request{Op: wire.OpOut, Space: from, Tuples: job})
+		}
+		t.Sleep(5*time.Second, 5*time.Second)
+		if all := q.shuffledServers(); len(all) > 2 {
+			q.After(3*time.Second, q.Net.Split([]*world.Machine{all[0].Machine}, []*world.Machine{all[1].Machine}))
+		}
+		var moved uint64
+		for range 20 {
+			moved += c.do(t, wire.Request{Op: wire.OpMove, Space: from, ToSpace: q.space, Pattern: job}).Count
+		}
+		q.require(moved == 4 || moved == 5, fmt.Sprint("moves have stored ", moved, " quarters of the quota"), q.openCalls)
+	})
+}
+
 func TestALoweredQuotaRefusesNothingThatFits(t *testing.T) {
 	playQuotaScript(t, 8, func(q *quotaRun, t *world.Task, c *client) {
 		q.setQuota(t, c, 500<<30)

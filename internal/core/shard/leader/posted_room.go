@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// An out of groups passes members on to other shards. The sender goes on booking those until their receiver does.
+// A move, or an out of groups, passes tuples on to other shards. The sender goes on booking those until their receiver does.
 
 // postedRoom is the size of a space's tuples in the messages up to a receipt.
 type postedRoom struct {
@@ -37,11 +37,26 @@ func (q *quota) notePosted(out *command.Out, receipts []command.Receipt) {
 	}
 }
 
+// noteMoved counts the messages of a move, with any others that are not counted yet.
+func (l *leader) noteMoved(q *quota, receipts []command.Receipt) {
+	for _, receipt := range receipts {
+		counted := l.sender(receipt.Shard).arrived
+		for _, p := range q.posted {
+			if p.Shard == receipt.Shard {
+				counted = max(counted, p.Position)
+			}
+		}
+		_, receipt.Position = l.machine.Outbox(receipt.Shard)
+		q.post(receipt, l.machine.PostedBytes(receipt.Shard, q.space, counted))
+	}
+	l.bookIfChanged(q.space)
+}
+
 // inheritPosted counts what was in the outboxes before this leader enforced the quota.
 func (l *leader) inheritPosted(q *quota) {
 	for _, shard := range l.machine.Destinations() {
 		_, posted := l.machine.Outbox(shard)
-		q.post(command.Receipt{Shard: shard, Position: posted}, l.machine.PostedBytes(shard, q.space))
+		q.post(command.Receipt{Shard: shard, Position: posted}, l.machine.PostedBytes(shard, q.space, 0))
 	}
 }
 

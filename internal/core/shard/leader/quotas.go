@@ -283,6 +283,9 @@ func (l *leader) noteSizes(c *call, outcome *command.Outcome) {
 	if out, isOut := c.Command.(*command.Out); isOut && c.quota != nil {
 		c.quota.notePosted(out, outcome.Receipts)
 	}
+	if take, isTake := c.Command.(*command.Take); isTake && take.Move != nil && outcome.Status == command.Done && l.quotas.bySpace[take.Move.Space] != nil {
+		l.noteMoved(l.quotas.bySpace[take.Move.Space], outcome.Receipts)
+	}
 	c.returnRoom()
 	if c.refusal != "" && outcome.Code == string(errcode.DiskFull) {
 		outcome.Message = c.refusal

@@ -260,6 +260,7 @@ func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 		return named
 	case len(named.Tuples) > 0:
 		m.uncountKept(c.Space, &named)
+		m.freeReports(takerOf(c))
 		refusal := namedRecord{m.namedRecord(namePrefix, c).Digest, acknowledged()}
 		refusal.Outcome.IsCopy = named.IsCopy
 		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&refusal))

@@ -3,7 +3,10 @@ package machine
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -16,13 +19,21 @@ import (
 
 // noteTaker is for a take that hands its tuples to its caller.
 func (m *Machine) noteTaker(c *command.Take) {
-	if len(m.departures.groups) > 0 && c.Name == "" && c.Client != 0 && c.Area == wire.Waiting && m.Version() >= wire.Version5 {
+	if len(m.departures.groups) > 0 && (c.Name == "" && c.Client != 0 || m.isOfDrain(&c.Request)) && c.Area == wire.Waiting && m.Version() >= wire.Version5 {
 		m.departures.taker = &c.Request
 	}
 }
 
+// takerOf gives a drain's take a slot that no client has. Its acknowledgement ends the wait.
+func takerOf(take *command.Request) slotID {
+	if take.Name != "" {
+		return slotID{xxhash.Sum64String(take.Name) + take.Space, math.MaxUint32}
+	}
+	return slotOf(take)
+}
+
 func (m *Machine) holdForUndo(take *command.Request, report postedMessage) {
-	slot := slotOf(take)
+	slot := takerOf(take)
 	m.groups.taken[slot] = takenRecord{slot, take.Seq, append(m.groups.taken[slot].Reports, report)}
 }
 

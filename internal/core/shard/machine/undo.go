@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -13,6 +15,9 @@ import (
 
 // undo answers with the number of tuples that it has stored. It stays undecided while one of them has a ClosedPartOf.
 func (m *Machine) undo(c *command.Undo) command.Outcome {
+	if m.isOfDrain(&c.Request) {
+		return m.undoNamed(c)
+	}
 	outcome, record := m.decided(&c.Request)
 	switch {
 	case record == nil && outcome.Status == command.Refused && m.hasGoneOn(&c.Request):
@@ -37,17 +42,57 @@ func (m *Machine) undo(c *command.Undo) command.Outcome {
 	return outcome
 }
 
+// isOfDrain picks out the only named takes that can be undone.
+func (m *Machine) isOfDrain(c *command.Request) bool {
+	return wire.DrainOf(c.Name) != "" && m.Version() >= wire.Version5
+}
+
+// undoNamed leaves the record of a take that found nothing.
+func (m *Machine) undoNamed(c *command.Undo) command.Outcome {
+	taken := m.named(namePrefix, &c.Request)
+	switch {
+	case m.Dropped(c.Space):
+		return command.SpaceDropped()
+	case taken.Status == command.Undecided || taken.Status == command.Missed:
+		if later := m.afterAttempts(&c.Request); later.Status != command.Undecided {
+			return later
+		}
+		return mismatch()
+	case len(taken.Tuples) == 0:
+		return taken
+	case taken.IsCopy || taken.Secret != 0:
+		return mismatch()
+	case m.ClosedPartOf(c) != "":
+		return command.Outcome{}
+	}
+	m.uncountKept(c.Space, &taken)
+	taken.Tuples = slices.Clone(taken.Rows())
+	count := m.restore(c.Space, &taken, 0)
+	m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, command.Outcome{Status: command.None}}))
+	m.freeReports(takerOf(&c.Request))
+	return command.Outcome{Status: command.Done, Count: count}
+}
+
+// rowsToUndo returns all that the take has removed.
+func (m *Machine) rowsToUndo(c *command.Undo) []byte {
+	if m.isOfDrain(&c.Request) {
+		taken := m.named(namePrefix, &c.Request)
+		return taken.Rows()
+	}
+	record := m.slotRecordOf(&c.Request)
+	if record == nil || record.Seq+1 != c.Seq || record.Outcome.Secret != 0 {
+		return nil
+	}
+	m.joinRows(record)
+	return record.Outcome.Tuples
+}
+
 // ClosedPartOf returns a bag whose part here has closed, and to which an undo would return a tuple, or "".
 func (m *Machine) ClosedPartOf(c *command.Undo) store.BagKey {
 	if len(m.ledger.parts) == 0 {
 		return ""
 	}
-	record := m.slotRecordOf(&c.Request)
-	if record == nil || record.Seq+1 != c.Seq || record.Outcome.Secret != 0 {
-		return ""
-	}
-	m.joinRows(record)
-	for index, rest := uint32(0), record.Outcome.Tuples; len(rest) > 0; index++ {
+	for index, rest := uint32(0), m.rowsToUndo(c); len(rest) > 0; index++ {
 		if bag := m.BagOf(c.Space, wire.Waiting, rest); index >= c.Kept && m.ledger.parts[bag].IsClosed {
 			return bag
 		}

@@ -58,9 +58,10 @@ func (m *Machine) loadUsage(records []usageRecord) {
 	}
 }
 
-// PostedBytes is the size of a space's messages in the outbox for a shard.
-func (m *Machine) PostedBytes(shard uint32, space uint64) (bytes int64) {
-	messages := m.outbox(shard).messages
+// PostedBytes is the size of a space's messages in the outbox for a shard, after a position.
+func (m *Machine) PostedBytes(shard uint32, space, after uint64) (bytes int64) {
+	box := m.outbox(shard)
+	messages := box.messages[min(after-min(after, box.delivered), uint64(len(box.messages))):]
 	for i := range messages {
 		if message := &messages[i].Message; message.Space == space {
 			bytes += int64(message.Size())
