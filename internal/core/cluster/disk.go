@@ -24,6 +24,8 @@ type diskWatch struct {
 	freeBytes uint64
 	checking  bool
 	nextCheck time.Duration
+	// lack is how many bytes a full disk must gain before it has room again.
+	lack uint64
 	// tidied is set once data that was set aside has been removed.
 	tidied bool
 }
@@ -91,14 +93,26 @@ func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage) {
 	}
 	c.disk.freeBytes = usage.AvailBytes
 	reserve := store.DiskReserve(usage.TotalBytes)
+	enough := reserve + reserve/4
 	switch {
 	case !c.disk.full && usage.AvailBytes < reserve:
 		c.disk.full = true
 		c.log.Warn("the disk is nearly full: new tuples are refused, and takes go on", "free_bytes", usage.AvailBytes)
-	case c.disk.full && usage.AvailBytes >= reserve+reserve/4:
+	case c.disk.full && usage.AvailBytes >= enough:
 		c.disk.full = false
 		c.log.Info("the disk has room again", "free_bytes", usage.AvailBytes)
 	}
+	if c.disk.lack = 0; c.disk.full {
+		c.disk.lack = enough - usage.AvailBytes
+	}
+}
+
+// DiskLack is how many bytes this node's disk must gain before it takes writes again, or 0 if it takes them.
+func (c *Cluster) DiskLack() uint64 { return c.disk.lack }
+
+// WarnOfJobsTakenBack logs that so many jobs must give up their values for this node's disk.
+func (c *Cluster) WarnOfJobsTakenBack(jobs int) {
+	c.log.Warn("the disk is full of unfinished jobs' values, so the youngest jobs are taken back; run fewer at once, or add room", "jobs", jobs)
 }
 
 // DiskFull reports whether some live replica of a shard led here is near a full disk.

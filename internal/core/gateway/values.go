@@ -95,6 +95,10 @@ func (o *valueRequest) send() { o.call(o.shard, o.command, o.answered) }
 
 func (o *valueRequest) answered(a *command.Answer) {
 	switch {
+	case a.Outcome.Code == string(errcode.DiskFull) && o.Op == wire.OpPutPiece && o.ForClaim != nil && o.gateway.clusterVersion() >= wire.Version5:
+		refusal := a.Outcome
+		waits := &command.PutWaits{Space: o.Space, Serial: o.Value.Serial, Piece: o.Value.Piece}
+		o.call(o.Value.Shard, waits, func(*command.Answer) { o.conclude(o.shard, &refusal) })
 	case a.Outcome.Status != command.Done:
 		o.conclude(o.shard, &a.Outcome)
 	case o.Op == wire.OpBeginPut:

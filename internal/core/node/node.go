@@ -76,6 +76,9 @@ func (n *Node) Tick() {
 	n.back.Tick()
 	n.back.links.Tick()
 	n.back.host.Tick()
+	if jobs := n.back.host.RelieveDisk(n.back.DiskLack()); jobs > 0 {
+		n.back.WarnOfJobsTakenBack(jobs)
+	}
 	n.back.evacuate()
 	n.back.post(n.front.tick)
 }

@@ -65,6 +65,7 @@ const (
 	KindDeleteValue Kind = 60
 	KindDropPieces  Kind = 61
 	KindEndPuts     Kind = 62
+	KindGiveBack    Kind = 52
 
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
@@ -114,6 +115,8 @@ const (
 	KindTouchPut   Kind = 115
 	KindGetPiece   Kind = 116
 	KindListValues Kind = 117
+	KindPutWaits   Kind = 98
+	KindListStuck  Kind = 99
 	KindReserveJob Kind = 126
 )
 
@@ -224,6 +227,9 @@ var kinds = [Kinds]struct {
 	KindTouchPut:    {empty[TouchPut], wire.Version4},
 	KindGetPiece:    {empty[GetPiece], wire.Version4},
 	KindListValues:  {empty[ListValues], wire.Version4},
+	KindPutWaits:    {empty[PutWaits], wire.Version5},
+	KindListStuck:   {empty[ListStuck], wire.Version5},
+	KindGiveBack:    {empty[GiveBack], wire.Version5},
 	KindMendValues:  {empty[MendValues], wire.Version5},
 	KindCheckPieces: {empty[CheckPieces], wire.Version5},
 	KindCheckValues: {empty[CheckValues], wire.Version5},

@@ -29,10 +29,12 @@ type values struct {
 	dropping map[uint64][]*link.Call
 	// ends is the next to propose.
 	ends command.EndPuts
+	// roomWaits has the jobs that have values on a full disk, by their claims.
+	roomWaits map[uint64]*roomWait
 }
 
 func newValues() values {
-	return values{heardAt: map[uint64]time.Duration{}, dropping: map[uint64][]*link.Call{}}
+	return values{heardAt: map[uint64]time.Duration{}, dropping: map[uint64][]*link.Call{}, roomWaits: map[uint64]*roomWait{}}
 }
 
 func (l *leader) serveTouchPut(c *call, asked *command.TouchPut) {
@@ -47,6 +49,7 @@ func (l *leader) tickValues() {
 	if l.now() >= v.nextCheck {
 		v.nextCheck = l.now() + idlePutCheck
 		l.findIdlePuts()
+		l.forgetRoomWaits()
 	}
 	if len(v.ends.Idle)+len(v.ends.Dropped) > 0 {
 		l.proposeOwn(new(v.ends))

@@ -79,6 +79,7 @@ func init() {
 		command.KindDeleteValue: recorded(m.deleteValue),
 		command.KindDropPieces:  plain(m.dropPieces),
 		command.KindEndPuts:     plain(m.endPuts),
+		command.KindGiveBack:    plain(m.giveBack),
 		command.KindMendValues:  plain(m.mendValues),
 	}
 }

@@ -293,3 +293,41 @@ func (m *Machine) StoredValues(space, from uint64, most int) (records []byte) {
 	})
 	return records
 }
+
+// ClaimOfOpenPut returns nil unless the put is open, and a job's.
+func (m *Machine) ClaimOfOpenPut(space, serial uint64) *Claim {
+	if !m.IsOpenPut(space, serial) || m.puts.all[serial].Claim == nil {
+		return nil
+	}
+	return m.claims.get(*m.puts.all[serial].Claim)
+}
+
+// ClaimsWithValues returns those that have an open or a sealed one.
+func (m *Machine) ClaimsWithValues() (claims []*Claim) {
+	for _, secret := range slices.Sorted(maps.Keys(m.puts.ofClaims)) {
+		if claim := m.claims.get(secret); claim != nil {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}
+
+// ValuesOf yields those values. An open one has no size yet.
+func (m *Machine) ValuesOf(claim *Claim) iter.Seq[*wire.Value] {
+	return func(yield func(*wire.Value) bool) {
+		for _, serial := range m.puts.ofClaims[claim.Secret()] {
+			if !yield(&m.puts.all[serial].Value) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Machine) giveBack(c *command.GiveBack) {
+	for _, secret := range c.Claims {
+		if claim := m.claims.get(secret); claim != nil {
+			m.takenBack.add(secret)
+			m.handBackAhead(claim, claim.Note(), 0)
+		}
+	}
+}

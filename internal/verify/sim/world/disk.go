@@ -29,6 +29,8 @@ type Disk struct {
 	LastBytes bool
 	// TotalBytes, if set, is the size that the disk reports.
 	TotalBytes uint64
+	// FilledBytes is taken off the free space that the disk reports.
+	FilledBytes uint64
 
 	world *World
 	fs    *vfs.MemFS

@@ -119,6 +119,9 @@ func (m *mount) List(dir string) ([]string, error) {
 func (m *mount) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	total := cmp.Or(m.disk.TotalBytes, diskBytes)
 	free := total / 2
+	if !isPebbles(path) {
+		free -= min(m.disk.FilledBytes, free)
+	}
 	if !isPebbles(path) && (m.disk.NearlyFull > 0 || m.disk.Full > 0) {
 		free = 64 << 20
 	}

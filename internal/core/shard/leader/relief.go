@@ -1,0 +1,115 @@
+package leader
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A node whose disk stays full asks every shard for its stuck jobs (stuck_jobs.go). If their values are what
+// keeps the disk full, it has the youngest taken back. The oldest never is, so some job always gets its room.
+
+const (
+	// reliefGap is how long a disk must be full without gaining room. Deleted values free theirs sooner.
+	reliefGap = 4 * time.Second
+	// listingWait is how long the shards have to answer. One that is down must not hold up the others.
+	listingWait = time.Second
+	// leastGain is more than the free space of an idle disk wavers by.
+	leastGain = 1 << 20
+)
+
+// relief is a node's watch on its own full disk.
+type relief struct {
+	// lack is what the disk lacked when the current step began, and next is when that ends.
+	lack uint64
+	next time.Duration
+	// calls are those of the current step, which gather jobs if it isListing.
+	calls     []*link.Call
+	isListing bool
+	jobs      command.StuckJobs
+}
+
+// RelieveDisk is called at each tick with how many bytes this node's disk must gain before it takes writes again.
+// It returns how many jobs it has asked to be taken back.
+func (h *Host) RelieveDisk(lack uint64) (takenBack int) {
+	r, view := &h.relief, h.links.View()
+	switch {
+	case lack == 0 || view == nil || view.ClusterVersion < wire.Version5:
+		h.beginReliefStep(lack, reliefGap)
+	case h.env.Now() < r.next:
+	case lack+leastGain < r.lack:
+		h.beginReliefStep(lack, reliefGap)
+	case r.isListing:
+		chosen := chooseToGiveBack(r.jobs, lack)
+		h.beginReliefStep(lack, reliefGap)
+		h.giveBack(chosen)
+		return len(chosen)
+	default:
+		h.beginReliefStep(lack, listingWait*view.TimeoutScale())
+		h.listStuck(view.Shards)
+	}
+	return 0
+}
+
+func (h *Host) beginReliefStep(lack uint64, length time.Duration) {
+	for _, call := range h.relief.calls {
+		h.links.Withdraw(call, nil)
+	}
+	h.relief = relief{lack: lack, next: h.env.Now() + length}
+}
+
+func (h *Host) listStuck(shards uint32) {
+	r, asked := &h.relief, &command.ListStuck{Of: shards}
+	for _, held := range h.memory.replicas {
+		asked.Shards = append(asked.Shards, held.shard)
+	}
+	r.isListing = true
+	for shard := range shards {
+		r.calls = append(r.calls, h.links.Call(shard, asked, func(a *command.Answer) {
+			var jobs command.StuckJobs
+			if _, err := jobs.UnmarshalMsg(a.Body); err == nil {
+				r.jobs = append(r.jobs, jobs...)
+			}
+		}))
+	}
+}
+
+// chooseToGiveBack returns the youngest jobs, or none if the disk would stay full without them. It frees
+// at least half of what all hold, since the others need more than to be let in again.
+func chooseToGiveBack(jobs command.StuckJobs, lack uint64) command.StuckJobs {
+	slices.SortFunc(jobs, func(a, b command.StuckJob) int {
+		return cmp.Or(cmp.Compare(b.Stamp, a.Stamp), cmp.Compare(b.Shard, a.Shard), cmp.Compare(b.Claim, a.Claim))
+	})
+	var all, freed uint64
+	for _, job := range jobs {
+		all += job.Bytes
+	}
+	count := 0
+	for ; count < len(jobs)-1 && freed < max(lack, all/2); count++ {
+		if freed >= lack && jobs[count].Stamp == jobs[len(jobs)-1].Stamp { // The oldest may be a batch, which ends whole.
+			break
+		}
+		freed += jobs[count].Bytes
+	}
+	if freed < lack {
+		return nil
+	}
+	return jobs[:count]
+}
+
+func (h *Host) giveBack(jobs command.StuckJobs) {
+	claims := map[uint32][]uint64{}
+	for _, job := range jobs {
+		claims[job.Shard] = append(claims[job.Shard], job.Claim)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(claims)) {
+		for some := range slices.Chunk(claims[shard], expiriesAtOnce) {
+			h.relief.calls = append(h.relief.calls, h.links.Call(shard, &command.GiveBack{Claims: some}, nil))
+		}
+	}
+}

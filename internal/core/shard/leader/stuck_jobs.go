@@ -1,0 +1,83 @@
+package leader
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Nobody can delete a job's values before it has finished, and it needs room to finish. So jobs whose values
+// fill a disk would wait for each other for good. The node with that disk keeps asking every shard which of its
+// jobs have values there, and chooses some to be taken back (relief.go). models/stuck_jobs.pml checks this.
+
+const (
+	// A job is stuck once a disk has been full for as long as the job had run before, since that is what running
+	// it again costs. mostPatience bounds that, because the disk refuses everybody's writes meanwhile.
+	mostPatience = 10 * time.Minute
+	// A wait is over if no full disk has been heard of for waitLife.
+	waitLife = 8 * reliefGap
+)
+
+// roomWait is the time for which a job has had values on a full disk.
+type roomWait struct {
+	stuckAt, heardAt time.Duration
+	// reached is how far each of its open puts has got, in bytes.
+	reached map[uint64]uint64
+}
+
+func (l *leader) noteRoomWait(claim *machine.Claim) *roomWait {
+	w := l.values.roomWaits[claim.Secret()]
+	if w == nil {
+		ran := time.Duration(claim.Age(l.host.links.Clock.Now())) * time.Millisecond
+		w = &roomWait{stuckAt: l.now() + min(ran, mostPatience), reached: map[uint64]uint64{}}
+		l.values.roomWaits[claim.Secret()] = w
+	}
+	w.heardAt = l.now()
+	return w
+}
+
+func (l *leader) servePutWaits(c *call, asked *command.PutWaits) {
+	if claim := l.machine.ClaimOfOpenPut(asked.Space, asked.Serial); claim != nil {
+		w := l.noteRoomWait(claim)
+		l.values.heardAt[asked.Serial] = l.now()
+		w.reached[asked.Serial] = max(w.reached[asked.Serial], uint64(asked.Piece)*limits.PieceBytes)
+	}
+	c.answer(command.Outcome{Status: command.Done})
+}
+
+func (l *leader) forgetRoomWaits() {
+	maps.DeleteFunc(l.values.roomWaits, func(_ uint64, w *roomWait) bool {
+		return l.now()-w.heardAt > waitLife*l.host.links.View().TimeoutScale()
+	})
+}
+
+func (l *leader) serveListStuck(c *call, asked *command.ListStuck) {
+	// among[n] is how many of a value's first n places are on those shards.
+	var among [limits.ValueShards + 1]uint64
+	for place := range uint32(limits.ValueShards) {
+		if among[place+1] = among[place]; slices.Contains(asked.Shards, command.ValueID{Home: l.shard}.ShardOf(place, asked.Of)) {
+			among[place+1]++
+		}
+	}
+	var jobs command.StuckJobs
+	for _, claim := range l.machine.ClaimsWithValues() {
+		job := command.StuckJob{Shard: l.shard, Claim: claim.Secret(), Stamp: claim.Stamp()}
+		for v := range l.machine.ValuesOf(claim) {
+			size := max(v.Size, 1)
+			if w := l.values.roomWaits[job.Claim]; w != nil {
+				size = max(size, w.reached[v.Serial])
+			}
+			places := min(wire.Pieces(size), limits.ValueShards)
+			job.Bytes += size * among[places] / places
+		}
+		if job.Bytes > 0 && l.now() >= l.noteRoomWait(claim).stuckAt {
+			jobs = append(jobs, job)
+		}
+	}
+	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, jobs)})
+}
