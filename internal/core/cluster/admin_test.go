@@ -162,3 +162,33 @@ func TestALateCopyOfACommandUndoesNoLaterOne(t *testing.T) {
 	assert.Len(t, leader.View().Spaces(), 1)
 	assert.Equal(t, []admin.Setting{{Key: "token", Value: "revoked"}}, leader.View().Settings())
 }
+
+// The drops take far longer than one ask lasts, so each is asked for again and again, as by a gateway.
+func TestManyDropsAllEndAndHoldUpNoOtherChange(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	asker, spaces := r.nodes[0], make([]admin.Space, 300)
+	for i := range spaces {
+		require.NoError(t, r.admin(asker, admin.CreateSpace, admin.Space{Name: fmt.Sprint("space", i)}, &spaces[i]))
+	}
+	for _, n := range r.nodes {
+		n.Disk.Latency = 50 * time.Millisecond
+	}
+	dropped := 0
+	var drop func(id uint64)
+	drop = func(id uint64) {
+		asker.Admin(admin.DropSpace, fmt.Appendf(nil, `{"id":%d}`, id), func(_ []byte, err error) {
+			if err == nil {
+				dropped++
+			} else if assert.ErrorIs(t, err, &errcode.Error{Code: errcode.OutcomeUnknown}) {
+				drop(id)
+			}
+		})
+	}
+	for _, space := range spaces {
+		asker.Life().Post(func() { drop(space.ID) })
+	}
+	r.Run(6 * time.Second)
+	require.NoError(t, r.admin(r.nodes[1], admin.CreateSpace, admin.Space{Name: "other"}, nil))
+	require.Less(t, dropped, len(spaces))
+	require.True(t, r.RunUntil(2*time.Minute, func() bool { return dropped == len(spaces) }))
+}

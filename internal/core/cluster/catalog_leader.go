@@ -32,7 +32,9 @@ type catalogLeadership struct {
 
 	// queued wait for proposed, the one entry in flight.
 	queued, proposed []pendingChange
-	joining          map[uint64]bool
+	// endedSpace is set if the last entry did.
+	endedSpace bool
+	joining    map[uint64]bool
 	// spentTickets has the last one that each address can have got before a node there was let in.
 	spentTickets map[string]time.Duration
 	reads        []read
@@ -163,12 +165,27 @@ func (c *Cluster) onAsk(from NodeID, m *ask) {
 		same := func(p pendingChange) bool {
 			return p.ask != nil && p.ask.ID == m.ID && p.ask.asker(p.from) == m.asker(from)
 		}
-		if !slices.ContainsFunc(o.queued, same) && !slices.ContainsFunc(o.proposed, same) {
+		if !slices.ContainsFunc(o.queued, same) && !slices.ContainsFunc(o.proposed, same) && !o.joinsQueuedEnd(from, m) {
 			o.enqueue(pendingChange{*m.Change, from, m})
 		}
 	default:
 		o.startRead(from, m)
 	}
+}
+
+// joinsQueuedEnd reports whether an ask's drop or empty is queued already. A node that has given up its earlier ask
+// keeps that one's place. Any other asker gets its answer by repeating the ask once the space has ended.
+func (o *catalogLeadership) joinsQueuedEnd(from NodeID, m *ask) bool {
+	i := slices.IndexFunc(o.queued, func(p pendingChange) bool {
+		return p.change.Kind == m.Change.Kind && p.change.EndsSpace() && p.change.Space.ID == m.Change.Space.ID
+	})
+	if i < 0 {
+		return false
+	}
+	if p := &o.queued[i]; p.ask != nil && p.ask.asker(p.from) == m.asker(from) && p.ask.ID < m.ID {
+		p.from, p.ask = from, m
+	}
+	return true
 }
 
 // startRead takes nil for a member that is only to be told the news.
@@ -306,6 +323,9 @@ func (o *catalogLeadership) propose() {
 	if len(o.queued) == 0 {
 		return
 	}
+	if o.endedSpace {
+		o.putEndsLast()
+	}
 	count := o.nextBatch()
 	var changes []catalog.Change
 	for _, p := range o.queued[:count] {
@@ -313,14 +333,33 @@ func (o *catalogLeadership) propose() {
 	}
 	changes = append(changes, state.LineageChanges(&changes[0])...)
 	if o.catalogReplica.propose(changes) {
+		o.endedSpace = o.needsOwnEntry(&changes[0])
 		o.proposed, o.queued = o.queued[:count:count], o.queued[count:]
 		o.nextProposal = o.c.awake + o.c.scaled(0, proposalGapPerMember)
 	}
 }
 
+// needsOwnEntry is false for the repeat of a drop or an empty, which finds its ID retired.
+func (o *catalogLeadership) needsOwnEntry(change *catalog.Change) bool {
+	return change.EndsSpace() && !o.c.View().WasSpace(change.Space.ID)
+}
+
+// putEndsLast lets the other changes pass, so that they never wait for a long row of drops.
+func (o *catalogLeadership) putEndsLast() {
+	var others, ends []pendingChange
+	for _, p := range o.queued {
+		if o.needsOwnEntry(&p.change) {
+			ends = append(ends, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	o.queued = slices.Concat(others, ends)
+}
+
 // nextBatch counts the queued changes that may share an entry.
 func (o *catalogLeadership) nextBatch() (count int) {
-	for size := 0; count < len(o.queued) && size < entryBytes && !o.queued[count].change.EndsSpace(); count++ {
+	for size := 0; count < len(o.queued) && size < entryBytes && !o.needsOwnEntry(&o.queued[count].change); count++ {
 		size += o.queued[count].change.Msgsize()
 	}
 	return max(count, 1)
