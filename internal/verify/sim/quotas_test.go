@@ -314,3 +314,45 @@ func TestAnEmptiedSpaceHasItsCapAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullSpaceRefusesOnlyAMoveThatHasAMatch(t *testing.T) {
+	playQuotaScript(t, 12, func(q *quotaRun, t *world.Task, c *client) {
+		source := c.createSpace(t, admin.Space{Name: "source"}).ID
+		width, _ := json.Marshal(admin.BagChoice{Width: world.Pick(q.World, admin.Wide, admin.Ordered)})
+		c.mustInsist(t, wire.Request{Op: wire.OpSetBag, Space: source, Pattern: encode("b", tuple.Int, tuple.Bytes), Body: width})
+		q.setQuota(t, c, quotaBytes)
+		out := wire.Request{Op: wire.OpOut, Space: source, Tuples: encode("b", 1, make([]byte, quotaBytes))}
+		move := wire.Request{Op: wire.OpMove, Space: source, Pattern: encode("b", tuple.Int, tuple.Bytes), Max: 10, ToSpace: q.space}
+		c.mustInsist(t, out)
+		q.require(c.do(t, move).Count == 1, "a move that fits has failed", q.openCalls)
+		t.Sleep(3*time.Second, 3*time.Second)
+		q.require(c.do(t, move).Code == "", "a move with nothing left was refused", q.openCalls)
+		c.mustInsist(t, out)
+		q.require(isOverQuota(c.do(t, move)), "a move has passed a quota", q.openCalls)
+		q.setQuota(t, c, 3*quotaBytes)
+		q.require(c.do(t, move).Count == 1, "a refused move has kept its match", q.openCalls)
+	})
+}
+
+// The space is full only with the shards that are down, so a new write could be neither admitted nor refused.
+func TestTheRepeatOfAStoredWriteNeedsNoRoom(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		_, err := perform(seed, nil, func(s *simulation, t *world.Task) {
+			o, operator := s.newOutage(t)
+			q := &quotaRun{simulation: s, limited: operator.createSpace(t, admin.Space{Name: "limited", Keys: map[string]int{"k": 1}})}
+			s.space = q.limited.ID
+			outOf := func(key int) wire.Request {
+				return wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode("k", key), Name: fmt.Sprint(key)}
+			}
+			for key := range 60 {
+				o.serve(operator, outOf(key))
+			}
+			q.setQuota(t, operator, 60*int64(tuple.RowBytes(encode("k", 0))))
+			o.begin()
+			reply := s.newClientAt(o.gateway).start(outOf(o.up[0]), 3*time.Second).wait(t)
+			s.require(reply.Code == "", "a stored out was not confirmed", s.openCalls)
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+}

@@ -5,10 +5,17 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A move, or an out of groups, passes tuples on to other shards. The sender goes on booking those until their receiver does.
+
+// booksPosted is false while a leader of an earlier release may enforce quotas, since that would count arrived members twice.
+func booksPosted(view *topology.View) bool {
+	return view != nil && view.ClusterVersion >= wire.Version5
+}
 
 // postedRoom is the size of a space's tuples in the messages up to a receipt.
 type postedRoom struct {

@@ -133,10 +133,19 @@ func (l *leader) admitsAtOnce(c *call, q *quota, bytes int64) bool {
 		c.takeRoom(q, bytes)
 		return true
 	}
+	if l.isRepeat(c) {
+		return true
+	}
 	c.allowWithdrawal()
 	q.waiting, l.quotas.isDue = append(q.waiting, waitingWrite{call: c, bytes: bytes, since: l.now()}), true
 	l.markDirty()
 	return false
+}
+
+// isRepeat reports whether a write has its outcome already, and so needs no room.
+func (l *leader) isRepeat(c *call) bool {
+	isRecorded := c.Kind == command.KindOut || c.Kind == command.KindUpdate && !c.holdsRoomOnly || c.Kind == command.KindShip
+	return isRecorded && l.machine.Verdict(c.Command).Status != command.Undecided
 }
 
 func (l *leader) keptBytes(q *quota) int64 { return l.machine.KeptBytes(q.space) + q.keptElsewhere }
@@ -213,6 +222,11 @@ func (l *leader) refuseWrite(c *call, refusal string) {
 		l.proposeEnding(c, command.Missed)
 		return
 	}
+	if ship, isShip := c.Command.(*command.Ship); isShip { // It may have nothing left to move.
+		c.refusal = refusal
+		l.serveShip(c, ship)
+		return
+	}
 	c.refuseForQuota(refusal)
 	l.propose(c)
 }
@@ -242,8 +256,13 @@ func (l *leader) awaitsRoom(c *call) bool {
 }
 
 // withholdForQuota changes a call that is about to be logged, if it would claim or keep an answer far above its space's limit.
-// A Settle then only ends its claims.
+// A Settle then only ends its claims. It also refuses a move that has found a match for a full space.
 func (l *leader) withholdForQuota(c *call) {
+	if c.shipping != nil && c.shipping.refusal != "" && c.Pick != nil {
+		l.dropPick(c)
+		c.refuseForQuota(c.shipping.refusal)
+		return
+	}
 	q, claims := l.quotas.bySpace[c.Space], c.Pick != nil && c.lease != nil
 	var refusal string
 	switch {
@@ -280,7 +299,7 @@ func (l *leader) recentSize(q *quota) int64 {
 
 // noteSizes follows each call that is applied while some space has a quota.
 func (l *leader) noteSizes(c *call, outcome *command.Outcome) {
-	if out, isOut := c.Command.(*command.Out); isOut && c.quota != nil {
+	if out, isOut := c.Command.(*command.Out); isOut && c.quota != nil && booksPosted(l.quotas.view) {
 		c.quota.notePosted(out, outcome.Receipts)
 	}
 	if take, isTake := c.Command.(*command.Take); isTake && take.Move != nil && outcome.Status == command.Done && l.quotas.bySpace[take.Move.Space] != nil {
@@ -304,12 +323,14 @@ func (l *leader) followQuotas() {
 	if view == all.view {
 		return
 	}
-	before := all.bySpace
+	before, bookedPosted := all.bySpace, booksPosted(all.view)
 	all.view, all.bySpace, all.isDue = view, map[uint64]*quota{}, true
 	for _, space := range view.SpacesWithQuotas() {
 		q := before[space.ID]
 		if q == nil {
 			q = &quota{space: space.ID, name: space.Name, elsewhere: command.Total{IsPartial: true}}
+		}
+		if booksPosted(view) && (before[space.ID] == nil || !bookedPosted) {
 			l.inheritPosted(q)
 		}
 		q.limit, all.bySpace[space.ID] = space.MaxBytes, q

@@ -16,6 +16,8 @@ import (
 type shipping struct {
 	shipment     uint64
 	stopsAtLoads bool
+	// refusal is set if the target's quota has no room for a match.
+	refusal string
 	// tries counts the entries that have only announced it.
 	tries int
 	// awaited are the messages that it waits for.
@@ -40,7 +42,7 @@ const mostDoublings = 6
 func (l *leader) serveShip(c *call, asked *command.Ship) {
 	take := l.newCall(&asked.Take)
 	take.ticket, take.arrival = c.ticket, c.arrival
-	take.shipping = &shipping{shipment: l.host.env.Random() | 1, stopsAtLoads: asked.StopsAtLoads}
+	take.shipping = &shipping{shipment: l.host.env.Random() | 1, stopsAtLoads: asked.StopsAtLoads, refusal: c.refusal}
 	take.ticket.Await(take)
 	l.serveTake(take)
 }
