@@ -1,11 +1,15 @@
 package server_test
 
 import (
+	"crypto/sha256"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestALimitedTokenGetsTheAdministratorsRepliesInItsOwnSpace(t *testing.T) {
@@ -34,4 +38,85 @@ func TestALimitedTokenGetsTheAdministratorsRepliesInItsOwnSpace(t *testing.T) {
 	second, err := tenant.Watch(events, watch.Cursor()).Next(f.ctx)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, second[1])
+}
+
+// Each token has a fresh cluster, so that both meet the same state.
+func TestALimitedTokenGetsTheAdministratorsReplyToEveryKindOfRequest(t *testing.T) {
+	t.Parallel()
+	own, shared := startSecure(t, 1), startSecure(t, 1)
+	want := tourRequests(t, own, own.token)
+	got := tourRequests(t, shared, shared.newToken("tenant", "--role", "admin", "--space", admin.DefaultSpace))
+	for op := wire.OpPing; op <= wire.LastOp; op++ {
+		require.NotEmpty(t, want[op], "tourRequests must send operation %d", op)
+		require.Equal(t, want[op], got[op], "operation %d", op)
+	}
+}
+
+// tourRequests has every kind of request succeed, and returns the replies.
+func tourRequests(t *testing.T, f *fixture, token string) map[wire.Op][]wire.Reply {
+	c := f.dial(0, f.tls).greet(hello(token, rand.Uint64()))
+	space, seq, replies := c.defaultSpace(), uint64(1), map[wire.Op][]wire.Reply{}
+	ask := func(r wire.Request) wire.Reply {
+		t.Helper()
+		seq++
+		r.Space, r.Seq = space, seq
+		reply := c.call(r)
+		require.Empty(t, reply.Code, reply.Message)
+		replies[r.Op] = append(replies[r.Op], withoutChance(reply))
+		return reply
+	}
+	jobs, job := encoded(t, `("job", ?int)`), encoded(t, `("job", 1)`)
+	claim := func() *wire.ClaimID { return &ask(wire.Request{Op: wire.OpClaim, Pattern: jobs}).Claims[0] }
+
+	ask(wire.Request{Op: wire.OpPing})
+	ask(wire.Request{Op: wire.OpSpace, Name: admin.DefaultSpace})
+	ask(wire.Request{Op: wire.OpAdmin, Name: admin.ListSpaces})
+	for range 10 {
+		ask(wire.Request{Op: wire.OpOut, Tuples: job})
+	}
+	for _, op := range []wire.Op{wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpWatch, wire.OpBag, wire.OpRequeue, wire.OpIn, wire.OpUndo} {
+		ask(wire.Request{Op: op, Pattern: jobs})
+	}
+	for _, op := range []wire.Op{wire.OpInp, wire.OpAcknowledge} {
+		ask(wire.Request{Op: op, Pattern: jobs, Name: "take"})
+	}
+	ask(wire.Request{Op: wire.OpTop, Pattern: jobs, Field: 1, Max: 2})
+	ask(wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Set, Pattern: jobs, Operand: encoded(t, `("job", 2)`)}}})
+	ask(wire.Request{Op: wire.OpMove, Pattern: jobs, Max: 1, ToPriority: new(uint8(1))})
+	ask(wire.Request{Op: wire.OpWait, Pattern: encoded(t, `("none", ?int)`)})
+	ask(wire.Request{Op: wire.OpSetBag, Pattern: encoded(t, `("score", ?int)`), Body: []byte(`{"keep":10}`)})
+
+	settled := claim()
+	ask(wire.Request{Op: wire.OpHeld, Pattern: jobs})
+	ask(wire.Request{Op: wire.OpSettle, Shard: settled.Shard, Groups: []wire.Group{{Ending: wire.EndFinish, Claims: []uint64{settled.Secret}}}})
+	for _, op := range []wire.Op{wire.OpRenew, wire.OpFinish, wire.OpRelease, wire.OpFail} {
+		ask(wire.Request{Op: op, Claim: claim()})
+	}
+
+	content := []byte("content")
+	hash := sha256.Sum256(content)
+	value := ask(wire.Request{Op: wire.OpBeginPut, Body: content}).Values[0]
+	ask(wire.Request{Op: wire.OpPutPiece, Value: &value})
+	value.Size, value.Hash = uint64(len(content)), hash[:]
+	ask(wire.Request{Op: wire.OpSealPut, Value: &value})
+	ask(wire.Request{Op: wire.OpGetPiece, Value: &value})
+	ask(wire.Request{Op: wire.OpValues})
+	ask(wire.Request{Op: wire.OpDeleteValue, Value: &value})
+	return replies
+}
+
+// withoutChance keeps of each time, secret and cursor only whether it is there.
+func withoutChance(reply wire.Reply) (plain wire.Reply) {
+	_ = wire.Decode(wire.Append(nil, &reply), &plain) // It was just encoded.
+	plain.Stamp, plain.WaitedMillis, plain.Cursor = min(reply.Stamp, 1), 0, make([]byte, min(len(reply.Cursor), 1))
+	for i, claim := range reply.Claims {
+		plain.Claims[i].Secret = min(claim.Secret, 1)
+	}
+	for i, held := range reply.Held {
+		plain.Held[i] = wire.Holding{Secret: min(held.Secret, 1)}
+	}
+	for i, value := range reply.Values {
+		plain.Values[i].Shard, plain.Values[i].Serial, plain.Values[i].Stamp = 0, min(value.Serial, 1), min(value.Stamp, 1)
+	}
+	return plain
 }
