@@ -3,5 +3,5 @@
 - **Found by.** The tester of the operator's tools.
 - **How it showed.** The worker exited with 0 and no job done, while `wait` failed.
 - **Cause.** Its claim in the old space counted as a past of the new, empty one.
-- **Fix.** The watch for the end begins anew with the space, so the worker serves a new load, or reports that no job came.
+- **Fix.** A worker that lost a job with its space exits with 3. The first fix caused [1250](1250-old-workers-run-the-next-campaign.md).
 - **Test.** `TestEmptyingASpaceDoesNotFinishItsCampaign`.

@@ -28,7 +28,16 @@ const (
 	firstClaimWait = 100 * time.Millisecond
 )
 
-var errDone = errors.New("the campaign is over")
+var (
+	errDone = errors.New("the campaign is over")
+	// errEmptied ends a loop that runs until done, since any further jobs belong to another campaign.
+	errEmptied = errors.New("its space was emptied")
+)
+
+// EmptiedError ends a loop that runs until done, and has lost a job because its space was emptied.
+type EmptiedError struct{ error }
+
+func (e EmptiedError) Unwrap() error { return e.error }
 
 // Campaign says when the work on a pattern is done.
 type Campaign struct {
@@ -45,7 +54,13 @@ func (l *loop) awaitDone(ctx context.Context) error {
 	pastOf := func(ctx context.Context, stage *tuple.Pattern) uint8 {
 		ctx, cancel := context.WithTimeout(ctx, censusWait) // a fleet's counts may be long searches
 		defer cancel()
-		return l.space.PastOf(ctx, stage)
+		past := l.space.PastOf(ctx, stage)
+		if past == wire.PastSome && stage == l.jobs {
+			if id, err := l.space.Session.SpaceID(ctx, l.space.Name); err == nil {
+				l.begunIn.CompareAndSwap(0, id)
+			}
+		}
+		return past
 	}
 	w := newEndWatch(l.space, &l.Campaign, l.unclaimed, pastOf)
 	pace.Sleep(l.unclaimed, firstClaimWait) // most loops get a job at once, and need not ask for their past
@@ -55,18 +70,21 @@ func (l *loop) awaitDone(ctx context.Context) error {
 			continue
 		}
 		// Another request may have learnt of the space's new ID first.
-		isNewSpace := err == nil && w.unclaimed != ctx && l.claimedInOldSpace(ctx)
+		isNewSpace := err == nil && l.begunInOldSpace(ctx)
 		if !isNewSpace && !l.spaceWasEmptied(err) {
 			return err
 		}
-		w = newEndWatch(l.space, &l.Campaign, ctx, pastOf) // The jobs that were thrown away are no past of the new space.
+		if l.begunInOldSpace(ctx) {
+			return errEmptied
+		}
+		w = newEndWatch(l.space, &l.Campaign, l.unclaimed, pastOf) // Earlier stages have lost their past.
 	}
 }
 
-// claimedInOldSpace reports whether the space has been emptied since the loop's last waiting claim.
-func (l *loop) claimedInOldSpace(ctx context.Context) bool {
+// begunInOldSpace reports whether the space has been emptied since the loop's campaign began.
+func (l *loop) begunInOldSpace(ctx context.Context) bool {
 	id, err := l.space.Session.SpaceID(ctx, l.space.Name)
-	old := l.claimedIn.Load()
+	old := l.begunIn.Load()
 	return err == nil && old != 0 && old != id
 }
 

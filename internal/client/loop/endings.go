@@ -193,6 +193,9 @@ func (l *loop) ended(claim *claimed.Job, outcome Outcome, cause, callErr error) 
 // standing, the client releases it when it can, since its connection may outlive the loop.
 func (l *loop) letGo(claim *claimed.Job, callErr error) {
 	l.hold(-1)
+	if callErr != nil && errcode.Is(callErr, errcode.NoSpace) {
+		l.lostToEmptying.Store(true)
+	}
 	if callErr != nil && !claimIsGone(callErr) {
 		claim.Terms.Session.Abandon(claim.Terms.Space, []wire.ClaimID{claim.ID})
 	}

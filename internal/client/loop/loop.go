@@ -103,8 +103,10 @@ type loop struct {
 	readsAreFed, hasSucceeded atomic.Bool
 	// hasBegun is set once the jobs of the worker's other spaces may use the loop.
 	hasBegun atomic.Bool
-	// claimedIn is the ID that the space had at the last waiting claim.
-	claimedIn atomic.Uint64
+	// begunIn is the ID that the space had when the loop first knew of a job.
+	begunIn atomic.Uint64
+	// lostToEmptying is set once a job in hand has gone with its space.
+	lostToEmptying atomic.Bool
 	// slowReads counts the reads in a row that have found their matches only out of turn.
 	slowReads atomic.Int32
 
@@ -226,6 +228,10 @@ func (l *loop) run(ctx context.Context) error {
 	switch {
 	case l.err != nil:
 		return l.err
+	case errors.Is(cause, errEmptied) && l.lostToEmptying.Load():
+		return EmptiedError{errcode.OfLaterStep(errcode.New(errcode.Timeout, "stopped before the campaign was done: %v", cause))}
+	case errors.Is(cause, errEmptied): // A driver may empty the space before its idle workers have seen the end.
+		return nil
 	case errors.Is(cause, errDone):
 		return l.checkRecord()
 	case errors.Is(cause, campaign.ErrParked):
@@ -338,12 +344,19 @@ func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.begunIn.CompareAndSwap(0, terms.Space)
 	if l.noteClaim(); l.portion != nil {
 		l.portion.isJobless.Store(false)
 	}
 	l.claimsRefused.Store(false)
-	l.claimedIn.Store(terms.Space)
 	l.receive(claims, sentAt)
+	if l.UntilDone && l.begunIn.Load() != terms.Space {
+		l.stopSoftly(errEmptied)
+		for i := range claims {
+			l.stopOn(l.returnUnstarted(&claims[i]))
+		}
+		return nil, nil
+	}
 	return claims, nil
 }
 

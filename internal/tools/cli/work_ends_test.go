@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -110,10 +111,37 @@ func TestAResultThatIsStillToComeIsNotLost(t *testing.T) {
 func TestEmptyingASpaceDoesNotFinishItsCampaign(t *testing.T) {
 	runAll(t, map[string]func(*shell){"space empty": func(s *shell) {
 		s.add("a")
-		worker := s.start("work", jobs, "--until-done", "--exit-when-idle", "2s", "--", s.script(`echo > began; until [ -e go ]; do sleep 0.02; done`))
+		worker := s.start("work", jobs, "--until-done", "--", s.script(`echo > began; until [ -e go ]; do sleep 0.02; done`))
 		s.awaitFile("began")
 		s.ok("space", "empty", s.space)
 		s.write("go", "")
 		worker.exits(3)
+	}})
+}
+
+func TestAWorkerLeavesTheNextCampaignOfAnEmptiedSpaceAlone(t *testing.T) {
+	withSlots := func(slots string) func(*shell) {
+		return func(s *shell) {
+			s.add("a", "b")
+			last, _, _ := strings.Cut(s.ok("claim", jobs), "\t")
+			worker := s.start("work", jobs, "--until-done", "-j", slots, "--", s.script(`echo "('result', $2)"`))
+			s.ok("rd", childResults)
+			worker.signal(syscall.SIGSTOP)
+			s.ok("finish", last)
+			s.ok("space", "empty", s.space)
+			s.add("next")
+			require.Contains(s, worker.signal(syscall.SIGCONT).exits(0), "1 job finished")
+			s.isUntouched(1)
+		}
+	}
+	runAll(t, map[string]func(*shell){"one slot": withSlots("1"), "two slots": withSlots("2"), "cut short": func(s *shell) {
+		s.add("a")
+		worker := s.start("work", jobs, "--until-done", "--", s.script(`echo > began; until [ -e go ]; do sleep 0.02; done`))
+		s.awaitFile("began")
+		s.ok("space", "empty", s.space)
+		s.add("next")
+		s.write("go", "")
+		worker.exits(3)
+		s.isUntouched(1)
 	}})
 }

@@ -207,6 +207,8 @@ func reasonOf(ctx context.Context, err error) string {
 		return "jobs_left"
 	case errors.Is(err, shardline.ErrNoJobs):
 		return "no_jobs"
+	case errors.As(err, new(loop.EmptiedError)):
+		return "emptied"
 	case errors.Is(err, loop.ErrLimit):
 		return "limit"
 	case errors.Is(err, shardline.ErrOutcomeUnknown):

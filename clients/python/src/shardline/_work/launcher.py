@@ -39,6 +39,7 @@ _ERRORS = {
     "no_jobs": errors.NoJobs,
 }
 _CAUSES = {
+    "emptied": "the space was emptied",
     "idle": "idle_timeout passed",
     "drained": "stop_after passed or SIGUSR1 came",
     "limit": "the limit of jobs was reached",
