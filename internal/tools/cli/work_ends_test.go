@@ -73,7 +73,7 @@ func TestFinishedWorkIsKept(t *testing.T) {
 			worker.signal(syscall.SIGSTOP)
 			s.write("go", "")
 			time.Sleep(8 * time.Second)
-			require.Contains(s, worker.signal(syscall.SIGCONT).exits(0), "6 jobs finished, 0 failed (0 parked), 0 handed back")
+			require.Contains(s, worker.signal(syscall.SIGCONT).exits(0), "6 jobs finished, 0 failed (0 parked), 0 handed back", worker.stderr.String())
 		},
 	})
 }

@@ -31,7 +31,11 @@ func statusOf(pid int, key string) string {
 	return value
 }
 
-func isZombie(pid int) bool { return strings.HasPrefix(statusOf(pid, "State"), "Z") }
+// isZombie also holds for a process that is just being collected.
+func isZombie(pid int) bool {
+	state := statusOf(pid, "State")
+	return strings.HasPrefix(state, "Z") || strings.HasPrefix(state, "X")
+}
 
 // threadsOf is above 1 for a zombie whose main thread alone has ended.
 func threadsOf(pid int) int {
