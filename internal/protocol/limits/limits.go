@@ -135,9 +135,9 @@ const (
 	KeptQuotas, LeastKeptBytes = 2, 64 << 20
 	// UncountedCopyBytes is how much of a named claim's or update's answer is left out of that.
 	UncountedCopyBytes = 4 << 10
-	QuotaBytes                 = 1_000_000_000 << 30
-	Share                      = 1000
-	WorkerSpaces               = 64
+	QuotaBytes         = 1_000_000_000 << 30
+	Share              = 1000
+	WorkerSpaces       = 64
 	// SpacePauses is how many patterns of a space can be paused, and PauseBytes the longest text of one.
 	SpacePauses, PauseBytes = 64, 1024
 )

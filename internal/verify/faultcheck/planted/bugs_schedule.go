@@ -78,6 +78,21 @@ var scheduleBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
 	},
 	{
+		Name:  "slow-taker-loses-its-group",
+		edits: []edit{{gatewayDir + "taken_members.go", "&command.KeepTaken{Take: take}", "&command.ReportTaken{Take: take}"}},
+		test:  goTest{"./internal/verify/sim", "TestHowLongATakenMemberHoldsItsGroup", "without a slow taker"},
+	},
+	{
+		Name:  "polling-worker-wants-no-job",
+		edits: []edit{{gatewayDir + "replies.go", "r.noteVainPoll(reply)", ""}},
+		test:  goTest{"./internal/verify/sim", "TestAPollingWorkerGetsASilentWorkersJob", "a worker that polls"},
+	},
+	{
+		Name:  "named-claims-are-not-counted",
+		edits: []edit{{machineDir + "kept_answers.go", "m.ledger.kept[c.Space] += bytes", ""}},
+		test:  goTest{"./internal/verify/sim", "TestNamedClaimsAndUpdatesKeepOnlySoMuchUnderAQuota", "nothing bounds"},
+	},
+	{
 		Name:  "groups-are-not-counted-again",
 		edits: []edit{{machineDir + "recount.go", "r.isUnderWay() || m.knowsOfGroups()", "false"}},
 		test:  goTest{"./internal/verify/sim", "TestLastJobsWaitForJustTheirMembersAfterARecovery", "a group's last job"},
