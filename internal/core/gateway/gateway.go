@@ -18,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/probe"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -62,6 +63,7 @@ type Gateway struct {
 	clients list.List
 	pools   map[queryKey]*reservationPool
 	probes  map[queryKey]*probeQueue
+	unrest  probe.Unrest
 	starved map[queryKey]bool
 	// contests counts the updates that queue among takers.
 	contests     int

@@ -62,9 +62,16 @@ func (o *heldList) askShard() {
 		o.page.Tuples, o.jobs = append(o.page.Tuples, a.Outcome.Tuples...), append(o.jobs, a.Shown.Held...)
 		if o.resumeAt(a.Cursor); len(a.Cursor) > 0 {
 			o.goOn(a.Cursor, true)
-		} else {
-			o.walk.step(a, func(more bool) { o.goOn(nil, more) })
+			return
 		}
+		wasEmpty := len(a.Shown.Held) == 0
+		o.walk.step(a, func(more bool) {
+			if more && wasEmpty && len(o.jobs) == 0 {
+				o.walk.skipEmpty(&command.Held{Query: o.query()}, func() { o.goOn(nil, true) })
+			} else {
+				o.goOn(nil, more)
+			}
+		})
 	})
 }
 

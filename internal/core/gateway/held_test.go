@@ -24,7 +24,7 @@ func TestASlowListingOfClaimsEndsItsPageWithACursor(t *testing.T) {
 			_, call := expectCall[*command.Held](r)
 			asked[call.shard] = true
 			r.pass(longestPage * 3 / 5)
-			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: new(command.Shown)})
+			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{Held: make([]command.HeldJob, 1)}})
 		}
 		request.Cursor = w.expectReply().Cursor
 	}

@@ -205,7 +205,7 @@ func (p *sharedProbe) startRounds() {
 		shards = append(shards, each.span.Shards()...)
 		stages = append(stages, slices.Repeat([]*stage{each}, each.span.Len())...)
 	}
-	p.rounds = &probe.Probe{Links: g.links, Shards: shards, UntilMatch: p.follower != nil, IsForJobs: p.key.isForJobs, Pace: p.pace, Done: p.answered}
+	p.rounds = &probe.Probe{Links: g.links, Unrest: &g.unrest, Shards: shards, UntilMatch: p.follower != nil, IsForJobs: p.key.isForJobs, Pace: p.pace, Done: p.answered}
 	p.rounds.Watch = func(i int) *command.Watch {
 		key := p.key
 		key.area, key.pattern = stages[i].area, stages[i].pattern

@@ -46,7 +46,7 @@ func (s *scriptedShard) Serve(ticket link.Ticket, _ consensus.TermAttestation, e
 	recheck, _ := c.(*command.Recheck)
 	answer := func(status command.Status) { ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: status}}) }
 	switch {
-	case recheck != nil && recheck.Token == s.token:
+	case recheck != nil && recheck.Token == s.token && !s.hasMatch:
 		s.recheck = func() { answer(command.None) }
 	case recheck != nil:
 		s.recheck = func() { answer(command.Missed) }

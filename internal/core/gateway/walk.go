@@ -74,6 +74,46 @@ func (w *walk) step(last *command.Answer, next func(more bool)) {
 	})
 }
 
+// ahead returns the walk's shard and those that follow it, up to the last candidate or the last part.
+func (w *walk) ahead() []uint32 {
+	candidates := w.request.span
+	if at, isCandidate := slices.BinarySearch(candidates.Shards(), w.shard); isCandidate {
+		return candidates.Shards()[at:]
+	}
+	shards := []uint32{w.shard}
+	for _, part := range w.request.knownSpan().Shards() {
+		if part > w.shard && !candidates.Has(part) {
+			shards = append(shards, part)
+		}
+	}
+	return shards
+}
+
+// skipEmpty follows a step, and moves the walk past the shards that have nothing for it, which it asks all at once.
+// An empty one answers the scout without a cursor. The last is never passed, since its answer leads to the next step.
+func (w *walk) skipEmpty(scout command.Command, next func()) {
+	r, shards := w.request, w.ahead()
+	last := min(len(shards)-1, r.gateway.widest(len(r.Pattern), len(shards)))
+	if last == 0 {
+		next()
+		return
+	}
+	at, isEmpty := 0, map[int]bool{}
+	for i, shard := range shards[:last] {
+		r.call(shard, scout, func(a *command.Answer) {
+			isEmpty[i] = a.Outcome.Status == command.Done && len(a.Cursor) == 0
+			for isEmpty[at] {
+				at++
+			}
+			if _, hasAnswered := isEmpty[at]; hasAnswered || at == last {
+				r.withdrawCalls()
+				w.shard = shards[at]
+				next()
+			}
+		})
+	}
+}
+
 // confirm takes an answer from the walk's shard, or nil.
 func (w *walk) confirm(last *command.Answer, next func()) {
 	if w.isConfirmed {

@@ -44,8 +44,6 @@ type callers struct {
 	stalledBytes int
 	// stalls counts the calls that wait for each.
 	stalls map[Stall]int
-	// restartedAt is when an answered stream last began a new epoch, or 0.
-	restartedAt time.Duration
 }
 
 type stream struct {
@@ -102,10 +100,8 @@ func (l *Links) LongestSilence() (longest time.Duration) {
 	return longest
 }
 
-// RestartedWithin reports whether some leader has lost this node's waiters in the last d.
-func (l *Links) RestartedWithin(d time.Duration) bool {
-	return l.restartedAt != 0 && l.env.Now()-l.restartedAt < d
-}
+// Now is the time of the loop that the links run on.
+func (l *Links) Now() time.Duration { return l.env.Now() }
 
 // Leads reports whether this node is thought to lead a shard.
 func (l *Links) Leads(shard uint32) bool {
@@ -139,9 +135,6 @@ func (l *Links) stream(shard uint32) *stream {
 
 // restart abandons the stream's epoch.
 func (l *Links) restart(s *stream) {
-	if s.session != 0 {
-		l.restartedAt = l.env.Now()
-	}
 	s.epoch, s.session, s.out = 0, 0, s.out[:0]
 	for _, call := range slices.Clone(s.calls) {
 		call.round = 0

@@ -70,7 +70,6 @@ func TestRepeatedBatchesAreIgnored(t *testing.T) {
 	answers.deliver()
 	answers.deliver()
 	require.Equal(t, []string{"done"}, once.answers)
-	require.False(t, n.a.RestartedWithin(time.Hour))
 }
 
 func TestAGapInTheCallsHasAllOpenOnesSentAgainInOrder(t *testing.T) {
@@ -88,7 +87,6 @@ func TestAGapInTheCallsHasAllOpenOnesSentAgainInOrder(t *testing.T) {
 	n.run()
 	require.Equal(t, []string{"parked"}, n.b.withdrawn, "the old epoch's waiter is dropped")
 	require.Equal(t, []string{"parked", "parked", "overtaken", "overtaker"}, n.b.served)
-	require.True(t, n.a.RestartedWithin(time.Second))
 
 	late.deliver()
 	n.run()

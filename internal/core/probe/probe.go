@@ -7,8 +7,9 @@
 // leader confirm, through a read barrier, that its watch still waits. Then no shard
 // held a match at the instant between the rounds. models/probe.pml checks this.
 //
-// A watch ends with its leader, and while leaders keep moving, some shard's would end in
-// every try. So then round one logs a mark with each watch, which any leader can confirm.
+// A watch ends with its leader. Only that shard's is made anew, but all must be confirmed again, for a later instant.
+// While leaders keep moving, some shard's watch would end in every try.
+// So then round one logs a mark with each watch, which any leader can confirm.
 //
 // The shards of a wide bag are the right ones only if none has joined its span from when they
 // were chosen until its home's last answer. That is for the owner to check. models/wide_span.pml checks that.
@@ -22,8 +23,12 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
-// unsettledTime is how long after a stream has started again that probes log marks.
-const unsettledTime = 3 * time.Second
+// unsettledTime is how long after one probe has needed marks that others log them from the start.
+const unsettledTime = time.Second
+
+// Unrest is what an owner's probes have learnt of moving leaders. Marks cost an entry on every shard, just when
+// nodes have least to spare, so a new leader alone is no reason for them.
+type Unrest struct{ until time.Duration }
 
 // Round is one of a probe's two passes.
 type Round uint8
@@ -44,6 +49,8 @@ type Pacer interface {
 // Probe is one search. Its owner sets the exported fields and calls Start, on the loop of Links.
 type Probe struct {
 	Links *link.Links
+	// Unrest may be nil.
+	Unrest *Unrest
 	// Shards is not empty. A shard may occur several times, with different watches.
 	Shards []uint32
 	// Watch returns a new command for the shard at an index. All are in one space, and the probe sets Marked.
@@ -66,32 +73,45 @@ type Probe struct {
 	// a refusal, None or Missed. It is from the shard at index.
 	Done func(index int, a *command.Answer)
 
-	space   uint64
-	pacer   Pacer
-	calls   []*link.Call
-	tokens  []uint64
+	space  uint64
+	pacer  Pacer
+	calls  []*link.Call
+	tokens []uint64
+	// watches has each shard's latest.
+	watches []*link.Call
+	// pending counts the answers that the next round two waits for.
 	pending int
+	// hasFailed is set once a round two has, since the last Start.
+	hasFailed bool
 }
 
 // Start begins round one.
 func (p *Probe) Start() {
-	// A round of updates has many probes, and others wait for it. So those log marks only once they have had to start again.
-	unsettled := p.tokens != nil || !p.IsForUpdate && p.Links.RestartedWithin(unsettledTime)
-	p.Stop()
-	p.tokens, p.pending = make([]uint64, len(p.Shards)), len(p.Shards)
-	marked := !p.UntilMatch && len(p.Shards) > 1 && unsettled
-	p.askAll(Watching, func(i int) {
-		watch := p.Watch(i)
-		p.space, watch.Marked = watch.Space, marked && i >= p.Own
-		switch {
-		case p.IsForUpdate:
-			p.call(i, &command.Seek{Watch: *watch}, p.watched)
-		case p.IsForJobs:
-			p.call(i, &command.WatchJobs{Query: watch.Query}, p.watched)
-		default:
-			p.call(i, watch, p.watched)
+	unsettled := p.hasFailed
+	if u, now := p.Unrest, p.Links.Now(); u != nil {
+		if p.hasFailed {
+			u.until = now + unsettledTime
 		}
-	})
+		unsettled = now < u.until
+	}
+	p.Stop()
+	p.tokens, p.watches = make([]uint64, len(p.Shards)), make([]*link.Call, len(p.Shards))
+	p.pending, p.hasFailed = len(p.Shards), false
+	marked := !p.UntilMatch && len(p.Shards) > 1 && unsettled
+	p.askAll(Watching, func(i int) { p.watch(i, marked && i >= p.Own) })
+}
+
+func (p *Probe) watch(i int, marked bool) {
+	watch := p.Watch(i)
+	p.space, watch.Marked = watch.Space, marked
+	switch {
+	case p.IsForUpdate:
+		p.watches[i] = p.call(i, &command.Seek{Watch: *watch}, p.watched)
+	case p.IsForJobs:
+		p.watches[i] = p.call(i, &command.WatchJobs{Query: watch.Query}, p.watched)
+	default:
+		p.watches[i] = p.call(i, watch, p.watched)
+	}
 }
 
 // Stop withdraws the probe's calls. It may be repeated.
@@ -124,6 +144,11 @@ func (p *Probe) watched(i int, a *command.Answer) {
 		return
 	}
 	p.advance()
+	p.countDown(i)
+}
+
+// countDown takes an answer from the shard at an index, and begins round two after the last.
+func (p *Probe) countDown(i int) {
 	switch p.pending--; {
 	case p.pending > 0 || p.UntilMatch:
 	case p.ConfirmOwn != nil && !p.ConfirmOwn(p.tokens[:p.Own]):
@@ -136,14 +161,29 @@ func (p *Probe) watched(i int, a *command.Answer) {
 }
 
 func (p *Probe) confirm() {
-	pending, tokens := len(p.Shards)-p.Own, slices.Clone(p.tokens)
+	pending, tokens, isRepeat := len(p.Shards)-p.Own, slices.Clone(p.tokens), p.hasFailed
+	hasMissed := false
 	rechecked := func(i int, a *command.Answer) {
 		p.advance()
-		switch pending--; {
-		case a.Outcome.Status != command.None:
+		switch {
+		case a.Outcome.Status != command.None && isRepeat:
 			p.Start()
+			return
+		case a.Outcome.Status != command.None:
+			if !hasMissed {
+				hasMissed, p.hasFailed, p.pending = true, true, 1 // The end of this round counts as one answer.
+			}
+			if p.tokens[i] == tokens[i] { // Otherwise its new leader has said Dry already.
+				p.watchAgain(i)
+			}
 		case p.isStoppedBy(i, a):
-		case pending == 0:
+			return
+		}
+		switch pending--; {
+		case pending > 0:
+		case hasMissed:
+			p.countDown(i)
+		default:
 			p.end(i, a)
 		}
 	}
@@ -152,6 +192,13 @@ func (p *Probe) confirm() {
 			p.call(i, &command.Recheck{Space: p.space, Token: tokens[i]}, rechecked)
 		}
 	})
+}
+
+func (p *Probe) watchAgain(i int) {
+	p.Links.Withdraw(p.watches[i], nil)
+	p.tokens[i] = 0
+	p.pending++
+	p.watch(i, true)
 }
 
 func (p *Probe) askAll(round Round, ask func(index int)) {
@@ -170,8 +217,10 @@ func (p *Probe) advance() {
 	}
 }
 
-func (p *Probe) call(i int, c command.Command, answered func(int, *command.Answer)) {
-	p.calls = append(p.calls, p.Links.Call(p.Shards[i], c, func(a *command.Answer) { answered(i, a) }))
+func (p *Probe) call(i int, c command.Command, answered func(int, *command.Answer)) *link.Call {
+	call := p.Links.Call(p.Shards[i], c, func(a *command.Answer) { answered(i, a) })
+	p.calls = append(p.calls, call)
+	return call
 }
 
 func (p *Probe) isStoppedBy(i int, a *command.Answer) bool {

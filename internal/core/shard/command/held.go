@@ -12,6 +12,7 @@ import (
 
 // Held is never logged. It lists up to Max claims on matching jobs, oldest first, as Answer.Shown
 // with the jobs in Outcome.Tuples. Answer.Cursor is an encoded HeldCursor, or empty at the end.
+// With a Max of zero, that only says whether there are any.
 type Held struct {
 	Query
 	After HeldCursor

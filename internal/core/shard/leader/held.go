@@ -66,11 +66,25 @@ func (l *leader) listHeld(c *call, asked *command.Held) {
 		l.answerHeld(c, asked, list)
 	case l.machine.ClaimedBytesIn(c.Space) == 0:
 		l.answerHeld(c, asked, &listing{})
+	case asked.Max == 0:
+		l.answerScout(c, asked)
 	case s.isSorting:
 		s.waiting = append(s.waiting, c)
 	default:
 		l.startListing(c, asked)
 	}
+}
+
+// answerScout says whether there may be claims to list, without sorting them.
+func (l *leader) answerScout(c *call, asked *command.Held) {
+	budget := stepBudget
+	claimed, isKnown := l.machine.CountClaimed(c.Space, tuple.MustParsePattern(c.Pattern), &budget)
+	l.spend(stepBudget - budget)
+	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
+	if claimed > 0 || !isKnown {
+		answer.Cursor = wire.Append(nil, &asked.After)
+	}
+	l.answerPage(c, &answer)
 }
 
 func (l *leader) startListing(c *call, asked *command.Held) {

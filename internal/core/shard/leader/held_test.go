@@ -57,6 +57,16 @@ func TestALastingClaimIsListedOnceWhileOthersComeAndGoAndLeadersChange(t *testin
 	}
 }
 
+func TestAListingOfNoClaimsSaysWhetherThereAreAny(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(10, 0)
+	hasAny := func(pattern []byte) bool { return len(r.do(&command.Held{Query: queryOf(pattern)}).Cursor) > 0 }
+	require.False(t, hasAny(anyJob.pattern()))
+	r.claim(1)
+	require.True(t, hasAny(anyJob.pattern()))
+	require.False(t, hasAny(encode("other", 1)))
+}
+
 func TestAClaimsAgeOutlivesACheckpointAndARestart(t *testing.T) {
 	r := newRig(t, 1)
 	r.startCampaign(1, 1)

@@ -29,7 +29,7 @@ var routingBugs = []Bug{
 	},
 	{
 		Name:  "round-two-ignores-the-epoch",
-		edits: []edit{{"internal/core/probe/probe.go", "\t\tcase p.isStoppedBy(i, a):\n", ""}},
+		edits: []edit{{"internal/core/probe/probe.go", "\t\tcase p.isStoppedBy(i, a):\n\t\t\treturn\n", ""}},
 		test:  goTest{gatewayPackage, "TestAProbeStartsAgainIfTheSpanChangesInEitherRound", "a false none"},
 	},
 	{

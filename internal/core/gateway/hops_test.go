@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// slowHop is about how long a call takes on full processors. So a request has only some ten in a row.
+const slowHop = 400 * time.Millisecond
+
+// hopsToReply serves all the calls that are under way, hop after hop, until the worker has a reply.
+func (w *worker) hopsToReply(serve func(*leaderCall)) (hops int, _ wire.Reply) {
+	r := w.rig
+	for r.endTurn(); len(w.replies) == 0; r.endTurn() {
+		hops++
+		require.Less(r.t, hops, 200)
+		calls := r.calls
+		r.calls = nil
+		r.pass(slowHop)
+		for _, call := range calls {
+			serve(call)
+		}
+	}
+	return hops, w.expectReply()
+}
+
+func TestAListingOfClaimsPassesEmptyShardsAllAtOnce(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	w, request := r.connect(1), wire.Request{Op: wire.OpHeld, Pattern: encode(tuple.Int)}
+	serve := func(call *leaderCall) {
+		a := command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: new(command.Shown)}
+		switch {
+		case call.shard != 20 && call.shard != 50:
+		case call.command.(*command.Held).Max == 0:
+			a.Cursor = wire.Append(nil, &command.HeldCursor{})
+		default:
+			a.Outcome.Tuples, a.Shown.Held = encode(1), []command.HeldJob{{Holding: wire.Holding{Shard: call.shard}}}
+		}
+		call.answer(a)
+	}
+	var listed []wire.Holding
+	total := 0
+	for more := true; more; more = len(request.Cursor) > 0 {
+		w.send(request)
+		hops, page := w.hopsToReply(serve)
+		total, listed, request.Cursor = total+hops, append(listed, page.Held...), page.Cursor
+	}
+	require.Equal(t, []wire.Holding{{Shard: 20}, {Shard: 50}}, listed)
+	require.LessOrEqual(t, total, 11)
+}
+
+// movingShards have no match. Before each of the first passes of rechecks, one of them loses its watch.
+type movingShards struct {
+	losses int
+	// saysDryAgain has it make the watch anew first, as a new leader does.
+	saysDryAgain    bool
+	watches         [64]*leaderCall
+	tokens          [64]uint64
+	watched, marked int
+}
+
+func (d *movingShards) sayDry(shard uint32) {
+	d.tokens[shard]++
+	d.watches[shard].answer(command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: d.tokens[shard]})
+}
+
+func (d *movingShards) serve(call *leaderCall) {
+	if watch, ok := call.command.(*command.Watch); ok {
+		if d.watched++; watch.Marked {
+			d.marked++
+		}
+		d.watches[call.shard] = call
+		d.sayDry(call.shard)
+		return
+	}
+	if d.losses > 0 && call.shard == uint32(d.losses) && !d.watches[call.shard].command.(*command.Watch).Marked {
+		d.losses--
+		if d.tokens[call.shard]++; d.saysDryAgain {
+			d.sayDry(call.shard)
+		}
+	}
+	if call.command.(*command.Recheck).Token == d.tokens[call.shard] {
+		call.answer(status(command.None))
+	} else {
+		call.answer(status(command.Missed))
+	}
+}
+
+func TestAProbesHopsAndMarksAreBoundedWhileLeadersMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		shards                movingShards
+		hops, watched, marked int
+	}{
+		"no leader moves":     {movingShards{}, 2, 64, 0},
+		"one leader moves":    {movingShards{losses: 1, saysDryAgain: true}, 3, 64, 0},
+		"one watch is lost":   {movingShards{losses: 1}, 4, 65, 1},
+		"leaders keep moving": {movingShards{losses: 60, saysDryAgain: true}, 5, 128, 64},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRig(t, wire.LatestVersion).connect(1)
+			w.send(wire.Request{Op: wire.OpRdp, Pattern: encode(tuple.Int)})
+			hops, reply := w.hopsToReply(c.shards.serve)
+			require.Empty(t, reply.Code)
+			require.Equal(t, []int{c.hops, c.watched, c.marked}, []int{hops, c.shards.watched, c.shards.marked})
+		})
+	}
+}
+
+func TestProbesLogMarksFromTheStartOnlyWhileOthersHaveNeededThem(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	w := r.connect(1)
+	marksOf := func(shards movingShards) int {
+		w.send(wire.Request{Op: wire.OpRdp, Pattern: encode(tuple.Int)})
+		_, reply := w.hopsToReply(shards.serve)
+		require.Empty(t, reply.Code)
+		return shards.marked
+	}
+	require.Zero(t, marksOf(movingShards{}))
+	r.replaceLeader(7)
+	r.endTurn()
+	require.Zero(t, marksOf(movingShards{})+marksOf(movingShards{}), "one new leader costs the other shards nothing")
+	marksOf(movingShards{losses: 60, saysDryAgain: true})
+	require.Equal(t, 64, marksOf(movingShards{}))
+	r.pass(time.Second)
+	require.Zero(t, marksOf(movingShards{}))
+}
