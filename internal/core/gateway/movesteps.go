@@ -25,6 +25,8 @@ type moveSteps struct {
 	// turnKey is the move's among the gateway's turns. hasAskedOnce is set while a new move asks for the second time.
 	turnKey      string
 	hasAskedOnce bool
+	// hasMetRival is set once it has had to step back.
+	hasMetRival bool
 }
 
 // addMoveSteps is for a request whose move, if it has one, has been checked.

@@ -63,7 +63,13 @@ func (s *moveSteps) awaitTurn() {
 		s.take()
 		return
 	}
-	s.awaitTurnFrom(&turnRound{turn: turn}, command.TurnShard, 0)
+	round := &turnRound{turn: turn}
+	// A move that asks every shard anyway meets any rival there. It lines up first only once it has met one.
+	if own := s.ownShards(); len(own)+1 == int(s.shardCount) && len(own) > 0 && !s.hasMetRival {
+		s.awaitTurnsAt(append([]uint32{s.turnShard}, own...), round)
+		return
+	}
+	s.awaitTurnFrom(round, command.TurnShard, 0)
 }
 
 // turnRound is one question to each of a move's shards.
@@ -121,9 +127,11 @@ func (s *moveSteps) ownShards() []uint32 {
 	return slices.DeleteFunc(shards, func(shard uint32) bool { return shard == s.turnShard })
 }
 
-// awaitOwnTurns goes on unless one of the move's own shards says in time that a rival has the turn.
-func (s *moveSteps) awaitOwnTurns(round *turnRound) {
-	r, shards := s.request(), s.ownShards()
+func (s *moveSteps) awaitOwnTurns(round *turnRound) { s.awaitTurnsAt(s.ownShards(), round) }
+
+// awaitTurnsAt goes on unless one of these shards says in time that a rival has the turn.
+func (s *moveSteps) awaitTurnsAt(shards []uint32, round *turnRound) {
+	r := s.request()
 	conclude := func() { s.concludeRound(round) }
 	if shards = slices.DeleteFunc(shards, r.gateway.links.IsStuck); len(shards) == 0 {
 		conclude()
@@ -186,7 +194,7 @@ func (s *moveSteps) concludeRound(round *turnRound) {
 func (s *moveSteps) stepBack() {
 	r := s.request()
 	s.endTurn()
-	s.hasAskedOnce = false
+	s.hasAskedOnce, s.hasMetRival = false, true
 	r.after(turnPoll+time.Duration(r.gateway.env.Random()%uint64(4*turnPoll)), s.awaitTurn)
 }
 
