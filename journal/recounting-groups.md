@@ -11,4 +11,4 @@ A group's counter is on one shard and its members are on others. A recovery may 
 
 Only the last was built. Outboxes deliver once and in order, so a marker divides what each shard sent before its count from what it sent afterwards. A second round says that the members which were on their way have been reported too, and `models/recount.pml` fails without it. A third lets waits end only once last jobs have appeared.
 
-It takes three messages for each pair of shards, and none if no shard has a group. Each shard reads all its notes and groups in one log entry. We did not measure that with millions of groups, where it may last seconds.
+It takes three messages for each pair of shards, and none if no shard has a group. Each shard reads all its notes and groups in one log entry. That takes about two seconds for 250,000 groups of two (bug 1263).

@@ -92,10 +92,16 @@ func (m *Machine) group(space, id uint64) (group groupRecord) {
 
 // changeGroup adds to a group's record. It reports whether members have ended before their last job has arrived.
 func (m *Machine) changeGroup(space, id uint64, change groupRecord) (isEarly bool) {
-	group, key := m.group(space, id), numberedKey(groupPrefix, id)
+	group := m.group(space, id)
 	if group.Left += change.Left; change.Bag != "" {
 		group.Bag, group.Seq = change.Bag, change.Seq
 	}
+	return m.putGroup(space, id, group)
+}
+
+// putGroup is changeGroup for a whole record.
+func (m *Machine) putGroup(space, id uint64, group groupRecord) (isEarly bool) {
+	key := numberedKey(groupPrefix, id)
 	if isEarly = group.Bag == "" && group.Left < 0; !isEarly {
 		m.endEarlyReports(id)
 	}

@@ -308,3 +308,22 @@ func TestSharedNotesStayWithTheirMembers(t *testing.T) {
 	r.remove(bag, command.Span{End: math.MaxUint64}, &command.Outcome{})
 	r.eachStoredNote(1, func(note *wire.Note, _ int) { t.Errorf("%+v is left", note) })
 }
+
+func TestARecountsReportsAreDeliveredInOrderAndOneAtATime(t *testing.T) {
+	g := newGroupRig(t)
+	const groups = 3 * groupsPerReport
+	for _, id := range rand.New(rand.NewPCG(1, 1)).Perm(groups) {
+		run := command.Run{Count: 1, Tuples: g.member(), Schedule: wire.Schedule{Member: true}, FanIn: command.FanIn{ID: theGroup + uint64(id)}}
+		g.run(0, &command.Out{Request: command.Request{Space: 1}, Parcel: command.Parcel{Runs: []command.Run{run}}}, nil)
+	}
+	g.recover()
+	next := uint64(theGroup)
+	for after := uint64(1); next < theGroup+groups; after++ { // The first message tells of the stage.
+		messages := g.shards[0].Messages(0, after, math.MaxInt)
+		require.Len(t, messages, 1)
+		for _, change := range reportOf(&messages[0]).Groups {
+			require.Equal(t, next, change.ID)
+			next++
+		}
+	}
+}

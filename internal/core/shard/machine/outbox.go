@@ -126,7 +126,7 @@ func (m *Machine) Messages(shard uint32, after uint64, maxBytes int) []command.M
 	count := 0
 	for count < len(unsent) {
 		maxBytes -= unsent[count].Message.Size()
-		if maxBytes < 0 && count > 0 {
+		if count > 0 && (maxBytes < 0 || unsent[count-1].Message.IsLargeReport()) {
 			break
 		}
 		count++

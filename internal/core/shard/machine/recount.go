@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -67,8 +68,12 @@ func (m *Machine) beginRecount(c *command.Recount) {
 		m.groups.recount.holdWaits(space)
 	}
 	m.enterNextStage()
-	m.eachGroup(func(space, id uint64) { m.changeGroup(space, id, groupRecord{Left: -m.group(space, id).Left}) })
+	for g := range m.storedGroups {
+		m.putGroup(g.space, g.id, groupRecord{Bag: g.Bag, Seq: g.Seq})
+	}
 	m.eachMember(func(space uint64, note *wire.Note, count int) { m.departures.addIn(space, note, -count) })
+	// In this order, each report's receiver finds its records side by side on the disk.
+	slices.SortFunc(m.departures.groups, func(a, b departed) int { return cmp.Compare(a.id, b.id) })
 	m.reportDepartures(nil, nil)
 }
 
@@ -82,7 +87,15 @@ func (m *Machine) advanceRecount() {
 	default:
 		m.reportDepartures(nil, nil)
 		if m.enterNextStage(); r.Stage == recountReleased {
-			m.eachGroup(func(space, id uint64) { m.changeGroup(space, id, groupRecord{}) })
+			m.releaseEndedGroups()
+		}
+	}
+}
+
+func (m *Machine) releaseEndedGroups() {
+	for g := range m.storedGroups {
+		if g.Left <= 0 {
+			m.putGroup(g.space, g.id, g.groupRecord)
 		}
 	}
 }
@@ -98,10 +111,10 @@ func (m *Machine) enterNextStage() {
 }
 
 func (m *Machine) knowsOfGroups() (found bool) {
-	m.eachGroup(func(_, _ uint64) { found = true })
-	if !found {
-		m.eachMember(func(_ uint64, note *wire.Note, _ int) { found = found || note.Group != 0 })
+	for range m.storedGroups {
+		return true
 	}
+	m.eachMember(func(_ uint64, note *wire.Note, _ int) { found = found || note.Group != 0 })
 	return found || len(m.spacesOfPostedGroups()) > 0
 }
 
@@ -109,15 +122,24 @@ func (m *Machine) spacesWithRecords() []uint64 {
 	return slices.DeleteFunc(m.store.SpacesWithRecords(), func(space uint64) bool { return space == noSpace })
 }
 
-// eachGroup visits those that have a record here. The visitor may change it.
-func (m *Machine) eachGroup(visit func(space, id uint64)) {
+type storedGroup struct {
+	space, id uint64
+	groupRecord
+}
+
+// storedGroups yields those that have a record here. The caller may change the one that it is given.
+func (m *Machine) storedGroups(yield func(storedGroup) bool) {
+	var g storedGroup
 	for _, space := range m.spacesWithRecords() {
-		var ids []uint64
-		m.store.Records(space, groupPrefix, func(key string, _ []byte) {
-			ids = append(ids, binary.BigEndian.Uint64([]byte(key[len(groupPrefix):])))
+		more := true
+		m.store.RecordsFrom(space, groupPrefix, groupPrefix, func(key string, value []byte) bool {
+			g.space, g.id = space, binary.BigEndian.Uint64([]byte(key[len(groupPrefix):]))
+			decode(value, &g.groupRecord)
+			more = yield(g)
+			return more
 		})
-		for _, id := range ids {
-			visit(space, id)
+		if !more {
+			return
 		}
 	}
 }

@@ -150,7 +150,7 @@ func (m *Machine) sendReport(posted postedMessage) {
 	m.groups.recount.holdWaits(posted.Message.Space)
 	switch report := reportOf(&posted.Message); {
 	case m.Dropped(report.Space):
-	case posted.Message.Shard == m.shard && !m.isEarly(report):
+	case posted.Message.Shard == m.shard && m.groups.recount.Stage != 1 && !m.isEarly(report): // A recount's are too many for one entry.
 		m.hearReport(report, messageID{})
 	default:
 		m.postUnawaited(posted)
