@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/rule"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -96,4 +98,24 @@ func TestACapOnFloatsDropsNoInts(t *testing.T) {
 	w.at(0, &command.SetCap{Bag: floats, Cap: command.Cap{Serial: 1, Keep: 2, Field: 2}})
 	w.finish(byValue(wire.Add, 1, 10), byValue(wire.Add, 2, 20), byValue(wire.Add, 3, 30))
 	w.requireFamily(0, [2]any{int64(1), int64(10)}, [2]any{int64(2), int64(20)}, [2]any{int64(3), int64(30)})
+}
+
+func TestAResentFinishWaitsForItsConversionToo(t *testing.T) {
+	w := newWideRig(t, 1, 3)
+	sums := command.Run{Count: 40_000}
+	for key := range int(sums.Count) {
+		sums.Tuples = append(sums.Tuples, encode("narrow", key, key)...)
+	}
+	w.at(0, w.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{sums}}}))
+	finish := w.finishing(0, rule.ByValue(wire.Add, 2, tuple.Fields(encode("narrow", 0, 0.5), nil)))
+	w.start(0, finish)
+	w.turn()
+	resent := w.start(0, finish)
+	for resent.Outcome.Status == command.Undecided {
+		if !w.turn() {
+			w.tick()
+		}
+	}
+	ints := tuple.AppendSignature(nil, tuple.Fields(encode("narrow", 0, 0), nil))
+	require.Zero(t, w.shards[0].store.Bag(store.NewBagKey(space, wire.Waiting, ints)).Live)
 }

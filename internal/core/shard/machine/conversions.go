@@ -81,6 +81,9 @@ func (m *Machine) awaitConversions(s *settling) {
 		for r := range s.outcomes {
 			if s.runs[r].ran && s.outcomes[r].Status == command.Done {
 				s.outcomes[r].Receipts = s.receipts
+				m.amendRecord(&s.Requests[r].Request, s.runs[r].record, &s.outcomes[r])
+			} else if s.outcomes[r].Status == command.Done { // It may be a copy of an earlier request of this Settle.
+				s.outcomes[r].Receipts = slices.Concat(s.outcomes[r].Receipts, s.receipts)
 			}
 		}
 	}
