@@ -18,11 +18,13 @@ type Decision struct {
 	DiskFull    bool
 	SearchHints []SearchHint
 	// Deferred is how many of a Settle's last requests stay undecided, because the Pick has no
-	// job for them although one may be free.
+	// job for them although one may be free. In a Try, from version 5, 1 leaves the clients' growing updates undecided.
 	Deferred uint32
 }
 
-func (d *Decision) isEmpty() bool { return d.Pick == nil && !d.DiskFull && len(d.SearchHints) == 0 }
+func (d *Decision) isEmpty() bool {
+	return d.Pick == nil && !d.DiskFull && len(d.SearchHints) == 0 && d.Deferred == 0
+}
 
 // Pick names the tuples that the leader found for a Take, Settle or Update. If all of them are gone
 // when it is applied, the first match at or after From is taken instead.

@@ -245,7 +245,7 @@ func (q *quota) refusal(size int64, effect string) string {
 // known whether an update grows.
 func (l *leader) awaitsRoom(c *call) bool {
 	q := l.quotas.bySpace[c.Space]
-	if q == nil || c.quota != nil || c.refusal != "" {
+	if q == nil || c.quota != nil || c.refusal != "" || c.Deferred > 0 {
 		return false
 	}
 	if bytes := l.updateGrowth(c); bytes == 0 || l.admitsAtOnce(c, q, bytes) {
@@ -361,7 +361,7 @@ func (l *leader) tickWaiting(q *quota) {
 	all, kept, covered := &l.quotas, q.waiting[:0], q.covered
 	for i, w := range q.waiting {
 		switch {
-		case w.call.endsIfWithdrawn():
+		case w.call.endsIfWithdrawn() || w.isStalled && l.defersGrowingTrials(w.call):
 			if i < covered {
 				q.covered--
 			}

@@ -53,6 +53,17 @@ func (l *leader) refuseGrowingTrials(c *call, try *command.Try, refusal string) 
 	l.proposeEffects(c)
 }
 
+// defersGrowingTrials reports whether it has logged a Try without the updates for which that has long awaited room.
+// A home has one Try under way to each part, so finishes would otherwise wait too.
+func (l *leader) defersGrowingTrials(c *call) bool {
+	if c.Kind != command.KindTry || l.logVersion() < wire.Version5 {
+		return false
+	}
+	c.Deferred = 1
+	l.proposeEffects(c)
+	return true
+}
+
 // explainRefusals names the quota in the outcomes of a Try.
 func (c *call) explainRefusals(outcomes []command.Outcome) {
 	for i := range outcomes {
@@ -75,6 +86,9 @@ func (l *leader) hasRoomToCreate(f *family, r *round) bool {
 		return true
 	}
 	p := queue[at]
+	if slices.ContainsFunc(queue[at:], func(later *machine.Pending) bool { return createsAsMuch(later, p) }) {
+		return true
+	}
 	c := f.creators[p.Number]
 	if c == nil {
 		c = l.newCall(&command.Update{Request: *p.Request, Update: p.Update})
@@ -82,6 +96,13 @@ func (l *leader) hasRoomToCreate(f *family, r *round) bool {
 		l.admitsAtOnce(c, q, mostGrowth(&p.Update))
 	}
 	return c.quota != nil
+}
+
+// createsAsMuch reports whether a finish, which needs no room, would create a tuple as large as a client's but for one number.
+func createsAsMuch(finish, client *machine.Pending) bool {
+	const numberBytes = 8
+	size := len(finish.Update.Initial)
+	return finish.Request == nil && finish.Sought == client.Sought && size > 0 && size+numberBytes >= len(client.Update.Initial)
 }
 
 // endCreators gives back the room of the updates that are no longer pending.

@@ -168,7 +168,7 @@ func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []com
 	size := 0
 	for i := 0; i < len(c.Trials) && size < triedBytes; i++ {
 		trial, grows := &c.Trials[i], false
-		if trial.Update.Follows && i > 0 && outcomes[i-1].Status == command.Undecided {
+		if trial.Update.Follows && i > 0 && outcomes[i-1].Status == command.Undecided || m.defersTrial(c.Space, trial, d) {
 			outcomes = append(outcomes, command.Outcome{})
 			continue
 		}
@@ -197,6 +197,15 @@ func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []com
 		outcomes, size = append(outcomes, outcome), size+len(outcome.Tuples)
 	}
 	return outcomes
+}
+
+// defersTrial reports whether a client's update lacks room under a quota for now. Its home will send it again.
+func (m *Machine) defersTrial(space uint64, trial *command.Trial, d *command.Decision) bool {
+	if d.Deferred == 0 || trial.IsEffect {
+		return false
+	}
+	grows, _ := m.UpdateGrows(space, &trial.Update, d)
+	return grows
 }
 
 // tryEffect gives up a sum that overflows, since the next add looks for its parked parts at the home.
