@@ -3,6 +3,6 @@
 - **Found by.** The tester of the clients.
 - **How it showed.** It raised `AttributeError` once the first result with an array arrived.
 - **Cause.** Reading a result imported NumPy on another thread, and the copy looked into the half-made module.
-- **Fix.** Results are read under the lock that copies take.
-- **Not covered.** A thread of the program itself that imports such a library during a `submit`.
+- **Fix.** A copy waits for the import of each library that it looks into.
+- **A wrong fix.** Reading results under the lock of copies passed the test. A tester showed that it hung forked children, and a module that submits while it is imported (`test_submit_does_not_wait_for_a_result_that_is_being_read`).
 - **Test.** `test_submit_works_while_a_result_imports_a_library`.

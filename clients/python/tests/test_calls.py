@@ -1,9 +1,11 @@
 """A call is one copy of the program at `submit`, and leaves nothing behind on either side."""
 
 import collections
+import copy
 import dataclasses
 import decimal
 import errno
+import functools
 import json
 import logging
 import os
@@ -369,11 +371,13 @@ def test_a_resumed_sweep_draws_new_numbers(run):
     sweep = """
         import random
         random.seed(42)
-        with space.executor("sweep", processes=1) as executor:
-            executor.submit(lambda: random.random())
-            print(len({each.result() for each in executor.futures()}))
+        with space.executor("%s", processes=1) as executor:
+            %s
+            print(executor.submit(lambda: random.random()).result())
     """
-    assert [run(sweep), run(sweep)] == ["1\n", "2\n"]
+    draws = [run(sweep % (name, "")) for name in ("sweep", "sweep", "next stage")]
+    assert len(set(draws)) == 3
+    assert run(sweep % ("sweep", "executor.clear()")) == draws[0]
 
 
 class Simulation:
@@ -389,8 +393,13 @@ def test_calls_of_one_method_do_not_share_its_generator(space):
         futures = [executor.submit(Simulation(1).run, True) for _ in range(3)]
         assert [each.result() for each in futures] == 3 * [Simulation(1).run(True)]
         assert list(executor.map(Simulation(1).run, [False, False])) == [0, 0]
-        with pytest.raises(shardline.Invalid, match="random generator"):
-            list(executor.map(Simulation(1).run, [True, True]))
+        rng = random.Random()
+        seeds_first = functools.partial(lambda rng, n: rng.seed(n) or rng.random(), rng)
+        assert list(executor.map(seeds_first, [1, 2])) == [seeds_first(1), seeds_first(2)]
+        assert len(list(executor.map(functools.partial(copy.deepcopy, rng), [{}, {}]))) == 2
+        for draw in Simulation(1).run, Simulation(1).rng.normal:
+            with pytest.raises(shardline.Invalid, match="random generator"):
+                list(executor.map(draw, [True, True]))
         shared = Simulation(1)
         executor.submit(shared.run, True).result()
         with pytest.raises(shardline.Invalid, match="random generator"):
@@ -408,6 +417,13 @@ def test_a_patch_between_two_calls_arrives(with_library):
             assert call(score) == 7
         with mock.patch.object(lab.Scale, "unit", lambda _: 3):
             assert call(score) == 6
+        from fractions import Fraction
+        def half(): return Fraction.from_float(0.5)
+        assert call(half) == call(half) == 0.5
+        with mock.patch.object(Fraction, "from_float", staticmethod(lambda _: 7)):
+            assert call(half) == 7
+        with mock.patch.object(lab, "mean", return_value=7), pytest.raises(shardline.Invalid):
+            call(score)
     """
     with_library(library, script)
 
@@ -438,6 +454,25 @@ def test_submit_works_while_a_result_imports_a_library(run):
             print(executor.submit(lambda: 7).result())
     """
     assert run(SLOW_IMPORT % "numpy" + script) == "7\n"
+
+
+def test_submit_does_not_wait_for_a_result_that_is_being_read(with_library):
+    library = """if True:
+        import threading
+        reading, go_on = threading.Event(), threading.Event()
+        def read(): reading.set(); return go_on.wait(30)
+        class Slow:
+            def __reduce__(self): return read, ()
+    """
+    script = """
+        import lab
+        slow = executor.submit(lab.Slow)
+        lab.reading.wait()
+        executor.submit(int)
+        lab.go_on.set()
+        assert slow.result()
+    """
+    with_library(library, script)
 
 
 def test_an_executor_starts_while_the_program_imports_a_library(run):

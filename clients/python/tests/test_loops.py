@@ -465,3 +465,10 @@ def test_a_job_that_kills_its_worker_is_parked_alone(space, spawn, form):
         assert exits[-1] in (0, 9)
     assert [job.tuple for job in space.parked("job", int)] == [("job", 3)]
     assert sorted(space.scan("result", int)) == [("result", i) for i in range(3)]
+
+
+def test_a_loop_at_its_limit_is_not_failed_by_its_own_running_jobs(space):
+    space.out_many(("job", n) for n in range(3))
+    for job in space.jobs("job", int, limit=3, until_done=True):
+        threading.Timer(1, job.finish).start()
+    assert not any(space.count("job", int))

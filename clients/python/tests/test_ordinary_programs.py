@@ -144,7 +144,7 @@ def test_a_writers_finalizer_sees_the_programs_plain_variables(run):
     script = """
         import gzip
         writers = {}
-        COLUMNS = ["n"]
+        COLUMNS = range(2)
 
         class Writer:
             def __init__(self): self.file = gzip.open("rows.gz", "wt")
@@ -158,7 +158,7 @@ def test_a_writers_finalizer_sees_the_programs_plain_variables(run):
         space.work(lambda job: None, "job", int, setup=setup, until_done=True)
         print(gzip.open("rows.gz", "rt").read())
     """
-    assert run(script) == "['n']\n"
+    assert run(script) == "range(0, 2)\n"
 
 
 def test_a_setter_of_the_number_of_threads_refuses_no_call(with_executor):

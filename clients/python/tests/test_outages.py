@@ -102,7 +102,7 @@ def test_a_loop_repeats_every_request_whose_error_will_pass(space, proxy, behind
 
     proxy.answer = refuse_each_kind_once
     loop(behind_proxy, until_done=True, tries=1, reads=[(str, 1)])
-    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.SCAN} <= refused
+    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.COUNT} <= refused
     assert_done_once(space, 1)
 
 

@@ -18,7 +18,7 @@ const (
 	// The counts of lengths are halved whenever they reach rememberedLengths, so that they follow recent jobs.
 	rememberedLengths = 8192
 	// Where jobs end slowly, over fewestLengths of them are halved once fadeMillis have passed.
-	fewestLengths, fadeMillis = 128, 10_000
+	fewestLengths, fadeMillis = 64, 5000
 )
 
 // jobLengths counts how long finished jobs were claimed. Every replica does, so that a new leader knows. It is not saved.

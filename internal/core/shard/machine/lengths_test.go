@@ -11,7 +11,7 @@ import (
 func TestLengthsFollowSlowJobsAfterManyQuickOnes(t *testing.T) {
 	lengths := jobLengths{total: 3000}
 	lengths.counts.Add(command.BucketOf(50), 3000)
-	for second := range uint64(120) {
+	for second := range uint64(80) {
 		lengths.counts.Add(command.BucketOf(8000), 1)
 		lengths.total++
 		lengths.fade(1000 * second)

@@ -108,7 +108,7 @@ class Executor(concurrent.futures.Executor):
         """This copies fn once for all its calls."""
         runs_program = bool(options.get("buffersize")) or any(map(is_lazy, iterables))
         self._attached.wait()
-        mapper = _Mapper(self, self._packer.function(fn, is_mapped=True), runs_program)
+        mapper = _Mapper(self, self._packer.function(fn), runs_program)
         try:
             results = mapper.map(fn, *iterables, **options)
         except Exception:
@@ -133,6 +133,7 @@ class Executor(concurrent.futures.Executor):
         self._mailbox.clear()
         self._uploads.delete_unused()
         self._kept.clear()
+        self._begin_series(0)
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         with self._lock:
@@ -147,6 +148,10 @@ class Executor(concurrent.futures.Executor):
         with self._lock:
             self._has_changed.wait_for(lambda: not (self._pending or self._ending))
         self._leave()
+
+    def _begin_series(self, earlier_calls: int) -> None:
+        if self._mailbox.keeps_outcomes:
+            self._packer.series = self.name, earlier_calls
 
     def _unfinished(self) -> list[Future[Any]]:
         self._attached.wait()
@@ -310,7 +315,8 @@ class Executor(concurrent.futures.Executor):
                 return
             for number in numbers:
                 self._add(EarlierFuture(self, number, []))
-            self._knows_earlier_calls, self._packer.earlier_calls = True, len(numbers)
+            self._knows_earlier_calls = True
+            self._begin_series(len(numbers))
         self._attached.set()
         for outcome in self._mailbox.outcomes(self._on_quiet):
             self._deliver(outcome)

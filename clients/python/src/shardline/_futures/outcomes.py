@@ -20,7 +20,7 @@ import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 
 from .._transport.lifecycle import Client
-from .._work.by_value import exceptions, pickler, unsent
+from .._work.by_value import exceptions, unsent
 from .._work.by_value.objects import whole_molecules
 from .._work.job import WorkJob
 from ..errors import Invalid
@@ -75,8 +75,7 @@ def read_result(data: bytes, client: Client) -> Any:
     """A space in the result gets a copy of this client."""
     before = _readers_client.set(client)
     try:
-        with pickler.lock:  # This may import a library, which no copy may see half done.
-            return pickle.loads(data)
+        return pickle.loads(data)
     finally:
         _readers_client.reset(before)
 

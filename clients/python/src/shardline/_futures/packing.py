@@ -15,12 +15,13 @@ import pickle
 import re
 import sys
 import threading
-from collections.abc import Callable, Container
-from functools import cached_property, partial
+from collections.abc import Container
+from functools import cached_property
 from itertools import repeat
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from .._libraries import if_imported
 from .._transport.lifecycle import Client
 from .._work.by_value import pickler, rebuild
 from .._work.by_value.modules import Modules, Namespace
@@ -58,15 +59,7 @@ _WRITABLE_MAP = (
 
 
 class _Pickler(pickler.Pickler):
-    def __init__(
-        self,
-        client: Client,
-        modules: Modules,
-        shared: dict[int, object],
-        owns: Callable[[object], bool],
-    ) -> None:
-        """owns says whether a random generator outside any variable is this call's alone."""
-        self._owns = owns
+    def __init__(self, client: Client, modules: Modules, shared: dict[int, object]) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file, modules, shared)
         self._client, self._token = client, client.target.token
@@ -79,6 +72,8 @@ class _Pickler(pickler.Pickler):
         # The IDs of what the function's copy holds and the program could change since.
         self._functions_own: Container[int] = ()
         self.shared_with_function: set[int] = set()
+        # The random generators that were copied, by their IDs.
+        self.generators: dict[int, object] = {}
 
     @cached_property
     def changeable(self) -> dict[int, object]:
@@ -140,12 +135,9 @@ class _Pickler(pickler.Pickler):
             if len(buffer) > INLINE_BYTES:
                 self._buffers.append(buffer)
                 return len(self._buffers), kind is not bytes and not buffer.readonly
-        elif kind not in _PLAIN and self.objects.is_random(value):
+        elif kind not in _PLAIN and self.objects.is_random(value) and self.is_in_variable:
             # Pickle must not remember the placeholder, since this may be an argument too.
-            if self.is_in_variable:
-                return pickler.Recipe(self.reducer_override(value))
-            if not self._owns(value):
-                return pickler.Recipe(super().reduce_unsendable(value, generators.SHARED))
+            return pickler.Recipe(self.reducer_override(value))
         return super().persistent_id(value)
 
     def reducer_override(self, value: Any) -> Any:
@@ -186,8 +178,9 @@ class _Pickler(pickler.Pickler):
     def reduce_special(self, value: object) -> Reduced | None:
         """An argument is the call's own, so it may be a random generator."""
         if not self.is_in_variable and self.objects.is_random(value):
+            self.generators[id(value)] = value
             return None
-        managers = sys.modules.get("multiprocessing.managers")
+        managers = if_imported("multiprocessing.managers")
         if managers and issubclass(type(value), managers.BaseProxy):
             raise Unsendable(_MANAGED)
         reduced = super().reduce_special(value)
@@ -231,11 +224,9 @@ def _part(data: bytes | memoryview) -> bytes | Large:
 class Copy:
     """A function and the program's settings, as they were at one moment."""
 
-    def __init__(
-        self, packer: Packer, program: Program, function: object, owns: Callable[[object], bool]
-    ) -> None:
-        self._client, self._earlier_calls = packer.client, packer.earlier_calls
-        self._program, self._function, self._owns = program, function, owns
+    def __init__(self, packer: Packer, program: Program, function: object) -> None:
+        self._packer, self._client = packer, packer.client
+        self._program, self._function = program, function
         self._header = program.header()
         self._shared: dict[int, object] = {}
         self._copy_function()
@@ -243,7 +234,7 @@ class Copy:
             self._copy_function()
 
     def _copy_function(self) -> None:
-        first = _Pickler(self._client, self._program.modules, self._shared, self._owns)
+        first = _Pickler(self._client, self._program.modules, self._shared)
         first.is_constant = cannot_change(self._function)
         with pickler.copying():
             first.dump(self._function)
@@ -284,7 +275,12 @@ class Copy:
         """
         with pickler.lock:
             first, entangled = self._first, self._header[1]
-            arguments = args, keys, self._program.next_seeds(self._earlier_calls)
+            # joblib has a task's arguments inside its function.
+            held = [] if caller.acted_for.get() else first.generators.values()
+            repeated = list(filter(generators.note_sent, held))
+            if repeated and first.names.isdisjoint(generators.RESETS):
+                entangled = [*entangled, ("builtins", generators.watch, repeated)]
+            arguments = args, keys, self._program.next_seeds(self._packer.series)
             given = (*args, *keys.values())
             is_plain = _PLAIN.issuperset(map(type, given)) and not any(map(first.has_token, given))
             if is_plain and not entangled and not self._program.changes_for(first):
@@ -293,7 +289,7 @@ class Copy:
                     return self._parts, [b"", plain]
             is_new = False
             while True:
-                dumper = _Pickler(self._client, self._program.modules, {}, lambda _: True)
+                dumper = _Pickler(self._client, self._program.modules, {})
                 with pickler.copying():
                     dumper.dump_arguments(self._first, arguments)
                     packed = dumper.packed([*entangled, *self._program.changes_for(dumper)])
@@ -315,22 +311,16 @@ class Packer:
     def __init__(self, client: Client) -> None:
         self.client = client
         self._last: Copy | None = None
-        self._generators = generators.Generators()
-        # How many calls the executor's name had when it was opened.
-        self.earlier_calls = 0
+        # The executor's name, and how many calls other runs of the program have left under it.
+        self.series = "", 0
 
-    def _owns(self, copy: object, is_mapped: bool, generator: object) -> bool:
-        if caller.acted_for.get():  # joblib has the arguments inside its function.
-            return True
-        return not is_mapped and self._generators.is_own(copy, generator)
-
-    def function(self, function: object, *, is_mapped: bool = False) -> Copy:
+    def function(self, function: object) -> Copy:
         """Return the last call's copy, if nothing in it can have changed."""
         with pickler.lock:
             if Packer._program is None or not Packer._program.is_current():
                 Packer._program = Program()
             if self._last and self._last.is_current(Packer._program, function):
                 return self._last
-            copy = Copy(self, Packer._program, function, partial(self._owns, object(), is_mapped))
+            copy = Copy(self, Packer._program, function)
             self._last = copy if copy.is_constant else None
             return copy

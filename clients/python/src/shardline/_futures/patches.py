@@ -3,32 +3,32 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Iterable, Iterator, Mapping
-from types import FunctionType
-from typing import Any
+from collections.abc import Iterable
 
 
 class Patches:
     def __init__(self) -> None:
-        self._seen: dict[tuple[str, ...], FunctionType] = {}
+        # What was last seen under each name of each module or class, by that one's ID.
+        self._seen: dict[tuple[int, str], object] = {}
 
-    def may_be_new(self, modules: Iterable[str], names: set[str]) -> bool:
-        """Return whether these modules or their classes have a new function by such a name."""
-        present: dict[tuple[str, ...], FunctionType] = {}
-        for module in modules:
-            namespace = getattr(sys.modules.get(module), "__dict__", {})
-            present.update(_functions((module,), namespace, names))
-            for name in names:
-                if issubclass(type(owner := namespace.get(name)), type):
-                    present.update(_functions((module, name), vars(owner), names))
-        is_new = not present.items() <= self._seen.items()
-        self._seen |= present
-        return is_new
+    def may_be_new(self, modules: Iterable[str], classes: Iterable[type], names: set[str]) -> bool:
+        """Return whether these, or the modules' classes, have a new function by such a name."""
+        owners: list[object] = [*map(sys.modules.get, modules), *classes]
+        owners += [each for _, each in _named(owners, names) if issubclass(type(each), type)]
+        new = {
+            place: each
+            for place, each in _named(owners, names)
+            if (callable(each) or type(each) is classmethod) and self._seen.get(place) is not each
+        }
+        self._seen |= new
+        return bool(new)
 
 
-def _functions(
-    path: tuple[str, ...], namespace: Mapping[str, Any], names: set[str]
-) -> Iterator[tuple[tuple[str, ...], FunctionType]]:
-    for name in names:
-        if type(value := namespace.get(name)) is FunctionType:
-            yield (*path, name), value
+def _named(owners: list[object], names: set[str]) -> list[tuple[tuple[int, str], object]]:
+    namespaces = {id(owner): getattr(owner, "__dict__", {}) for owner in owners}
+    return [
+        ((key, name), namespace.get(name))
+        for key, namespace in namespaces.items()
+        for name in names
+        if name in namespace
+    ]

@@ -21,6 +21,7 @@ from inspect import getattr_static
 from types import FunctionType
 from typing import Any
 
+from .._libraries import if_imported
 from .._work import randomness
 from .._work.by_value import changes, pickler, settings, unsent
 from .._work.by_value.modules import Modules
@@ -35,7 +36,7 @@ _ALSO_FOR_QUERIES = {"execute", "executemany", "sql", "query"}
 _CARRIED_SETTERS = (
     r".*\.(set_verbosity\w*|set_log_?level|(en|dis)able_progress_bars?)"
     r"|.*\.logging\.(en|dis)able_(default_handler|propagation)"
-    r"|dask\.config\.set|pyarrow\.(lib\.)?set_(cpu|io_thread)_count"
+    r"|dask\.config\.set|numexpr\.(utils\.)?set_num_threads|pyarrow\.(lib\.)?set_(cpu|io_thread)_count"
     r"|seaborn\.(.*\.)?set(_theme|_style|_context|_palette)?"
     r"|polars\..*\.set_(tbl_\w+|fmt_str_lengths|fmt_table_cell_list_len|ascii_tables)"
 )
@@ -90,12 +91,12 @@ class Program:
             self._state = known
         return self._header, self._entangled
 
-    def next_seeds(self, earlier_calls: int) -> dict[str, int]:
+    def next_seeds(self, series: object) -> dict[str, int]:
         seeded = randomness.seeded_by_program()
         # This finds a seed from before this package was imported.
         if "random" not in seeded and self._changes.calls(random.seed):
             seeded.add("random")
-        return randomness.next_seeds(seeded, earlier_calls)
+        return randomness.next_seeds(seeded, series)
 
     def changes_for(self, copied: pickler.Pickler) -> list[settings.Setting]:
         """Return the program's changes to its libraries, for a call of which this is the copy."""
@@ -125,7 +126,9 @@ class Program:
 
     def _found(self, copied: pickler.Pickler) -> Iterator[settings.Setting]:
         """Yield the program's functions in libraries. The search is too slow for every call."""
-        is_patched = self._patches.may_be_new(copied.libraries(), copied.names)
+        is_patched = self._patches.may_be_new(
+            copied.libraries(), copied.library_classes, copied.names
+        )
         if is_patched or self._searched is None or not copied.functions <= self._searched:
             self._searched = copied.functions | (self._searched or set())
             found = settings.variables(self.modules, set(), public=False)
@@ -165,7 +168,7 @@ class _Apart(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, (type, FunctionType)) and value.__module__ in self._modules.own:
             raise pickle.PicklingError
-        logging = sys.modules.get("logging")
+        logging = if_imported("logging")
         if logging and isinstance(value, logging.Formatter) and value is not self._whole:
             return unpacking.if_installed, (_Apart(self._modules).dumps(value),)
         return NotImplemented

@@ -14,7 +14,7 @@ from .._values import new_transfer
 from .._work import stop_signals
 from .._work.by_value import unsent
 from .._work.job import WorkJob
-from . import outcomes, refusals, signs, tuples, unpacking
+from . import generators, outcomes, refusals, signs, tuples, unpacking
 
 OPTIONS: dict[str, Any] = {"setup": f"{__name__}:prepare", "tries": 3, "progress": False}
 """Those of `space.work`, for a worker whose function is NAME."""
@@ -77,6 +77,7 @@ def _checked(call: Callable[[], Any]) -> Any:
         unsent.refuse_if_cause_of(error)
         raise
     finally:
+        generators.refuse_draws()
         if refusals.noted:
             raise refusals.error(refusals.noted[0])
 

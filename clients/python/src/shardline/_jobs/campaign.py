@@ -36,6 +36,7 @@ from .retry import LONGEST_PAUSE, WAITS, insist, insist_on
 FIRST_JOB_SECONDS = 30.0
 PARKED_REMEDY = "`space.parked` gives their errors, and allow_parked=True accepts them"
 COUNT_SECONDS = 5.0
+_OWN_JOBS_POLL_SECONDS = 0.2
 _LOOK_AGAIN_SECONDS = 1.0
 # A loop that is younger than this would feel a delay in asking whether it is done.
 _YOUNG_SECONDS = 0.25
@@ -295,9 +296,15 @@ class Campaign:
             warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
         return counts
 
-    def check_end_at_limit(self) -> Steps[None]:
-        """Raise unless the loop's limit of jobs were the campaign's last."""
+    def check_end_at_limit(self, running: int) -> Steps[None]:
+        """Raise unless the loop's limit of jobs were the campaign's last.
+
+        Up to `running` of them may not have ended. This waits for those, as any `until_done` does.
+        """
         options, counts = self.options, (yield from self.count())
+        while counts is not None and not counts.waiting and 0 < counts.claimed <= running:
+            yield _OWN_JOBS_POLL_SECONDS
+            counts = yield from self.count()
         if counts is not None and not counts.waiting + counts.claimed:
             call = new_call(options.space, _wait_request(options.after, options.pattern), ignore)
             call.timeout = COUNT_SECONDS

@@ -93,7 +93,8 @@ class JobLoop:
             self._started += 1
             return job
         if self.options.until_done:
-            yield from self._campaign.check_end_at_limit()
+            running = self._started if self._may_feed_pool() else self._count_held()
+            yield from self._campaign.check_end_at_limit(running)
         return None
 
     def note_call(self, call: Call[Any]) -> None:

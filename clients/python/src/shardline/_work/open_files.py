@@ -64,23 +64,32 @@ def close_compressed(pid: int) -> None:
 def _drop_writers(files: tuple[type, ...]) -> None:
     """Empty the program's variables, since a writer in one may hold rows until it is freed."""
     from .by_value.modules import Modules
-    from .by_value.settings import is_plain
 
     kept = *files, type, FunctionType, type(len), ModuleType, str, bytes, int, float
     variables = [
-        (not hasattr(type(namespace[name]), "__del__"), namespace, name)
+        (_turn_of(namespace[name], kept), namespace, name)
         for namespace in Modules((), copies_only_main=False).own.values()
         for name in reversed(list(namespace))
-        if not name.startswith("__")
-        and not issubclass(type(namespace[name]), kept)
-        and not is_plain(namespace[name])
+        if not name.startswith("__") and not issubclass(type(namespace[name]), kept)
     ]
-    # A finalizer that is written in Python may need the other variables.
-    for turn in False, True:
-        for is_late, namespace, name in variables:
-            if is_late == turn:
+    for turn in range(3):
+        for its_turn, namespace, name in variables:
+            if its_turn == turn:
                 namespace[name] = None
         gc.collect()
+
+
+def _turn_of(value: object, kept: tuple[type, ...]) -> int:
+    """A finalizer that is written in Python may need other variables, so its holders go first."""
+    seen, found = {id(value)}, [value]
+    for each in found:
+        if hasattr(type(each), "__del__"):
+            return 0 if each is value else 1
+        for part in gc.get_referents(each):
+            if id(part) not in seen and not issubclass(type(part), kept):
+                seen.add(id(part))
+                found.append(part)
+    return 2
 
 
 def _loaded(classes: dict[str, str]) -> list[type]:

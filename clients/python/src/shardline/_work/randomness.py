@@ -15,6 +15,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .. import _random_origin
+from .._libraries import if_imported
 from .by_value import unsent
 from .imports import after_import
 
@@ -60,13 +61,13 @@ _RESETS = {
 def seeded_by_program() -> set[str]:
     """Return the modules whose global generator this program has seeded."""
     loaded = _GENERATORS.keys() & sys.modules.keys()
-    return {name for name in loaded if _GENERATORS[name][0](sys.modules[name])}
+    return {name for name in loaded if _GENERATORS[name][0](if_imported(name))}
 
 
-def next_seeds(seeded: set[str], earlier_calls: int) -> dict[str, int]:
+def next_seeds(seeded: set[str], series: object) -> dict[str, int]:
     """Return a call's seed for each of these modules. The program's own numbers stay the same.
 
-    earlier_calls are those that other runs of the program have left under the executor's name.
+    series sets the call apart from those of other runs of the program.
     """
     if not seeded:
         return {}
@@ -74,7 +75,7 @@ def next_seeds(seeded: set[str], earlier_calls: int) -> dict[str, int]:
 
     number, seeds = next(_seeded_calls), {}
     for name in sorted(seeded):
-        origin = repr((earlier_calls, number, _GENERATORS[name][1](sys.modules[name])))
+        origin = repr((series, number, _GENERATORS[name][1](sys.modules[name])))
         seeds[name] = int.from_bytes(blake2b(origin.encode(), digest_size=8).digest(), "big")
     return seeds
 

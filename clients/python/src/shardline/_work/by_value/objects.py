@@ -18,6 +18,7 @@ from itertools import pairwise
 from operator import attrgetter
 from typing import Any
 
+from ..._libraries import if_imported
 from . import rebuild
 from .unsent import REMEDY
 
@@ -87,7 +88,11 @@ class Objects:
         self._seeds = _loaded("numpy.random", "SeedSequence")
         self._random = *self._generators, *self._seeds
         # A copy of a native library would hold an address in this process.
-        self._uncopyable = *_OF_THREADS, *_loaded("ctypes", "CDLL")
+        self._uncopyable = (
+            *_OF_THREADS,
+            *_loaded("ctypes", "CDLL"),
+            *_loaded("unittest.mock", "NonCallableMock"),
+        )
         self._arrays = _loaded("numpy", "ndarray")
 
     def follow(self, first: Objects) -> None:
@@ -225,7 +230,7 @@ def _reduce_context_variable(variable: contextvars.ContextVar[object]) -> Reduce
 @contextmanager
 def whole_molecules() -> Iterator[None]:
     """By default RDKit pickles no properties, and rounds coordinates."""
-    if not (chem := sys.modules.get("rdkit.Chem")):
+    if not (chem := if_imported("rdkit.Chem")):
         yield
         return
     before, options = chem.GetDefaultPickleProperties(), chem.PropertyPickleOptions

@@ -31,6 +31,7 @@ from typing import IO, Any, NamedTuple
 
 import cloudpickle
 
+from ..._libraries import if_imported
 from ...errors import Invalid
 from . import exceptions, rebuild, sets, settings, unsent
 from .bytecode import uses_of, words_in
@@ -188,11 +189,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # A NaN equals nothing, so `in` and dicts find it by its identity alone.
         self._recipes: dict[int, tuple[object, Recipe]] = {
             id(module.nan): (module.nan, Recipe((getattr, (module, "nan"))))
-            for module in (math, sys.modules.get("numpy", math))
+            for module in (math, if_imported("numpy") or math)
         }
         # What is sent once the objects that it belongs to are whole.
         self._later: list[object] = []
         self._classes: list[type] = []
+        self.library_classes: list[type] = []
         # The names of the copied functions, and the IDs of the copied objects of other kinds.
         self.functions: set[str] = set()
         self.copied: set[int] = set()
@@ -216,7 +218,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.memo: Any = first.memo
         for name in "_recipes", "_classes", "_namespaces", "_sent", "_sources", "_natives":
             setattr(self, name, getattr(first, name).copy())
-        for name in "functions", "copied", "names", "_packages":
+        for name in "functions", "copied", "names", "_packages", "library_classes":
             setattr(self, name, getattr(first, name).copy())
         self.objects.follow(first.objects)
 
@@ -437,6 +439,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         own = self.modules.own
         if kind.__module__ not in own:
             self._note_use(kind)
+            self.library_classes.append(kind)
             return super().reducer_override(kind)
         if _has_hidden_values(kind):
             return self.reduce_unsendable(kind, f"is an enum with a __new__; {unsent.REMEDY}")

@@ -98,10 +98,15 @@ def variables(modules: Modules, mentioned: set[str], *, public: bool = True) -> 
     record of some set-up, which would be wrong without the rest of the library's state.
     """
     own = {id(namespace) for namespace in modules.own.values()}
+    mock = getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ())
 
     def is_programs(name: str, value: Any, owner: str) -> bool:
+        if type(value) in (staticmethod, classmethod):
+            value = value.__func__
         if type(value) is FunctionType:
             return id(value.__globals__) in own
+        if issubclass(type(value), mock):
+            return True
         return name in mentioned and owner in mentioned and name[:2] != "__" and is_plain(value)
 
     for module, namespace in modules.libraries.items():
