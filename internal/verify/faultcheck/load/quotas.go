@@ -19,10 +19,11 @@ func startQuotas(r *Run) (audit func()) {
 		return owner.SetSpace(ctx, owner.space, shardline.SpaceSettings{MaxBytes: new(int64(quotaTuples * quotaTupleBytes))})
 	})
 	r.repeat(r.OpsPerSecond/1000, func() { pick(r.plain).in(owner.space).fillToQuota() })
-	dropSpread := startSpreadQuota(r)
+	dropSpread, dropMixed := startSpreadQuota(r), startMixedQuota(r)
 	return func() {
 		drop()
 		dropSpread()
+		dropMixed()
 	}
 }
 

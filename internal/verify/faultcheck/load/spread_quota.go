@@ -28,21 +28,30 @@ var growths = map[string]growth{
 
 // startSpreadQuota fills a space on all shards and in several ways at once, and drains it again.
 func startSpreadQuota(r *Run) (drop func()) {
-	owner, drop := r.ownSpace("spread-quota", map[string]int{"q": 1})
-	owner.insist("set space", owner.space, func(ctx context.Context) (any, error) {
-		return owner.SetSpace(ctx, owner.space, shardline.SpaceSettings{MaxBytes: new(int64(quotaTuples * quotaTupleBytes))})
-	})
-	r.repeat(r.OpsPerSecond/1000, func() { r.raceToQuota(owner.space) })
+	space, drop := r.spreadSpace("spread-quota")
+	r.repeat(r.OpsPerSecond/1000, func() { r.raceToQuota(space, growths, mostUnderQuota) })
 	return drop
 }
 
-func (r *Run) raceToQuota(space string) {
-	const most = quotaTuples + quotaTuples/limits.QuotaWriteMargin
+// spreadSpace makes a space with a quota, whose rows go to all shards.
+func (r *Run) spreadSpace(suffix string) (space string, drop func()) {
+	owner, drop := r.ownSpace(suffix, map[string]int{"q": 1})
+	owner.insist("set space", owner.space, func(ctx context.Context) (any, error) {
+		return owner.SetSpace(ctx, owner.space, shardline.SpaceSettings{MaxBytes: new(int64(quotaTuples * quotaTupleBytes))})
+	})
+	return owner.space, drop
+}
+
+const mostUnderQuota = quotaTuples + quotaTuples/limits.QuotaWriteMargin
+
+var quotaRows = shardline.Pattern{"q", shardline.Int, shardline.Bytes}
+
+func (r *Run) raceToQuota(space string, ways map[string]growth, most int64) {
 	var keys, stored atomic.Int64
 	store := func(op string) (isFull bool) {
 		c, row := pick(r.plain).in(space), shardline.Tuple{"q", keys.Add(1), payload(0, quotaTupleBytes-6)}
 		c.insist(op, row[:2], func(ctx context.Context) (any, error) {
-			err := growths[op](ctx, c, row)
+			err := ways[op](ctx, c, row)
 			if isFull = errors.Is(err, shardline.ErrDiskFull) && strings.Contains(err.Error(), "quota"); isFull {
 				return err, nil
 			} else if err == nil {
@@ -56,7 +65,7 @@ func (r *Run) raceToQuota(space string) {
 		r.Violate(verdict.WithinQuota, "a space that was drained refused an out")
 	}
 	var writers sync.WaitGroup
-	for op := range growths {
+	for op := range ways {
 		writers.Go(func() {
 			for isFull := false; !isFull && stored.Load() <= most; {
 				isFull = store(op)
@@ -66,6 +75,6 @@ func (r *Run) raceToQuota(space string) {
 	if writers.Wait(); stored.Load() > most {
 		r.Violate(verdict.WithinQuota, "a space with room for %d tuples took %d on many shards", most, stored.Load())
 	}
-	pick(r.plain).in(space).drain(shardline.Pattern{"q", shardline.Int, shardline.Bytes}, func(shardline.Tuple, span) {})
+	pick(r.plain).in(space).drain(quotaRows, func(shardline.Tuple, span) {})
 	r.Add("spaces filled on many shards", 1)
 }
