@@ -19,11 +19,11 @@ func widthFor(patternBytes int) int { return min(fannedPatternBytes/max(patternB
 // widest is how far answers may widen a fan-out to count shards. The calls to one node travel together,
 // so where each has many of the shards, asking only fanWidth of them would just add round trips.
 func (g *Gateway) widest(patternBytes, count int) int {
-	perNode := 1
+	width := fanWidth
 	if g.members > 0 {
-		perNode = max(count/g.members, 1)
+		width = max(fanWidth*count/g.members, fanWidth)
 	}
-	return min(fannedPatternBytes/max(patternBytes, 1), fanWidth*perNode)
+	return min(fannedPatternBytes/max(patternBytes, 1), width)
 }
 
 // fanTimeout is how often a fan-out widens unbidden, so that shards that are down hold up no other.
@@ -46,12 +46,7 @@ type fanOut struct {
 	room int
 }
 
-// fanOut calls ask with each index below count, unless the fan-out is stopped first.
-func (g *Gateway) fanOut(count int, ask func(index int)) *fanOut {
-	return g.fanOutPattern(0, count, ask)
-}
-
-// fanOutPattern is fanOut for calls that each carry a pattern of this size.
+// fanOutPattern calls ask with each index below count, unless the fan-out is stopped first. Each call carries a pattern of this size.
 func (g *Gateway) fanOutPattern(patternBytes, count int, ask func(index int)) *fanOut {
 	return g.fanOutWithin(count, patternBytes, count, ask)
 }
@@ -67,7 +62,7 @@ func (g *Gateway) fanOutWithin(most, patternBytes, count int, ask func(index int
 	return f
 }
 
-// fanOutWide is fanOutPattern that begins at its widest. It is for probes, whose places stand for all their calls.
+// fanOutWide is fanOutPattern that begins at its widest. It is for calls that are all needed, and whose memory is accounted for.
 func (g *Gateway) fanOutWide(patternBytes, count int, ask func(index int)) *fanOut {
 	f := g.fanOutPattern(patternBytes, count, ask)
 	for ; f.spare > 0; f.spare-- {
@@ -76,7 +71,7 @@ func (g *Gateway) fanOutWide(patternBytes, count int, ask func(index int)) *fanO
 	return f
 }
 
-// fanOutFrom is fanOut for a search that will probably end at the index first. It asks
+// fanOutFrom is fanOutPattern for a search that will probably end at the index first. It asks
 // that shard alone, and widens with each answer.
 func (g *Gateway) fanOutFrom(first, patternBytes, count int, ask func(index int)) *fanOut {
 	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: first, width: widthFor(patternBytes), room: count}

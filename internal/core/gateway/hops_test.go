@@ -152,3 +152,17 @@ func TestAMoveOverAllShardsGetsItsTurnInOneHop(t *testing.T) {
 		r.expectNoCall()
 	}
 }
+
+func TestRequestsThatNeedEveryShardAskThemAllAtOnce(t *testing.T) {
+	defer func(usual int) { fanWidth = usual }(fanWidth)
+	fanWidth = 5
+	r := newRig(t, wire.LatestVersion)
+	for _, op := range []wire.Op{wire.OpCount, wire.OpWait} {
+		r.calls, r.gateway.members = nil, fanWidth
+		r.connect(uint64(op)).send(wire.Request{Op: op, Pattern: encode(tuple.Int)})
+		r.endTurn()
+		atOnce := len(r.calls)
+		r.pass(time.Second)
+		require.Len(t, r.calls, atOnce)
+	}
+}

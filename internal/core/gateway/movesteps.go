@@ -86,7 +86,7 @@ func (s *moveSteps) awaitArrivals() {
 // askAboutArrivals needs a span that has been right since the take's "none", as the answers have the target's epochs.
 func (s *moveSteps) askAboutArrivals(sources span.Span) {
 	r := s.request()
-	shards := &sweep{request: r, span: sources.Fixed(), done: func() { r.reply(&wire.Reply{}) }}
+	shards := &sweep{request: r, span: sources.Fixed(), isSmall: true, done: func() { r.reply(&wire.Reply{}) }}
 	shards.ask = func(shard uint32) {
 		r.call(shard, &command.Arrivals{Space: r.move.Space}, func(a *command.Answer) {
 			if a.Outcome.Status != command.Done {

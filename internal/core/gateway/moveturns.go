@@ -156,7 +156,7 @@ func (s *moveSteps) awaitTurnsAt(shards []uint32, round *turnRound) {
 			fan.Advance()
 		}
 	}
-	fan = r.gateway.fanOut(len(shards), func(i int) {
+	fan = r.gateway.fanOutWide(len(r.Pattern), len(shards), func(i int) {
 		if s.isWaiting() {
 			s.askTurn(shards[i], round.turn, answered)
 		}

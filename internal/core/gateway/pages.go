@@ -25,7 +25,7 @@ func (o *count) start() {
 }
 
 func (o *count) askShards() {
-	o.shards = sweep{request: &o.Request, span: o.knownSpan(), ask: func(shard uint32) { o.askPage(shard, nil) }, done: o.sendTotal}
+	o.shards = sweep{request: &o.Request, span: o.knownSpan(), isSmall: true, ask: func(shard uint32) { o.askPage(shard, nil) }, done: o.sendTotal}
 	o.shards.start()
 }
 

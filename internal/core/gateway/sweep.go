@@ -14,6 +14,8 @@ type sweep struct {
 	span    span.Span
 	// atOnce, unless it is 0, bounds the calls that are under way.
 	atOnce int
+	// isSmall says that the answers are, so that asking a few shards first would only add a round trip.
+	isSmall bool
 	// ask makes one, whose answer must lead to hear and then to advance, unless it ends the request.
 	ask  func(shard uint32)
 	done func()
@@ -28,11 +30,16 @@ func (s *sweep) start() { s.askAll(s.span.Shards()) }
 
 func (s *sweep) askAll(shards []uint32) {
 	s.pending = len(shards)
-	s.fan = s.request.gateway.fanOutWithin(cmp.Or(s.atOnce, len(shards)), len(s.request.Pattern), len(shards), func(i int) {
+	ask := func(i int) {
 		if !s.request.ended {
 			s.ask(shards[i])
 		}
-	})
+	}
+	if g, patternBytes := s.request.gateway, len(s.request.Pattern); s.isSmall {
+		s.fan = g.fanOutWide(patternBytes, len(shards), ask)
+	} else {
+		s.fan = g.fanOutWithin(cmp.Or(s.atOnce, len(shards)), patternBytes, len(shards), ask)
+	}
 }
 
 func (s *sweep) hear(shard uint32, a *command.Answer) {
