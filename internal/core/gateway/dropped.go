@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"strings"
+
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -46,11 +48,22 @@ func (r *Request) canInquire(version uint32) bool {
 // The space's keys are gone, so every shard is asked.
 type inquiry struct{ readOnly }
 
+// newInquiry keeps none of the write's frame, since it may wait for its turn.
+func newInquiry(r *wire.Request) *Request {
+	return bind(new(inquiry), &wire.Request{
+		Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: strings.Clone(r.Name), Attempt: r.Attempt, Check: true, Cancel: r.Cancel,
+	})
+}
+
 func (o *inquiry) start() {
 	if o.Cancel || !o.canInquire(wire.Version4) {
 		o.fail(wire.ErrDroppedMeanwhile)
 		return
 	}
+	o.inTurn(search, o.askShards)
+}
+
+func (o *inquiry) askShards() {
 	unanswered := o.gateway.cluster.View().Shards
 	for shard := range unanswered {
 		o.call(shard, &command.Inquire{Request: o.identity()}, func(a *command.Answer) {

@@ -28,7 +28,7 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	case r.Op == wire.OpAdmin:
 		return bind(newAdminOperation(r.Name), r)
 	case r.IsInquiry():
-		return bind(new(inquiry), r)
+		return newInquiry(r)
 	case view == nil:
 		return bind(new(unknownSpace), r)
 	}

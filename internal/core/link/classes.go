@@ -45,6 +45,7 @@ func CostOf(c command.Command, bytes int) int { return demandOf(c, bytes).cost }
 // demandOf gives no cost to the calls that keep leases, reservations, probes and outboxes going. Their senders bound them.
 // Nor does it to counts, tops and pages. Those have had a turn at their gateway, and would otherwise wait for another at each shard.
 func demandOf(c command.Command, bytes int) demand {
+	bytes += command.SavedBytes(c)
 	cost := 1 + bytes/bytesPerCost
 	switch c := c.(type) {
 	case *command.Settle:

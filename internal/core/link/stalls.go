@@ -33,13 +33,21 @@ func (l *Links) IsStalled(stall Stall) bool { return l.stalls[stall] > 0 }
 // StalledBytes is the part of StuckBytes that is in stalled calls.
 func (l *Links) StalledBytes() int { return l.stalledBytes }
 
+// stalledBytes is about what a stalled call holds. For small finishes, that is mostly their requests.
+func (c *Call) stalledBytes() int {
+	if settle, ok := c.command.(*command.Settle); ok {
+		return c.bytes + len(settle.Requests)*heldCallBytes
+	}
+	return c.bytes
+}
+
 func (l *Links) noteStall(call *Call, notice *command.Outcome) {
 	l.leaveWindow(call)
 	l.uncount(call)
 	call.stall = &Stall{call.stream.shard, notice.Shard, notice.Count}
 	l.stalls[*call.stall]++
-	l.stuckBytes += call.bytes
-	l.stalledBytes += call.bytes
+	l.stuckBytes += call.stalledBytes()
+	l.stalledBytes += call.stalledBytes()
 	if l.OnStall != nil {
 		l.OnStall(*call.stall)
 	}
@@ -51,8 +59,8 @@ func (l *Links) uncount(call *Call) {
 		l.account(call.stream, -call.bytes, -call.updateBytes)
 		return
 	}
-	l.stuckBytes -= call.bytes
-	l.stalledBytes -= call.bytes
+	l.stuckBytes -= call.stalledBytes()
+	l.stalledBytes -= call.stalledBytes()
 	if l.stalls[*call.stall]--; l.stalls[*call.stall] == 0 {
 		delete(l.stalls, *call.stall)
 	}

@@ -23,6 +23,8 @@ type Message struct {
 	Shard  uint32
 	Space  uint64
 	Parcel []byte `msg:",zerocopy"`
+	// saved is its parcel's savedBytes, on the node that sealed it.
+	saved uint32 `msg:"-"`
 }
 
 // Reset readies p to be decoded into again. Decoding leaves absent fields as they were.
@@ -48,6 +50,34 @@ func (p *Parcel) columnBytes() (size int) {
 	for _, run := range p.Runs {
 		if tuple.StartsWithColumns(run.Tuples) {
 			size += len(run.Tuples)
+		}
+	}
+	return size
+}
+
+// savedBytes is how much larger the parcel's column blocks are as rows.
+func (p *Parcel) savedBytes() (size int) {
+	const leastRowBytes = 2
+	for i := range p.Runs {
+		if run := &p.Runs[i]; tuple.StartsWithColumns(run.Tuples) || len(run.Tuples) < leastRowBytes*int(run.Count) {
+			size += max(tuple.RowBytes(run.Tuples)-len(run.Tuples), 0)
+		}
+	}
+	return size
+}
+
+// SavedBytes is how much larger the tuples that a client writes with c are as rows. A shard may have to
+// open them, so they are that much more work. A Settle that has been decoded does not tell.
+func SavedBytes(c Command) (size int) {
+	switch c := c.(type) {
+	case *Out:
+		return c.Parcel.savedBytes()
+	case *Settle:
+		for i := range c.Local {
+			size += int(c.Local[i].saved)
+		}
+		for i := range c.Messages {
+			size += int(c.Messages[i].saved)
 		}
 	}
 	return size

@@ -108,7 +108,7 @@ func (v *v1) command() Command {
 		c := SettleOne(request, v1Endings[v.Kind], v.Claim, v.Error)
 		c.Messages = v.Messages
 		for i := range v.Parcels {
-			c.Local = append(c.Local, Message{v.Parcels[i].Shard, v.Space, wire.Append(nil, &v.Parcels[i])})
+			c.Local = append(c.Local, Message{Shard: v.Parcels[i].Shard, Space: v.Space, Parcel: wire.Append(nil, &v.Parcels[i])})
 		}
 		if len(v.Pattern) > 0 {
 			c.Requests[0].Max, c.Pattern, c.Lease, c.WantStock = 1, v.Pattern, *v.Lease, v.IfNone == Once

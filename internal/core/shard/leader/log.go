@@ -51,9 +51,11 @@ type entry struct {
 	calls []*call
 	// isEnded is set if the entry is as much work to apply as a full one.
 	isEnded bool
+	// savedBytes is how much larger its column blocks are as rows.
+	savedBytes int
 }
 
-func (e *entry) isFull() bool { return e.isEnded || len(e.data) >= entryBytes }
+func (e *entry) isFull() bool { return e.isEnded || len(e.data)+e.savedBytes >= entryBytes }
 
 func (g *log) waiting() bool { return len(g.unsent) > 0 }
 
@@ -107,6 +109,7 @@ func (l *leader) propose(c *call) {
 		return
 	}
 	last.calls = append(last.calls, c)
+	last.savedBytes += command.SavedBytes(c.Command)
 	if l.mayNeedDisk(c) {
 		last.data = machine.MarkCold(last.data)
 	}

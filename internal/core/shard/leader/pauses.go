@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
@@ -91,7 +90,7 @@ func (l *leader) pauseLeasesOfFinishes(budget *int) {
 		round.spans = append(round.spans, pausedSpan{listed: c.settle().Claims})
 	}
 	for _, sender := range l.senders.active {
-		sender.dropWithdrawnStandbys()
+		sender.dropWithdrawn()
 		round.finishes = append(round.finishes, sender.finishes...)
 		for _, finish := range sender.running.finishes {
 			round.finishes = append(round.finishes, finish.pendingFinish)
@@ -129,23 +128,9 @@ func (l *leader) continuePauses(budget *int) {
 
 // holdNextJobs stands in for the gateway, which learns of the next jobs only with the finish's answer.
 func (l *leader) holdNextJobs(finish *pendingFinish) {
-	c, answer, claims := finish.call, &finish.answer, false
-	for i := range 1 + len(answer.Others) {
-		next := answer.OutcomeOf(i)
-		claims = claims || next.Count > 0
-		if next.Count > 0 && !c.withdrawn {
+	for i := range 1 + len(finish.answer.Others) {
+		if next := finish.answer.OutcomeOf(i); next.Count > 0 && !finish.call.withdrawn {
 			l.leases.round.spans = append(l.leases.round.spans, pausedSpan{made: secrets{next.Secret, next.Count}, finish: finish})
 		}
 	}
-	if !c.withdrawn || !claims || !finish.isWaiting() {
-		return
-	}
-	// Only the gateway knows whether its workers have gone, so it gets the claims now. The
-	// answer to a withdrawn call reaches no client.
-	for i := range 1 + len(answer.Others) {
-		next := answer.OutcomeOf(i)
-		*next = command.Outcome{Status: command.Cancelled, Count: next.Count, Secret: next.Secret}
-	}
-	c.ticket.Answer(answer)
-	c.ticket, *answer = link.Ticket{}, command.Answer{}
 }

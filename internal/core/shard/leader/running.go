@@ -100,7 +100,7 @@ func (l *leader) stopAwaitingRuns(c *sender) {
 
 // tellOfLongRuns keeps the finishes that wait for pending updates from holding up others at their gateways. See stalls.go.
 func (l *leader) tellOfLongRuns(c *sender) {
-	c.running.finishes = slices.DeleteFunc(c.running.finishes, func(f runningFinish) bool { return f.endsIfWithdrawnStandby() })
+	c.running.finishes = slices.DeleteFunc(c.running.finishes, func(f runningFinish) bool { return f.endsIfWithdrawn() })
 	for i := range c.running.finishes {
 		if f := &c.running.finishes[i]; !f.isTold && l.hasStalled(f.since) {
 			at, _ := machine.FindRunning(c.running.messages, f.receipts[0].Position)

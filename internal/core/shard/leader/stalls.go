@@ -172,16 +172,21 @@ func (l *leader) standBy(ticket link.Ticket, standby *command.Standby) {
 	l.awaitDelivery(c, &command.Outcome{Receipts: receipts}, nil, 0)
 }
 
-func (s *sender) dropWithdrawnStandbys() {
-	s.finishes = slices.DeleteFunc(s.finishes, (*pendingFinish).endsIfWithdrawnStandby)
+func (s *sender) dropWithdrawn() {
+	s.finishes = slices.DeleteFunc(s.finishes, (*pendingFinish).endsIfWithdrawn)
 }
 
-func (f *pendingFinish) endsIfWithdrawnStandby() bool {
-	c := f.call
-	if _, ok := c.Command.(*command.Standby); !ok || !c.withdrawn {
+// endsIfWithdrawn frees a call here and at its gateway. Its messages go on, and a retry waits for them again.
+// The answer reaches no client. It has the next claims, since only the gateway knows whether their workers have gone.
+func (f *pendingFinish) endsIfWithdrawn() bool {
+	if !f.call.withdrawn {
 		return false
 	}
-	c.answer(command.Outcome{Status: command.Cancelled})
+	for i := range 1 + len(f.answer.Others) {
+		next := f.answer.OutcomeOf(i)
+		*next = command.Outcome{Status: command.Cancelled, Count: next.Count, Secret: next.Secret}
+	}
+	f.call.reply(&f.answer)
 	return true
 }
 

@@ -91,3 +91,27 @@ func TestAStalledOutboxIsBoundedAndCostsNoClaim(t *testing.T) {
 	}
 	require.Len(t, r.far.items, count*len(farResults(0)))
 }
+
+func TestWithdrawnCopiesOfAWaitingFinishAreFreed(t *testing.T) {
+	r := newRig(t, 1)
+	r.raiseVersion()
+	claims := r.startCampaign(1, 1)
+	r.far.down = true
+	finish := pack(nil, r.batch(0, finishOf(claims[0], 0)))
+	finish.Requests[0].Request.Space = space
+	for range 3 {
+		call := r.links.Call(0, copyOf(finish), nil)
+		r.pass(2*time.Second, time.Second/10)
+		require.Greater(t, r.links.StalledBytes(), 1000, "a request holds more than its results")
+		r.links.Withdraw(call, nil)
+		r.pass(time.Second, time.Second/10)
+		require.False(t, call.Waiting())
+		require.Zero(t, r.links.StuckBytes())
+	}
+	retry := r.do(finish)
+	require.NotEqual(t, command.Done, retry.Outcome.Status)
+	r.far.down = false
+	r.pass(time.Second, time.Second/10)
+	require.Equal(t, command.Outcome{Status: command.Done}, retry.Outcome)
+	require.Equal(t, farResults(0), r.far.items)
+}

@@ -189,6 +189,7 @@ func (m *Machine) insertWinners(b *cappedBag, bag store.BagKey, count int, batch
 	}
 	if count > 0 {
 		m.tallyRemoval(bag, uint64(count))
+		m.Arrivals += count
 		if m.OnLose != nil {
 			m.OnLose(bag, count)
 		}

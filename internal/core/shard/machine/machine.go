@@ -27,6 +27,8 @@ type Machine struct {
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
 	// OnRemove, if set, sees every span just before its tuples leave, and whether they are replaced, or pushed out by better ones. It must not change the shard.
 	OnRemove func(bag store.BagKey, span command.Span, areReplaced bool)
+	// Arrivals counts the tuples that have appeared, or that a cap has kept out, since its owner reset it.
+	Arrivals int
 	// OnLose, if set, is told of new tuples that a cap has kept out.
 	OnLose func(bag store.BagKey, count int)
 	// OnFail, if set, sees every failed try. The reason is valid during the call only.
@@ -274,6 +276,7 @@ func (m *Machine) insert(bag store.BagKey, count int, batch []byte) (first uint6
 // inserted follows every way in which a tuple appears.
 func (m *Machine) inserted(bag store.BagKey, first uint64, count int, batch []byte) {
 	m.unbeaten.update.Pattern = nil
+	m.Arrivals += count
 	if bag.Priority() > 0 {
 		m.notePriority(bag)
 	}
