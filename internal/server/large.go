@@ -12,7 +12,7 @@ const overdueBacklog = 6
 // light users can keep the shards behind for good. So a frame is overdue once as many bytes of
 // small requests have passed it as it has itself.
 type largeQueue struct {
-	frames []clientEvent
+	frames frameTurns[*clientEvent]
 	passed int
 	// paidAt is when the last frame will have been within crowdedRate.
 	paidAt time.Duration
@@ -20,14 +20,14 @@ type largeQueue struct {
 
 // notePassing counts a small request that has gone in.
 func (q *largeQueue) notePassing(size int) {
-	if len(q.frames) > 0 {
+	if !q.frames.isEmpty() {
 		q.passed += size
 	}
 }
 
-// isDue reports whether the oldest frame may go in. bound is the usual backlog.
+// isDue reports whether the next frame may go in. bound is the usual backlog.
 func (q *largeQueue) isDue(backlog, bound int64) bool {
-	return len(q.frames) > 0 && (backlog <= bound || q.passed >= q.frames[0].size && backlog <= overdueBacklog*bound)
+	return !q.frames.isEmpty() && (backlog <= bound || q.passed >= q.frames.nextSize() && backlog <= overdueBacklog*bound)
 }
 
 // notePace starts the pause that follows a frame if the heap is crowded.
@@ -35,11 +35,10 @@ func (q *largeQueue) notePace(now time.Duration, size int) {
 	q.paidAt = now + time.Duration(size)*time.Second/crowdedRate
 }
 
-func (q *largeQueue) pop() clientEvent {
-	frame := q.frames[0]
-	q.frames[0], q.frames = clientEvent{}, q.frames[1:]
+func (q *largeQueue) pop() *clientEvent {
+	frame := q.frames.pop()
 	q.passed = max(q.passed-frame.size, 0)
-	if len(q.frames) == 0 {
+	if q.frames.isEmpty() {
 		q.passed = 0
 	}
 	return frame

@@ -238,7 +238,7 @@ func TestAbandonedLargeFramesGiveTheirRoomBack(t *testing.T) {
 	var conns []*rawConn
 	for range 20 { // several times the room for large frames
 		c := f.open(0)
-		c.write(binary.BigEndian.AppendUint32(nil, limits.RequestBytes))
+		c.write(append(binary.BigEndian.AppendUint32(nil, limits.RequestBytes), make([]byte, 1000)...))
 		conns = append(conns, c)
 	}
 	client := f.connect()

@@ -3,6 +3,7 @@ package server_test
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // beginRequest sends a request's head and so much of its body, and returns what waits for the head of the reply.
@@ -68,4 +70,22 @@ func TestStalledDownloadsHoldUpNeitherTuplesNorSmallValues(t *testing.T) {
 	}
 	require.Equal(t, http.StatusOK, f.beginRequest("GET /v1/values/"+small, f.token, 0, 0)())
 	require.Equal(t, http.StatusBadRequest, f.beginRequest("POST /v1/spaces/default/finish", f.token, 100_000, 100_000)(), "blanks are no JSON")
+}
+
+func TestALargeFinishPassesTheLoadsThatWaitForRoom(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1, smallNode...)
+	status, _ := f.request(f.Addrs()[0], "/v1/spaces/default/out", `{"tuple": ["job"]}`)
+	require.Equal(t, http.StatusOK, status)
+	_, answer := f.request(f.Addrs()[0], "/v1/spaces/default/claim", `{"pattern": ["job"], "lease_ms": 25000}`)
+	var job struct{ Claim string }
+	require.NoError(t, json.Unmarshal([]byte(answer), &job))
+	for range 60 {
+		c := f.open(0)
+		c.write(c.frame(wire.Request{Op: wire.OpOut, Space: c.defaultSpace(), Tuples: make([]byte, 3_500_000)})[:1000])
+		f.beginRequest("POST /v1/spaces/default/out", f.token, 3*mebibyte, 64<<10)
+	}
+	finish := fmt.Sprintf(`{"claim": %q, "tuple": ["result", %q]}`, job.Claim, strings.Repeat("a", 80_000))
+	status, answer = f.request(f.Addrs()[0], "/v1/spaces/default/finish", finish)
+	require.Equal(t, http.StatusOK, status, answer)
 }

@@ -74,12 +74,27 @@ func CheckFrameSize(size int) error {
 
 // IdentityIn returns a request with the Slot and Seq of one that Decode has refused, or zeros if they cannot be found.
 func IdentityIn(body []byte) *Request {
+	r := OpeningOf(body)
+	return &Request{Slot: r.Slot, Seq: r.Seq}
+}
+
+// EndsWork reports whether a request ends or undoes what its client has begun.
+func (op Op) EndsWork() bool {
+	return op == OpFinish || op == OpRelease || op == OpFail || op == OpSettle || op == OpUndo || op == OpAcknowledge
+}
+
+// OpeningOf returns a request with whichever of the Op, Slot, Seq and Space are in the start of a frame's body.
+func OpeningOf(body []byte) *Request {
 	r := &Request{}
 	count, rest, err := msgp.ReadMapHeaderBytes(body)
 	for ; count > 0 && err == nil; count-- {
 		var key []byte
 		switch key, rest, err = msgp.ReadMapKeyZC(rest); {
 		case err != nil:
+		case string(key) == "op":
+			rest, err = r.Op.UnmarshalMsg(rest)
+		case string(key) == "space":
+			r.Space, rest, err = msgp.ReadUint64Bytes(rest)
 		case string(key) == "slot":
 			r.Slot, rest, err = msgp.ReadUint32Bytes(rest)
 		case string(key) == "seq":

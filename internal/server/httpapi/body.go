@@ -37,7 +37,11 @@ func (x *exchange) beginUpload(ctx context.Context, op wire.Op) error {
 	if size < 0 {
 		size = limits.HTTPBodyBytes
 	}
-	if err := x.takeRoom(ctx, x.handler.rooms.bodies, size); err != nil {
+	room := x.handler.rooms.bodies
+	if op.EndsWork() {
+		room = x.handler.rooms.endings
+	}
+	if err := x.takeRoom(ctx, room, size); err != nil {
 		return err
 	}
 	x.handler.AwaitMemory(int(max(x.r.ContentLength, 0)))

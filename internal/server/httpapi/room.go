@@ -16,6 +16,8 @@ var errNoRoom = errcode.New(errcode.Overloaded, "other large bodies fill their s
 type rooms struct {
 	// bodies are held from a large body's start until its tuples are stored.
 	bodies *room
+	// endings are the large bodies of finishes, whose leases are running.
+	endings *room
 	// smallValues are those of one piece.
 	smallValues *room
 	// A larger value takes many pieces at a time if fastValues has room at once, and otherwise a few of slowValues.
@@ -23,7 +25,7 @@ type rooms struct {
 }
 
 func newRooms(bytes int64) rooms {
-	return rooms{bodies: newRoom(bytes), smallValues: newRoom(bytes / 4), fastValues: newRoom(bytes / 2), slowValues: newRoom(bytes)}
+	return rooms{bodies: newRoom(bytes), endings: newRoom(bytes / 2), smallValues: newRoom(bytes / 4), fastValues: newRoom(bytes / 2), slowValues: newRoom(bytes)}
 }
 
 // room is memory that requests take in turn. One token may have only three quarters of it, and waits for that in a queue of its own.
