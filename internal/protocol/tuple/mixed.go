@@ -47,6 +47,18 @@ func RowBytes(batch []byte) (bytes int) {
 	return bytes
 }
 
+// SavedBytes returns how much larger a mixed batch is as rows. It stops at a malformed row.
+func SavedBytes(batch []byte) (bytes int) {
+	for like := (Layout{}); len(batch) > 0; {
+		size, _, rowBytes := like.Next(batch)
+		if size < 0 {
+			break
+		}
+		bytes, batch = bytes+max(rowBytes-size, 0), batch[size:]
+	}
+	return bytes
+}
+
 // Split cuts a mixed batch after count tuples, which it must have. If that is inside a block, both parts are new rows.
 func Split(batch []byte, count int) (head, tail []byte) {
 	at, left := 0, count

@@ -57,10 +57,9 @@ func (p *Parcel) columnBytes() (size int) {
 
 // savedBytes is how much larger the parcel's column blocks are as rows.
 func (p *Parcel) savedBytes() (size int) {
-	const leastRowBytes = 2
 	for i := range p.Runs {
-		if run := &p.Runs[i]; tuple.StartsWithColumns(run.Tuples) || len(run.Tuples) < leastRowBytes*int(run.Count) {
-			size += max(tuple.RowBytes(run.Tuples)-len(run.Tuples), 0)
+		if run := &p.Runs[i]; tuple.StartsWithColumns(run.Tuples) || len(run.Tuples) < int(run.Count) {
+			size += tuple.SavedBytes(run.Tuples)
 		}
 	}
 	return size

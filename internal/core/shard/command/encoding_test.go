@@ -18,7 +18,7 @@ func oneOfEachInVersion1() []Command {
 	request := Request{1, 2, 3, 4, 5, 6, "name", 7}
 	query, bytes := Query{8, wire.Parked, []byte{9}}, []byte{10, 11}
 	update := wire.Update{Kind: wire.Add, Pattern: bytes, Field: 1, Operand: bytes}
-	parcel, messages := Parcel{12, []Run{{Count: 13, Tuples: bytes}}, []wire.Update{update}, nil}, []Message{{14, 15, bytes}}
+	parcel, messages := Parcel{12, []Run{{Count: 13, Tuples: bytes}}, []wire.Update{update}, nil}, []Message{{Shard: 14, Space: 15, Parcel: bytes}}
 	finish := SettleOne(request, wire.EndFinish, 16, "")
 	finish.Local, finish.Messages, finish.Pattern, finish.Lease.Tries, finish.WantStock = []Message{Seal(1, &parcel)}, messages, bytes, 17, true
 	finish.Requests[0].Max = 1
