@@ -207,3 +207,50 @@ func BenchmarkCappedOuts(b *testing.B) {
 		})
 	}
 }
+
+func TestALargeCapKeepsLittleInMemoryAndBehavesLikeTheModel(t *testing.T) {
+	t.Parallel()
+	page := threshold.Of(4096, 2)
+	r, keep := newRig(t, 1), 6*page
+	r.reach(wire.Version5)
+	r.do(keepLowest(1, keep))
+	var model []item
+	take := func(most int) {
+		taken := map[item]bool{}
+		for _, it := range itemsOf(r.do(r.request(&command.Take{Pattern: anyA, Max: uint32(most), IfNone: command.Probe}))) {
+			taken[it] = true
+		}
+		require.NotEmpty(t, taken)
+		left := len(model) - len(taken)
+		model = slices.DeleteFunc(model, func(it item) bool { return taken[it] })
+		require.Zero(t, len(model)-left, "a loser was kept")
+	}
+	for step := range 40 {
+		switch {
+		case step == 20:
+			keep = 5 * page
+			r.do(keepLowest(2, keep))
+		case step > 5 && r.random.IntN(3) == 0:
+			take(1 + r.random.IntN(2*page))
+		default:
+			items, out := r.newScores(page+r.random.IntN(2*page), uint8(r.random.IntN(2)))
+			r.do(r.request(out))
+			model = append(model, items...)
+		}
+		slices.SortFunc(model, func(a, b item) int { return cmp.Compare(a.key, b.key) })
+		if model = model[:min(keep, len(model))]; step%3 == 0 {
+			r.checkpoint()
+			inMemory, _ := r.shard.Get(space, "K"+string(bagA.Signature))
+			require.InDelta(t, 20*page+50, len(inMemory), float64(20*page+49))
+		}
+		if step%4 == 0 {
+			r.restart()
+		}
+	}
+	for len(model) > 0 {
+		take(keep)
+	}
+	require.Empty(t, itemsOf(r.do(topOfA(1))))
+	r.checkpoint()
+	r.shard.Records(space, "Q", func(key string, _ []byte) { t.Errorf("the record %q is left", key) })
+}

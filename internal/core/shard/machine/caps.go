@@ -32,13 +32,13 @@ type cappedBag struct {
 	// isFloat is set if the cap's field may be NaN.
 	isFloat bool
 	// ranked has every waiting tuple that is not in unranked, which has spans of places that are older than the cap.
-	ranked   standings
+	ranked   ranking
 	unranked []command.Span
 	isSaved  bool
 }
 
-func newCappedBag(key store.BagKey, c command.Cap) *cappedBag {
-	return &cappedBag{Cap: c, key: key, isFloat: tuple.Kind(key.Signature().Shape()[1+c.Field]) == tuple.Float}
+func (m *Machine) newCappedBag(key store.BagKey, c command.Cap) *cappedBag {
+	return &cappedBag{Cap: c, key: key, ranked: ranking{machine: m, bag: key}, isFloat: tuple.Kind(key.Signature().Shape()[1+c.Field]) == tuple.Float}
 }
 
 // rank puts NaN last, since `top` skips it.
@@ -104,11 +104,14 @@ func (m *Machine) setCap(c *command.SetCap) {
 	if m.Dropped(c.Space) || c.Cap.Serial <= before.Serial {
 		return
 	}
-	b := newCappedBag(key, c.Cap)
+	b := m.newCappedBag(key, c.Cap)
 	if m.wasClaimedFrom(key) { // Another owner's choice has ended the bar too early.
 		b.Keep = 0
 	}
 	m.jobBags.endBars(key, c.Cap.Serial)
+	if earlier := m.caps.byBag[key]; earlier != nil {
+		earlier.ranked.deletePages()
+	}
 	m.caps.byBag[key] = b
 	m.easeInheritedCaps(key, before, c.Cap)
 	for bag := range m.EachPriority(key) {
@@ -150,15 +153,19 @@ func (m *Machine) trim(c *command.Trim) {
 		return
 	}
 	first, end, count, _ := m.store.Span(bag, rest.First, int(c.Max), limits.BatchBytes)
-	var losers []place
+	var found []standing
 	m.store.Visit(bag, first, min(end, rest.End), func(seq uint64, row []byte) {
-		if s := b.standingOf(row, placeOf(bag.Priority(), seq)); b.admits(s) {
+		found = append(found, b.standingOf(row, placeOf(bag.Priority(), seq)))
+	})
+	var losers []place
+	for _, s := range found {
+		if b.admits(s) {
 			b.ranked.add(s)
 			losers = b.appendExcess(losers)
 		} else {
 			losers = append(losers, s.place)
 		}
-	})
+	}
 	b.unranked[0].First, b.isSaved = uint64(placeOf(bag.Priority(), end)), false
 	if count == 0 || end >= rest.End {
 		b.unranked = b.unranked[1:]
@@ -233,12 +240,13 @@ func (m *Machine) unrank(bag store.BagKey, span command.Span) {
 		return
 	}
 	b.isSaved = false
-	m.store.Visit(bag, span.First, span.End, func(seq uint64, _ []byte) {
-		at := placeOf(bag.Priority(), seq)
+	var leaving []place
+	m.store.Visit(bag, span.First, span.End, func(seq uint64, _ []byte) { leaving = append(leaving, placeOf(bag.Priority(), seq)) })
+	for _, at := range leaving {
 		if !slices.ContainsFunc(b.unranked, func(older command.Span) bool { return older.First <= uint64(at) && uint64(at) < older.End }) {
 			b.ranked.remove(at)
 		}
-	})
+	}
 }
 
 // dropExcess ends every command.
@@ -287,12 +295,16 @@ func (m *Machine) saveCaps() (keys []string) {
 		if b.isSaved {
 			continue
 		}
-		b.ranked.purge()
+		if b.ranked.paged == 0 {
+			b.ranked.purge()
+		}
 		b.isSaved = true
 		record, entries := capRecord{Cap: b.Cap, Unranked: slices.Clone(b.unranked)}, slices.Clone(b.ranked.entries)
+		indexKey, index := b.ranked.indexKey(), b.ranked.index()
 		m.store.PutLater(key.Space(), func(put putFunc) {
-			record.Ranked = flatten(entries)
+			record.Ranked = flatten(sortWorstFirst(entries))
 			put(capPrefix+string(key.Signature()), wire.Append(nil, &record))
+			put(indexKey, index)
 		})
 	}
 	return keys
@@ -305,8 +317,9 @@ func (m *Machine) loadCaps(keys []string) {
 		if value, ok := m.store.Get(key.Space(), capPrefix+string(key.Signature())); ok { // Otherwise the store has failed.
 			var record capRecord
 			decode(value, &record)
-			b := newCappedBag(key, record.Cap)
+			b := m.newCappedBag(key, record.Cap)
 			b.ranked.entries, b.unranked, b.isSaved = unflatten(record.Ranked), record.Unranked, true
+			b.ranked.loadIndex()
 			m.caps.byBag[key] = b
 		}
 	}

@@ -35,6 +35,8 @@ const (
 	sharedNotesPrefix, movedMembersKey = "gn", "gm"
 	// loadsKey is in a space to which a move may have brought numbered jobs.
 	loadsKey = "M"
+
+	rankingIndexPrefix, rankingPagePrefix = "Qi", "Qp"
 	// These are for large values. Only the first two belong to a space.
 	valuePrefix, piecePrefix                                = "Vv", "Vs"
 	putPrefix, fencePrefix, valueBytesPrefix, lastSerialKey = "Vp", "Vf", "Vb", "Vl"

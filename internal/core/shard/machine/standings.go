@@ -30,57 +30,39 @@ func (s standing) isBetter(other standing) bool {
 	return s.rank < other.rank || s.rank == other.rank && s.place < other.place
 }
 
-// standings are the ranked tuples of a capped bag.
+// standings are the part of a capped bag's ranking that is in memory.
 type standings struct {
 	// entries is a heap with the worst tuple first. It also has those that are gone, but never first.
 	entries []standing
 	gone    map[place]bool
 }
 
-func (s *standings) count() int      { return len(s.entries) - len(s.gone) }
 func (s *standings) worst() standing { return s.entries[0] }
 
-func (s *standings) add(entry standing) {
+func (s *standings) push(entry standing) {
 	s.entries = append(s.entries, entry)
 	heap.Fix(s, len(s.entries)-1)
 }
 
-func (s *standings) removeWorst() place {
+func (s *standings) pop() place {
 	worst := s.worst().place
 	heap.Pop(s)
-	s.passGone()
 	return worst
 }
 
-// remove is for a tuple that has been taken.
-func (s *standings) remove(p place) {
-	if s.gone == nil {
-		s.gone = map[place]bool{}
-	}
-	s.gone[p] = true
-	if s.passGone(); 2*len(s.gone) > len(s.entries) {
-		s.purge()
-	}
+func (s *standings) replace(entries []standing) {
+	s.entries = entries
+	heap.Init(s)
 }
 
-func (s *standings) passGone() {
-	for len(s.gone) > 0 && s.gone[s.worst().place] {
-		delete(s.gone, s.worst().place)
-		heap.Pop(s)
-	}
-}
-
-func (s *standings) purge() {
-	if len(s.gone) > 0 {
-		s.entries = slices.DeleteFunc(s.entries, func(entry standing) bool { return s.gone[entry.place] })
-		s.gone = nil
-		heap.Init(s)
-	}
-}
-
-// flatten sorts entries worst first, which is a heap too, and returns each one's rank and place.
-func flatten(entries []standing) []uint64 {
+// sortWorstFirst makes a heap too.
+func sortWorstFirst(entries []standing) []standing {
 	slices.SortFunc(entries, func(a, b standing) int { return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(b.place, a.place)) })
+	return entries
+}
+
+// flatten returns each entry's rank and place.
+func flatten(entries []standing) []uint64 {
 	flat := make([]uint64, 0, 2*len(entries))
 	for _, entry := range entries {
 		flat = append(flat, entry.rank, uint64(entry.place))
@@ -88,7 +70,8 @@ func flatten(entries []standing) []uint64 {
 	return flat
 }
 
-func unflatten(flat []uint64) (entries []standing) {
+func unflatten(flat []uint64) []standing {
+	entries := make([]standing, 0, len(flat)/2)
 	for pair := range slices.Chunk(flat, 2) {
 		entries = append(entries, standing{pair[0], place(pair[1])})
 	}
