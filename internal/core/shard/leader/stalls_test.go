@@ -98,7 +98,7 @@ func TestWithdrawnCopiesOfAWaitingFinishAreFreed(t *testing.T) {
 	claims := r.startCampaign(1, 1)
 	r.far.down = true
 	finish := pack(nil, r.batch(0, finishOf(claims[0], 0)))
-	finish.Requests[0].Request.Space = space
+	finish.Requests[0].Space = space
 	for range 3 {
 		call := r.links.Call(0, copyOf(finish), nil)
 		r.pass(2*time.Second, time.Second/10)
