@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -54,7 +55,7 @@ func (s *scrubber) step(d *disk, now time.Duration) {
 		table := s.tables[0]
 		s.credit -= table.size
 		switch err := d.checkTable(table.path); {
-		case err == nil || errors.Is(err, fs.ErrNotExist): // A compaction has replaced it.
+		case err == nil || errors.Is(err, fs.ErrNotExist) && !d.usesTable(table.path): // A compaction has replaced it.
 		case errors.Is(classify(err), ErrDamaged):
 			d.fail(errorOf("checking %s: %v", table.path, err))
 		default:
@@ -63,8 +64,16 @@ func (s *scrubber) step(d *disk, now time.Duration) {
 	}
 }
 
+func (d *disk) usesTable(path string) bool {
+	return slices.ContainsFunc(d.listTables(), func(t scrubbedTable) bool { return t.path == path })
+}
+
+// listTables fails the store if Pebble cannot list them, which means that it knows of no file for one.
 func (d *disk) listTables() (tables []scrubbedTable) {
-	levels, _ := d.db.SSTables() // Without options it reads no file, and cannot fail.
+	levels, err := d.db.SSTables()
+	if err != nil {
+		d.fail(errorOf("listing the tables: %v", err))
+	}
 	for _, level := range levels {
 		for i := range level {
 			path := d.fs.PathJoin(d.dir, level[i].BackingSSTNum.String()+".sst")

@@ -43,3 +43,11 @@ func TestATableThatHasGoneMeanwhileIsNotDamage(t *testing.T) {
 	require.Empty(t, r.engine.scrubber.tables)
 	require.NoError(t, r.engine.Err())
 }
+
+func TestATableThatHasGoneWhileInUseIsDamage(t *testing.T) {
+	r := memoryRig(t, 64<<20)
+	r.fillResults(20_000, resultsPerJob)
+	require.NoError(t, r.fs.Remove(r.engine.disk.listTables()[0].path))
+	new(scrubber).step(r.engine.disk, 0)
+	require.ErrorIs(t, r.engine.disk.err(), ErrDamaged)
+}
