@@ -106,3 +106,24 @@ func TestOfTwoRecoveriesAtOneInstantAcrossAPartitionOnlyOneGoesOn(t *testing.T) 
 		require.Nil(t, sides[1][i].LeftOut())
 	}
 }
+
+func TestARehearsalAtAnAddressToJoinDoesNotStopTheOriginals(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	originals := slices.Clone(r.nodes)
+	r.Run(time.Second)
+	clone := r.copies(true, originals[2])
+	r.kill(originals[1])
+	originals[1].config.Join = []string{originals[0].Addr(), clone[0].Addr()}
+	r.start(originals[1])
+	r.Run(3 * time.Second)
+	heal := r.Net.Isolate(clone[0].Machine)
+	r.start(clone...)
+	r.Run(time.Second)
+	_, err := r.recoveryAmong(clone).Run()
+	require.NoError(t, err)
+	heal()
+	r.Run(5 * time.Second)
+	for _, n := range originals {
+		require.Nil(t, n.LeftOut())
+	}
+}

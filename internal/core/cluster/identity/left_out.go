@@ -40,8 +40,12 @@ func (g *Gate) isLeftOut() bool { return g.leftOut.addr != "" }
 
 // looksAt reports whether this node expects another of its cluster at addr.
 func (g *Gate) looksAt(addr string) bool {
+	return g.hasMemberAt(addr) || slices.Contains(g.me.Join, addr)
+}
+
+func (g *Gate) hasMemberAt(addr string) bool {
 	member := g.node.Catalog().MemberAt(addr)
-	return member != nil && NodeID(member.ID) != g.me.ID || slices.Contains(g.me.Join, addr)
+	return member != nil && NodeID(member.ID) != g.me.ID
 }
 
 // mayHaveGoneOn reports whether a node of another branch could be a witness.
@@ -62,13 +66,15 @@ func (g *Gate) noteLaterBranch(addr string, witness NodeID, m *testimony) {
 	if g.isLeftOut() || !m.outranks(g.node.Catalog()) {
 		return
 	}
+	toJoin := slices.Contains(g.me.Join, addr) || slices.Contains(g.me.Join, m.Dialed)
 	switch p := g.peers.Find(witness); {
-	case g.looksAt(addr) || slices.Contains(g.me.Join, m.Dialed) || p != nil && p.Addr == addr:
+	case g.hasMemberAt(addr) || p == nil && toJoin || p != nil && p.Addr == addr:
 	case p == nil || m.Branch.ID == g.leftOut.rehearsal:
 		return
 	case g.peers.Lately(p):
 		g.leftOut.rehearsal = m.Branch.ID
 		return
+	case toJoin:
 	case p.Watched && p.Down:
 		g.leftOut.moved = witness
 	default:
