@@ -9,7 +9,7 @@ A worker can have any two of these: a program starts only when its slot's last r
 
 | Give up | Outcome |
 |---|---|
-| The third | The default for scripts, since it alone is [always right](bugs/926-earlier-results-over-http.md). A slot does one job a second. |
+| The third | The default for scripts, since it alone is [always right](open/926-earlier-results-over-http.md). A slot does one job a second. |
 | The second, for quick jobs with no evidence of a signal | Release 0.3 did, with a grace of 0.25 s. It left [bug 386](bugs/386-quick-script-stopped-by-its-id.md), and still halved the rate of short jobs. |
 | The first | `--ahead`, persistent children, and the default of 0.4. The slot goes on, so the grace can be a whole second. |
 
