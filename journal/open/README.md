@@ -6,7 +6,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 |--:|---|---|
 | 93 | Loss, Wrong answer | [Open](93-clones.md) |
 | 242 | Loss | [Open](242-no-room-for-a-kept-snapshot.md) |
-| 456 | Loss | [Open](456-first-row-of-column-words.md) |
+| 456 | Loss | [Open](456-first-row-of-column-words.md); given up, with a proof |
 | 900 | Loss | Fixed, and tried by a tester |
 | 908 | Loss | Fixed, and tried by a tester |
 | 909 | Loss, Wrong answer | Fixed; awaits a tester |
@@ -21,7 +21,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 935 | Loss | Fixed; awaits a tester |
 | 936 | Loss | Fixed; awaits a tester |
 | 939 | Loss | Fixed; awaits a tester |
-| 941 | Loss | [Open](941-background-process.md) |
+| 941 | Loss | [Open](941-background-process.md); given up, after two attempts and with a proof |
 | 950 | Loss | Fixed, and tried by a tester |
 | 951 | Loss | Fixed, and tried by a tester |
 | 952 | Loss | Fixed, and tried by a tester |
@@ -56,16 +56,19 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1183 | Loss | Fixed, and tried by a tester |
 | 1184 | Loss | Fixed; awaits a tester; if no survivor knows that the cap was lifted, `recover` can only list it |
 | 1188 | Loss | Fixed; awaits a tester |
-| 1191 | Loss | Open |
+| 1191 | Loss | [Open](1191-silent-tcp-balancer.md) |
 | 1195 | Loss | Fixed, and tried by a tester |
-| 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md) |
-| 457 | Wrong answer | [Open](457-stage-that-02-finished.md) |
+| 1212 | Loss | Fixed, and tried by a tester |
+| 1220 | Loss | Fixed; awaits a tester |
+| 1260 | Loss | Fixed, and tried by a tester |
+| 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md); given up, with a proof |
+| 457 | Wrong answer | [Open](457-stage-that-02-finished.md); given up, with a proof |
 | 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md) |
 | 901 | Wrong answer | Fixed, and tried by a tester |
 | 902 | Wrong answer | Fixed, and tried by a tester |
 | 903 | Wrong answer | Fixed, and tried by a tester |
 | 904 | Wrong answer | Fixed, and tried by a tester |
-| 905 | Wrong answer | Fixed; awaits a tester |
+| 905 | Wrong answer | Fixed, and tried by a tester |
 | 906 | Wrong answer | Fixed, and tried by a tester |
 | 907 | Wrong answer | Fixed, and tried by a tester |
 | 911 | Wrong answer, Hang | Fixed, and tried by a tester |
@@ -113,27 +116,27 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 988 | Wrong answer | Fixed, and tried by a tester |
 | 989 | Wrong answer | Fixed, and tried by a tester |
 | 1000 | Wrong answer | Fixed, and tried by a tester |
-| 1033 | Wrong answer | Open |
+| 1033 | Wrong answer | Fixed, and tried by a tester |
 | 1034 | Wrong answer | Fixed, and tried by a tester |
 | 1035 | Wrong answer | Fixed, and tried by a tester |
-| 1041 | Wrong answer | Open |
-| 1042 | Wrong answer | Open |
-| 1043 | Wrong answer | Open |
-| 1044 | Wrong answer | Open |
-| 1045 | Wrong answer | Open |
-| 1046 | Wrong answer | Open |
+| 1041 | Wrong answer | Fixed, and tried by a tester |
+| 1042 | Wrong answer | Fixed, and tried by a tester |
+| 1043 | Wrong answer | Fixed, and tried by a tester |
+| 1044 | Wrong answer | Fixed, and tried by a tester |
+| 1045 | Wrong answer | Fixed, and tried by a tester |
+| 1046 | Wrong answer | Fixed, and tried by a tester; two small symptoms were only reworded |
 | 1104 | Wrong answer | Fixed, and tried by a tester |
 | 1106 | Wrong answer | Fixed, and tried by a tester |
-| 1109 | Wrong answer | Open |
+| 1109 | Wrong answer | Fixed, and tried by a tester |
 | 1147 | Wrong answer | Fixed; awaits a tester |
 | 1151 | Wrong answer | Fixed, and tried by a tester |
-| 1152 | Wrong answer | Fixed; awaits a tester |
-| 1153 | Wrong answer | Fixed; awaits a tester |
+| 1152 | Wrong answer | Fixed, and tried by a tester |
+| 1153 | Wrong answer | Fixed, and tried by a tester |
 | 1154 | Wrong answer | Fixed, and tried by a tester |
 | 1156 | Wrong answer | Fixed, and tried by a tester |
-| 1157 | Wrong answer | Open |
-| 1158 | Wrong answer | Open |
-| 1159 | Wrong answer | Open |
+| 1157 | Wrong answer | Fixed, and tried by a tester |
+| 1158 | Wrong answer | Fixed, and tried by a tester |
+| 1159 | Wrong answer | Fixed, and tried by a tester |
 | 1160 | Wrong answer | Fixed; awaits a tester |
 | 1161 | Wrong answer | [Open](1161-late-undo-of-a-member.md) |
 | 1173 | Wrong answer | Fixed, and tried by a tester |
@@ -141,10 +144,23 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1177 | Wrong answer | Fixed, and tried by a tester |
 | 1186 | Wrong answer | Fixed; awaits a tester |
 | 1190 | Wrong answer | Fixed, and tried by a tester |
-| 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md) |
+| 1192 | Wrong answer | Fixed; awaits a tester |
 | 1193 | Wrong answer | Fixed, and tried by a tester |
 | 1194 | Wrong answer | Fixed, and tried by a tester; each call gets a seed derived from the program's, so its finder's case, which asks for the plain call's number, fails |
-| 460 | Security | [Open](460-formula-behind-a-semicolon.md); a fix was undone, since it changed ordinary data |
+| 1231 | Wrong answer | Fixed, and tried by a tester |
+| 1233 | Wrong answer | Open |
+| 1234 | Wrong answer | Open |
+| 1250 | Wrong answer | Fixed, and tried by a tester |
+| 1251 | Wrong answer | Fixed; awaits a tester |
+| 1252 | Wrong answer | [Open](1252-cached-loaders-settings.md) |
+| 1256 | Wrong answer | Fixed; awaits a tester |
+| 1257 | Wrong answer | Fixed; awaits a tester |
+| 1258 | Wrong answer | Fixed; awaits a tester |
+| 1261 | Wrong answer | Fixed, and tried by a tester |
+| 1265 | Wrong answer | Fixed; awaits a tester |
+| 1266 | Wrong answer | Fixed; awaits a tester |
+| 1280 | Wrong answer | Fixed; awaits a tester |
+| 460 | Security | Fixed, and tried by a tester; `export` now refuses such text, so the original case, which forbids a refusal, fails |
 | 760 | Security | Fixed, and tried by a tester |
 | 990 | Security | Fixed, and tried by a tester |
 | 991 | Security, Wrong answer | Fixed, and tried by a tester |
@@ -153,8 +169,9 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 994 | Security | Fixed; awaits a tester |
 | 995 | Security | Fixed; awaits a tester |
 | 996 | Security | Fixed, and tried by a tester |
-| 1110 | Security | Open |
-| 1168 | Security | Open |
+| 1110 | Security | Fixed, and tried by a tester; answers of up to 4 KiB stay uncounted |
+| 1168 | Security | Fixed, and tried by a tester |
+| 1235 | Security | Fixed, and tried by a tester |
 | 88 | Hang | Open |
 | 89 | Hang | Open |
 | 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
@@ -169,21 +186,21 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 982 | Hang | Fixed, and tried by a tester |
 | 983 | Hang | Fixed, and tried by a tester |
 | 999 | Hang | Fixed, and tried by a tester |
-| 1001 | Hang | [Open](1001-jobs-with-values-deadlock.md) |
+| 1001 | Hang | Fixed; awaits a tester |
 | 1002 | Hang | Fixed, and tried by a tester |
 | 1003 | Hang | Fixed, and tried by a tester |
 | 1004 | Hang | Fixed; awaits a tester |
 | 1005 | Hang | Fixed; awaits a tester |
 | 1006 | Hang | Fixed, and tried by a tester |
-| 1007 | Hang | Open |
+| 1007 | Hang | Fixed; awaits a tester |
 | 1008 | Hang | Fixed, and tried by a tester |
 | 1009 | Hang | [Open](1009-named-takes-wait-for-the-home.md) |
-| 1010 | Hang | Open |
-| 1011 | Hang | Open |
+| 1010 | Hang | Fixed, and tried by a tester |
+| 1011 | Hang | Fixed, and tried by a tester |
 | 1014 | Hang | Fixed, and tried by a tester |
 | 1015 | Hang | Open |
-| 1016 | Hang | Open |
-| 1017 | Hang | Open |
+| 1016 | Hang | Fixed; awaits a tester |
+| 1017 | Hang | Fixed; awaits a tester |
 | 1018 | Hang | Fixed, and tried by a tester |
 | 1022 | Hang | Fixed, and tried by a tester |
 | 1023 | Hang | Fixed; awaits a tester |
@@ -197,14 +214,22 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1031 | Hang | Fixed; awaits a tester |
 | 1032 | Hang | Fixed, and tried by a tester |
 | 1122 | Hang | Fixed, and tried by a tester |
-| 1132 | Hang | [Open](1132-whole-batch-without-parameters.md) |
+| 1132 | Hang | Fixed, and tried by a tester |
 | 1148 | Hang | Fixed; awaits a tester |
 | 1155 | Hang | Fixed, and tried by a tester |
 | 1162 | Hang | Fixed; awaits a tester |
 | 1179 | Hang | Fixed; awaits a tester |
-| 1187 | Hang | [Open](1187-export-waits-for-other-shards.md) |
+| 1187 | Hang | Fixed, and tried by a tester |
 | 1196 | Hang | [Open](1196-recovered-copy-stops-the-original.md) |
 | 1197 | Hang | Open |
+| 1200 | Hang | Fixed; awaits a tester |
+| 1201 | Hang | Fixed; awaits a tester |
+| 1213 | Hang | Open |
+| 1232 | Hang | Open |
+| 1263 | Hang | [Open](1263-recount-of-many-groups-stalls-nodes.md) |
+| 1264 | Hang | Fixed; awaits a tester |
+| 1267 | Hang | Fixed; awaits a tester |
+| 1281 | Hang | Fixed; awaits a tester; a finish still waits behind an update of its pattern that would make a larger tuple |
 | 823 | Other | Open |
 | 963 | Other | Fixed, and tried by a tester |
 | 964 | Other | Fixed, and tried by a tester |
@@ -228,20 +253,28 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1111 | Other | Fixed; awaits a tester |
 | 1112 | Other | Fixed, and tried by a tester; the libraries gained `acknowledge`, without which its finder's case still fails |
 | 1113 | Other | Fixed, and tried by a tester |
-| 1123 | Other | Open |
-| 1133 | Other | [Open](1133-results-out-of-order.md) |
+| 1123 | Other | Fixed, and tried by a tester |
+| 1133 | Other | Fixed, and tried by a tester |
 | 1141 | Other | Fixed; awaits a tester |
 | 1142 | Other | Fixed; awaits a tester |
 | 1143 | Other | Fixed; awaits a tester |
 | 1145 | Other | Fixed; awaits a tester |
 | 1146 | Other | Fixed; awaits a tester |
-| 1163 | Other | Open |
+| 1163 | Other | Fixed, and tried by a tester |
 | 1165 | Other | Fixed, and tried by a tester |
 | 1166 | Other | Fixed, and tried by a tester |
 | 1169 | Other | Fixed; awaits a tester |
 | 1178 | Other | Fixed, and tried by a tester |
 | 1185 | Other | Open |
-| 1189 | Other | Open |
+| 1189 | Other | Fixed, and tried by a tester |
+| 1210 | Other | Fixed, and tried by a tester |
+| 1211 | Other | Fixed; awaits a tester |
+| 1230 | Other | Fixed, and tried by a tester |
+| 1240 | Other | Fixed, and tried by a tester |
+| 1253 | Other | Fixed, and tried by a tester |
+| 1254 | Other | Fixed; awaits a tester |
+| 1255 | Other | Fixed, and tried by a tester |
+| 1262 | Other | Fixed, and tried by a tester; spaces that are older than the recovery are still refused |
 
 ## Promises that changed
 
