@@ -15,6 +15,7 @@ import resource
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import urllib.error
@@ -172,6 +173,9 @@ def test_a_call_leaves_nothing_in_its_process(call, tmp_path):
         os.chdir(tmp_path)
         os.environ["LIGAND"], decimal.getcontext().prec = "CCO", 3
         sys.path.append("elsewhere")
+        os.environ["TZ"], tempfile.tempdir = "ODD-9:17", str(tmp_path)
+        time.tzset()
+        os.umask(0o057)
         numpy.seterr(all="raise")
         logging.getLogger("dock").setLevel(5)
         random.seed(1)
@@ -179,7 +183,8 @@ def test_a_call_leaves_nothing_in_its_process(call, tmp_path):
 
     def look():
         settings = decimal.getcontext().prec, numpy.geterr(), logging.getLogger("dock").level
-        return os.getpid(), os.getcwd(), os.getenv("LIGAND"), sys.path, settings
+        derived = time.localtime(0), tempfile.gettempdir(), os.umask(0o022)
+        return os.getpid(), os.getcwd(), os.getenv("LIGAND"), sys.path, settings, derived
 
     before, drawn = call(look), set()
     for _ in range(2):

@@ -167,3 +167,30 @@ def test_a_setter_of_the_number_of_threads_refuses_no_call(with_executor):
         pyarrow.set_cpu_count(2)
         assert call(lambda: len(pyarrow.array([1, 2]))) == 2
     """)
+
+
+def test_a_writer_in_a_class_is_freed_before_its_file_is_closed(run):
+    script = """
+        import gzip
+        from rdkit import Chem
+        class Output: writer = None
+        def setup(): Output.writer = Chem.SDWriter(gzip.open("out.sdf.gz", "wt"))
+        def save(job): Output.writer.write(Chem.MolFromSmiles("C"))
+        space.out_many(("job", n) for n in range(50))
+        space.work(save, "job", int, setup=setup, processes=1, until_done=True)
+        print(gzip.open("out.sdf.gz").read().count(b"$$$$"))
+    """
+    assert run(script) == "50\n"
+
+
+def test_map_sends_a_set_or_a_class_as_it_was_yielded(with_executor):
+    with_executor("""
+        class Config: rate = 0
+        chosen = set()
+        def steps(given):
+            for Config.rate in range(1, 5):
+                chosen.add(Config.rate)
+                yield given
+        assert list(executor.map(lambda each=chosen: len(each), steps(chosen))) == [1, 2, 3, 4]
+        assert list(executor.map(lambda each=Config: each.rate, steps(Config))) == [1, 2, 3, 4]
+    """)

@@ -29,3 +29,14 @@ def test_an_open_executor_has_no_tuple_of_a_common_shape(space):
         assert space.count(str, str, bytes).waiting == 0
     finally:
         executor.shutdown(cancel_futures=True)
+
+
+def test_a_row_whose_shape_is_a_tuple_is_no_array(space):
+    class Image:
+        shape = 640, 480
+
+        def __iter__(self):
+            return iter(("image", *self.shape))
+
+    space.out_many([Image()])
+    assert space.try_read("image", 640, 480)

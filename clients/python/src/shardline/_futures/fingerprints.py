@@ -46,6 +46,17 @@ class _Shallow(pickle.Pickler):
 def _fingerprint(
     value: object, others: dict[int, object]
 ) -> tuple[bytes | None, dict[int, object]]:
+    if isinstance(value, type):
+        # Descriptors and Python's own attributes cannot be pickled.
+        value = (
+            value.__bases__,
+            {
+                name: id(each)
+                if name.startswith(("__", "_abc_")) or hasattr(type(each), "__get__")
+                else each
+                for name, each in vars(value).items()
+            },
+        )
     digest = hashlib.sha256()
     file = SimpleNamespace(write=lambda data: digest.update(pickle.PickleBuffer(data).raw()))
     dumper = _Shallow(file, pickle.HIGHEST_PROTOCOL)

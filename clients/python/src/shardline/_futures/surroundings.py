@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import os
 import sys
+import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
@@ -36,6 +37,8 @@ class Surroundings:
         # What the present call's modules have displaced.
         self._displaced: dict[str, ModuleType | None] = {}
         self._folder, self._path, self._environment = os.getcwd(), list(sys.path), _environment()
+        self._umask = os.umask(0o077)
+        os.umask(self._umask)
         self._wanted: Wanted = {}
         self._defaults: dict[str, Callable[[], object]] = {}
         # For each setting, where it was last taken from, and what was read after that.
@@ -126,6 +129,10 @@ class Surroundings:
             for name in environment.keys() - self._environment.keys():
                 del os.environb[name]
             os.environb.update(self._environment)
+            time.tzset()
+            if tempfile := sys.modules.get("tempfile"):
+                vars(tempfile)["tempdir"] = None
+        os.umask(self._umask)
         os.chdir(self._folder)
 
     def _forget_modules(self) -> None:

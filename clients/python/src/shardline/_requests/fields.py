@@ -157,7 +157,8 @@ def lists_values(given: Any) -> bool:
     """
     if isinstance(given, (tuple, list, Sequence, MappingView)):
         return not isinstance(given, (str, bytes, bytearray))
-    shape = getattr(given, "shape", None)
+    is_table = hasattr(given, "__array__") or hasattr(given, "columns")
+    shape = getattr(given, "shape", None) if is_table else None
     is_flat = not isinstance(shape, tuple) or len(shape) == 1
     return is_flat and hasattr(given, "__iter__") and not isinstance(given, (Mapping, Set))
 

@@ -8,6 +8,8 @@ import os
 import stat
 import sys
 import weakref
+from collections.abc import Callable
+from functools import partial
 from itertools import chain
 from types import FunctionType, ModuleType
 from typing import Any
@@ -66,16 +68,28 @@ def _drop_writers(files: tuple[type, ...]) -> None:
     from .by_value.modules import Modules
 
     kept = *files, type, FunctionType, type(len), ModuleType, str, bytes, int, float
-    variables = [
-        (_turn_of(namespace[name], kept), namespace, name)
-        for namespace in Modules((), copies_only_main=False).own.values()
-        for name in reversed(list(namespace))
-        if not name.startswith("__") and not issubclass(type(namespace[name]), kept)
-    ]
+    variables: list[tuple[int, Callable[[str, None], None], str]] = []
+    for module, namespace in Modules((), copies_only_main=False).own.items():
+        places: list[tuple[Any, Any]] = [(namespace, namespace.__setitem__)]
+        places += [
+            (vars(each), partial(setattr, each))
+            for each in namespace.values()
+            if type(each) in (type, FunctionType) and each.__module__ == module
+        ]
+        variables += [
+            (_turn_of(value, kept), assign, name)
+            for values, assign in places
+            for name, value in reversed(list(values.items()))
+            if not (
+                name.startswith("__")
+                or issubclass(type(value), kept)
+                or hasattr(type(value), "__get__")
+            )
+        ]
     for turn in range(3):
-        for its_turn, namespace, name in variables:
+        for its_turn, assign, name in variables:
             if its_turn == turn:
-                namespace[name] = None
+                assign(name, None)
         gc.collect()
 
 
