@@ -14,6 +14,6 @@
 
 So quoting cannot guard such a reader, and changing the text harms plain use to prevent what needs both hostile text and a wrong separator. By reading, a TSV file that is split at commas goes the same way.
 
-- **Fix.** No text is changed. `tabular/formulas.go` splits each written row at the other separators and at line breaks, and refuses it if a cell calls a function, links to a program or file, or is arithmetic behind `=`. It reads a cell only as far as a formula could go, which spares SMARTS and CXSMILES without knowing them. A drain puts the batch back, as it does for priorities. Python's `drain` runs the same code, and the dashboard writes no CSV.
+- **Fix.** No text is changed. `tabular/formulas.go` splits each written row at the other separators and at line breaks, and refuses it if a cell calls a function, links to a program or file, or is arithmetic behind `=`. It reads a cell only as far as a formula could go, which spares CXSMILES and most SMARTS without knowing them. [1242](1242-export-refuses-smarts.md) spares the other SMARTS. A drain puts the batch back, as it does for priorities. Python's `drain` runs the same code, and the dashboard writes no CSV.
 - **Test.** `TestAFormulaInsideATextIsRefused`, `TestOrdinaryTextIsNoFormula` and `TestARefusedFormulaLosesNothingAndLeavesNoHalfFile`. The rule was not tried against a spreadsheet.
 - **Cost.** Text with lines such as `+f(x)` or `- file(s)` needs `--verbatim` or Parquet. Arithmetic behind `+` or `-`, as in `x;-5-10`, passes, since it can do no harm. A drain to CSV reads each batch once more.

@@ -124,7 +124,9 @@ type delimitedRows struct {
 	marked bool
 	// quotesAll is set if the header has quotes that no export would give it.
 	quotesAll bool
-	notes     NoteRows
+	// quotesSome is set if the header has a name without quotes.
+	quotesSome bool
+	notes      NoteRows
 }
 
 func (d *delimitedRows) line() int       { return d.start }

@@ -58,7 +58,7 @@ func (t *formatter) checkRecord(fields []tuple.Field) error {
 	if !hasInnerSign(fields) {
 		return nil
 	}
-	record := t.appendRecord(nil, fields)
+	record := t.appendRecord(nil, withoutSMARTS(fields))
 	for _, separator := range []byte(separators) {
 		if separator == t.delimiter() {
 			continue
@@ -75,6 +75,21 @@ func (t *formatter) checkRecord(fields []tuple.Field) error {
 		}
 	}
 	return nil
+}
+
+// withoutSMARTS puts other quoted text in place of SMARTS, whose bonds and atoms can look like a formula, as in C1CC-,=C1.
+func withoutSMARTS(fields []tuple.Field) []tuple.Field {
+	fields = slices.Clone(fields)
+	for i, field := range fields {
+		if !hasInnerSign(fields[i:i+1]) || !isSMARTS(field.Data) {
+			continue
+		}
+		fields[i].Data = []byte("0")
+		if bytes.HasSuffix(field.Data, []byte("*")) { // As an operator, this atom could carry a formula into the next field.
+			fields[i].Data = []byte(";=x,=x*")
+		}
+	}
+	return fields
 }
 
 // hasInnerSign reports whether a sign follows a separator or a line break in some text.

@@ -58,3 +58,20 @@ func TestOrdinaryTextIsNoFormula(t *testing.T) {
 		}
 	}
 }
+
+func TestSMARTSIsNoFormula(t *testing.T) {
+	for _, format := range []Format{CSV, TSV} {
+		for _, text := range []string{
+			"c12c3cccc1ncc2CC4NC[#6]~[#6]-,=C43", "C-,=CB(O)O", "c:,-a(a)", "*-;@a(a)a", "C1CCCC@;=C1", "C!@;-COS(=O)(=O)O",
+			"C1CCCCC-,=1", "C1CCC@;=C1*", "[C;$(C-,=CI(Cl)Br);+0]", "[C:1]-,=CB(O)O.Cl>>[C:1]",
+		} {
+			require.NoError(t, writeTexts(t, Layout{Format: format}, io.Discard, text), "%q in %s", text, format)
+			require.NoError(t, writeTexts(t, Layout{Format: format}, io.Discard, text, "1;-2"), "%q in %s", text, format)
+		}
+		for _, texts := range [][]any{
+			{"[C;=SUM(A1);]"}, {"C;=[x]a!B11"}, {"C;=cos(11)"}, {"a;=2*3"}, {"C-;=C", "x;=NOW()"}, {"C1C-;=C1*", "&NOW();y"},
+		} {
+			require.ErrorIs(t, writeTexts(t, Layout{Format: format}, io.Discard, texts...), ErrFormula, "%q in %s", texts, format)
+		}
+	}
+}

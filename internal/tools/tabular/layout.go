@@ -179,6 +179,7 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 	}
 	if header {
 		lines.skip, d.marked = rows[0].last, isMarkedHeader(rows[0], rows[1:])
+		d.quotesSome = len(rows[0].quoted) < len(rows[0].cells)
 		d.quotesAll = slices.ContainsFunc(rows[0].quoted, func(i int) bool { return i > 0 && isPlain([]byte(rows[0].cells[i])) })
 		for i := range rows[0].cells {
 			d.header = append(d.header, rows[0].cell(i))

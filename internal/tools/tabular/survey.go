@@ -36,6 +36,8 @@ type survey struct {
 	// unquoted is set if some filled cell has no quotes, or shows an export
 	// as a name that needs quotes, so that quotes around others mean something.
 	unquoted bool
+	// guardedLabel is set if the label has an apostrophe below a header with a bare name, which shows an export too.
+	guardedLabel bool
 }
 
 func (s *survey) fork(t *Table) *survey {
@@ -48,7 +50,7 @@ func (s *survey) fork(t *Table) *survey {
 }
 
 func (s *survey) equals(other *survey) bool {
-	return s.label == other.label && s.unquoted == other.unquoted &&
+	return s.label == other.label && s.unquoted == other.unquoted && s.guardedLabel == other.guardedLabel &&
 		slices.EqualFunc(s.tallies, other.tallies, func(a, b *tally) bool { return *a == *b })
 }
 
@@ -160,8 +162,9 @@ func (s *survey) add(row []cell, line int) error {
 		s.label = string(first.text)
 		d, isDelimited := s.rows.(*delimitedRows)
 		s.unquoted = s.options.NameFirst && !isPlain(first.text) && (!isDelimited || !d.quotesAll)
+		s.guardedLabel = first.guarded && isDelimited && d.quotesSome && !d.quotesAll
 	} else if s.label != string(first.text) {
-		s.label = ""
+		s.label, s.guardedLabel = "", false
 	}
 	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return !c.quoted && !c.outside && len(c.text) > 0 })
 	size := s.options.PrefixBytes
@@ -261,7 +264,7 @@ func (s *survey) schema() (*Schema, error) {
 
 // quotedAsText reports whether quotes mark a column as text, as they do in exported files.
 func (s *survey) quotedAsText(t *tally) bool {
-	return s.unquoted && t.quoted && !t.unmarked && !t.given
+	return (s.unquoted || s.guardedLabel) && t.quoted && !t.unmarked && !t.given
 }
 
 // settle gives a column its decimal mark and its type.

@@ -156,6 +156,12 @@ func TestRowsOfNothingButTextLoadAsText(t *testing.T) {
 	}
 }
 
+func TestAHeaderShowsAnExportThatIsLoadedUnderAnotherName(t *testing.T) {
+	const first, second = `("@hit", "2244")`, `("@hit", "702")`
+	file := write(t, Layout{Format: CSV, Names: []string{"kind", "id"}}, `(?, ?)`, first, second)
+	checkOutcomes(t, []outcome{{file: file, rows: first + second, Options: Options{Header: new(true)}}})
+}
+
 func TestADecimalCommaAppliesOnlyToText(t *testing.T) {
 	for _, format := range []Format{Parquet, JSONLines} {
 		file := write(t, Layout{Format: format}, `(?float, ?string, ?bool)`, `(180.159, "1,5", true)`)
