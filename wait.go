@@ -30,8 +30,8 @@ func AllowParked() Option {
 }
 
 // Wait blocks until no match is waiting or claimed, and the effects of the finished ones are stored.
-// It then returns [ErrParked] if a job of any stage is parked. Like [Client.Work] with [UntilDone], it returns
-// [ErrJobsLeft] or [ErrNoJobs] for a pattern that misses its jobs, so do not wait for an empty batch.
+// It then returns [ErrParked] if a job of any stage is parked. It returns [ErrJobsLeft] if it finds jobs that differ
+// from p only by int against float, and [ErrNoSpace] if the space is emptied meanwhile.
 // Its options are [After] and [AllowParked].
 func (c *Client) Wait(ctx context.Context, p Pattern, opts ...Option) error {
 	o := gather(opts)
@@ -42,7 +42,7 @@ func (c *Client) Wait(ctx context.Context, p Pattern, opts ...Option) error {
 	if err != nil {
 		return err
 	}
-	return c.space.AwaitCampaign(ctx, &awaited)
+	return c.space.Wait(ctx, 0, &awaited)
 }
 
 // campaign returns the campaign whose last stage is p.

@@ -76,10 +76,17 @@ func TestAWaitThatMissesItsJobsFails(t *testing.T) {
 	s := newSpace(t, nil)
 	s.out("job", 1, 2)
 	require.ErrorIs(t, s.Wait(s.ctx, sl.Pattern{"job", sl.Int, sl.Float}), sl.ErrJobsLeft)
-	require.ErrorIs(t, s.Wait(s.ctx, sl.Pattern{strings.Repeat("x", 600)}), sl.ErrPastUnknown)
-	briefly, cancel := context.WithTimeout(s.ctx, 300*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, s.Wait(briefly, sl.Pattern{"jbo", sl.Int, sl.Int}), sl.ErrTimeout)
 	require.NoError(t, s.claim(sl.Pattern{"job", sl.Int, sl.Int}).Finish(s.ctx, sl.Effects{}))
 	require.NoError(t, s.Wait(s.ctx, sl.Pattern{"job", 1, 2}))
+}
+
+func TestAWaitNeedsNoPast(t *testing.T) {
+	s := newSpace(t, nil)
+	ctx, cancel := context.WithTimeout(s.ctx, 20*time.Second)
+	defer cancel()
+	require.NoError(t, s.Wait(ctx, sl.Pattern{strings.Repeat("x", 600)}), "a bag without a tally")
+	require.NoError(t, s.Wait(ctx, sl.Pattern{"raw", sl.Int}), "an empty batch")
+	s.out("raw", 1)
+	require.NoError(t, s.claim(sl.Pattern{"raw", sl.Int}).Finish(s.ctx, sl.Effects{}))
+	require.NoError(t, s.Wait(ctx, sl.Pattern{"hit", sl.Int}, sl.After(sl.Pattern{"raw", sl.Int})), "a filter that passes nothing")
 }

@@ -21,9 +21,6 @@ func TestRangesInEveryOperation(t *testing.T) {
 			_, found, err := s.Inp(s.ctx, good)
 			require.NoError(t, err)
 			require.False(t, found)
-			s.out("score", 0, -10.0)
-			_, err = s.In(s.ctx, good)
-			require.NoError(t, err)
 			require.NoError(t, s.Wait(s.ctx, good))
 
 			claimed := make(chan *sl.Claim)

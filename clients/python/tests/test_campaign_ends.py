@@ -5,7 +5,7 @@ import threading
 import pytest
 
 import shardline
-from shardline._jobs import campaign
+from shardline._jobs import campaign, survey
 from support import for_each
 
 
@@ -123,18 +123,44 @@ def test_a_limit_does_not_make_a_campaign_done(space, loop):
     loop(space, limit=2)
 
 
-def test_a_wait_that_misses_its_jobs_fails(space, monkeypatch):
+def test_a_wait_that_misses_its_jobs_fails(space):
     space.out("job", 1, 2)
     with pytest.raises(shardline.JobsLeft):
         space.wait("job", int, float)
-    with pytest.raises(shardline.PastUnknown):
-        space.wait("x" * 600)
-    with pytest.raises(shardline.Timeout):
-        space.wait("jbo", int, int, timeout=0.3)
-    monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
-    with pytest.raises(shardline.NoJobs, match="none ever has"):
-        space.wait("jbo", int, int, allow_parked=True)
     space.claim("job", int, int).finish()
     space.wait("job", 1, 2)
-    with pytest.raises(shardline.NoJobs, match="ruogh"):
-        space.wait("job", int, int, after=("ruogh", int))
+
+
+def test_a_wait_needs_no_past(space):
+    space.wait("x" * 600, timeout=20)
+    space.wait("raw", int, timeout=20)
+    space.out("raw", 1)
+    space.claim("raw", int).finish()
+    space.wait("hit", int, after=("raw", int), timeout=20)
+
+
+def test_a_wait_outlasts_a_search_that_gets_no_answer(space, monkeypatch):
+    def hang(name, _pattern):
+        yield from campaign.wait(name, ["endless"], (), False, None)
+
+    space.out("endless")
+    monkeypatch.setattr(survey, "find_twin", hang)
+    space.wait("job", int, timeout=20)
+
+
+def test_a_wait_fails_only_if_its_space_is_emptied_meanwhile(space, behind_proxy, monkeypatch):
+    space.out("job", 1)
+    behind_proxy.empty_space(space.name)
+    space.wait("job", int, timeout=20)
+
+    await_end = campaign._await_end
+
+    def empty_and_await(*arguments):
+        behind_proxy.empty_space(space.name)
+        return await_end(*arguments)
+
+    space.out("job", 2)
+    monkeypatch.setattr(campaign, "_await_end", empty_and_await)
+    with pytest.raises(shardline.NoSpace):
+        space.wait("job", int, timeout=20)
+    space.out("job", 3)

@@ -13,9 +13,6 @@ def test_a_wait_over_the_frame_limit_is_refused(space):
     stages = [(f"stage{n}", "x" * 1_000_000) for n in range(7)]
     with pytest.raises(shardline.TooLarge, match=str(wire.MAX_FRAME_BYTES)):
         space.wait("job", int, after=stages, timeout=20)
-    for job in ("job", 1), *stages:
-        space.out(*job)
-        space.take(*job)
     space.wait("job", int, after=stages[:6])
 
 

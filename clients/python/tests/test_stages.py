@@ -106,8 +106,6 @@ def test_a_job_that_goes_round_in_a_circle_is_waited_for(space, behind_proxy, se
 
 def test_wait_covers_the_earlier_stage(either_api):
     either_api.out("rough", 1)
-    either_api.out("fine", 1)
-    either_api.take(*FINE)
     either_api.wait(*FINE)
     with pytest.raises(shardline.Timeout):
         either_api.wait(*FINE, after=ROUGH, timeout=0.1)

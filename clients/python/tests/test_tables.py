@@ -278,8 +278,6 @@ def test_a_source_that_breaks_writes_nothing_and_holds_up_nobody(either_api):
     with pytest.raises(shardline.NoSpace):
         space.space("absent").load([(1, "C")], "job")
     assert space.load([], "job") == ((), 0, 0)
-    space.out("job", -1, "C")
-    space.take("job", -1, "C")
     space.wait(*JOB, timeout=30)
     assert space.count(*JOB) == (0, 0, 0)
 
@@ -325,8 +323,6 @@ def test_the_rows_of_a_killed_program_are_not_taken_for_all(space, spawn):
     """)
     assert loader.stdout.readline() == "stuck\n"
     loader.kill()
-    space.out("job", -1, "C")
-    space.take("job", -1, "C")
     space.wait(*JOB, timeout=60)
     assert space.count(*JOB) == (0, 0, 0)
 

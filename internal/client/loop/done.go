@@ -26,6 +26,8 @@ const (
 	firstJobPoll = time.Second
 	// firstClaimWait is how long a loop gives its own claims before it asks whether its pattern has had a job.
 	firstClaimWait = 100 * time.Millisecond
+	// noneLeftWait bounds a library's search for jobs with the other kind of number, whose shards may be down.
+	noneLeftWait = 2 * time.Second
 )
 
 var (
@@ -105,11 +107,30 @@ func (l *loop) endAtLimit() error {
 }
 
 // AwaitCampaign waits with the checks of a loop that runs until done, for a caller that claims no job.
-// It is the wait of the library, HTTP and the command line.
+// It is the wait of the command line.
 func (s *Space) AwaitCampaign(ctx context.Context, c *Campaign) error {
 	w := newEndWatch(s, c, ctx, s.pastOfPart)
 	w.claimsNothing = true
 	return w.await(ctx)
+}
+
+// Wait is the wait of the library and HTTP. It does not ask for a past, since a batch may be empty. It fails if
+// the space is emptied meanwhile. A spaceID of 0 stands for the ID that the session knows.
+func (s *Space) Wait(ctx context.Context, spaceID uint64, c *Campaign) error {
+	var left error
+	err := s.wait(ctx, spaceID, c, func() {
+		patience := noneLeftWait
+		if deadline, ok := ctx.Deadline(); ok {
+			patience = min(patience, time.Until(deadline)/2)
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		left = s.CheckNoneLeft(ctx, c.Pattern, c.Stages[len(c.Stages)-1])
+	})
+	if errors.Is(left, ErrJobsLeft) {
+		return left
+	}
+	return err
 }
 
 // endWatch waits for a campaign to begin and end.
@@ -139,7 +160,7 @@ func (w *endWatch) await(ctx context.Context) error {
 		var still *tuple.Pattern
 		var past uint8
 		var err error
-		parked := w.space.wait(ctx, w.Campaign,
+		parked := w.space.wait(ctx, 0, w.Campaign,
 			func() { still, past = w.stageNotBegun(ctx) },
 			func() { err = w.space.CheckNoneLeft(ctx, w.Pattern, own) })
 		if parked != nil && !errors.Is(parked, campaign.ErrParked) {
@@ -249,7 +270,7 @@ func (s *Space) checkMatches(ctx context.Context, loose []any, wanted *tuple.Pat
 
 // wait returns once there has been an instant at which no stage had work. Parked jobs are then
 // a *[campaign.Parked], unless they are allowed. The checks run after that instant, beside the count of those.
-func (s *Space) wait(ctx context.Context, c *Campaign, checks ...func()) error {
+func (s *Space) wait(ctx context.Context, spaceID uint64, c *Campaign, checks ...func()) error {
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	call := func(request *wire.Request) (wire.Reply, error) {
@@ -263,7 +284,7 @@ func (s *Space) wait(ctx context.Context, c *Campaign, checks ...func()) error {
 		return reply, err
 	}
 	last := len(c.Stages) - 1
-	request := wire.Request{Op: wire.OpWait, Pattern: c.Stages[last].Encoded}
+	request := wire.Request{Op: wire.OpWait, Space: spaceID, Pattern: c.Stages[last].Encoded}
 	for _, earlier := range c.Stages[:last] {
 		request.After = append(request.After, earlier.Encoded)
 	}

@@ -154,8 +154,6 @@ var statuses = map[errcode.Code]int{
 	errcode.ScanLost:       http.StatusConflict,
 	errcode.Overflow:       http.StatusConflict,
 	jobsLeft:               http.StatusConflict,
-	noJobs:                 http.StatusConflict,
-	pastUnknown:            http.StatusConflict,
 	errcode.DiskFull:       http.StatusTooManyRequests, // not 507: every refusal is a 4xx
 	errcode.Overloaded:     http.StatusTooManyRequests,
 	errcode.Unauthorized:   http.StatusUnauthorized,

@@ -573,7 +573,7 @@ paths:
     post:
       operationId: wait
       summary: Wait until no match is waiting, claimed or delayed, and no load of such tuples is unfinished.
-      description: It fails with no_jobs, past_unknown or jobs_left if the pattern may have missed its jobs.
+      description: It fails with jobs_left if it finds jobs that differ only by int against float, and with no_space if the space is emptied meanwhile.
       requestBody:
         required: true
         content:
@@ -1093,5 +1093,5 @@ components:
       additionalProperties: false
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, id_mismatch, claim_lost, scan_lost, overflow, jobs_left, no_jobs, past_unknown, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, id_mismatch, claim_lost, scan_lost, overflow, jobs_left, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
         message: {type: string}

@@ -176,8 +176,6 @@ func exerciseClaims(a *api) {
 	a.expect("fail", held+`,"error":"broken"}`, `{"parked":true}`)
 	a.expect("parked", `{`+anyJob+`}`, `{"cursor":null,"jobs":[{"tuple":["job",5],"failures":2,"error":"broken"}]}`)
 	a.expect("wait", `{`+anyJob+`}`, `{"parked":1}`)
-	a.ok("out", `{"tuple":["later"]}`)
-	a.ok("inp", `{"pattern":["later"]}`)
 	a.expect("wait", `{"pattern":["later"],"after":[["job",5]]}`, `{"parked":1}`)
 	a.expect("requeue", `{`+anyJob+`}`, `{"requeued":1}`)
 
@@ -190,8 +188,6 @@ func exerciseClaims(a *api) {
 			"updates":[{"kind":"add","pattern":["n",{"any":"int"}],"field":1,"delta":1,"initial":["n",0]}]}`, `{}`)
 	}
 	a.expect("wait", `{`+anyJob+`}`, `{"parked":0}`)
-	a.ok("out", `{"tuple":["earlier",1]}`)
-	a.ok("inp", `{"pattern":["earlier",1]}`)
 	a.expect("wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]]}`, `{"parked":0}`)
 	a.refused("POST", inDefault+"wait", `{`+anyJob+`,"after":[["result",{"any":"int"}]],"timeout_ms":20}`, 504, "timeout", "")
 	a.expect("inp", `{"pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)

@@ -15,12 +15,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// The codes of a wait whose pattern misses its jobs. The libraries find that out themselves.
-const (
-	jobsLeft    errcode.Code = "jobs_left"
-	noJobs      errcode.Code = "no_jobs"
-	pastUnknown errcode.Code = "past_unknown"
-)
+// jobsLeft is the code of a wait that misses its jobs by int against float. The libraries find that out themselves.
+const jobsLeft errcode.Code = "jobs_left"
 
 // serveWait answers at the campaign's end, with the number of jobs that are parked.
 func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Request) error {
@@ -33,21 +29,20 @@ func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Req
 		awaited.Stages = append(awaited.Stages, stage)
 	}
 	awaited.Pattern, _, _ = tuple.Decode(request.Pattern) // it has been parsed
-	space := loop.NewSpace(x.session, x.r.PathValue("space"))
-	err := space.AwaitCampaign(ctx, &awaited)
-	if errcode.Is(err, errcode.NoSpace) { // An emptied space has a new ID.
-		err = space.AwaitCampaign(ctx, &awaited)
+	// The count replaces an ID from before this request, so that only a later emptying fails the wait.
+	count := wire.Request{Op: wire.OpCount, Pattern: request.Pattern}
+	counted, err := x.callInSpace(ctx, &count)
+	if err != nil {
+		return err
 	}
+	counted.Keep()
+	err = loop.NewSpace(x.session, x.r.PathValue("space")).Wait(ctx, count.Space, &awaited)
 	d := &session.Delivery{}
 	switch parked, isParked := errors.AsType[*campaign.Parked](err); {
 	case isParked:
 		d.Parked = parked.Jobs
 	case errors.Is(err, loop.ErrJobsLeft):
 		return errcode.New(jobsLeft, "%v", err)
-	case errors.Is(err, loop.ErrPastUnknown):
-		return errcode.New(pastUnknown, "%v", err)
-	case errors.Is(err, loop.ErrNoJobs):
-		return errcode.New(noJobs, "%v", err)
 	case err != nil:
 		return err
 	}

@@ -1,14 +1,46 @@
 package httpapi
 
 import (
+	"net/http"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestAWaitThatMissesItsJobsFails(t *testing.T) {
 	a := startNode(t)
 	a.ok("out", `{"tuple":["job",1]}`)
 	a.refused("POST", inDefault+"wait", `{"pattern":["job",{"any":"float"}]}`, 409, "jobs_left", "")
-	a.refused("POST", inDefault+"wait", `{"pattern":["jbo",{"any":"int"}],"timeout_ms":300}`, 504, "timeout", "")
-	a.refused("POST", inDefault+"wait", `{"pattern":["`+strings.Repeat("x", 600)+`"]}`, 409, "past_unknown", "")
+}
+
+func TestAWaitNeedsNoPast(t *testing.T) {
+	a := startNode(t)
+	a.expect("wait", `{"pattern":["hit",{"any":"int"}],"after":[["raw"]],"timeout_ms":20000}`, `{"parked":0}`)
+	a.expect("wait", `{"pattern":["`+strings.Repeat("x", 600)+`"]}`, `{"parked":0}`)
+}
+
+func TestAWaitFailsOnlyIfItsSpaceIsEmptiedMeanwhile(t *testing.T) {
+	a := startNode(t)
+	const wait = `{"pattern":["job",{"any":"int"}],"timeout_ms":20000}`
+	// Nothing shows that a wait has begun, so one that came after the emptying gets a longer start.
+	status, reply := http.StatusOK, ""
+	for start := 100 * time.Millisecond; status == http.StatusOK && start < 10*time.Second; start *= 2 {
+		a.ok("out", `{"tuple":["job",1]}`)
+		emptied := make(chan error)
+		time.AfterFunc(start, func() {
+			response, err := http.Post("http://"+a.addr+inDefault+"empty", "application/json", nil)
+			if err == nil {
+				err = response.Body.Close()
+			}
+			emptied <- err
+		})
+		status, reply = a.do("POST", inDefault+"wait", wait)
+		require.NoError(t, <-emptied)
+	}
+	require.Contains(t, reply, `"no_space"`)
+	a.expect("wait", wait, `{"parked":0}`)
+	a.do("POST", inDefault+"empty", "")
+	a.expect("wait", wait, `{"parked":0}`)
 }

@@ -14,7 +14,7 @@ from .._requests import operations
 from .._requests.fields import Tuple, as_fields, encode_pattern
 from .._requests.operations import Counts, Fields, new_call
 from .._transport import wire
-from .._transport.call import Call, Steps, ignore, seconds
+from .._transport.call import Call, Steps, T, ignore, seconds
 from .._transport.wire import Message
 from ..errors import (
     Invalid,
@@ -38,6 +38,8 @@ PARKED_REMEDY = "`space.parked` gives their errors, and allow_parked=True accept
 COUNT_SECONDS = 5.0
 _OWN_JOBS_POLL_SECONDS = 0.2
 _LOOK_AGAIN_SECONDS = 1.0
+# How long a wait searches for jobs with the other kind of number.
+_TWIN_SECONDS = 2.0
 # A loop that is younger than this would feel a delay in asking whether it is done.
 _YOUNG_SECONDS = 0.25
 
@@ -97,39 +99,36 @@ def wait(
     """Return once no match is left, and no earlier stage could make one."""
     earlier, last = _encode_stages(after), encode_pattern(pattern)
     deadline = math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
-    steps, answer = _await_campaign(space, [*earlier, last], allow_parked), None
-    with suppress(StopIteration):
-        while True:
-            step = steps.send(answer)
-            if isinstance(step, Call):
-                step.timeout = _seconds_until(deadline)
-            elif time.monotonic() >= deadline:
-                raise Timeout(f"timed out before a first job of {survey.describe(last)} came")
-            else:
-                step = min(step, max(0.0, deadline - time.monotonic()))
-            answer = yield step
+    # The count replaces an ID from before this wait, so that only a later emptying fails it.
+    first = survey.count(space, last)
+    first.timeout = _seconds_until(deadline)
+    yield first
+    space_id = first.request["space"]
+    parked = yield from _bound(
+        _await_end(space, [*earlier, last], allow_parked), space_id, deadline
+    )
+    now, twin = time.monotonic(), None
+    with suppress(ShardlineError):  # The other bags' shards may be down.
+        search_end = now + min(_TWIN_SECONDS, (deadline - now) / 2)
+        twin = yield from _bound(survey.find_twin(space, last), space_id, search_end)
+    _refuse_twin(last, twin)
+    if parked:
+        raise parked
 
 
-def _await_campaign(space: str, stages: list[bytes], allow_parked: bool) -> Steps[None]:
-    """Follow "When a loop is done" in docs/reference/workers.md, without claiming."""
-    began = time.monotonic()
-    # Only a wait that starts after the campaign has begun can tell its end from its beginning.
-    unbegun = yield from _find_unbegun(space, stages, stages[-1])
+def _bound(steps: Steps[T], space_id: int, deadline: float) -> Steps[T]:
+    """Run steps with one deadline, in a space that must not be emptied meanwhile."""
+    answer = None
     while True:
-        expired = time.monotonic() - began >= FIRST_JOB_SECONDS
-        parked = yield from _await_end(space, stages, allow_parked)
-        before, unbegun = unbegun, (yield from _find_unbegun(space, list(unbegun), stages[-1]))
-        if unbegun.keys() != before.keys():
-            continue
-        _refuse_twin(stages[-1], (yield from survey.find_twin(space, stages[-1])))
-        if not unbegun:
-            if parked:
-                raise parked
-            return
-        stage, past = next(iter(unbegun.items()))
-        if expired or past is None:
-            raise parked or _no_jobs(space, stage, past)
-        yield _LOOK_AGAIN_SECONDS
+        try:
+            step = steps.send(answer)
+        except StopIteration as end:
+            result: T = end.value
+            return result
+        if isinstance(step, Call):
+            step.space, step.request["space"] = None, space_id
+            step.timeout, step.follows_earlier_jobs = _seconds_until(deadline), True
+        answer = yield step
 
 
 def _await_end(space: str, stages: list[bytes], allow_parked: bool) -> Steps[Parked | None]:
@@ -140,13 +139,6 @@ def _await_end(space: str, stages: list[bytes], allow_parked: bool) -> Steps[Par
                 return None
         except Parked as parked:
             return parked
-
-
-def _find_unbegun(space: str, stages: list[bytes], last: bytes) -> Steps[dict[bytes, bool | None]]:
-    pasts = {}
-    for stage in stages:
-        pasts[stage] = yield from survey.part_has_had_job(space, stage)
-    return _unbegun_of(pasts, last)
 
 
 def _unbegun_of(pasts: dict[bytes, bool | None], last: bytes) -> dict[bytes, bool | None]:

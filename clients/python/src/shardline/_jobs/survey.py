@@ -71,15 +71,6 @@ def has_had_job(space: str, patterns: list[bytes]) -> Steps[list[bool | None]]:
     return answers
 
 
-def part_has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
-    """Where the cluster has not kept a pattern's values, go by its name and types."""
-    past = yield from _has_had_job(space, pattern)
-    if past is None:
-        first, *later = decode_pattern(pattern)
-        return (yield from _has_had_job(space, encode_pattern([first, *map(_kind, later)])))
-    return past
-
-
 def _has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
     reply = yield operations.new_call(space, {"op": wire.COUNT, "pattern": pattern}, dict)
     if any(operations.counts(reply)):
