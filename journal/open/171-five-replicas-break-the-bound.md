@@ -113,3 +113,30 @@ Counts of all shards took 0.1 to 0.3 s meanwhile, so no shard was down. While le
 | The same without a9e358d3 | 2.8 to 3.6 in three runs, on both | |
 
 I took the first column for a regression, which the second does not bear out. It is not ruled out either.
+
+## Counting hops
+
+Traces of slow requests led to [1200](../bugs/1200-held-asks-shard-after-shard.md), [1201](../bugs/1201-new-leader-makes-probes-log-everywhere.md) and [1202](../bugs/1202-needless-waves-of-calls.md). Their tests, in `gateway/hops_test.go`, count hops.
+**A wrong guess** was that probes often start again. Only 2 in a sample of 30 slow ones had. The marks that they logged beforehand cost more.
+
+Eight cores carried only 200 to 750 of the check's 1,000 jobs a second, and a hop then took 0.1 to 0.5 s. "Stolen" is the time that the virtual machine's host withheld.
+
+| Run | Fixes | Stolen, % | Result |
+|---|---|--:|---|
+| Default, seed 1858305846 | None | About 35 | **Failed** after 15 s: `held`, in `stay-dead` |
+| Default | All but 1202's counts | 32 | **Failed** after 74 s: HTTP `wait`s, after `recover` |
+| Default | All | 1 | **Failed** after 144 s: a `wait`, for 6.0 s in `overload` |
+| `--faults recover` | All | 0 | Passed, with 2.1 s |
+| The short form, on four cores | All but 1202's counts | About 15 | **Failed**: HTTP `wait`s, with small thresholds |
+| The short form, on eight | All | Not measured | Passed, with 3.2 s |
+| The case | All | 1 | **Failed** after 19 s: an `out` of six jobs, after `two-disks`. That was not traced. |
+
+**What is left is mostly HTTP requests of many hops.** The check gives each try 2 s, and a try keeps nothing of the last. So once a hop takes long enough, such a request never ends.
+
+| Request | Hops in a row | Left to try |
+|---|---|---|
+| A named open `move` to another space | About nine: its turn, the name's record, the last attempt, a reservation, the record again, and a shipment | A time-out closes the shipment, often just before it would end. Close it only if its target has stalled. |
+| A `wait` | Four: its stages' pasts, a probe's two rounds, and counts | Since [1192](../bugs/1192-library-wait-on-a-wrong-pattern.md), the check's keyed waits each make 11 counts of all shards, and used to make two. Send them as one call to each shard. |
+| A scan with few matches | One for each shard | Pass the empty shards as `held` does. |
+
+With 128 MiB, collecting garbage also takes 20 to 30% of a node's time. The unexplained failures of the short form and of `recover` fit all this, but their seeds were not run again.

@@ -42,3 +42,9 @@ Open takes in the plain space were nearly as slow. One node's profile had about 
 - Send all of a node's watches for one pattern as one call, and decode that pattern once. Each of its leaders now builds a group of waiters for itself, which took 8% of that profile.
 - Start an `inp`'s probe beside its reservations, and a round beside the entry that makes its update pending. Each saves a hop.
 - Answer a delivery for each message, so that a finish need not wait for the updates of earlier ones.
+
+## Since probes log fewer marks
+
+After [1201](../bugs/1201-new-leader-makes-probes-log-everywhere.md), the case passed once, when the virtual machine had all its time. With 10 to 20% stolen, its command had 484 stalls of up to 14.8 s, in plain and keyed spaces too. A third run was cut short. So the bug stays open.
+
+The failed run also reported 62 tuples of `trip` as lost. That workload stops collecting after 40 s, and in each of those rounds its last `inp` had still returned tuples. So the record shows no loss, but the checker should collect until it finds none.
