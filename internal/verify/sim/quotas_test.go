@@ -72,6 +72,25 @@ func TestMovesDoNotPassAQuotaBesideACutLink(t *testing.T) {
 	})
 }
 
+func TestTuplesOnTheirWayStopNoClaimUnderAQuota(t *testing.T) {
+	playQuotaScript(t, 30, func(q *quotaRun, t *world.Task, c *client) {
+		q.setQuota(t, c, quotaBytes)
+		from, bag := c.createSpace(t, admin.Space{Name: "source"}).ID, q.Rand.IntN(100)
+		job := encode(bag, make([]byte, quotaBytes*4/5))
+		c.do(t, wire.Request{Op: wire.OpOut, Space: from, Tuples: job})
+		t.Sleep(5*time.Second, 5*time.Second)
+		c.start(world.Pick(q.World,
+			wire.Request{Op: wire.OpMove, Space: from, ToSpace: q.space, Pattern: job},
+			wire.Request{Op: wire.OpOut, Space: q.space, Tuples: wire.Schedule{}.AppendGroup(nil, encode("last", 0), job)},
+		), forever)
+		for range 20 {
+			reply := c.do(t, wire.Request{Op: wire.OpClaim, Space: q.space, Pattern: job})
+			q.require(reply.Code == "", "a claim was refused: "+reply.Message, q.openCalls)
+			c.do(t, wire.Request{Op: wire.OpRelease, Space: q.space, Claim: &reply.Claims[0]})
+		}
+	})
+}
+
 func TestALoweredQuotaRefusesNothingThatFits(t *testing.T) {
 	playQuotaScript(t, 8, func(q *quotaRun, t *world.Task, c *client) {
 		q.setQuota(t, c, 500<<30)

@@ -84,6 +84,9 @@ func SumOfRows(batch []byte) (sum uint64) {
 // Ahead is the part of the first Size that has gone to other shards, which may have booked it too.
 func NotesOn(space uint64) uint64 { return space | 1<<63 }
 
+// UnderWayTo is the Space of the third Size. Its Bytes are the part of the first whose tuples are not known to be stored yet.
+func UnderWayTo(space uint64) uint64 { return space | 1<<62 }
+
 // Sizes are of different spaces. As an answer, they are its Body.
 type Sizes []Size
 

@@ -62,16 +62,19 @@ func (l *leader) bookIfDue() {
 	for _, space := range all.view.SpacesWithQuotas() {
 		q := all.bySpace[space.ID]
 		notes := command.Size{Space: command.NotesOn(q.space), Bytes: l.machine.KeptBytes(q.space), Ahead: l.arrivedBytes(q)}
-		listed, sizes = append(listed, q), append(sizes, l.roomToBook(q), notes)
+		room := l.roomToBook(q)
+		underWay := command.Size{Space: command.UnderWayTo(q.space), Bytes: room.Bytes - room.Ahead - notes.Ahead - l.machine.SizeOf(q.space).Bytes}
+		listed, sizes = append(listed, q), append(sizes, room, notes, underWay)
 	}
 	all.isDue, all.bookedAt, all.listsSpaces = false, l.now(), len(listed) > 0
 	version := all.view.Version
 	all.booking = l.book(sizes, func(totals []command.Total) {
 		all.booking, all.bookedFor = nil, version
-		for i, q := range listed[:len(totals)/2] {
-			if total, notes := totals[2*i], totals[2*i+1]; all.bySpace[q.space] == q {
-				q.booked, q.elsewhere, q.keptElsewhere = sizes[2*i].Bytes, total, max(0, notes.Bytes-notes.Silent)
+		for i, q := range listed[:len(totals)/3] {
+			if total, notes, underWay := totals[3*i], totals[3*i+1], totals[3*i+2]; all.bySpace[q.space] == q {
+				q.booked, q.elsewhere, q.keptElsewhere = sizes[3*i].Bytes, total, max(0, notes.Bytes-notes.Silent)
 				q.elsewhere.Silent += notes.Ahead // That is just as uncertain.
+				q.underWayElsewhere = max(0, underWay.Bytes-underWay.Silent)
 				q.confirmedAt = all.bookedAt - time.Duration(total.AgeMillis)*time.Millisecond
 				l.endWaits(q)
 				l.handOverRoom(q)

@@ -44,6 +44,8 @@ type quota struct {
 	elsewhere command.Total
 	// keptElsewhere is what named takes keep on the other shards that are heard.
 	keptElsewhere int64
+	// underWayElsewhere is what those have booked for tuples that they do not hold, and that may be stored here by now.
+	underWayElsewhere int64
 	// confirmedAt is a time since which all shards that have booked room have been heard, other than the silent ones.
 	confirmedAt time.Duration
 	// lastWanted is what it held or had writes for at the last booking.
@@ -294,7 +296,7 @@ func (l *leader) recentSize(q *quota) int64 {
 	if l.now()-q.confirmedAt > 2*bookingSilence*l.quotas.view.TimeoutScale() {
 		return own
 	}
-	return q.least(own)
+	return max(own, q.least(own)-q.underWayElsewhere)
 }
 
 // noteSizes follows each call that is applied while some space has a quota.
