@@ -584,3 +584,15 @@ def test_calls_past_the_spare_slots_wait_for_one_in_order(script):
     script.reply(sent[7])
     following = script.sent_one()
     assert (following["name"], following["slot"]) == ("20480", sent[7]["slot"])
+
+
+def test_a_new_connection_learns_of_a_member_that_has_not_reached_its_caller(script):
+    take = script.take()
+    request = script.sent_one()
+    script.reply(request, tuples=JOB, count=1, notes=[{"g": True}])
+    script.reconnect()
+    assert script.sent() == [request]
+    script.reply(request, tuples=JOB, count=1, notes=[{"g": True}])
+    assert take.collect() == ("job", 1)
+    script.reconnect()
+    assert script.sent() == []

@@ -1,6 +1,8 @@
 """Groups of jobs, whose last job appears once the others have ended."""
 
 import asyncio
+import sys
+import time
 
 import pytest
 
@@ -66,3 +68,35 @@ def test_an_idle_taker_of_a_member_lets_its_group_go_on(space, behind_proxy, rem
     getattr(behind_proxy, remove)("member", int)
     assert space.read("last", int, timeout=30) == ("last", 1)
     behind_proxy.out("next", 1)
+
+
+@pytest.mark.parametrize(
+    "remove", ["space.take", "space.cancel", "await (await aio.connect(space=space.name)).take"]
+)
+def test_a_taker_that_goes_into_native_code_lets_its_group_go_on(space, spawn, remove):
+    space.group([("member", 1)], then=("last", 1))
+    spawn(f"""
+        import asyncio, ctypes
+        from shardline import aio
+        sleep_with_the_lock = ctypes.PyDLL(None).sleep
+        async def main():
+            {remove}("member", int)
+            sleep_with_the_lock(600)
+        asyncio.run(main())
+    """)
+    assert space.read("last", int, timeout=30) == ("last", 1)
+
+
+def test_a_member_whose_take_is_interrupted_at_the_last_moment_holds_its_group(space):
+    def interrupt(frame, event, _argument):
+        if event == "return" and frame.f_code.co_name == "_run":
+            raise KeyboardInterrupt
+
+    space.group([("member", 1)], then=("last", 1))
+    sys.setprofile(interrupt)  # raising also removes it
+    with pytest.raises(KeyboardInterrupt):
+        space.take("member", int)
+    time.sleep(4)  # longer than a group waits after a notice of delivery
+    assert space.try_read("last", int) is None
+    assert space.try_take_many("member", int, limit=2) == [("member", 1)]
+    assert space.read("last", int, timeout=30) == ("last", 1)

@@ -71,6 +71,8 @@ type haul struct {
 	// hasMembers is set while a group waits for its taker. since is the time of the answer, or of the last sign of life.
 	hasMembers bool
 	since      time.Duration
+	// awaitsTaker is set while that wait lasts as long as the connection.
+	awaitsTaker bool
 }
 
 func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
@@ -81,7 +83,7 @@ func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
 	if r.client.hauls == nil {
 		r.client.hauls = map[uint32]haul{}
 	}
-	r.client.hauls[r.Slot] = haul{shard, r.identity(), tookMembers, r.gateway.env.Now()}
+	r.client.hauls[r.Slot] = haul{shard, r.identity(), tookMembers, r.gateway.env.Now(), r.client.confirms && !r.isDelivered}
 	if tookMembers {
 		r.client.awaitConfirmations()
 	}

@@ -22,6 +22,16 @@ func (c *Client) awaitConfirmations() {
 	}
 }
 
+// noteDelivery leaves a taker that is handing its tuples to its caller just the time for an undo. It may never get to confirm.
+func (c *Client) noteDelivery(slot uint32, seq uint64) {
+	if h := c.hauls[slot]; h.take.Seq == seq {
+		h.awaitsTaker, h.since = false, c.gateway.env.Now()
+		c.hauls[slot] = h
+	} else if int(slot) < len(c.running) && c.running[slot] != nil && c.running[slot].Seq == seq {
+		c.running[slot].isDelivered = true
+	}
+}
+
 func (c *Client) checkConfirmations() {
 	g := c.gateway
 	c.awaitsConfirmations = false
@@ -29,11 +39,11 @@ func (c *Client) checkConfirmations() {
 		h := c.hauls[slot]
 		take := command.TakeID{Client: c.id, Slot: slot, Seq: h.take.Seq}
 		switch {
-		case !h.hasMembers || c.confirms && !c.isOpen():
+		case !h.hasMembers || h.awaitsTaker && !c.isOpen():
 		case g.env.Now()-h.since < confirmationWait:
 			c.awaitConfirmations()
 		case g.clusterVersion() < wire.Version5:
-		case c.confirms:
+		case h.awaitsTaker:
 			sign := g.links.Call(h.shard, &command.KeepTaken{Take: take}, nil)
 			g.after(confirmationWait, func() { g.links.Withdraw(sign, nil) })
 			h.since = g.env.Now()

@@ -33,7 +33,7 @@ func (s *simulation) startFanIn() {
 		return
 	}
 	var rounds int
-	s.actor(s.startClient(&client{confirms: true}), func(t *world.Task, c *client) {
+	s.actor(s.startClient(&client{confirms: s.Chance(0.5)}), func(t *world.Task, c *client) {
 		rounds++
 		f := &fanIn{simulation: s, c: c, round: rounds, allowParked: s.Chance(0.5)}
 		if members := s.Rand.IntN(4); f.write(t, members) {
@@ -145,7 +145,7 @@ func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
 	}
 }
 
-// takeForGood confirms its take, as the libraries do.
+// takeForGood always confirms its take, since the group would otherwise wait a minute if the gateway died.
 func (f *fanIn) takeForGood(t *world.Task, member []byte) {
 	reply := f.must(t, wire.Request{Op: wire.OpIn, Pattern: member})
 	if take := f.c.calls[reply.Slot]; take.reply == reply {
@@ -175,12 +175,23 @@ func (f *fanIn) sendOnDetour(t *world.Task) {
 		f.moveAll(t, other.ID, f.space, anyMember)
 		f.c.admin(t, admin.DropSpace, other)
 	case choice == 1:
+		conn := f.c.conn
 		take := f.c.start(wire.Request{Op: wire.OpInp, Space: f.space, Pattern: anyMember, Max: 3}, forever)
 		take.wait(t)
 		t.Sleep(0, f.pace)
 		f.counts["members put back"] += int(f.c.undo(take, 0).wait(t).Count)
-		f.wasUndoneLate = f.wasUndoneLate || f.Now()-take.began > limits.LostGatewayLeases*limits.DefaultLease
+		f.wasUndoneLate = f.wasUndoneLate || f.mayHaveLapsed(take, conn)
 	}
+}
+
+// mayHaveLapsed reports whether a take, which began on conn, need not have held its group until now.
+func (f *fanIn) mayHaveLapsed(take *call, conn *connection) bool {
+	held := f.Now() - take.began
+	if !f.c.confirms {
+		return held > 2*time.Second
+	}
+	stayedConnected := conn != nil && conn == f.c.conn
+	return !stayedConnected && held > limits.LostGatewayLeases*limits.DefaultLease
 }
 
 func (f *fanIn) moveAway(t *world.Task, pattern []byte) admin.Space {

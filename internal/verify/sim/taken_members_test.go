@@ -30,6 +30,12 @@ func TestHowLongATakenMemberHoldsItsGroup(t *testing.T) {
 		takeMember(c)
 		expectAfter(5*time.Second, 1, "a client that never confirms holds its group")
 
+		take = takeMember(taker)
+		expectAfter(2*time.Second, 0, "a group went on without its taker")
+		taker.conn.write(&wire.Request{Op: wire.OpPing, Slot: take.request.Slot, Seq: take.request.Seq})
+		expectAfter(2*time.Second, 0, "a notice of delivery left no time for an undo")
+		expectAfter(3*time.Second, 1, "a member that was delivered holds its group")
+
 		takeMember(taker)
 		taker.cutLink(time.Hour)
 		expectAfter(55*time.Second, 0, "a group went on during a brief outage")

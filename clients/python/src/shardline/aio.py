@@ -584,7 +584,7 @@ class Space:
             link.submit(call)
             await ended
             if call.reply is not None:
-                return call.collect()
+                return link.collect(call)
         except GeneratorExit:  # the coroutine is being destroyed, and may not wait
             link.abandon(call, ignore)
             raise

@@ -133,6 +133,12 @@ class Engine:
         else:
             call.settle()
 
+    def announce_delivery(self, take: Message) -> None:
+        """Have a take's group wait only a moment longer. The take can still be undone."""
+        if self.stream is not None:
+            notice = {"op": wire.PING, "slot": take["slot"], "seq": take["seq"]}
+            self.stream.send(notice, wire.frame(notice))
+
     def release(self, claim: wire.ClaimID, on_settled: Callable[[], object]) -> None:
         """Hand back a claim, unless it has ended or a request is about to end it."""
         if claim in self.holdings.claims and claim not in self._being_ended():
@@ -240,6 +246,9 @@ class Engine:
         for call in self._slots.values():
             call.resent = True
             self._send(call)
+        for take in self._won.takes():
+            if take.prize and take.request["slot"] in self._won.confirmations:
+                self._send(take)  # The repeat has the new node keep the take's group waiting.
         self._send_unsent()
 
     def allow_moves(self) -> None:
