@@ -10,8 +10,12 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// quotaTimeout is how long a new quota's answer waits for a shard to enforce it.
-const quotaTimeout = 3 * time.Second
+const (
+	// easingTimeout is how long the answer to a new share, or to a quota's end, waits for a shard to follow it.
+	easingTimeout = 3 * time.Second
+	// longestMeasureGap bounds the pause before a shard that is behind is asked again.
+	longestMeasureGap = 250 * time.Millisecond
+)
 
 // spaceList adds the spaces' sizes to the catalog's list, if it is asked to.
 type spaceList struct{ catalogCommand }
@@ -41,11 +45,17 @@ func (o *spaceSet) start() {
 	o.run(func(body []byte) {
 		spaces := make([]admin.Space, 1)
 		_ = json.Unmarshal(body, &spaces[0]) // this node has encoded it
-		o.measure(spaces, &command.Measure{Catalog: o.gateway.cluster.View().Version}, quotaTimeout, func() { o.replyJSON(spaces[0]) })
+		var asked admin.SpaceChange
+		_ = json.Unmarshal(o.Body, &asked) // the catalog has accepted it
+		timeout := easingTimeout
+		if asked.MaxBytes != nil && *asked.MaxBytes > 0 {
+			timeout = 0 // A silent shard may be cut off, and still take writes.
+		}
+		o.measure(spaces, &command.Measure{Catalog: o.gateway.cluster.View().Version}, timeout, func() { o.replyJSON(spaces[0]) })
 	})
 }
 
-// measure adds up the sizes of spaces, from the shards that answer in time.
+// measure adds up the sizes of spaces, from the shards that answer in time. A timeout of 0 waits for all.
 func (r *Request) measure(spaces []admin.Space, measure *command.Measure, timeout time.Duration, done func()) {
 	byID, pending := map[uint64]*admin.Space{}, r.gateway.cluster.View().Shards
 	for i := range spaces {
@@ -62,7 +72,7 @@ func (r *Request) measure(spaces []admin.Space, measure *command.Measure, timeou
 		r.call(shard, measure, func(a *command.Answer) {
 			var sizes command.Sizes
 			if _, err := sizes.UnmarshalMsg(a.Body); a.Outcome.Status != command.Done || err != nil {
-				r.after(0, func() { ask(shard) })
+				r.after(min((r.gateway.env.Now()-r.began)/16, longestMeasureGap), func() { ask(shard) })
 				return
 			}
 			for _, size := range sizes {
@@ -78,5 +88,7 @@ func (r *Request) measure(spaces []admin.Space, measure *command.Measure, timeou
 	for shard := range pending {
 		ask(shard)
 	}
-	r.after(timeout, end)
+	if timeout > 0 {
+		r.after(timeout, end)
+	}
 }

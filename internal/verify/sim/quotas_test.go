@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -89,6 +90,30 @@ func TestTuplesOnTheirWayStopNoClaimUnderAQuota(t *testing.T) {
 			c.do(t, wire.Request{Op: wire.OpRelease, Space: q.space, Claim: &reply.Claims[0]})
 		}
 	})
+}
+
+// A shard that does not answer may be cut off, and still take writes.
+func TestAQuotaIsConfirmedOnlyOnceEveryShardEnforcesIt(t *testing.T) {
+	t.Parallel()
+	_, err := perform(0, nil, func(s *simulation, t *world.Task) {
+		o, _ := s.newOutage(t)
+		heal := o.begin()
+		c := s.newClientAt(o.gateway)
+		set := func(change admin.SpaceChange, maxWait time.Duration) *call {
+			change.Name = "keyed"
+			body, _ := json.Marshal(change)
+			return c.start(wire.Request{Op: wire.OpAdmin, Name: admin.SetSpace, Body: body}, maxWait)
+		}
+		for _, change := range []admin.SpaceChange{{MaxBytes: new(int64(0))}, {Share: new(2)}} {
+			s.require(set(change, 10*time.Second).wait(t).Code == "", "a change that limits nothing waits for a shard", s.openCalls)
+		}
+		quota := admin.SpaceChange{MaxBytes: new(int64(quotaBytes))}
+		patient := set(quota, forever)
+		s.require(set(quota, 10*time.Second).wait(t).Code == string(errcode.OutcomeUnknown), "a quota was confirmed without a shard", s.openCalls)
+		heal()
+		s.require(t.Await(mendTime, func() bool { return !patient.open() }) && patient.reply.Code == "", "a quota was never confirmed", s.openCalls)
+	})
+	require.NoError(t, err)
 }
 
 func TestALoweredQuotaRefusesNothingThatFits(t *testing.T) {
