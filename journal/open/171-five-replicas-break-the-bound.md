@@ -126,6 +126,7 @@ Eight cores carried only 200 to 750 of the check's 1,000 jobs a second, and a ho
 | Default, seed 1858305846 | None | About 35 | **Failed** after 15 s: `held`, in `stay-dead` |
 | Default | All but 1202's counts | 32 | **Failed** after 74 s: HTTP `wait`s, after `recover` |
 | Default | All | 1 | **Failed** after 144 s: a `wait`, for 6.0 s in `overload` |
+| Default, seed 2138920857 | All | 0 | **Failed** after 166 s: a `wait`, for 5.9 s after `greedy-clients` began |
 | `--faults recover` | All | 0 | Passed, with 2.1 s |
 | The short form, on four cores | All but 1202's counts | About 15 | **Failed**: HTTP `wait`s, with small thresholds |
 | The short form, on eight | All | Not measured | Passed, with 3.2 s |
