@@ -8,12 +8,23 @@ Commit 0162fef3 ran against 5b892d3d on 32 cores of an AMD EPYC, in three altern
 | `campaign --workers 6000 --form reads --job-length 29ms --duration 8s` | 125,000, 118,000, 140,000 | 108,000, 133,000, 145,000 |
 | `single --workers 6000 --duration 5s` | 156,000, 137,000, 198,000 | 140,000, 193,000, 211,000 |
 
-The host grew quieter from run to run, which outweighs any difference. The first row's median is 16% lower, so it should be timed again on a quiet host. This took about 3 core-hours.
+The host grew quieter from run to run, which outweighs any difference. The first row's median is 16% lower.
+
+Commit cc760b8f, which weighs every finish and entry, was timed in the same way. These are the means of each run's whole seconds. The third command verified its results too, but its rate was not kept.
+
+| Flags | 5b892d3d, a second | cc760b8f, a second |
+|---|--:|--:|
+| The first row's | 412,000, 879,000, 1,213,000 | 639,000, 915,000, 1,131,000 |
+| The second row's | 145,000, 157,000, 151,000 | 147,000, 150,000, 153,000 |
+
+The medians differ by +4% and -1%, and the host again outweighs that. The quietest pair of the first row is 7% lower. Both comparisons together took about 6 core-hours.
 
 These costs come from single runs on busy cores, and have not been timed in that way:
 
 | Work | Cost |
 |---|---|
+| Scripts of `shardline work` in eight slots, without `--ahead` | [7 instant ones a second, against 400](late-stops.md#who-waits), and 5.8 of 250 ms against 21 |
+| The same with `--ahead` | 130 instant ones a second, and 20 of 250 ms |
 | Python futures that do nothing | [About half the rate](copying-calls.md) |
 | A finish with 64 updates of a wide bag | Four to eight times as long, since they now run in order |
 | A drain of ints under `?float` to a folder | 5.2 s for four million, against 0.8 s to one file |
