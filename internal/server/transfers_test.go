@@ -19,9 +19,21 @@ import (
 // beginRequest sends a request's head and so much of its body, and returns what waits for the head of the reply.
 // That wait is shorter than the node's patience with a silent caller.
 func (f *fixture) beginRequest(line, token string, size, sent int) (status func() int) {
+	return f.beginFramed(line, token, fmt.Sprint("Content-Length: ", size), strings.Repeat(" ", sent))
+}
+
+// beginChunked is beginRequest for a body of one chunk, whose length the head does not give.
+func (f *fixture) beginChunked(line, token string, size, sent int) (status func() int) {
+	body := fmt.Sprintf("%x\r\n%s", size, strings.Repeat(" ", sent))
+	if sent == size {
+		body += "\r\n0\r\n\r\n"
+	}
+	return f.beginFramed(line, token, "Transfer-Encoding: chunked", body)
+}
+
+func (f *fixture) beginFramed(line, token, framing, body string) (status func() int) {
 	c := f.dial(0, f.tls)
-	c.write(fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
-		line, f.Addrs()[0], token, size, strings.Repeat(" ", sent)))
+	c.write(fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n%s", line, f.Addrs()[0], token, framing, body))
 	return func() int {
 		require.NoError(f.t, c.SetReadDeadline(time.Now().Add(limits.HTTPTransfer/2)))
 		reply, err := http.ReadResponse(bufio.NewReader(c.Conn), nil) //nolint:bodyclose // Closing would read it.
@@ -54,6 +66,18 @@ func TestOneTokensSlowUploadsHoldUpNoOtherAndEndWhenItIsRevoked(t *testing.T) {
 	for _, status := range uploads {
 		require.Equal(t, http.StatusUnauthorized, status())
 	}
+}
+
+func TestAStalledChunkedUploadHoldsUpNoOtherToken(t *testing.T) {
+	t.Parallel()
+	const out = "POST /v1/spaces/default/out"
+	f := startSecure(t, 1, smallNode...)
+	stalled := f.beginChunked(out, f.newToken("slow"), 100_000, 80_000)
+	third := f.newToken("third")
+	require.Equal(t, http.StatusBadRequest, f.beginChunked(out, f.token, 300_000, 300_000)(), "blanks are no JSON")
+	require.Equal(t, http.StatusBadRequest, f.beginRequest(out, third, 5*mebibyte, 5*mebibyte)(), "blanks are no JSON")
+	f.mustRun("token", "revoke", "slow")
+	require.Equal(t, http.StatusUnauthorized, stalled())
 }
 
 func TestStalledDownloadsHoldUpNeitherTuplesNorSmallValues(t *testing.T) {

@@ -33,19 +33,46 @@ func (x *exchange) beginUpload(ctx context.Context, op wire.Op) error {
 	if err := x.authorize(op); err != nil {
 		return err
 	}
-	size := x.r.ContentLength
+	size, most := x.r.ContentLength, x.r.ContentLength
 	if size < 0 {
-		size = limits.HTTPBodyBytes
+		size, most = smallBodyBytes, limits.HTTPBodyBytes
 	}
 	room := x.handler.rooms.bodies
 	if op.EndsWork() {
 		room = x.handler.rooms.endings
 	}
-	if err := x.takeRoom(ctx, room, size); err != nil {
+	if err := x.takeRoom(ctx, room, size, most); err != nil {
 		return err
 	}
 	x.handler.AwaitMemory(int(max(x.r.ContentLength, 0)))
 	return nil
+}
+
+// growingBody is a body of unknown length, which takes room as it arrives.
+type growingBody struct {
+	io.ReadCloser
+	grow         func(size int64) bool
+	control      *http.ResponseController
+	deadline     time.Time
+	read, booked int64
+}
+
+func (g *growingBody) Read(p []byte) (int, error) {
+	if g.read == g.booked {
+		// A wait for room is not the sender's time.
+		left := time.Until(g.deadline)
+		_ = g.control.SetReadDeadline(time.Time{}) // a closed connection fails below
+		hasGrown := g.grow(g.booked + smallBodyBytes)
+		g.deadline = time.Now().Add(left)
+		_ = g.control.SetReadDeadline(g.deadline)
+		if !hasGrown {
+			return 0, errNoRoom
+		}
+		g.booked += smallBodyBytes
+	}
+	n, err := g.ReadCloser.Read(p[:min(int64(len(p)), g.booked-g.read)])
+	g.read += int64(n)
+	return n, err
 }
 
 func (x *exchange) receive(ctx context.Context, op wire.Op, body *bytes.Buffer) error {
@@ -56,12 +83,19 @@ func (x *exchange) receive(ctx context.Context, op wire.Op, body *bytes.Buffer) 
 		if err := x.beginUpload(ctx, op); err != nil {
 			return err
 		}
-		_ = control.SetReadDeadline(time.Now().Add(limits.HTTPTransfer))
+		rest, deadline := x.r.Body, time.Now().Add(limits.HTTPTransfer)
+		_ = control.SetReadDeadline(deadline)
+		if x.r.ContentLength < 0 {
+			grow := func(size int64) bool { return x.booking.grow(ctx, size) }
+			rest = &growingBody{ReadCloser: rest, grow: grow, control: control, deadline: deadline, read: smallBodyBytes, booked: smallBodyBytes}
+		}
 		body.Grow(max(0, int(x.r.ContentLength)-smallBodyBytes) + bytes.MinRead)
-		_, err = body.ReadFrom(http.MaxBytesReader(x.w, x.r.Body, limits.HTTPBodyBytes-smallBodyBytes))
+		_, err = body.ReadFrom(http.MaxBytesReader(x.w, rest, limits.HTTPBodyBytes-smallBodyBytes))
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return errBodyTooLarge
+	} else if errors.Is(err, errNoRoom) {
+		return errNoRoom
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		return errcode.New(errcode.Invalid, "the body did not arrive whole within the limit of %v; on a slow link, send less in each request", limits.HTTPTransfer)
 	} else if err != nil {

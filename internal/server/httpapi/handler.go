@@ -42,8 +42,8 @@ type exchange struct {
 	handler *Handler
 	// waiting is the request's context, or a narrower one while it waits for a match.
 	waiting context.Context
-	// giveBackRoom is set while the request holds room.
-	giveBackRoom func()
+	// booking is set while the request holds room.
+	booking *booking
 }
 
 // endpoint sends its own reply, unless it returns an error.

@@ -125,7 +125,7 @@ func TestABodyOverTheLimitIsRefusedWithOrWithoutALength(t *testing.T) {
 		h.ServeHTTP(reply, request)
 		require.Equal(t, http.StatusRequestEntityTooLarge, reply.Code)
 	}
-	require.True(t, h.rooms.bodies.all.TryAcquire(uploadBytes))
+	requireEmpty(t, h.rooms.bodies, uploadBytes)
 }
 
 func TestLargeBodiesTakeTurnsWithinTheirRoom(t *testing.T) {
@@ -136,12 +136,13 @@ func TestLargeBodiesTakeTurnsWithinTheirRoom(t *testing.T) {
 		h.ServeHTTP(reply, post(ctx, "out", body))
 		return reply.Code
 	}
-	require.True(t, h.rooms.bodies.all.TryAcquire(uploadBytes-smallBodyBytes))
+	heavy := bookNow(t, h.rooms.bodies, "heavy", uploadBytes*3/4)
+	bookNow(t, h.rooms.bodies, "other", uploadBytes/4-smallBodyBytes)
 	brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	require.Equal(t, http.StatusTooManyRequests, status(brief, body))
 	require.Equal(t, http.StatusOK, status(t.Context(), `{"tuple":["job",1]}`))
-	h.rooms.bodies.all.Release(uploadBytes - smallBodyBytes)
+	heavy.giveBack()
 	require.Equal(t, http.StatusOK, status(t.Context(), body+strings.Repeat(" ", uploadBytes)))
 }
 

@@ -41,14 +41,15 @@ func (x *exchange) beginTransfer(ctx context.Context, size int64) (values.Client
 	case size <= smallBodyBytes:
 		return client, nil
 	case size <= limits.PieceBytes:
-		return client, x.takeRoom(ctx, rooms.smallValues, size)
+		return client, x.takeRoom(ctx, rooms.smallValues, size, size)
 	}
-	var isFast bool
-	if x.giveBackRoom, isFast = rooms.fastValues.takeIfFree(BearerToken(x.r), min(size, (values.PiecesInFlight+sparePieces)*limits.PieceBytes)); isFast {
+	size = min(size, (values.PiecesInFlight+sparePieces)*limits.PieceBytes)
+	if x.booking = rooms.fastValues.book(ctx, BearerToken(x.r), size, size, 0); x.booking != nil {
 		return client, nil
 	}
 	client.Window = 1
-	return client, x.takeRoom(ctx, rooms.slowValues, min(size, (1+sparePieces)*limits.PieceBytes))
+	size = min(size, (1+sparePieces)*limits.PieceBytes)
+	return client, x.takeRoom(ctx, rooms.slowValues, size, size)
 }
 
 // transfer is a body that may take any time, as long as it keeps moving.
