@@ -5,7 +5,7 @@ import pytest
 
 import shardline
 from shardline._jobs import claims as _claims
-from shardline._requests import operations
+from shardline._requests import bags, operations, spaces
 from shardline._transport import claim_lists, wire
 from shardline._transport.call import Call, ignore
 from shardline._transport.clock import Clock
@@ -113,6 +113,27 @@ def test_offers_are_ignored_after_a_cancel(script):
     assert script.sent() == []
     script.reply(request, code="timeout")
     assert isinstance(call.error, shardline.Timeout)
+
+
+@pytest.mark.parametrize("times_out", [True, False])
+def test_a_setting_that_is_given_up_is_cancelled(times_out):
+    for call in (
+        bags.choose("default", PATTERN, width=None, keep=10, field=1, lowest=False, confirm=True),
+        spaces.change_pause("pause", "default", PATTERN),
+        spaces.change_pause("unpause", "default", PATTERN),
+        spaces.choose("default", 1 << 30, None),
+    ):
+        script = Script()
+        script.submit(call, timeout=0.1)
+        cancel = {**script.sent_one(), "cancel": True}
+        if times_out:
+            script.run_for(0.1)
+        else:
+            script.engine.abandon(call, ignore)
+        assert script.sent() == [cancel]
+        assert not times_out or isinstance(call.error, shardline.OutcomeUnknown)
+        script.reconnect()
+        assert script.sent() == []
 
 
 def test_a_take_that_beats_its_time_out_is_returned(script):

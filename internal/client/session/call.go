@@ -326,7 +326,7 @@ func (s *Session) giveUp(c *call, cause error) {
 		s.send(c)
 	}
 	switch {
-	case op == wire.OpAdmin:
+	case op == wire.OpAdmin, op == wire.OpSetBag:
 		s.end(c, outcomeUnknown(cause))
 	case !op.Writes():
 		s.end(c, TimedOut(cause))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -22,4 +23,23 @@ func TestABagsSettingOutlastsASilentCatalog(t *testing.T) {
 	w.send(wire.Request{Op: wire.OpSetBag, Pattern: encode("job", tuple.Int), Body: []byte(`{"width":"ordered"}`)})
 	require.True(t, w.expectReply().Move)
 	require.Equal(t, 2, asks)
+}
+
+func TestASettingThatArrivesCancelledDoesNotRun(t *testing.T) {
+	for _, request := range []wire.Request{
+		{Op: wire.OpSetBag, Pattern: encode("job", tuple.Int), Body: []byte(`{"width":"ordered"}`)},
+		{Op: wire.OpAdmin, Name: admin.Unpause, Body: []byte(`{"name":"default"}`)},
+		{Op: wire.OpAdmin, Name: admin.SetSpace, Body: []byte(`{"name":"default","share":2}`)},
+	} {
+		r, asks := newRig(t, wire.LatestVersion), 0
+		r.catalog = func(string) error {
+			asks++
+			return nil
+		}
+		w := r.connect(1)
+		request.Cancel = true
+		w.send(request)
+		require.Equal(t, string(errcode.OutcomeUnknown), w.expectReply().Code)
+		require.Zero(t, asks)
+	}
 }

@@ -19,7 +19,7 @@ type operation interface {
 	// check refuses a bad request and routes a good one. It is pure, and runs off the loop.
 	check(*preparer) error
 	start()
-	// cancel is called when the client gives up after the start. The operation may run on.
+	// cancel is called when the client gives up after the start, or instead of a setting's start. The operation may run on.
 	cancel()
 	// leave gives up what the operation waits for, apart from its own calls, when it ends.
 	leave()
@@ -88,6 +88,16 @@ func newAdminOperation(name string) operation {
 		return new(spaceDrop)
 	default:
 		return new(catalogCommand)
+	}
+}
+
+// changesSetting reports whether o would undo later choices if it started after its client has given up.
+func changesSetting(o operation) bool {
+	switch o.(type) {
+	case *bagSet, *pauseChange, *spaceSet:
+		return true
+	default:
+		return false
 	}
 }
 

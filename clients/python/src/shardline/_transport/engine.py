@@ -638,10 +638,12 @@ class Engine:
         if call.given_up:
             return
         call.given_up = True
-        if call.sent and call.request["op"] in _CANCELLABLE:
+        if call.sent and (call.request["op"] in _CANCELLABLE or _changes_setting(call.request)):
             call.request["cancel"] = True
             self._send(call)
-        if call.sent and call.request["op"] not in wire.READS:
+        if call.sent and _changes_setting(call.request):  # An older node would run a repeat.
+            self._end(call, errors.OutcomeUnknown("timed out, and the setting may have changed"))
+        elif call.sent and call.request["op"] not in wire.READS:
             if call.timeout is not None:
                 self._set_deadline(call, _CONFIRM_SECONDS)
         elif call.if_cancelled is not None:
@@ -669,6 +671,13 @@ class Engine:
 def _is_named_take(request: Message) -> bool:
     op = request["op"]
     return "name" in request and (op in wire.TAKES or op in (wire.REQUEUE, wire.MOVE))
+
+
+def _changes_setting(request: Message) -> bool:
+    """Whether request would undo later choices if a node that is cut off went on trying it."""
+    if request["op"] == wire.ADMIN:
+        return request["name"] in ("bag.pause", "bag.unpause", "space.set")
+    return bool(request["op"] == wire.SET_BAG)
 
 
 def _can_put_back(request: Message) -> bool:
