@@ -387,7 +387,7 @@ def test_a_resumed_sweep_draws_new_numbers(run):
 
 class Simulation:
     def __init__(self, seed):
-        self.rng = numpy.random.default_rng(seed)
+        self.seed, self.rng = seed, numpy.random.default_rng(seed)
 
     def run(self, draws):
         return self.rng.random() if draws else 0
@@ -422,6 +422,12 @@ def test_a_patch_between_two_calls_arrives(with_library):
             assert call(score) == 7
         with mock.patch.object(lab.Scale, "unit", lambda _: 3):
             assert call(score) == 6
+        def size(): return os.path.getsize(os.devnull)
+        assert call(size) == call(size) == 0
+        with mock.patch("os.path.getsize", lambda _: 7):
+            assert call(size) == 7
+        with mock.patch.object(lab, "mean", autospec=True), pytest.raises(shardline.Invalid):
+            call(score)
         from fractions import Fraction
         def half(): return Fraction.from_float(0.5)
         assert call(half) == call(half) == 0.5

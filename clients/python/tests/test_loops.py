@@ -472,3 +472,10 @@ def test_a_loop_at_its_limit_is_not_failed_by_its_own_running_jobs(space):
     for job in space.jobs("job", int, limit=3, until_done=True):
         threading.Timer(1, job.finish).start()
     assert not any(space.count("job", int))
+
+
+def test_a_loop_at_its_limit_ends_before_jobs_that_begin_only_then(space):
+    space.out_many(("job", n) for n in range(3))
+    for job in list(space.jobs("job", int, limit=3, until_done=True)):
+        job.finish()
+    assert not any(space.count("job", int))

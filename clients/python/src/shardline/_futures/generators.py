@@ -12,8 +12,7 @@ _SHARED = (
     "the function holds a random generator that an earlier call got in the same state, so both "
     "would draw the same numbers; give each call a generator or a seed of its own as an argument"
 )
-RESETS = frozenset({"seed", "manual_seed", "setstate", "set_state", "state", "advance"})
-"""Code that has one of these names may change a generator's state without a draw."""
+_RESETS = "seed", "manual_seed", "setstate", "set_state", "advance"
 _REMEMBERED = 1024
 
 # In a program: the last generators that were sent, which keeps their IDs taken, and their states.
@@ -29,6 +28,11 @@ def note_sent(generator: object) -> bool:
     if len(_sent) > _REMEMBERED:
         del _sent[next(iter(_sent))]
     return state == before
+
+
+def may_reset(methods: set[str], names: set[str]) -> bool:
+    """Return whether code with these calls and names may change a generator without a draw."""
+    return not methods.isdisjoint(_RESETS) or {"bit_generator", "state"} <= names
 
 
 def watch(_: ModuleType, value: list[object]) -> Callable[[], None]:

@@ -283,7 +283,7 @@ class Copy:
             # joblib has a task's arguments inside its function.
             held = [] if caller.acted_for.get() else first.generators.values()
             repeated = list(filter(generators.note_sent, held))
-            if repeated and first.names.isdisjoint(generators.RESETS):
+            if repeated and not generators.may_reset(first.called_methods, first.names):
                 entangled = [*entangled, ("builtins", generators.watch, repeated)]
             arguments = args, keys, self._program.next_seeds(self._packer.series)
             given = (*args, *keys.values())

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Iterable
+from types import ModuleType
 
 
 class Patches:
@@ -14,7 +15,8 @@ class Patches:
     def may_be_new(self, modules: Iterable[str], classes: Iterable[type], names: set[str]) -> bool:
         """Return whether these, or the modules' classes, have a new function by such a name."""
         owners: list[object] = [*map(sys.modules.get, modules), *classes]
-        owners += [each for _, each in _named(owners, names) if issubclass(type(each), type)]
+        for kind in ModuleType, type:
+            owners += [each for _, each in _named(owners, names) if issubclass(type(each), kind)]
         new = {
             place: each
             for place, each in _named(owners, names)

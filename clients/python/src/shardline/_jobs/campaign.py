@@ -36,7 +36,7 @@ from .retry import LONGEST_PAUSE, WAITS, insist, insist_on
 FIRST_JOB_SECONDS = 30.0
 PARKED_REMEDY = "`space.parked` gives their errors, and allow_parked=True accepts them"
 COUNT_SECONDS = 5.0
-_OWN_JOBS_POLL_SECONDS = 0.2
+_OWN_JOBS_SECONDS, _OWN_JOBS_POLL_SECONDS = 10.0, 0.2
 _LOOK_AGAIN_SECONDS = 1.0
 # How long a wait searches for jobs with the other kind of number.
 _TWIN_SECONDS = 2.0
@@ -291,10 +291,14 @@ class Campaign:
     def check_end_at_limit(self, running: int) -> Steps[None]:
         """Raise unless the loop's limit of jobs were the campaign's last.
 
-        Up to `running` of them may not have ended. This waits for those, as any `until_done` does.
+        Up to `running` of them may not have ended. The program may begin those only after its
+        loop, as `Pool.map` does, so this waits only a while to see whether they leave further jobs.
         """
         options, counts = self.options, (yield from self.count())
+        deadline = time.monotonic() + _OWN_JOBS_SECONDS
         while counts is not None and not counts.waiting and 0 < counts.claimed <= running:
+            if time.monotonic() > deadline:
+                return
             yield _OWN_JOBS_POLL_SECONDS
             counts = yield from self.count()
         if counts is not None and not counts.waiting + counts.claimed:

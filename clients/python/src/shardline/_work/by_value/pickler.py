@@ -201,6 +201,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # Every name in the copied code, and the packages of libraries that it has or imports.
         self.names: set[str] = set()
         self._packages: set[str] = set()
+        self.called_methods: set[str] = set()
         # The packages that the copied code imports, and that the program has not.
         self.late: set[str] = set()
         # The copied functions' lines in a notebook's cells, for tracebacks.
@@ -218,7 +219,14 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.memo: Any = first.memo
         for name in "_recipes", "_classes", "_namespaces", "_sent", "_sources", "_natives":
             setattr(self, name, getattr(first, name).copy())
-        for name in "functions", "copied", "names", "_packages", "library_classes":
+        for name in (
+            "functions",
+            "copied",
+            "names",
+            "_packages",
+            "library_classes",
+            "called_methods",
+        ):
             setattr(self, name, getattr(first, name).copy())
         self.objects.follow(first.objects)
 
@@ -380,6 +388,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     # Functions and classes.
 
     def _reduce_function(self, function: FunctionType) -> Any:
+        if settings.is_autospec(function):
+            return self.reduce_unsendable(function, str(cannot_copy(vars(function)["mock"])))
         namespace = function.__globals__
         is_own = (
             function.__module__ in self.modules.own or namespace.get("__name__") in self.modules.own
@@ -410,6 +420,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         uses = uses_of(code)
         self.functions |= uses.functions
         self.names |= uses.names
+        self.called_methods |= uses.methods
         if not os.path.exists(file := code.co_filename):
             self._sources[file] = self._sources.get(file, {}) | self.lines_of(code, uses.last_line)
         names = _names(namespace) if _REFLECTION & uses.variables.keys() else uses.variables

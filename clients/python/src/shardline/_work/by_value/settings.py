@@ -104,7 +104,7 @@ def variables(modules: Modules, mentioned: set[str], *, public: bool = True) -> 
         if type(value) in (staticmethod, classmethod):
             value = value.__func__
         if type(value) is FunctionType:
-            return id(value.__globals__) in own
+            return id(value.__globals__) in own or is_autospec(value)
         if issubclass(type(value), mock):
             return True
         return name in mentioned and owner in mentioned and name[:2] != "__" and is_plain(value)
@@ -126,6 +126,11 @@ def variables(modules: Modules, mentioned: set[str], *, public: bool = True) -> 
                         yield module, _set_in_class, (name, attribute, each)
         if chosen:
             yield module, _set_variables, chosen
+
+
+def is_autospec(function: FunctionType) -> bool:
+    """Return whether `unittest.mock` has made this function."""
+    return hasattr(function, "_mock_children")
 
 
 def is_plain(value: Any, depth: int = 8) -> bool:
