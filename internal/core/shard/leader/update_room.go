@@ -86,7 +86,7 @@ func (l *leader) hasRoomToCreate(f *family, r *round) bool {
 		return true
 	}
 	p := queue[at]
-	if slices.ContainsFunc(queue[at:], func(later *machine.Pending) bool { return createsAsMuch(later, p) }) {
+	if finishCreatesAsMuch(queue, r.Sought) {
 		return true
 	}
 	c := f.creators[p.Number]
@@ -98,11 +98,21 @@ func (l *leader) hasRoomToCreate(f *family, r *round) bool {
 	return c.quota != nil
 }
 
-// createsAsMuch reports whether a finish, which needs no room, would create a tuple as large as a client's but for one number.
-func createsAsMuch(finish, client *machine.Pending) bool {
+// finishCreatesAsMuch reports whether a finish, which needs no room, would create a tuple as large, but for one number,
+// as any that clients' updates of its pattern may store. All of those count, since they run once the tuple is there.
+func finishCreatesAsMuch(queue []*machine.Pending, sought command.Sought) bool {
 	const numberBytes = 8
-	size := len(finish.Update.Initial)
-	return finish.Request == nil && finish.Sought == client.Sought && size > 0 && size+numberBytes >= len(client.Update.Initial)
+	var created, stored int64
+	for _, p := range queue {
+		switch {
+		case p.Sought != sought:
+		case p.Request == nil:
+			created = max(created, int64(len(p.Update.Initial)))
+		default:
+			stored = max(stored, mostGrowth(&p.Update))
+		}
+	}
+	return created > 0 && created+numberBytes >= stored
 }
 
 // endCreators gives back the room of the updates that are no longer pending.

@@ -18,6 +18,9 @@ import (
 // triedBytes is the size of outcomes at which a part leaves the rest of a Try for later.
 const triedBytes = limits.TupleBytes
 
+// deferredCode marks the undecided outcome of a trial that waits for room. No client sees it.
+const deferredCode = "deferred"
+
 func (m *Machine) resolve(c *command.Resolve) {
 	bag := store.NewBagKey(c.Space, wire.Waiting, c.Signature)
 	findings, isBusy := map[command.Sought]*command.Finding{}, map[uint32]bool{}
@@ -165,10 +168,14 @@ func (m *Machine) LastTry(c *command.Try) (number uint64, outcomes []command.Out
 
 // runTrials refuses growth on a full disk. A finish's update cannot be refused, so it waits, with all that follow it.
 func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []command.Outcome) {
-	size := 0
+	size, isHeld := 0, map[string]bool{} // Clients' updates of one pattern keep their order.
 	for i := 0; i < len(c.Trials) && size < triedBytes; i++ {
 		trial, grows := &c.Trials[i], false
-		if trial.Update.Follows && i > 0 && outcomes[i-1].Status == command.Undecided || m.defersTrial(c.Space, trial, d) {
+		if m.defersTrial(c.Space, trial, d) {
+			outcomes, isHeld[string(trial.Update.Pattern)] = append(outcomes, command.Outcome{Code: deferredCode}), true
+			continue
+		}
+		if trial.Update.Follows && i > 0 && outcomes[i-1].Status == command.Undecided || !trial.IsEffect && isHeld[string(trial.Update.Pattern)] {
 			outcomes = append(outcomes, command.Outcome{})
 			continue
 		}
@@ -222,7 +229,8 @@ func (m *Machine) tryEffect(space uint64, u *wire.Update) command.Outcome {
 // tried sends the rest of a Try again if its shard first needed a part.
 func (m *Machine) tried(c *command.Tried) {
 	outcomes, again := c.Outcomes, uint64(0)
-	m.endPending(store.NewBagKey(c.Space, wire.Waiting, c.Signature), func(p *Pending) bool {
+	bag, isDeferred := store.NewBagKey(c.Space, wire.Waiting, c.Signature), map[*Pending]bool{}
+	m.endPending(bag, func(p *Pending) bool {
 		if p.Try != c.Number || p.Shard != c.Shard {
 			return false
 		}
@@ -242,6 +250,9 @@ func (m *Machine) tried(c *command.Tried) {
 			outcome, outcomes = outcomes[0], outcomes[1:]
 		}
 		if outcome.Status == command.Undecided {
+			if outcome.Code == deferredCode {
+				isDeferred[p] = true
+			}
 			return m.isDecided(p)
 		}
 		if outcome.Tuples = bytes.Clone(outcome.Tuples); p.Request == nil && len(outcome.Tuples) > 0 {
@@ -252,4 +263,24 @@ func (m *Machine) tried(c *command.Tried) {
 		m.recordPending(p, outcome)
 		return true
 	})
+	if len(isDeferred) > 0 && m.Version() >= wire.Version5 {
+		m.requeueDeferred(bag, isDeferred)
+	}
+}
+
+// requeueDeferred moves updates that wait for room to the end of their queue, as if they had been cancelled and sent again,
+// so that later batches get their turn. Their clients' later updates go with them, and so keep their order.
+func (m *Machine) requeueDeferred(bag store.BagKey, isDeferred map[*Pending]bool) {
+	var moved []*Pending
+	waits := map[uint64]bool{}
+	m.endPending(bag, func(p *Pending) bool {
+		if p.Request == nil || p.IsSent() || !isDeferred[p] && !waits[p.Request.Client] {
+			return false
+		}
+		moved, waits[p.Request.Client] = append(moved, p), true
+		return true
+	})
+	for _, p := range moved {
+		m.postpone(bag.Space(), *p)
+	}
 }
