@@ -137,7 +137,7 @@ Eight cores carried only 200 to 750 of the check's 1,000 jobs a second, and a ho
 | Request | Hops in a row | Left to try |
 |---|---|---|
 | A named open `move` to another space | About nine: its turn, the name's record, the last attempt, a reservation, the record again, and a shipment | A time-out closes the shipment, often just before it would end. Close it only if its target has stalled. |
-| A `wait` | Four: its stages' pasts, a probe's two rounds, and counts | Since [1192](../bugs/1192-library-wait-on-a-wrong-pattern.md), the check's keyed waits each make 11 counts of all shards, and used to make two. Send them as one call to each shard. |
+| A `wait` | Four: its stages' pasts, a probe's two rounds, and counts | Since [1192](1192-library-wait-on-a-wrong-pattern.md), the check's keyed waits each make 11 counts of all shards, and used to make two. Send them as one call to each shard. |
 | A scan with few matches | One for each shard | Pass the empty shards as `held` does. |
 
 With 128 MiB, collecting garbage also takes 20 to 30% of a node's time. The unexplained failures of the short form and of `recover` fit all this, but their seeds were not run again.

@@ -194,6 +194,17 @@ def test_a_call_leaves_nothing_in_its_process(call, tmp_path):
     assert len(drawn) == 4
 
 
+def test_a_time_zone_does_not_outlive_its_variable(call):
+    def meddle():
+        os.environ["TZ"] = "ODD-9:17"
+        time.tzset()
+        del os.environ["TZ"]
+
+    before = call(time.localtime, 0)
+    call(meddle)
+    assert call(time.localtime, 0) == before
+
+
 def test_a_library_has_the_program_s_assignments_only_in_its_calls(with_library):
     with_library(
         "KEY, LIMIT, CACHE = '', 1, {}\nget = lambda: KEY + '!'",

@@ -190,7 +190,27 @@ def test_map_sends_a_set_or_a_class_as_it_was_yielded(with_executor):
         def steps(given):
             for Config.rate in range(1, 5):
                 chosen.add(Config.rate)
+                steps.rate = Config.rate
                 yield given
         assert list(executor.map(lambda each=chosen: len(each), steps(chosen))) == [1, 2, 3, 4]
         assert list(executor.map(lambda each=Config: each.rate, steps(Config))) == [1, 2, 3, 4]
+        assert list(executor.map(lambda each=steps: each.rate, steps(steps))) == [1, 2, 3, 4]
     """)
+
+
+@pytest.mark.parametrize(("mode", "constant"), [("rb", "range(2)"), ("wb", "[0, 1]")])
+def test_a_compressed_file_costs_no_other_finalizer_its_constants(run, mode, constant):
+    script = f"""
+        import gzip
+        class Log:
+            columns = {constant}
+            def __init__(self): self.file = open("log", "w")
+            def __del__(self): print(*self.columns, file=self.file, flush=True)
+        class Job:
+            def __call__(self, job): self.log, self.file = Log(), gzip.open("a.gz", "{mode}")
+        gzip.open("a.gz", "wb").close()
+        space.out("job", 1)
+        space.work(Job(), "job", int, processes=1, until_done=True)
+        print(open("log").read())
+    """
+    assert run(script).split() == ["0", "1"]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import hashlib
 import pickle
 from collections.abc import Iterable
@@ -57,6 +58,9 @@ def _fingerprint(
                 for name, each in vars(value).items()
             },
         )
+    elif isinstance(value, FunctionType):
+        enclosed = [gc.get_referents(cell) for cell in value.__closure__ or ()]
+        value = enclosed, value.__defaults__, value.__kwdefaults__, list(vars(value).items())
     digest = hashlib.sha256()
     file = SimpleNamespace(write=lambda data: digest.update(pickle.PickleBuffer(data).raw()))
     dumper = _Shallow(file, pickle.HIGHEST_PROTOCOL)

@@ -79,15 +79,13 @@ class _Pickler(pickler.Pickler):
     def changeable(self) -> dict[int, object]:
         """The copied objects that can change in place, by their IDs."""
         fixed = CodeType, getattr(sys.modules.get("numpy"), "dtype", CodeType)
-        if self.is_constant:
-            return {}
         copied = [value for _, value in self.memo.copy().values()]
         copied += [value for value, _ in self._recipes.values()]
         return {
             id(value): value
             for value in copied
             if not (cannot_change(value) or issubclass(type(value), fixed))
-            or (issubclass(type(value), type) and self._is_own(value))
+            or (issubclass(type(value), (type, FunctionType)) and self._is_own(value))
         }
 
     def dump_arguments(self, first: _Pickler, arguments: object) -> None:

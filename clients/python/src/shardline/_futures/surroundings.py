@@ -129,9 +129,9 @@ class Surroundings:
             for name in environment.keys() - self._environment.keys():
                 del os.environb[name]
             os.environb.update(self._environment)
-            time.tzset()
             if tempfile := sys.modules.get("tempfile"):
                 vars(tempfile)["tempdir"] = None
+        time.tzset()
         os.umask(self._umask)
         os.chdir(self._folder)
 

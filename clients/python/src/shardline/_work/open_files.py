@@ -46,7 +46,8 @@ def close_compressed(pid: int) -> None:
     kinds = _loaded(_ARCHIVES | _COMPRESSORS)
     if pid != os.getpid() or not (found := kinds and _instances(*kinds)):
         return
-    _drop_writers((io.IOBase, *kinds))
+    if any(map(_is_output, found)):
+        _drop_writers((io.IOBase, *kinds))
     members = _instances(*_loaded({"zipfile": "_ZipWriteFile"}))
     texts = [
         each for each in _instances(io.TextIOWrapper) if _is_open(each) and each.buffer in members
@@ -66,6 +67,7 @@ def close_compressed(pid: int) -> None:
 def _drop_writers(files: tuple[type, ...]) -> None:
     """Empty the program's variables, since a writer in one may hold rows until it is freed."""
     from .by_value.modules import Modules
+    from .by_value.settings import is_plain
 
     kept = *files, type, FunctionType, type(len), ModuleType, str, bytes, int, float
     variables: list[tuple[int, Callable[[str, None], None], str]] = []
@@ -84,6 +86,7 @@ def _drop_writers(files: tuple[type, ...]) -> None:
                 name.startswith("__")
                 or issubclass(type(value), kept)
                 or hasattr(type(value), "__get__")
+                or is_plain(value)
             )
         ]
     for turn in range(3):
@@ -121,6 +124,12 @@ def _is_open(file: Any) -> bool:
         return not file.closed
     except ValueError:  # It was detached.
         return False
+
+
+def _is_output(file: Any) -> bool:
+    if isinstance(file, io.IOBase):
+        return _is_open(file) and file.writable()
+    return getattr(file, "mode", "r") != "r"
 
 
 def _writes_to_a_file(file: Any) -> bool:

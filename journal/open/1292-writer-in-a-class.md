@@ -5,3 +5,4 @@
 - **Cause.** The fix of 1144 freed only the modules' variables.
 - **Fix.** The attributes of the program's functions and plain classes are freed too.
 - **Test.** `test_a_writer_in_a_class_is_freed_before_its_file_is_closed`.
+- **Open.** A writer in `functools.cache`, a default argument or a class with a metaclass is still cut short. A finalizer that only the job's callable holds finds other objects than plain data emptied. Listing places does not end; free the writer by its referrers, or close files only after Python's own teardown.
