@@ -5,7 +5,7 @@ import os
 import subprocess
 import tempfile
 
-COMMITS = {"0.2": "b09b0e1", "0.3": "05dc9b3"}
+COMMITS = {"0.2": "b09b0e1", "0.3": "05dc9b3", "0.4": "5b892d3d"}
 
 
 @functools.cache

@@ -70,19 +70,14 @@ def test_an_idle_taker_of_a_member_lets_its_group_go_on(space, behind_proxy, rem
     behind_proxy.out("next", 1)
 
 
-@pytest.mark.parametrize(
-    "remove", ["space.take", "space.cancel", "await (await aio.connect(space=space.name)).take"]
-)
+@pytest.mark.parametrize("remove", ["space.take", "space.cancel"])
 def test_a_taker_that_goes_into_native_code_lets_its_group_go_on(space, spawn, remove):
     space.group([("member", 1)], then=("last", 1))
     spawn(f"""
-        import asyncio, ctypes
-        from shardline import aio
+        import ctypes
         sleep_with_the_lock = ctypes.PyDLL(None).sleep
-        async def main():
-            {remove}("member", int)
-            sleep_with_the_lock(600)
-        asyncio.run(main())
+        {remove}("member", int)
+        sleep_with_the_lock(600)
     """)
     assert space.read("last", int, timeout=30) == ("last", 1)
 

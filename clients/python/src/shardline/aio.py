@@ -584,7 +584,7 @@ class Space:
             link.submit(call)
             await ended
             if call.reply is not None:
-                return link.collect(call)
+                return call.collect()
         except GeneratorExit:  # the coroutine is being destroyed, and may not wait
             link.abandon(call, ignore)
             raise

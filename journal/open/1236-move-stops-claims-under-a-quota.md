@@ -6,3 +6,4 @@
 - **Fix.** A booking says how much of its room is for tuples that are not known to be stored, and claims leave that out. Writes still count it.
 - **Test.** `sim.TestTuplesOnTheirWayStopNoClaimUnderAQuota`.
 - **Cost.** A booking has three sizes for each space instead of two.
+- **Open.** A tester showed the same refusals in a half-upgraded cluster. Try booking only stored sizes below version 5.

@@ -7,3 +7,4 @@
 - **Test.** `test_a_setting_that_is_given_up_is_cancelled` and `gateway.TestASettingThatArrivesCancelledDoesNotRun`.
 - **Failed attempt.** Sending the cancel alone, as Go did, saved the pause but not the results, since the client reconnected.
 - **Cost.** A setting no longer waits a second past its time-out for its outcome. The libraries of 0.4 still send no cancel.
+- **Open.** A node's request to the catalog outlives the cancel by up to 5 s of waking time. So an `unpause` at a node that then freezes can undo a later pause. Withdraw it when its request ends.
