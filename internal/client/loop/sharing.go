@@ -125,7 +125,8 @@ func (s *sharing) noteEnd(l *loop, err error) error {
 	l.portion.isJobless.Store(true)
 	l.hasWork(false)
 	isOwn := func(own error) bool { return errors.Is(err, own) }
-	if slices.ContainsFunc([]error{campaign.ErrParked, ErrNoJobs, ErrJobsLeft, ErrWorkerBroken, &errcode.Error{Code: errcode.NoSpace}}, isOwn) {
+	_, wasEmptied := errors.AsType[EmptiedError](err)
+	if wasEmptied || slices.ContainsFunc([]error{campaign.ErrParked, ErrNoJobs, ErrJobsLeft, ErrWorkerBroken, &errcode.Error{Code: errcode.NoSpace}}, isOwn) {
 		l.space.Session.Log("the space %q is no longer served: %v", l.space.Name, err)
 		return fmt.Errorf("in the space %q: %w", l.space.Name, err)
 	}

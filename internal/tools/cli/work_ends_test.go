@@ -119,6 +119,24 @@ func TestEmptyingASpaceDoesNotFinishItsCampaign(t *testing.T) {
 	}})
 }
 
+func TestAWorkerGoesOnWithItsOtherSpacesWhenOneIsEmptied(t *testing.T) {
+	runAll(t, map[string]func(*shell){"under a job": func(s *shell) {
+		other := s.space + "-other"
+		s.ok("space", "create", other)
+		s.ok("out", "--space", other, `("job", 0, "emptied")`)
+		s.add("a")
+		held, _, _ := strings.Cut(s.ok("claim", jobs), "\t")
+		worker := s.start("work", jobs, "--space", other+","+s.space, "--until-done", "--", s.script(`echo > began.$3; until [ -e go ]; do sleep 0.02; done; echo "('result', $2)"`))
+		s.awaitFile("began.emptied")
+		s.ok("space", "empty", other)
+		s.ok("out", `("job", 1, "b")`, `("job", 2, "c")`, `("job", 3, "d")`)
+		s.ok("finish", held)
+		s.write("go", "")
+		require.Contains(s, worker.exits(3), "3 jobs finished")
+		s.sameLines(numbered("(\"result\", %d)\n", 1, 4), s.ok("scan", childResults))
+	}})
+}
+
 func TestAWorkerLeavesTheNextCampaignOfAnEmptiedSpaceAlone(t *testing.T) {
 	withSlots := func(slots string) func(*shell) {
 		return func(s *shell) {

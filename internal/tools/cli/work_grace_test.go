@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +17,8 @@ func TestSignalGrace(t *testing.T) {
 		"late signal":                    lateSignal(),
 		"late signal, with a time limit": lateSignal("--time-limit", "1h"),
 		"late signal, with one try":      lateSignal("--tries", "1"),
+		"late signal, by default":        lateSignalByDefault("0"),
+		"late signal, after a failure":   lateSignalByDefault("1"),
 		"other patterns":                 otherPatternsDoNotWait,
 		"no program":                     childWithoutHoldDoesNotWait,
 		"killed worker":                  killedWorkerStoresNoHeldResult,
@@ -46,6 +49,21 @@ func lateSignal(flags ...string) func(*shell) {
 		s.awaitFile("waiting")
 		require.Contains(s, worker.signal(syscall.SIGTERM).exits(0), "0 jobs finished, 0 failed (0 parked), 4 handed back")
 		s.isUntouched(4)
+	}
+}
+
+// lateSignalByDefault stops a worker whose slot waits out the grace of a program that has exited with this code.
+func lateSignalByDefault(code string) func(*shell) {
+	return func(s *shell) {
+		s.add(code, code)
+		worker := s.start("work", jobs, "--signal-grace", "1h", "--tries", "1", "--", s.script("echo $$ > pid\n"+stoppedScript))
+		s.until(func() bool {
+			line, isWhole := strings.CutSuffix(s.read("pid"), "\n")
+			pid, _ := strconv.Atoi(line)
+			return isWhole && syscall.Kill(pid, 0) != nil
+		})
+		require.Contains(s, worker.signal(syscall.SIGTERM).exits(0), "0 jobs finished, 0 failed (0 parked), 1 handed back")
+		s.isUntouched(2)
 	}
 }
 

@@ -197,12 +197,12 @@ func TestCampaignSurvivesTheLossOfANodeAndAWorker(t *testing.T) {
 		fmt.Fprintf(&want, "result,%d,%d\n", i, i+1)
 	}
 	pattern := s.ok("load", s.write("library.smi", file.String()), "--as", "job", "--number")
-	work := func(program string) *process {
-		return s.start("work", pattern, "-j", "2", "--ahead", "--lease", "1s", "--until-done", "--keep-max", "best:1", "--", program)
+	work := func(args ...string) *process {
+		return s.start(append([]string{"work", pattern, "-j", "2", "--lease", "1s", "--until-done", "--keep-max", "best:1"}, args...)...)
 	}
-	doomed := work(s.script("exec sleep 600"))
+	doomed := work("--ahead", "--", s.script("exec sleep 600"))
 	s.untilPrints(`"claimed":2`, "count", pattern, "--json")
-	survivors := []*process{work(examplePath(t, "score.sh")), work(examplePath(t, "score.sh"))}
+	survivors := []*process{work("--ahead", "--", examplePath(t, "score.sh")), work("--", examplePath(t, "score.sh"))}
 	s.until(func() bool { done, _ := strconv.Atoi(s.ok("count", results)); return done >= 20 })
 	s.cluster.Kill(s.busiestNode())
 	doomed.kill()

@@ -2,11 +2,13 @@ package cli_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestASignalToAProgramsGroup(t *testing.T) {
@@ -22,6 +24,9 @@ func TestASignalToAProgramsGroup(t *testing.T) {
 		"its own is harmless": finishesAtOnce(`trap '' TERM; kill 0`),
 		"that of its own child is harmless": finishesAtOnce(`trap '' TERM; (kill 0; echo > sent; exec sleep 600) > /dev/null &
 until [ -e sent ]; do sleep 0.02; done`),
+		"the hangup of its own terminal is harmless": func(s *shell) {
+			finishesAtOnce("true < " + s.spareTerminal() + " && true < /dev/tty")(s)
+		},
 		"it leads its group, and has no input": finishesAtOnce(`kill -0 -$$ && [ /proc/$$/fd/0 -ef /dev/null ]`),
 		"no other process looks like it": func(s *shell) {
 			s.add(rand.Text())
@@ -43,6 +48,17 @@ func finishesAtOnce(script string) func(*shell) {
 		s.add("a")
 		require.Contains(s, s.ok("work", jobs, "--until-done", "--", s.script(script)), finishedAtOnce)
 	}
+}
+
+// spareTerminal returns the path of a terminal that belongs to no session.
+func (s *shell) spareTerminal() string {
+	master, err := unix.Open("/dev/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_CLOEXEC, 0)
+	require.NoError(s, err)
+	s.Cleanup(func() { _ = unix.Close(master) })
+	require.NoError(s, unix.IoctlSetPointerInt(master, unix.TIOCSPTLCK, 0))
+	number, err := unix.IoctlGetUint32(master, unix.TIOCGPTN)
+	require.NoError(s, err)
+	return fmt.Sprint("/dev/pts/", number)
 }
 
 // signalGroup signals the group that is named in the file "group", from a process that is gone when it returns.

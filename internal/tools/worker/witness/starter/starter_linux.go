@@ -105,6 +105,7 @@ func (w *watch) detach() {
 //go:norace
 //go:nocheckptr
 func (w *watch) awaitStop() syscall.Signal {
+	const sentByKernel = 0x80
 	for {
 		number, _, errno := syscall.RawSyscall6(syscall.SYS_RT_SIGTIMEDWAIT, uintptr(unsafe.Pointer(&w.all)), uintptr(unsafe.Pointer(&w.signal)), 0, maskBytes, 0, 0)
 		switch signal, sender := syscall.Signal(number), uintptr(w.signal.sender); {
@@ -112,6 +113,7 @@ func (w *watch) awaitStop() syscall.Signal {
 		case errno != 0 || signal == Dismissal:
 			return 0
 		case signal != syscall.SIGTERM && signal != syscall.SIGINT && signal != syscall.SIGHUP || sender == w.leader:
+		case signal == syscall.SIGHUP && w.signal.code == sentByKernel: // The program had a terminal, and has exited.
 		case sender == 0: // It is outside this container.
 			return signal
 		default:
