@@ -1,6 +1,6 @@
 # The state of every bug
 
-The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Version 5 is not released, and may still change. Some testers only reran a bug's case. The dashboard's cases each show one of their bug's symptoms.
+The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Version 5 is not released, and may still change. Some testers only reran a bug's case. The fixes of 1211, 1256, 1258, 1291 and 1294 were amended after their last tester. A fixed bug's file names any limit that is left.
 
 | Bug | Kind | State |
 |--:|---|---|
@@ -9,18 +9,18 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 456 | Loss | [Open](456-first-row-of-column-words.md); given up, with a proof |
 | 900 | Loss | Fixed, and tried by a tester |
 | 908 | Loss | Fixed, and tried by a tester |
-| 909 | Loss, Wrong answer | Fixed; awaits a tester |
+| 909 | Loss, Wrong answer | Fixed, and tried by a tester |
 | 910 | Loss | Fixed, and tried by a tester |
 | 912 | Loss | Fixed, and tried by a tester |
 | 913 | Loss | Fixed, and tried by a tester |
 | 923 | Loss | Fixed, and tried by a tester |
-| 929 | Loss | Fixed; awaits a tester |
-| 930 | Loss | Fixed; awaits a tester |
+| 929 | Loss | Fixed, and tried by a tester |
+| 930 | Loss | Fixed, and tried by a tester |
 | 931 | Loss | Fixed, and tried by a tester |
-| 934 | Loss | Fixed; awaits a tester |
-| 935 | Loss | Fixed; awaits a tester |
-| 936 | Loss | Fixed; awaits a tester |
-| 939 | Loss | Fixed; awaits a tester |
+| 934 | Loss | Fixed, and tried by a tester |
+| 935 | Loss | Fixed, and tried by a tester |
+| 936 | Loss | Fixed, and tried by a tester |
+| 939 | Loss | Fixed, and tried by a tester |
 | 941 | Loss | [Open](941-background-process.md); given up, after two attempts and with a proof |
 | 950 | Loss | Fixed, and tried by a tester |
 | 951 | Loss | Fixed, and tried by a tester |
@@ -34,33 +34,36 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 969 | Loss | Fixed, and tried by a tester |
 | 986 | Loss | Fixed, and tried by a tester |
 | 1100 | Loss | Fixed, and tried by a tester |
-| 1102 | Loss | Fixed; awaits a tester |
+| 1102 | Loss | Fixed, and tried by a tester |
 | 1103 | Loss | Fixed, and tried by a tester |
 | 1105 | Loss | Fixed, and tried by a tester |
 | 1107 | Loss | Fixed, and tried by a tester |
-| 1120 | Loss | Fixed; awaits a tester |
-| 1121 | Loss | Fixed; awaits a tester |
-| 1130 | Loss | Fixed; awaits a tester |
-| 1131 | Loss | Fixed; awaits a tester |
-| 1144 | Loss | Fixed; awaits a tester |
+| 1120 | Loss | Fixed, and tried by a tester |
+| 1121 | Loss | Fixed, and tried by a tester |
+| 1130 | Loss | Fixed, and tried by a tester |
+| 1131 | Loss | Fixed, and tried by a tester |
+| 1144 | Loss | Fixed, and tried by a tester |
 | 1150 | Loss | Fixed, and tried by a tester |
-| 1167 | Loss | Fixed; awaits a tester |
-| 1170 | Loss | Fixed; awaits a tester |
+| 1167 | Loss | Fixed, and tried by a tester |
+| 1170 | Loss | Fixed, and tried by a tester |
 | 1171 | Loss | Fixed, and tried by a tester |
-| 1172 | Loss | Fixed; awaits a tester |
+| 1172 | Loss | Fixed, and tried by a tester |
 | 1175 | Loss | Fixed, and tried by a tester |
 | 1176 | Loss | Fixed, and tried by a tester |
 | 1180 | Loss | Fixed, and tried by a tester |
 | 1181 | Loss | Fixed, and tried by a tester |
 | 1182 | Loss | Fixed, and tried by a tester |
 | 1183 | Loss | Fixed, and tried by a tester |
-| 1184 | Loss | Fixed; awaits a tester; if no survivor knows that the cap was lifted, `recover` can only list it |
-| 1188 | Loss | Fixed; awaits a tester |
+| 1184 | Loss | Fixed, and tried by a tester; if no survivor knows that the cap was lifted, `recover` can only list it |
+| 1188 | Loss | Fixed, and tried by a tester |
 | 1191 | Loss | [Open](1191-silent-tcp-balancer.md) |
 | 1195 | Loss | Fixed, and tried by a tester |
 | 1212 | Loss | Fixed, and tried by a tester |
-| 1220 | Loss | Fixed; awaits a tester |
+| 1215 | Loss | Fixed; awaits a tester |
+| 1220 | Loss | Fixed, and tried by a tester |
 | 1260 | Loss | Fixed, and tried by a tester |
+| 1292 | Loss | [Open](1292-writer-in-a-class.md) |
+| 1296 | Loss | Fixed; awaits a tester |
 | 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md); given up, with a proof |
 | 457 | Wrong answer | [Open](457-stage-that-02-finished.md); given up, with a proof |
 | 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md) |
@@ -81,22 +84,22 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 920 | Wrong answer | Fixed, and tried by a tester |
 | 921 | Wrong answer | Fixed, and tried by a tester |
 | 922 | Wrong answer | Fixed, and tried by a tester |
-| 924 | Wrong answer | Fixed; awaits a tester |
-| 925 | Wrong answer | Fixed; awaits a tester |
+| 924 | Wrong answer | Fixed, and tried by a tester |
+| 925 | Wrong answer | Fixed, and tried by a tester |
 | 926 | Wrong answer | [Open](926-earlier-results-over-http.md) |
 | 927 | Wrong answer | Fixed, and tried by a tester |
 | 928 | Wrong answer | [Open](928-group-signal-stores-half-a-job.md) |
-| 932 | Wrong answer | Fixed; awaits a tester |
-| 933 | Wrong answer | Fixed; awaits a tester |
+| 932 | Wrong answer | Fixed, and tried by a tester |
+| 933 | Wrong answer | Fixed, and tried by a tester |
 | 937 | Wrong answer | Fixed, and tried by a tester |
-| 938 | Wrong answer | Fixed; awaits a tester |
+| 938 | Wrong answer | Fixed, and tried by a tester |
 | 940 | Wrong answer | Fixed, and tried by a tester |
 | 942 | Wrong answer | Fixed, and tried by a tester |
-| 943 | Wrong answer | Fixed; awaits a tester |
+| 943 | Wrong answer | Fixed, and tried by a tester |
 | 944 | Wrong answer | Fixed, and tried by a tester |
 | 945 | Wrong answer | Fixed, and tried by a tester |
 | 946 | Wrong answer | Fixed, and tried by a tester |
-| 947 | Wrong answer | Fixed; awaits a tester |
+| 947 | Wrong answer | Fixed, and tried by a tester |
 | 948 | Wrong answer | Fixed, and tried by a tester |
 | 949 | Wrong answer | Fixed, and tried by a tester |
 | 955 | Wrong answer | Fixed, and tried by a tester |
@@ -128,7 +131,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1104 | Wrong answer | Fixed, and tried by a tester |
 | 1106 | Wrong answer | Fixed, and tried by a tester |
 | 1109 | Wrong answer | Fixed, and tried by a tester |
-| 1147 | Wrong answer | Fixed; awaits a tester |
+| 1147 | Wrong answer | Fixed, and tried by a tester |
 | 1151 | Wrong answer | Fixed, and tried by a tester |
 | 1152 | Wrong answer | Fixed, and tried by a tester |
 | 1153 | Wrong answer | Fixed, and tried by a tester |
@@ -137,41 +140,50 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1157 | Wrong answer | Fixed, and tried by a tester |
 | 1158 | Wrong answer | Fixed, and tried by a tester |
 | 1159 | Wrong answer | Fixed, and tried by a tester |
-| 1160 | Wrong answer | Fixed; awaits a tester |
+| 1160 | Wrong answer | Fixed, and tried by a tester |
 | 1161 | Wrong answer | [Open](1161-late-undo-of-a-member.md) |
 | 1173 | Wrong answer | Fixed, and tried by a tester |
 | 1174 | Wrong answer | Fixed, and tried by a tester |
 | 1177 | Wrong answer | Fixed, and tried by a tester |
-| 1186 | Wrong answer | Fixed; awaits a tester |
+| 1186 | Wrong answer | Fixed, and tried by a tester |
 | 1190 | Wrong answer | Fixed, and tried by a tester |
-| 1192 | Wrong answer | Fixed; awaits a tester |
+| 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md); a fix was undone, since it failed empty batches |
 | 1193 | Wrong answer | Fixed, and tried by a tester |
 | 1194 | Wrong answer | Fixed, and tried by a tester; each call gets a seed derived from the program's, so its finder's case, which asks for the plain call's number, fails |
 | 1231 | Wrong answer | Fixed, and tried by a tester |
-| 1233 | Wrong answer | Open |
-| 1234 | Wrong answer | Open |
+| 1233 | Wrong answer | Fixed, and tried by a tester |
+| 1234 | Wrong answer | [Open](1234-settings-do-not-follow-sums-to-floats.md) |
+| 1236 | Wrong answer | [Open](1236-move-stops-claims-under-a-quota.md) |
+| 1238 | Wrong answer | Fixed, and tried by a tester |
+| 1241 | Wrong answer | Fixed, and tried by a tester |
+| 1243 | Wrong answer | [Open](1243-export-of-text-loads-as-ints-under-as.md) |
 | 1250 | Wrong answer | Fixed, and tried by a tester |
-| 1251 | Wrong answer | Fixed; awaits a tester |
+| 1251 | Wrong answer | Fixed, and tried by a tester |
 | 1252 | Wrong answer | [Open](1252-cached-loaders-settings.md) |
-| 1256 | Wrong answer | Fixed; awaits a tester |
-| 1257 | Wrong answer | Fixed; awaits a tester |
-| 1258 | Wrong answer | Fixed; awaits a tester |
+| 1256 | Wrong answer | Fixed, and tried by a tester |
+| 1257 | Wrong answer | Fixed, and tried by a tester |
+| 1258 | Wrong answer | Fixed, and tried by a tester |
 | 1261 | Wrong answer | Fixed, and tried by a tester |
-| 1265 | Wrong answer | Fixed; awaits a tester |
-| 1266 | Wrong answer | Fixed; awaits a tester |
+| 1265 | Wrong answer | Fixed, and tried by a tester |
+| 1266 | Wrong answer | Fixed, and tried by a tester |
 | 1280 | Wrong answer | Fixed; awaits a tester |
+| 1290 | Wrong answer | [Open](1290-abandoned-python-setting-undoes-later-ones.md) |
+| 1291 | Wrong answer | Fixed, and tried by a tester |
+| 1294 | Wrong answer | Fixed, and tried by a tester |
 | 460 | Security | Fixed, and tried by a tester; `export` now refuses such text, so the original case, which forbids a refusal, fails |
 | 760 | Security | Fixed, and tried by a tester |
 | 990 | Security | Fixed, and tried by a tester |
 | 991 | Security, Wrong answer | Fixed, and tried by a tester |
-| 992 | Security | Fixed; awaits a tester |
-| 993 | Security | Fixed; awaits a tester |
-| 994 | Security | Fixed; awaits a tester |
-| 995 | Security | Fixed; awaits a tester |
+| 992 | Security | Fixed, and tried by a tester |
+| 993 | Security | Fixed, and tried by a tester |
+| 994 | Security | Fixed, and tried by a tester |
+| 995 | Security | Fixed, and tried by a tester |
 | 996 | Security | Fixed, and tried by a tester |
 | 1110 | Security | Fixed, and tried by a tester; answers of up to 4 KiB stay uncounted |
 | 1168 | Security | Fixed, and tried by a tester |
 | 1235 | Security | Fixed, and tried by a tester |
+| 1282 | Security | [Open](1282-large-update-passes-a-quota-beside-a-finish.md) |
+| 1293 | Security | Fixed; awaits a tester |
 | 88 | Hang | Open |
 | 89 | Hang | Open |
 | 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
@@ -186,50 +198,53 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 982 | Hang | Fixed, and tried by a tester |
 | 983 | Hang | Fixed, and tried by a tester |
 | 999 | Hang | Fixed, and tried by a tester |
-| 1001 | Hang | Fixed; awaits a tester |
+| 1001 | Hang | [Open](1001-jobs-with-values-deadlock.md) |
 | 1002 | Hang | Fixed, and tried by a tester |
 | 1003 | Hang | Fixed, and tried by a tester |
-| 1004 | Hang | Fixed; awaits a tester |
-| 1005 | Hang | Fixed; awaits a tester |
+| 1004 | Hang | Fixed, and tried by a tester |
+| 1005 | Hang | Fixed, and tried by a tester |
 | 1006 | Hang | Fixed, and tried by a tester |
-| 1007 | Hang | Fixed; awaits a tester |
+| 1007 | Hang | Fixed, and tried by a tester |
 | 1008 | Hang | Fixed, and tried by a tester |
 | 1009 | Hang | [Open](1009-named-takes-wait-for-the-home.md) |
 | 1010 | Hang | Fixed, and tried by a tester |
 | 1011 | Hang | Fixed, and tried by a tester |
 | 1014 | Hang | Fixed, and tried by a tester |
 | 1015 | Hang | Open |
-| 1016 | Hang | Fixed; awaits a tester |
-| 1017 | Hang | Fixed; awaits a tester |
+| 1016 | Hang | Fixed, and tried by a tester |
+| 1017 | Hang | Fixed, and tried by a tester |
 | 1018 | Hang | Fixed, and tried by a tester |
 | 1022 | Hang | Fixed, and tried by a tester |
 | 1023 | Hang | Fixed; awaits a tester |
 | 1024 | Hang | Fixed, and tried by a tester |
-| 1025 | Hang | Fixed; awaits a tester |
+| 1025 | Hang | Fixed, and tried by a tester |
 | 1026 | Hang | Fixed, and tried by a tester |
-| 1027 | Hang | Fixed; awaits a tester |
-| 1028 | Hang | Fixed; awaits a tester |
+| 1027 | Hang | Fixed, and tried by a tester |
+| 1028 | Hang | Fixed, and tried by a tester |
 | 1029 | Hang | Fixed, and tried by a tester |
 | 1030 | Hang | Fixed, and tried by a tester |
-| 1031 | Hang | Fixed; awaits a tester |
+| 1031 | Hang | Fixed, and tried by a tester |
 | 1032 | Hang | Fixed, and tried by a tester |
 | 1122 | Hang | Fixed, and tried by a tester |
 | 1132 | Hang | Fixed, and tried by a tester |
-| 1148 | Hang | Fixed; awaits a tester |
+| 1148 | Hang | Fixed, and tried by a tester |
 | 1155 | Hang | Fixed, and tried by a tester |
 | 1162 | Hang | Fixed; awaits a tester |
-| 1179 | Hang | Fixed; awaits a tester |
+| 1179 | Hang | Fixed, and tried by a tester |
 | 1187 | Hang | Fixed, and tried by a tester |
 | 1196 | Hang | [Open](1196-recovered-copy-stops-the-original.md) |
 | 1197 | Hang | Open |
-| 1200 | Hang | Fixed; awaits a tester |
-| 1201 | Hang | Fixed; awaits a tester |
+| 1200 | Hang | Fixed, and tried by a tester |
+| 1201 | Hang | Fixed, and tried by a tester |
+| 1202 | Hang | Fixed, and tried by a tester |
 | 1213 | Hang | Open |
-| 1232 | Hang | Open |
+| 1232 | Hang | [Open](1232-cancel-beside-a-dead-shard.md) |
+| 1237 | Hang | [Open](1237-received-member-holds-its-group.md) |
+| 1239 | Hang | [Open](1239-old-takers-group-waits-a-minute.md) |
 | 1263 | Hang | [Open](1263-recount-of-many-groups-stalls-nodes.md) |
-| 1264 | Hang | Fixed; awaits a tester |
-| 1267 | Hang | Fixed; awaits a tester |
-| 1281 | Hang | Fixed; awaits a tester; a finish still waits behind an update of its pattern that would make a larger tuple |
+| 1264 | Hang | Fixed, and tried by a tester |
+| 1267 | Hang | Fixed, and tried by a tester |
+| 1281 | Hang | [Open](1281-update-that-waits-for-room-holds-up-finishes.md) |
 | 823 | Other | Open |
 | 963 | Other | Fixed, and tried by a tester |
 | 964 | Other | Fixed, and tried by a tester |
@@ -243,38 +258,43 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1020 | Other | Open |
 | 1021 | Other | Fixed, and tried by a tester |
 | 1036 | Other | Fixed, and tried by a tester |
-| 1037 | Other | Fixed; awaits a tester |
+| 1037 | Other | Fixed, and tried by a tester |
 | 1038 | Other | Fixed, and tried by a tester |
 | 1039 | Other | Fixed, and tried by a tester |
 | 1040 | Other | Fixed, and tried by a tester |
 | 1047 | Other | Fixed, and tried by a tester |
 | 1101 | Other | Fixed, and tried by a tester |
-| 1108 | Other | Fixed; awaits a tester |
-| 1111 | Other | Fixed; awaits a tester |
+| 1108 | Other | Fixed, and tried by a tester |
+| 1111 | Other | Fixed, and tried by a tester |
 | 1112 | Other | Fixed, and tried by a tester; the libraries gained `acknowledge`, without which its finder's case still fails |
 | 1113 | Other | Fixed, and tried by a tester |
 | 1123 | Other | Fixed, and tried by a tester |
 | 1133 | Other | Fixed, and tried by a tester |
-| 1141 | Other | Fixed; awaits a tester |
-| 1142 | Other | Fixed; awaits a tester |
-| 1143 | Other | Fixed; awaits a tester |
-| 1145 | Other | Fixed; awaits a tester |
-| 1146 | Other | Fixed; awaits a tester |
+| 1141 | Other | Fixed, and tried by a tester |
+| 1142 | Other | Fixed, and tried by a tester |
+| 1143 | Other | Fixed, and tried by a tester |
+| 1145 | Other | Fixed, and tried by a tester |
+| 1146 | Other | Fixed, and tried by a tester |
 | 1163 | Other | Fixed, and tried by a tester |
 | 1165 | Other | Fixed, and tried by a tester |
 | 1166 | Other | Fixed, and tried by a tester |
-| 1169 | Other | Fixed; awaits a tester |
+| 1169 | Other | Fixed, and tried by a tester |
 | 1178 | Other | Fixed, and tried by a tester |
 | 1185 | Other | Open |
 | 1189 | Other | Fixed, and tried by a tester |
 | 1210 | Other | Fixed, and tried by a tester |
-| 1211 | Other | Fixed; awaits a tester |
+| 1211 | Other | Fixed, and tried by a tester |
+| 1214 | Other | Fixed; awaits a tester |
+| 1216 | Other | Open |
 | 1230 | Other | Fixed, and tried by a tester |
 | 1240 | Other | Fixed, and tried by a tester |
+| 1242 | Other | Fixed, and tried by a tester |
 | 1253 | Other | Fixed, and tried by a tester |
-| 1254 | Other | Fixed; awaits a tester |
+| 1254 | Other | Fixed, and tried by a tester |
 | 1255 | Other | Fixed, and tried by a tester |
 | 1262 | Other | Fixed, and tried by a tester; spaces that are older than the recovery are still refused |
+| 1270 | Other | Open |
+| 1295 | Other | Fixed, and tried by a tester |
 
 ## Promises that changed
 
@@ -282,7 +302,7 @@ The changelog has each upgrade step.
 
 | Bug | Change |
 |--:|---|
-| 927, 1177 | `--until-done` fails if a limit, idleness or an emptied space ends it. |
+| 927, 1177 | `--until-done` fails if a limit or idleness ends it, or if it loses a job to an emptied space. An idle worker of such a space succeeds (1250). |
 | 996, 1112 | A space with a quota refuses writes while unacknowledged named takes keep twice that quota. |
 | 997 | Writes that need more of a quota wait while shard 0 is down. |
 | 901 | A moved member stays in its group. |
@@ -292,14 +312,27 @@ The changelog has each upgrade step.
 | 945 | Workers of futures must be upgraded with their programs, and calls refuse more of what they cannot copy. |
 | 1178 | A backup's pause may last one round trip, if that is over half a second. |
 | 941, 1156 | The manual says less than it did: any background process that keeps the output open fails its job, and `1.234` beside `7` is a fraction. |
+| 926 | A script's slot waits a second after each job, unless its worker has `--ahead`. |
+| 1211 | Python's `jobs` ends at its limit without an error if only its program's own jobs are left after 10 s. |
+| 460 | `export` refuses a text that could run as a formula behind a separator. |
+| 457 | A worker or `wait` that cannot tell whether there was a job exits with 6. |
+| 1001 | A node may take back jobs whose unfinished values keep its disk full. |
+| 1110 | Large answers of named claims and updates count towards the bound on kept answers. |
+| 1161 | A taker that dies amid its take of a member delays the last job by up to a minute. |
+| 1233 | Setting a quota is confirmed only once every shard has it. |
 
 ## Checks that failed
 
-All of these ran beside other work, with about two runnable threads for each core.
+All of these ran beside other work. Unless a row names its cores, there were about two runnable threads for each.
 
 | Check | Outcome |
 |---|---|
-| `TestSchedules/priorities` | It failed once, which is [bug 1133](1133-results-out-of-order.md). |
+| The fault check with default settings, on eight cores of its own | All five runs broke `live` within three minutes, which is [bug 171](171-five-replicas-break-the-bound.md#counting-hops). |
+| `TestShortForm` on three to eight cores | It broke `live` in four runs. Its fourth cluster alone, on two cores, did in one run of six, and in two of six at 515e6a67. |
+| The second checker, in the runs of bug 641 | One stalled run reported 62 lost tuples. By reading, `trip` had stopped collecting them, which nobody else has verified. `check-completed` failed too, as did `no-failed-request` under the fix of 1192 that was undone. |
+| The original cases of 992 and 1023 | They time out since the fix of 926. They succeed with more time or with `--ahead`. |
+| `large_parquet_export_is_unreadable` | It timed out once, and passed when it was run again. |
+| `TestFinishedWorkIsKept` | It failed once, probably from bug 1212. |
 | `TestShortForm`, seed 3783812850 | It broke `live` before any fault. That may be bug 171, and is not explained. So did seed 822257824 before the fixes of the servers, with a move after `recover`. |
 | `faultcheck --faults recover` | It broke `live` in three of four runs, and passed twice with `--ops 500`. |
 | `TestDataFolders/another_user's` | Once, a new node logged nothing for 60 s. That is not explained. |
@@ -311,17 +344,24 @@ All of these ran beside other work, with about two runnable threads for each cor
 - The fault check for 30 minutes, 2,000 seeds, all planted bugs, a million slots, and a record of requests after the last fix.
 - Spin models of barring claims before a cap, converting sums, the relay of stuck rounds, left-out nodes and mending values. Those protocols changed without one.
 - About 30 new tests were never seen to fail without their fixes, among them those of 900, 905, 912, 914, 917 to 920, 925, 929, 938, 940, 992 to 995 and 1002 to 1004. Their bugs' cases did fail before.
-- Moves and puts in the fault check's quotas, and every kind of request in the test of limited tokens.
+- The attempts that are left for 93, 242 and 88. None has been begun.
+- Spin models of a taken member's hold, its notice of delivery, a drain's undo and the requeue of deferred updates.
+- The tests of 1011, 1017, 1109, 1163, 1191, 1230, 1231, 1250 and 1263 were not seen to fail either.
+- One table of what every kind of request is charged, and the administrative commands in the test of limited tokens.
+- The testers' workloads in the second checker.
+- Timing open probes, counts, moves, column loads and large caps.
 - A reading of the code against the source of raft and Pebble.
 
 ## Leads without a case
 
 These come from reading, or were seen once.
 
-- Moves may pass a quota while their target is cut off from shard 0. A leader with an old catalog ignores a new quota.
-- A drain's put-back may leave its group. Pauses, `--ordered` and watches do not follow sums that become floats.
-- `cancel` of a wide bag removes nothing while one of its shards is down.
-- Python's `load` refuses series that are mixed with tuples, and picks by label if their labels are ints. After `finish_many` has refused an ID, its jobs take no more results.
-- `work` takes millions of unseeded draws for a seed. Signal handlers in native code hide a preemption from a call.
-- Repeating an acknowledged take on the command line advises repeating it again.
+- A new leader with an old catalog may ignore a quota. Claims stopped at 132 to 138% of one, and not at 125%.
+- A node that dies during `bag set --keep` leaves claims barred until the cap is set again.
+- The command `wait` and the worker loops can deny a past after thousands of other bags, or of removals in another space.
+- A file without numbers that has grown or been renamed may double its rows after a recovery lost its record.
+- Nothing renews the hold of a connected drain that stalls for over a minute.
+- `largeTables` in `store/purge.go` ignores Pebble's error. The scrubber once said nothing of a deleted table for 50 s.
+- A frozen worker once vanished from the dashboard, and a client of a full node once had its connection reset.
+- Signal handlers in native code hide a preemption from a call. `map` misses a changed attribute of an enum's member.
 - With 500 quotas, idle nodes used three times the memory of 0.4.
