@@ -59,8 +59,7 @@ func (e *Engine) purge() {
 // largeTables returns the bounds of the tables in these ranges that have at least leastBytes, in order.
 func (d *disk) largeTables(ranges []pebble.KeyRange, leastBytes uint64) (bounds []pebble.KeyRange) {
 	for _, r := range ranges {
-		levels, _ := d.db.SSTables(pebble.WithKeyRangeFilter(r.Start, r.End)) // The scrubber reports a missing table.
-		for _, table := range slices.Concat(levels...) {
+		for _, table := range d.liveTables(pebble.WithKeyRangeFilter(r.Start, r.End)) {
 			if table.Size >= leastBytes {
 				end := slices.Clone(table.Largest.UserKey)
 				if !table.Largest.IsExclusiveSentinel() {

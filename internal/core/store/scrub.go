@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/shardline/shardline/internal/core/env"
@@ -68,17 +69,19 @@ func (d *disk) usesTable(path string) bool {
 	return slices.ContainsFunc(d.listTables(), func(t scrubbedTable) bool { return t.path == path })
 }
 
-// listTables fails the store if Pebble cannot list them, which means that it knows of no file for one.
-func (d *disk) listTables() (tables []scrubbedTable) {
-	levels, err := d.db.SSTables()
+// liveTables fails the store if Pebble cannot list them, which means that it knows of no file for one.
+func (d *disk) liveTables(options ...pebble.SSTablesOption) []pebble.SSTableInfo {
+	levels, err := d.db.SSTables(options...)
 	if err != nil {
 		d.fail(errorOf("listing the tables: %v", err))
 	}
-	for _, level := range levels {
-		for i := range level {
-			path := d.fs.PathJoin(d.dir, level[i].BackingSSTNum.String()+".sst")
-			tables = append(tables, scrubbedTable{path, int64(level[i].Size)})
-		}
+	return slices.Concat(levels...)
+}
+
+func (d *disk) listTables() (tables []scrubbedTable) {
+	for _, table := range d.liveTables() {
+		path := d.fs.PathJoin(d.dir, table.BackingSSTNum.String()+".sst")
+		tables = append(tables, scrubbedTable{path, int64(table.Size)})
 	}
 	return tables
 }
