@@ -127,3 +127,32 @@ func TestARehearsalAtAnAddressToJoinDoesNotStopTheOriginals(t *testing.T) {
 		require.Nil(t, n.LeftOut())
 	}
 }
+
+func TestARehearsalIsRememberedUntilTheNodeIsToldToJoinIt(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	originals := slices.Clone(r.nodes)
+	r.Run(time.Second)
+	clone := r.copies(true, originals[2])
+	heal := r.Net.Isolate(clone[0].Machine)
+	r.start(clone...)
+	r.Run(time.Second)
+	_, err := r.recoveryAmong(clone).Run()
+	require.NoError(t, err)
+	heal()
+	r.Run(5 * time.Second)
+	r.kill(originals...)
+	rest := originals[:2]
+	r.start(rest...)
+	r.Run(10 * time.Second)
+	for _, n := range rest {
+		require.Nil(t, n.LeftOut())
+	}
+
+	r.kill(rest...)
+	for _, n := range rest {
+		n.config.Found, n.config.Join = false, []string{clone[0].Addr()}
+	}
+	r.start(rest...)
+	r.Run(5 * time.Second)
+	r.requireLeftOut(rest...)
+}

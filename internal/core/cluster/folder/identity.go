@@ -48,6 +48,8 @@ type Identity struct {
 	Pause *Pause `json:"pause,omitempty"`
 	// Listing is what an operator was last told that a recovery would give up.
 	Listing *Listing `json:"listing,omitempty"`
+	// Rehearsal is the last branch that the node has found to be a rehearsal; see identity/left_out.go.
+	Rehearsal uint64 `json:"rehearsal,omitempty"`
 	// StartsSince is the branch at whose entry the node last forgot the other nodes' starts.
 	StartsSince uint64 `json:"starts_since,omitempty"`
 	// Place, LogPlace and Boot are those of the data, its log and the machine at the last start.

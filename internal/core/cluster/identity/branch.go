@@ -139,6 +139,7 @@ func (g *Gate) follow(m *testimony) {
 		g.rejoin(m.Branch)
 		return
 	}
+	g.following = true
 	g.node.Save(me, m.State, func(err error) {
 		g.node.Stop(cmp.Or(err, fmt.Errorf("%w to follow its cluster, whose other nodes have all moved", ErrRestart)))
 	})

@@ -61,6 +61,8 @@ type Gate struct {
 	settler   *settler
 	strangers strangers
 	leftOut   leftOut
+	// following is set once the identity on disk is ahead of me, and the node is about to restart with it.
+	following bool
 	// oldCallers has the first start with which each node of another branch has called at cluster version 3.
 	oldCallers map[NodeID]consensus.Start
 }
@@ -69,6 +71,7 @@ type Gate struct {
 // It changes the branch in me when the node settles.
 func NewGate(e env.Env, node Node, me *folder.Identity, state *catalog.State, peers *liveness.Peers, log *slog.Logger) *Gate {
 	g := &Gate{env: e, node: node, me: me, peers: peers, log: log, oldCallers: map[NodeID]consensus.Start{}}
+	g.leftOut.rehearsal = me.Rehearsal
 	if me.Copy != nil {
 		g.settler = newSettler(g, state)
 	}

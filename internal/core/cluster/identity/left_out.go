@@ -18,8 +18,10 @@ import (
 //   - Any node at an address where this one looks for its cluster: a member's, or one that it was told to join.
 //   - A member at any address, if this node misses that member in its own branch.
 //
-// The witness may instead be a clone from a rehearsal. So nothing of this is saved, and it ends
+// The witness may instead be a clone from a rehearsal. So being left out is not saved, and it ends
 // when the node's own branch is back in the witness's place: at that address, or as that member.
+// That a branch is a rehearsal is saved, since the member that proved it may be down after a restart.
+// A new address to join ends that, since the operator may have chosen to go on with the clone.
 
 const leftOutInquiryGap = time.Second
 
@@ -99,6 +101,7 @@ func (g *Gate) tickLeftOut() {
 		return
 	}
 	l.nextInquiry = g.node.Awake() + leftOutInquiryGap
+	g.saveRehearsal()
 	if g.isLeftOut() {
 		g.askForBranch(l.addr)
 	} else if g.Settled() && !g.Paused() && g.peers.CountDown() > 0 {
@@ -108,6 +111,21 @@ func (g *Gate) tickLeftOut() {
 			}
 		}
 	}
+}
+
+func (g *Gate) saveRehearsal() {
+	if g.me.Rehearsal == g.leftOut.rehearsal || g.node.Saving() || g.following || g.Paused() {
+		return
+	}
+	me := *g.me
+	me.Rehearsal = g.leftOut.rehearsal
+	g.node.Save(me, nil, func(err error) {
+		if err != nil {
+			g.log.Warn("cannot save the node's identity", "error", err)
+			return
+		}
+		g.me.Rehearsal = me.Rehearsal
+	})
 }
 
 // A node of release 0.3 knows nothing of this. So a recovered node that it calls as its member tells it, in its

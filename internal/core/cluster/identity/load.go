@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 
 	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/core/env"
@@ -144,6 +145,9 @@ func (l *Loader) startAfresh(me folder.Identity, damage error) (folder.Identity,
 
 func (flags *Flags) applyTo(me *folder.Identity) error {
 	me.Addr, me.Zone = cmp.Or(flags.Addr, me.Addr), cmp.Or(flags.Zone, me.Zone)
+	if slices.ContainsFunc(flags.Join, func(addr string) bool { return !slices.Contains(me.Join, addr) }) {
+		me.Rehearsal = 0
+	}
 	if len(flags.Join) > 0 || flags.Forget.Join {
 		me.Join = flags.Join
 	}
