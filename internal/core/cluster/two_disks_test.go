@@ -24,6 +24,9 @@ type secondDisk struct {
 func (d secondDisk) has(path string) bool { return strings.HasPrefix(path+"/", d.at+"/") }
 
 func (d secondDisk) Rename(from, to string) error {
+	if from == d.at {
+		return syscall.EBUSY
+	}
 	if d.has(from) != d.has(to) {
 		return syscall.EXDEV
 	}
@@ -66,6 +69,32 @@ func TestANodeRepairsDataThatIsOnADiskOfItsOwn(t *testing.T) {
 			require.True(t, r.RunUntil(5*time.Second, n.hasSetAside))
 			r.whole(10 * time.Second)
 			r.within(time.Minute, "the damaged data is deleted", func() bool { return !n.hasSetAside() })
+			r.kill(r.nodes[0])
+			r.requireCounts(2)
+		})
+	}
+}
+
+func TestANodeThatStartsAfreshKeepsItsLogOnItsOwnDisk(t *testing.T) {
+	for name, mounts := range map[string][]string{"the log": {logDir}, "the data too": {"/node/data", logDir}} {
+		t.Run(name, func(t *testing.T) {
+			const usersFile = logDir + "/notes.txt"
+			r := found(t, 3, cluster.Config{Shards: 1})
+			r.requireCounts(1)
+			n := r.nodes[1]
+			for _, at := range mounts {
+				n.mount(at)
+			}
+			r.restartAfter(func() {
+				n.plant(t, usersFile)
+				n.Disk.Delete("/node/data/catalog")
+				n.Disk.Delete("/node/data/catalog.copy")
+			}, n)
+			require.True(t, r.RunUntil(5*time.Second, n.hasSetAside))
+			require.Contains(t, strings.Join(n.Disk.Files("/node"), " "), logDir+"/set-aside-")
+			r.whole(10 * time.Second)
+			r.within(time.Minute, "the damaged data is deleted", func() bool { return !n.hasSetAside() })
+			require.Contains(t, n.Disk.Files("/node"), usersFile)
 			r.kill(r.nodes[0])
 			r.requireCounts(2)
 		})

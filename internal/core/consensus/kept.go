@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/shardline/shardline/internal/core/wal"
 )
 
 // The member that lags may come to have its group's only sound store, and the log that would bring it up to date
@@ -91,6 +93,11 @@ func (h *Host) keptPath(group uint32, kept keptSnapshot) string {
 		name = fmt.Sprint(group, "-", kept.Applied)
 	}
 	return h.env.Disk().PathJoin(h.config.Dir, name+keptSuffix)
+}
+
+// OwnsName reports whether a Host would use a file of this name in Config.Dir.
+func OwnsName(name string) bool {
+	return wal.OwnsName(name) || strings.HasSuffix(name, keptSuffix) || name == keptDraftName
 }
 
 func (h *Host) draftPath() string { return h.env.Disk().PathJoin(h.config.Dir, keptDraftName) }

@@ -27,3 +27,10 @@ func IsOnlyCopy(disk vfs.FS, dir string) bool {
 	_, err := disk.Stat(disk.PathJoin(dir, receiptName))
 	return err == nil
 }
+
+// OwnsName reports whether a log would use a file of this name in its folder.
+func OwnsName(name string) bool {
+	_, isSegment := numberIn(name, segmentPattern)
+	_, isSpare := numberIn(name, sparePattern)
+	return isSegment || isSpare || name == receiptName
+}

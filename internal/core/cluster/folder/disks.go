@@ -2,7 +2,10 @@ package folder
 
 import (
 	"errors"
+	"slices"
 	"syscall"
+
+	"github.com/shardline/shardline/internal/core/consensus"
 )
 
 // IsOnOwnDisk reports whether a subfolder is a mount point or a link to another file system, so that nothing can be renamed out of it.
@@ -26,9 +29,19 @@ func (f *Folder) besideData(name string) string {
 	return f.Path(name)
 }
 
+// setLogAside moves the log's files to a subfolder of the log's, so that they stay on its disk.
+func (f *Folder) setLogAside(subfolder string) error {
+	names, err := f.contents(DataName, LogName)
+	own := slices.DeleteFunc(names, func(name string) bool { return !consensus.OwnsName(name) })
+	if err != nil || len(own) == 0 {
+		return err
+	}
+	return f.moveAll(own, f.Path(DataName, LogName), f.Path(DataName, LogName, subfolder))
+}
+
 // eachSetAside visits every AsidePath that exists.
 func (f *Folder) eachSetAside(visit func(dir, name string) error) (err error) {
-	for _, parent := range [][]string{nil, {DataName}} {
+	for _, parent := range [][]string{nil, {DataName}, {DataName, LogName}} {
 		names, listErr := f.contents(parent...)
 		err = errors.Join(err, listErr)
 		for _, name := range names {

@@ -171,21 +171,32 @@ func (f *Folder) SetAside(to string) error {
 		return err
 	}
 	own := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(dataNames, baseName(name)) })
+	if f.IsOnOwnDisk(DataName, LogName) {
+		if err := f.setLogAside(f.FS.PathBase(to)); err != nil {
+			return err
+		}
+		own = slices.DeleteFunc(own, func(name string) bool { return name == LogName })
+	}
 	switch {
 	case len(own) == 0:
 		return nil
 	case len(own) == len(names) && !f.IsOnOwnDisk(DataName):
 		return errors.Join(f.FS.Rename(f.Path(DataName), to), durable.SyncDir(f.FS, f.Dir))
 	}
+	return f.moveAll(own, f.Path(DataName), to)
+}
+
+// moveAll moves what has these names to another folder, which it makes.
+func (f *Folder) moveAll(names []string, from, to string) error {
 	if err := durable.MakeDir(f.FS, to); err != nil {
 		return err
 	}
-	for _, name := range own {
-		if err := f.FS.Rename(f.Path(DataName, name), f.FS.PathJoin(to, name)); err != nil {
+	for _, name := range names {
+		if err := f.FS.Rename(f.FS.PathJoin(from, name), f.FS.PathJoin(to, name)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(durable.SyncDir(f.FS, to), durable.SyncDir(f.FS, f.Path(DataName)))
+	return errors.Join(durable.SyncDir(f.FS, to), durable.SyncDir(f.FS, from))
 }
 
 // AsidePath names a place for data that RemoveSetAside may delete.
