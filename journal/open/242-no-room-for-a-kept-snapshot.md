@@ -76,4 +76,4 @@ The bound on N stands. Three things beside it did not.
 - **The advice was wrong for a disk that is partly full.** It allowed a quarter of F, which is over the product's limit whenever F is under 1.6 R.
   With another file taking 600 of the case's 1,200 MiB, 110 MiB were not repaired, and 30 were. The advice now leaves out two reserves. It was not tried with a large `--log-size`, which adds to R.
 - **Sharing could leave a gap.** That is fixed, as [bug 845](../bugs/845-shared-chain-has-a-gap.md).
-- **The case showed a loss that a program could avoid,** and once passed. Its 400 MiB were near the product's limit, and under both 470 and 800. It now stores 810 MiB, where no fix exists.
+- **The case showed a loss that a program could avoid,** and once passed. Its 400 MiB were near the product's limit, and under both 470 and 800. It now stores 810 MiB, where no fix exists. A second case, among the long ones, keeps the 400 MiB.
