@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
 // startAt starts a stopped node at another address.
@@ -110,14 +111,19 @@ func TestOfTwoRecoveriesAtOneInstantAcrossAPartitionOnlyOneGoesOn(t *testing.T) 
 func TestARehearsalAtAnAddressToJoinDoesNotStopTheOriginals(t *testing.T) {
 	r := found(t, 3, cluster.Config{Shards: 2})
 	originals := slices.Clone(r.nodes)
-	r.Run(time.Second)
+	removed := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+	r.whole(2 * time.Second)
+	vacated := removed.Addr()
+	require.NoError(t, r.admin(removed, admin.RemoveNode, admin.NodeRef{Addr: vacated}, nil))
+	r.within(2*time.Second, "it has stopped", func() bool { return removed.err != nil })
+	removed.Move("away:7400")
 	clone := r.copies(true, originals[2])
 	r.kill(originals[1])
-	originals[1].config.Join = []string{originals[0].Addr(), clone[0].Addr()}
+	originals[1].config.Join = []string{originals[0].Addr(), vacated}
 	r.start(originals[1])
-	r.Run(3 * time.Second)
+	r.Run(6 * time.Second)
 	heal := r.Net.Isolate(clone[0].Machine)
-	r.start(clone...)
+	clone[0].startAt(vacated)
 	r.Run(time.Second)
 	_, err := r.recoveryAmong(clone).Run()
 	require.NoError(t, err)
@@ -155,4 +161,59 @@ func TestARehearsalIsRememberedUntilTheNodeIsToldToJoinIt(t *testing.T) {
 	r.start(rest...)
 	r.Run(5 * time.Second)
 	r.requireLeftOut(rest...)
+}
+
+func TestOldNodesThatReturnWithACopysOriginalDoNotTakeItsRecoveryForARehearsal(t *testing.T) {
+	returns := map[string]func(r *rig, originals []*testNode, recovered *testNode){
+		"together": func(r *rig, originals []*testNode, _ *testNode) { r.start(originals...) },
+		"the original last": func(r *rig, originals []*testNode, _ *testNode) {
+			r.start(originals[:2]...)
+			r.Run(10 * time.Second)
+			r.start(originals[2])
+		},
+		"told to join it, and cut off at first": func(r *rig, originals []*testNode, recovered *testNode) {
+			defer r.Net.Isolate(recovered.Machine)()
+			for _, n := range originals {
+				n.config.Found, n.config.Join = false, []string{recovered.Addr()}
+			}
+			r.start(originals...)
+			r.Run(10 * time.Second)
+		},
+	}
+	for name, comeBack := range returns {
+		t.Run(name, func(t *testing.T) {
+			r := found(t, 3, cluster.Config{Shards: 2})
+			originals := slices.Clone(r.nodes)
+			r.Run(time.Second)
+			clone := r.copies(true, originals[2])
+			r.kill(originals...)
+			r.start(clone...)
+			r.Run(time.Second)
+			r.recover(clone[0])
+			comeBack(r, originals, clone[0])
+			r.Run(10 * time.Second)
+			r.requireLeftOut(originals[:2]...)
+		})
+	}
+}
+
+func TestARunningClusterThatARehearsalStoppedServesOnceTheOriginalIsBack(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	originals := slices.Clone(r.nodes)
+	r.Run(5 * time.Second)
+	clone := r.copies(true, originals[2])
+	r.kill(originals[2])
+	heal := r.Net.Isolate(clone[0].Machine)
+	r.start(clone...)
+	r.Run(time.Second)
+	_, err := r.recoveryAmong(clone).Run()
+	require.NoError(t, err)
+	heal()
+	r.Run(5 * time.Second)
+	r.requireLeftOut(originals[:2]...)
+	r.start(originals[2])
+	r.Run(10 * time.Second)
+	for _, n := range originals {
+		require.NoError(t, n.Unready())
+	}
 }

@@ -112,7 +112,9 @@ func (g *Gate) onTestimony(addr string, e envelope.Header, m *testimony) {
 	switch {
 	case g.settler != nil && m.Nonce == g.me.Copy.Nonce:
 		g.settler.hearWitness(addr, e.From, m)
-	case g.settler != nil || m.Nonce != 0 || b == nil || b.ID == g.me.BranchID():
+	case g.settler != nil || m.Nonce != 0:
+	case b == nil || b.ID == g.me.BranchID():
+		g.noteOwnBranchAt(m.Dialed)
 	case g.mayFollow(addr) && g.hasNoHistoryBeside(b):
 		g.follow(m)
 	case m.Version == 0:

@@ -71,7 +71,7 @@ type Gate struct {
 // It changes the branch in me when the node settles.
 func NewGate(e env.Env, node Node, me *folder.Identity, state *catalog.State, peers *liveness.Peers, log *slog.Logger) *Gate {
 	g := &Gate{env: e, node: node, me: me, peers: peers, log: log, oldCallers: map[NodeID]consensus.Start{}}
-	g.leftOut.rehearsal = me.Rehearsal
+	g.leftOut.rehearsal, g.leftOut.returning = me.Rehearsal, state != nil
 	if me.Copy != nil {
 		g.settler = newSettler(g, state)
 	}

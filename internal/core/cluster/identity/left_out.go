@@ -16,23 +16,47 @@ import (
 // begins one, and every node of its branch has it, whenever that node joined. The witness must be one of these:
 //
 //   - Any node at an address where this one looks for its cluster: a member's, or one that it was told to join.
-//   - A member at any address, if this node misses that member in its own branch.
+//   - A member at any address, if this node misses that member in its own branch, or has only just returned.
 //
-// The witness may instead be a clone from a rehearsal. So being left out is not saved, and it ends
-// when the node's own branch is back in the witness's place: at that address, or as that member.
+// The witness may instead be a clone from a rehearsal. That its original runs proves this only to a node that was running
+// when the witness appeared: a copy may be recovered in earnest, and its original then return with the other old nodes.
+// Nor does it outweigh an address to join, unless that is left over from a member which was removed.
+//
+// Being left out is not saved, and it ends when the node's own branch is back in the witness's place: at that address, or as that member.
 // That a branch is a rehearsal is saved, since the member that proved it may be down after a restart.
 // A new address to join ends that, since the operator may have chosen to go on with the clone.
 
-const leftOutInquiryGap = time.Second
+const (
+	leftOutInquiryGap = time.Second
+	// returnTime is enough for a recovered cluster that was already running to reach a node that returns.
+	returnTime = 5 * time.Second
+)
 
 type leftOut struct {
 	// addr is where the cluster has gone on without this node, or empty.
 	addr string
-	// moved is the member at that address, if nothing else made the address count.
-	moved NodeID
+	// moved is the member at that address, if nothing but its absence made the address count. It is in branch.
+	moved  NodeID
+	branch uint64
 	// rehearsal is the last branch in which a member has answered while it also ran in this one.
 	rehearsal   uint64
 	nextInquiry time.Duration
+	// returning is set from a start with a saved catalog until returnEnds, which is returnTime after the node has settled.
+	returning  bool
+	returnEnds time.Duration
+	// answered are the addresses to join at which this node's own branch has answered.
+	answered []string
+}
+
+// isVacated reports whether addr is that of a member which has left the cluster.
+func (g *Gate) isVacated(addr string) bool {
+	return slices.ContainsFunc(g.node.Catalog().Former, func(m catalog.Member) bool { return m.Addr == addr })
+}
+
+func (g *Gate) noteOwnBranchAt(dialed string) {
+	if l := &g.leftOut; slices.Contains(g.me.Join, dialed) && !slices.Contains(l.answered, dialed) {
+		l.answered = append(l.answered, dialed)
+	}
 }
 
 // LeftOutBy returns the address of a node that has gone on without this one, if there is one.
@@ -70,15 +94,16 @@ func (g *Gate) noteLaterBranch(addr string, witness NodeID, m *testimony) {
 	}
 	toJoin := slices.Contains(g.me.Join, addr) || slices.Contains(g.me.Join, m.Dialed)
 	switch p := g.peers.Find(witness); {
-	case g.hasMemberAt(addr) || p == nil && toJoin || p != nil && p.Addr == addr:
-	case p == nil || m.Branch.ID == g.leftOut.rehearsal:
+	case g.hasMemberAt(addr) || toJoin && !g.isVacated(addr) || p != nil && p.Addr == addr:
+	case p == nil && !toJoin || m.Branch.ID == g.leftOut.rehearsal:
 		return
-	case g.peers.Lately(p):
+	case g.leftOut.returning:
+	case witness == g.me.ID || p != nil && g.peers.Lately(p):
 		g.leftOut.rehearsal = m.Branch.ID
 		return
 	case toJoin:
 	case p.Watched && p.Down:
-		g.leftOut.moved = witness
+		g.leftOut.moved, g.leftOut.branch = witness, m.Branch.ID
 	default:
 		return
 	}
@@ -89,14 +114,26 @@ func (g *Gate) noteLaterBranch(addr string, witness NodeID, m *testimony) {
 
 // hearWhileLeftOut takes any message.
 func (g *Gate) hearWhileLeftOut(addr string, e envelope.Header) {
-	if l := &g.leftOut; e.Branch == g.me.BranchID() && (addr == l.addr || l.moved != 0 && e.From == l.moved) {
+	l := &g.leftOut
+	if e.Branch != g.me.BranchID() {
+		return
+	}
+	isOriginal := l.moved != 0 && e.From == l.moved
+	if isOriginal {
+		l.rehearsal = l.branch // The next process needs it on disk.
+	}
+	if addr == l.addr || isOriginal && g.me.Rehearsal == l.branch {
 		g.node.Stop(fmt.Errorf("%w to serve again, since %s is back on its own disk", ErrRestart, addr))
 	}
 }
 
-// tickLeftOut also asks at the addresses to join while a partner is down, since that may have been recovered there.
+// tickLeftOut also asks at the addresses to join: until they answer, and while a partner is down, since that may have been recovered there.
 func (g *Gate) tickLeftOut() {
 	l := &g.leftOut
+	if l.returnEnds == 0 && g.Settled() {
+		l.returnEnds = g.node.Awake() + returnTime
+	}
+	l.returning = l.returning && (l.returnEnds == 0 || g.node.Awake() < l.returnEnds)
 	if g.node.Awake() < l.nextInquiry {
 		return
 	}
@@ -104,9 +141,10 @@ func (g *Gate) tickLeftOut() {
 	g.saveRehearsal()
 	if g.isLeftOut() {
 		g.askForBranch(l.addr)
-	} else if g.Settled() && !g.Paused() && g.peers.CountDown() > 0 {
+	} else if g.Settled() && !g.Paused() {
 		for _, addr := range g.me.Join {
-			if addr != g.me.Addr && g.node.Catalog().MemberAt(addr) == nil {
+			isUnknown := !slices.Contains(l.answered, addr) && (l.returning || !g.isVacated(addr))
+			if (isUnknown || g.peers.CountDown() > 0) && addr != g.me.Addr && g.node.Catalog().MemberAt(addr) == nil {
 				g.askForBranch(addr)
 			}
 		}
