@@ -183,6 +183,71 @@ def test_a_writer_in_a_class_is_freed_before_its_file_is_closed(run):
     assert run(script) == "50\n"
 
 
+@pytest.mark.parametrize(
+    "place",
+    [
+        "get = functools.cache(make)",
+        "from cached import get",
+        "def get(kept=[]): return (kept or kept.append(make()) or kept)[0]",
+        "Kept = abc.ABCMeta('Kept', (), {'w': []}); "
+        "get = lambda: (Kept.w or Kept.w.append(make()) or Kept.w)[0]",
+        "get = functools.cache(lambda: copyreg.pickle(range, make) or make())",
+    ],
+)
+def test_a_writer_is_freed_before_its_file_is_closed_wherever_it_is_kept(run, place):
+    script = f"""
+        import abc, copyreg, functools, gzip, os, pathlib, sys
+        from rdkit import Chem
+        os.mkdir("site-packages"); sys.path.append(os.path.abspath("site-packages"))
+        pathlib.Path("site-packages/cached.py").write_text(
+            "import functools, gzip; from rdkit import Chem; "
+            "get = functools.cache(lambda: Chem.SDWriter(gzip.open('out.gz', 'wt'))); "
+            "get.__qualname__ = 'get'"
+        )
+        def make(): return Chem.SDWriter(gzip.open("out.gz", "wt"))
+        {place}
+        def save(job): get().write(Chem.MolFromSmiles("C"))
+        space.out_many(("job", n) for n in range(50))
+        space.work(save, "job", int, processes=1, until_done=True)
+        print(gzip.open("out.gz").read().count(b"$$$$"))
+    """
+    assert run(script) == "50\n"
+
+
+def test_the_settings_of_a_cached_loader_last_for_the_calls_that_use_it(run, tmp_path, monkeypatch):
+    (packages := tmp_path / "site-packages").mkdir()
+    monkeypatch.setenv("PYTHONPATH", str(packages))
+    (packages / "other.py").write_text("")
+    (packages / "lab.py").write_text(
+        "import decimal, functools, os\n"
+        "@functools.cache\n"
+        "def load(): decimal.getcontext().prec, os.environ['UNIT'] = 5, 'nm'\n"
+    )
+    run("""
+        import decimal, lab, os, other
+        from lab import load
+        def look(*_): return len(str(decimal.Decimal(1) / 3)) - 2, os.getenv("UNIT")
+        def own(digits):
+            load()
+            if digits: decimal.getcontext().prec = digits
+            return look()[0]
+        def late():
+            import lab
+            return look(lab.load())
+        with space.executor(processes=1) as executor:
+            ask = lambda function: executor.submit(function).result()
+            for _ in range(2):
+                assert ask(lambda: look(lab.load(), other)) == (5, "nm")
+                assert ask(look) == (28, None)
+            assert ask(lambda: look(other)) == (28, None)
+            for function in [lambda: look(load()), lambda: look(lab.load(), other), late] * 2:
+                assert ask(function) == (5, "nm")
+            assert list(executor.map(own, [7, 0])) == [7, 5]
+            decimal.getcontext().prec = 9
+            assert ask(lambda: look(load())) == (9, "nm")
+    """)
+
+
 def test_map_sends_a_set_or_a_class_as_it_was_yielded(with_executor):
     with_executor("""
         class Config: rate = 0
@@ -198,12 +263,12 @@ def test_map_sends_a_set_or_a_class_as_it_was_yielded(with_executor):
     """)
 
 
-@pytest.mark.parametrize(("mode", "constant"), [("rb", "range(2)"), ("wb", "[0, 1]")])
-def test_a_compressed_file_costs_no_other_finalizer_its_constants(run, mode, constant):
+@pytest.mark.parametrize("mode", ["rb", "wb"])
+def test_a_compressed_file_costs_no_other_finalizer_its_constants(run, mode):
     script = f"""
         import gzip
         class Log:
-            columns = {constant}
+            columns = range(2)
             def __init__(self): self.file = open("log", "w")
             def __del__(self): print(*self.columns, file=self.file, flush=True)
         class Job:

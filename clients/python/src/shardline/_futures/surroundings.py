@@ -20,6 +20,7 @@ from typing import Any
 from .._work import imports, randomness
 from .._work.by_value import rebuild, settings
 from .._work.by_value.modules import Modules, location_of
+from . import lasting
 
 Wanted = Mapping[str, Callable[[], object]]
 """Known settings. Each is unpickled only once its library is there."""
@@ -45,6 +46,9 @@ class Surroundings:
         self._written: dict[str, tuple[object, object]] = {}
         self._set_by_import: dict[str, Wanted] = {}
         self._importing: list[str] = []
+        self._lasting = lasting.Lasting()
+        # The present call's reader, and the environment with which it began.
+        self._call: tuple[rebuild.Reader, dict[bytes, bytes]] | None = None
         for name in {each.module for each in settings.KNOWN.values()}:
             imports.after_import(name, partial(self._apply_to, name))
         imports.observe(self._note_import)
@@ -65,6 +69,40 @@ class Surroundings:
                 wanted = {**wanted, **changed}
         self._wanted = wanted
         self._write(settings.of_libraries())
+
+    def begin(self, reader: rebuild.Reader) -> None:
+        """Bring back what the call's installed packages have set during earlier calls."""
+        if self._lasting:
+            present = self._as_written(_environment())
+            uses = lasting.uses_of(reader, self._modules)
+            for key, value in self._lasting.changes_for(uses, present).items():
+                if isinstance(key, bytes) and isinstance(value, bytes):
+                    os.environb[key] = value
+                else:
+                    self._wanted = {**self._wanted, key: constant(value)}
+            self._write(settings.of_libraries())
+        self._call = reader, _environment()
+
+    def _as_written(self, environment: lasting.Values) -> lasting.Values:
+        return {**environment, **{key: now for key, (_, now) in self._written.items()}}
+
+    def end(self) -> None:
+        """Note what they have set during this one. An import's changes are noted by themselves."""
+        if not self._call:
+            return
+        (reader, environment), self._call = self._call, None
+        before = self._as_written(environment)
+        imported = [(k, v()) for each in self._set_by_import.values() for k, v in each.items()]
+        changed: dict[Any, object] = {
+            key: now
+            for key, now in self._settled().items()
+            if not settings.are_equal(now, before[key])
+            and not any(settings.are_equal((key, now), each) for each in imported)
+        }
+        if (after := _environment()) != environment:
+            changed.update(after.items() - environment.items() - self._environment.items())
+        if changed:
+            self._lasting.note(lasting.uses_of(reader, self._modules), before, changed)
 
     def _apply_to(self, name: str, _: ModuleType) -> None:
         found = settings.of_libraries().items()

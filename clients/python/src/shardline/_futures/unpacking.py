@@ -105,6 +105,7 @@ class Stage:
             self._after_import(name, partial(randomness.set_seed, seed))
         if unsent.natives:
             self._undo.append(watch_errors(natives.refuse_if_cause_of))
+        self._surroundings.begin(reader)
         return call
 
     def _read(
@@ -172,6 +173,7 @@ class Stage:
     def clear(self) -> None:
         """Remove the call. If some of it stays, this process makes way for a new one."""
         try:
+            self._surroundings.end()
             while self._undo:
                 self._undo.pop()()
             self._surroundings.restore()

@@ -9,9 +9,8 @@ import stat
 import sys
 import weakref
 from collections.abc import Callable
-from functools import partial
 from itertools import chain
-from types import FunctionType, ModuleType
+from types import ModuleType
 from typing import Any
 
 from .._log import warn
@@ -26,6 +25,7 @@ _COMPRESSORS = {
     "compression.zstd": "ZstdFile",
 }
 _LAST_STANDARD_STREAM = 2
+_HOLDER = "_shardline_open_files"
 
 
 class OpenFiles(list["weakref.ref[Any]"]):
@@ -42,71 +42,65 @@ class OpenFiles(list["weakref.ref[Any]"]):
 
 
 def close_compressed(pid: int) -> None:
-    """Close them outermost first, in the process with this ID. Python's exit has no such order."""
+    """Have them closed outermost first, once their writers are freed, in the process with this ID.
+
+    Python's exit has no such order. It does empty the modules that are still in use from the last
+    to the first, so the files get a module between the standard library's and all others.
+    """
     kinds = _loaded(_ARCHIVES | _COMPRESSORS)
-    if pid != os.getpid() or not (found := kinds and _instances(*kinds)):
+    if pid != os.getpid() or not (found := list(filter(_is_output, _instances(*kinds)))):
         return
-    if any(map(_is_output, found)):
-        _drop_writers((io.IOBase, *kinds))
     members = _instances(*_loaded({"zipfile": "_ZipWriteFile"}))
     texts = [
         each for each in _instances(io.TextIOWrapper) if _is_open(each) and each.buffer in members
     ]
-    files: list[Any] = [
-        *texts,
-        *members,
-        *(each for kind in kinds for each in found if isinstance(each, kind)),
-    ]
-    for step in OpenFiles().flush, *(each.close for each in files):
-        try:
-            step()
-        except Exception as error:
-            warn(f"a file could not be closed: {error}")
+    archives_first = [each for kind in kinds for each in found if isinstance(each, kind)]
+    others = [name for name in list(sys.modules) if not _outlasts_the_files(name)]
+    holder = ModuleType(_HOLDER)
+    vars(holder)["closer"] = _Closer([*texts, *members, *archives_first], others)
+    sys.modules[_HOLDER] = vars(sys)[_HOLDER] = holder
+    sys.modules.update({name: sys.modules.pop(name) for name in others})
 
 
-def _drop_writers(files: tuple[type, ...]) -> None:
-    """Empty the program's variables, since a writer in one may hold rows until it is freed."""
-    from .by_value.modules import Modules
-    from .by_value.settings import is_plain
+class _Closer:
+    """Closes the files as it is freed. Until then it keeps Python from closing any part of them."""
 
-    kept = *files, type, FunctionType, type(len), ModuleType, str, bytes, int, float
-    variables: list[tuple[int, Callable[[str, None], None], str]] = []
-    for module, namespace in Modules((), copies_only_main=False).own.items():
-        places: list[tuple[Any, Any]] = [(namespace, namespace.__setitem__)]
-        places += [
-            (vars(each), partial(setattr, each))
-            for each in namespace.values()
-            if type(each) in (type, FunctionType) and each.__module__ == module
-        ]
-        variables += [
-            (_turn_of(value, kept), assign, name)
-            for values, assign in places
-            for name, value in reversed(list(values.items()))
-            if not (
-                name.startswith("__")
-                or issubclass(type(value), kept)
-                or hasattr(type(value), "__get__")
-                or is_plain(value)
-            )
-        ]
-    for turn in range(3):
-        for its_turn, assign, name in variables:
-            if its_turn == turn:
-                assign(name, None)
+    def __init__(self, files: list[Any], modules: list[str]) -> None:
+        self._files, self._open = files, OpenFiles()
+        self._parts = [each() for each in self._open]
+        self._namespaces = {
+            id(object.__getattribute__(module, "__dict__")): name
+            for name in modules
+            if issubclass(type(module := sys.modules[name]), ModuleType)
+        }
+        _attempt(self._open.flush)  # A library may crash as it is torn down.
+
+    def __del__(self) -> None:
         gc.collect()
+        self._empty_namespaces()
+        gc.collect()
+        for step in self._open.flush, *(each.close for each in self._files):
+            _attempt(step)
+
+    def _empty_namespaces(self) -> None:
+        """One outlasts its module if the standard library holds a function of it."""
+        names = self._namespaces
+        for each in [each for each in _instances(dict) if id(each) in names]:
+            if each.get("__name__") == names[id(each)]:
+                while each:
+                    each.popitem()
 
 
-def _turn_of(value: object, kept: tuple[type, ...]) -> int:
-    """A finalizer that is written in Python may need other variables, so its holders go first."""
-    seen, found = {id(value)}, [value]
-    for each in found:
-        if hasattr(type(each), "__del__"):
-            return 0 if each is value else 1
-        for part in gc.get_referents(each):
-            if id(part) not in seen and not issubclass(type(part), kept):
-                seen.add(id(part))
-                found.append(part)
-    return 2
+def _outlasts_the_files(module: str) -> bool:
+    is_standard = module.partition(".")[0] in sys.stdlib_module_names
+    return is_standard or module in (__name__, warn.__module__)
+
+
+def _attempt(step: Callable[[], object]) -> None:
+    try:
+        step()
+    except Exception as error:
+        warn(f"a file could not be closed: {error}")
 
 
 def _loaded(classes: dict[str, str]) -> list[type]:

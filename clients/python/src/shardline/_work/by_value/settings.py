@@ -49,6 +49,17 @@ _PAIRS = {
         ("are_deterministic_algorithms_enabled", "use_deterministic_algorithms"),
     ],
 }
+_SETTERS = {
+    "numpy": "seterr set_printoptions",
+    "decimal": "getcontext setcontext DefaultContext",
+    "pandas": "options set_option reset_option",
+    "sklearn": "set_config",
+    "mpmath": "dps prec pretty",
+    "matplotlib": "ion rc rcdefaults rc_file rcParams set_cmap switch_backend use xkcd",
+    "torch": "set_default_dtype set_default_tensor_type",
+    "rdkit": "BlockLogs DisableLog EnableLog setLevel",
+    "_locale": "setlocale",
+}
 _SCALARS = {int, float, complex, bool, str, bytes, type(None)}
 _LOCALE_CATEGORIES = "LC_CTYPE", "LC_COLLATE", "LC_TIME", "LC_MONETARY", "LC_MESSAGES", "LC_NUMERIC"
 _MISSING = object()
@@ -73,6 +84,11 @@ def carry(setting: tuple[str, object]) -> Setting:
 
 def write_known(module: Any, value: tuple[str, object]) -> None:
     KNOWN[value[0]].write(module, value[1])
+
+
+def setters_of(key: str) -> set[str]:
+    """Return the names by which code changes a known setting."""
+    return set(_SETTERS.get(key, key.rpartition(".")[2]).split())
 
 
 def are_equal(one: object, other: object) -> bool:

@@ -1,0 +1,77 @@
+"""Keeps the settings that installed code has made during a call.
+
+Its caches outlast the call, so a cached loader will not make them again. They come back for the
+calls that use the same packages. What a call's own code has set does not, since that runs anew.
+"""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Iterable, Mapping
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from .._work.by_value import rebuild, settings
+from .._work.by_value.modules import Modules
+from .._work.job import NeedsNewChild
+
+Values = Mapping[Any, object]
+"""Known settings by their keys, and environment variables by their names, which are bytes."""
+
+_OF_THE_ENVIRONMENT = {"environ", "environb"}
+_CARRIERS = {"shardline", "cloudpickle", rebuild.ANY_PACKAGE}
+
+
+class Uses(NamedTuple):
+    """What a call's own code and data refer to."""
+
+    names: set[str]
+    packages: frozenset[str]
+    """The installed ones, apart from the standard library and the libraries with known settings."""
+
+
+def uses_of(reader: rebuild.Reader, modules: Modules) -> Uses:
+    names: set[str] = set()
+    found = set(reader.late)
+    unread: list[Any] = list(reader.memo.copy().values())
+    for each in unread:
+        if (kind := type(each)) is CodeType:
+            names.update(each.co_names)
+            unread += [inner for inner in each.co_consts if type(inner) is CodeType]
+        elif issubclass(kind, ModuleType):
+            found.add(each.__name__)
+        elif issubclass(kind, (FunctionType, type(len), type)):
+            names.add(each.__name__)
+            found.add(str(each.__module__))
+        elif kind is str and each in sys.modules:  # Pickle names the module of any other object.
+            found.add(each)
+    packages = {name.partition(".")[0] for name in found} - sys.stdlib_module_names
+    return Uses(names, frozenset(_installed(packages - settings.KNOWN_LIBRARIES, modules)))
+
+
+def _installed(packages: set[str], modules: Modules) -> Iterable[str]:
+    loaded = (packages - _CARRIERS) & sys.modules.keys()
+    return [name for name in loaded if not modules.is_own(name, sys.modules[name])]
+
+
+class Lasting(dict[frozenset[str], dict[Any, tuple[object, object]]]):
+    """For the packages of a call, what each setting was before that call and after it."""
+
+    def note(self, uses: Uses, before: Values, changed: Values) -> None:
+        for key, value in changed.items():
+            setters = _OF_THE_ENVIRONMENT if type(key) is bytes else settings.setters_of(key)
+            if uses.packages and not uses.names & setters:
+                kept = self.setdefault(uses.packages, {})
+                kept[key] = kept[key][0] if key in kept else before.get(key), value
+
+    def changes_for(self, uses: Uses, present: Values) -> Values:
+        """A setting that the program has changed since then stays as the program has it."""
+        used = [each for each in self if each & uses.packages]
+        if not all(each <= uses.packages for each in used):
+            raise NeedsNewChild("only a new process can tell which package has made a setting")
+        return {
+            key: after
+            for packages in used
+            for key, (before, after) in self[packages].items()
+            if settings.are_equal(before, present.get(key))
+        }
