@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A checkpoint does not hold the time that claims have used. So a leader that has started from one
+// Before version 5, a checkpoint does not hold the time that claims have used. So a leader that has started from one
 // cannot know what the other replicas would go on from.
 func TestASignOfLifeToARestartedLeaderCountsWithTheNext(t *testing.T) {
 	const lease, step = 100 * time.Second, 200 * time.Millisecond
@@ -43,6 +43,34 @@ func TestASignOfLifeToARestartedLeaderCountsWithTheNext(t *testing.T) {
 			require.Empty(t, next.keysOf("job"), "the claim ended early")
 			next.pass(lease/10, step)
 			require.Len(t, next.keysOf("job"), 1)
+		})
+	}
+}
+
+// A new replica starts from a checkpoint too.
+func TestALeaderGoesOnFromTheTimeThatItsCheckpointHas(t *testing.T) {
+	const span, step = 100 * time.Second, 200 * time.Millisecond
+	millis := uint64(span.Milliseconds())
+	for name, terms := range map[string]wire.Lease{
+		"lease":       {Millis: millis, Detached: true},
+		"maximum age": {Millis: 10 * millis, MaxAgeMillis: millis, Detached: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.reach(wire.Version5)
+			r.startCampaign(2, 0)
+			for range 2 {
+				r.do(r.request(&command.Take{Pattern: anyJob.pattern(), IfNone: command.Probe, Lease: &terms}))
+				r.pass(span*4/10, step)
+				r.checkpoint()
+				r.restart()
+			}
+			for back := range 2 {
+				r.pass(span*2/10-2*step, step)
+				require.Len(t, r.keysOf("job"), back, "a claim ended early")
+				r.pass(span*2/10, step)
+				require.Len(t, r.keysOf("job"), back+1)
+			}
 		})
 	}
 }

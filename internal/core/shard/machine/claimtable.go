@@ -32,7 +32,7 @@ type Claim struct {
 	comebacks uint8
 	// alone is set once the claim is no longer shared.
 	alone, ended, saved bool
-	// usage is not saved, so it is unknownUsage once the claim has been loaded.
+	// usage is unknownUsage once the claim has been loaded, unless the ledger had it.
 	usage command.Usage
 }
 

@@ -125,6 +125,7 @@ func (m *Machine) Save() {
 	record.Untallied = m.untalliedSpaces()
 	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
 	record.Bookings, record.Kept = m.Bookings(), m.keptCounters()
+	record.ClaimUsages = m.claimUsages()
 	m.jobBags.save(&record)
 	record.Capped = m.saveCaps()
 	record.Moves, record.Tenures = m.moveCounters(), slices.Clone(m.ledger.tenures)
@@ -170,9 +171,14 @@ func (m *Machine) saveBuckets() (noted, priorities map[uint64]*bucketRow) {
 }
 
 func (m *Machine) load() {
-	m.loadLedger()
+	var record ledgerRecord
+	if value, ok := m.store.Get(noSpace, ledgerKey); ok {
+		decode(value, &record)
+	}
+	m.loadLedger(record)
 	m.loadSingles()
 	m.loadPacks()
+	m.loadClaimUsages(record.ClaimUsages)
 	m.loadPuts()
 	m.loadPieces()
 	for record := range m.slots.values() {
@@ -202,11 +208,7 @@ func (m *Machine) loadMessage(posted postedMessage) {
 	box.saved = box.delivered + uint64(len(box.messages))
 }
 
-func (m *Machine) loadLedger() {
-	var record ledgerRecord
-	if value, ok := m.store.Get(noSpace, ledgerKey); ok {
-		decode(value, &record)
-	}
+func (m *Machine) loadLedger(record ledgerRecord) {
 	m.ledger = ledger{
 		version:  wire.OrVersion1(record.Version),
 		floor:    record.Floor,

@@ -156,8 +156,9 @@ type ledgerRecord struct {
 	// JobBags and Bars are empty before version 5.
 	JobBags []jobBagsRecord `msg:"jb,omitempty"`
 	Bars    []barRecord     `msg:"bc,omitempty"`
-	// Kept is empty before version 5.
-	Kept []spaceCounter `msg:"ka,omitempty"`
+	// Kept and ClaimUsages are empty before version 5.
+	ClaimUsages []byte         `msg:"cu,omitempty"`
+	Kept        []spaceCounter `msg:"ka,omitempty"`
 }
 
 // jobBagsRecord is the bags of one space and shape that have been claimed from.

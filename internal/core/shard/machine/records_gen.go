@@ -1542,8 +1542,8 @@ func (z *jobBagsRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(44)
-	var zb0001Mask uint64 /* 44 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1693,9 +1693,13 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Kept == nil {
+	if z.ClaimUsages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
+	}
+	if z.Kept == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2180,6 +2184,11 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+			// string "cu"
+			o = append(o, 0xa2, 0x63, 0x75)
+			o = msgp.AppendBytes(o, z.ClaimUsages)
+		}
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
@@ -3332,6 +3341,12 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "cu":
+			z.ClaimUsages, bts, err = msgp.ReadBytesBytes(bts, z.ClaimUsages)
+			if err != nil {
+				err = msgp.WrapError(err, "ClaimUsages")
+				return
+			}
 		case "ka":
 			var zb0060 uint32
 			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3501,7 +3516,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0040 := range z.Bars {
 		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0040].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	}
-	s += 3 + msgp.ArrayHeaderSize + (len(z.Kept) * (13 + msgp.Uint64Size + msgp.Uint64Size))
+	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize + (len(z.Kept) * (13 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
