@@ -5,4 +5,4 @@
 - **Cause.** [1154](1154-one-apostrophe-makes-all-columns-text.md) still took such a cell for the name in an export, even under `--as`.
 - **Fix.** That guess is gone. Only a first column that gives the load its name can show an export, and not below a header that quotes plain names.
 - **Test.** `TestAConstantFirstCellDoesNotMakeNumbersText`.
-- **Cost.** An export of nothing but text under a name such as `@hit` needs `--types` if it is loaded with `--as` and has no header, as in 0.4 ([1243](../open/1243-export-of-text-loads-as-ints-under-as.md)).
+- **Cost.** An export of nothing but text under a name such as `@hit` needs `--types` if it is loaded with `--as` and has no header, as in 0.4 ([1243](1243-export-of-text-loads-as-ints-under-as.md)).

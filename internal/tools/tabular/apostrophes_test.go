@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 func TestTheInsideOfATextIsNeverChanged(t *testing.T) {
@@ -33,6 +35,18 @@ func TestAConstantFirstCellDoesNotMakeNumbersText(t *testing.T) {
 	checkOutcomes(t, []outcome{
 		{file: header + rows, rows: want, Options: Options{Header: new(true)}},
 		{file: header + rows, rows: want, Options: Options{Header: new(true), NameFirst: true}},
-		{file: rows, rows: want, Options: Options{Header: new(false)}},
+	})
+}
+
+func TestQuotedNumbersThatMayBeExportedTextNeedTheirTypes(t *testing.T) {
+	file := write(t, Layout{Format: CSV}, `(?, ?)`, `("@hit", "1")`, `("@hit", "2")`)
+	typed := func(kind tuple.Kind) Options {
+		return Options{Header: new(false), Types: []tuple.Kind{tuple.Any, kind}}
+	}
+	checkOutcomes(t, []outcome{
+		{file: file, refusal: "may be int or exported text", Options: Options{Header: new(false)}},
+		{file: file, rows: `("@hit", "1")("@hit", "2")`, Options: typed(tuple.String)},
+		{file: file, rows: `("@hit", 1)("@hit", 2)`, Options: typed(tuple.Int)},
+		{file: `"hit","1"` + "\n", rows: `("hit", 1)`, Options: Options{Header: new(false)}},
 	})
 }

@@ -38,6 +38,8 @@ type survey struct {
 	unquoted bool
 	// guardedLabel is set if the label has an apostrophe below a header with a bare name, which shows an export too.
 	guardedLabel bool
+	// mayBeExport is set if it has one and there is no header. A program that quotes every cell writes the same.
+	mayBeExport bool
 }
 
 func (s *survey) fork(t *Table) *survey {
@@ -50,7 +52,7 @@ func (s *survey) fork(t *Table) *survey {
 }
 
 func (s *survey) equals(other *survey) bool {
-	return s.label == other.label && s.unquoted == other.unquoted && s.guardedLabel == other.guardedLabel &&
+	return s.label == other.label && s.unquoted == other.unquoted && s.guardedLabel == other.guardedLabel && s.mayBeExport == other.mayBeExport &&
 		slices.EqualFunc(s.tallies, other.tallies, func(a, b *tally) bool { return *a == *b })
 }
 
@@ -163,8 +165,9 @@ func (s *survey) add(row []cell, line int) error {
 		d, isDelimited := s.rows.(*delimitedRows)
 		s.unquoted = s.options.NameFirst && !isPlain(first.text) && (!isDelimited || !d.quotesAll)
 		s.guardedLabel = first.guarded && isDelimited && d.quotesSome && !d.quotesAll
+		s.mayBeExport = first.guarded && isDelimited && d.header == nil
 	} else if s.label != string(first.text) {
-		s.label, s.guardedLabel = "", false
+		s.label, s.guardedLabel, s.mayBeExport = "", false, false
 	}
 	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return !c.quoted && !c.outside && len(c.text) > 0 })
 	size := s.options.PrefixBytes
@@ -249,6 +252,9 @@ func (s *survey) schema() (*Schema, error) {
 	for _, t := range s.tallies {
 		if err := s.settle(t); err != nil {
 			return nil, err
+		}
+		if s.mayBeExport && !s.unquoted && t.quoted && !t.given && t.Kind != tuple.String {
+			return nil, fmt.Errorf("%s may be %s or exported text, since every cell has quotes; say which with --types", &t.Column, t.Kind)
 		}
 		if cmp.Or(t.needed, t.Kind) != t.Kind {
 			return nil, rowTooLarge(t.neededBy)
