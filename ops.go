@@ -161,7 +161,7 @@ func (c *Client) Cancel(ctx context.Context, p Pattern) (removed int, err error)
 	areas := []wire.Area{wire.Delayed, wire.Waiting}
 	for space := uint64(0); len(areas) > 0 && err == nil; {
 		var reply wire.Reply
-		request := wire.Request{Op: wire.OpInp, Space: space, Area: areas[0], Max: limits.BatchTuples, Discard: true}
+		request := wire.Request{Op: wire.OpInp, Space: space, Area: areas[0], Max: limits.BatchTuples, Discard: true, OrWaiting: areas[0] == wire.Delayed}
 		reply, err = c.match(ctx, &request, p, nil)
 		space = request.Space
 		if reply.Count == 0 {

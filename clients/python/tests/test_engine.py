@@ -163,6 +163,18 @@ def test_a_hint_serves_one_unnamed_take_while_it_is_fresh(script):
     assert attempt_after_hint(0.01, name="n") == [None, None]
 
 
+def test_an_out_passes_over_eight_full_shards_as_new_requests(script):
+    call = script.submit(operations.out("default", ("job", 1), None))
+    request = script.sent_one()
+    for shard in range(8):
+        script.reply(request, code="disk_full", message="", elsewhere=True, hint=(1, shard, 0))
+        refused, request = request, script.sent_one()
+        assert request["attempt"] == (1, shard, 0)
+        assert request["seq"] > refused["seq"]
+    script.reply(request, code="disk_full", message="", elsewhere=True, hint=(1, 9, 0))
+    assert isinstance(call.error, shardline.DiskFull)
+
+
 def test_only_the_first_copy_of_a_claim_says_that_its_hint_is_fresh(script):
     def claim():
         script.submit(operations.match("default", wire.CLAIM, PATTERN, None))

@@ -47,6 +47,8 @@ type call struct {
 	throttledAt time.Duration
 	// cause is why the call was given up, if it was.
 	cause error
+	// refusals counts the full shards that an out has passed over.
+	refusals uint8
 }
 
 // Do is Call with the reply behind a pointer, which is nil after an error.
@@ -240,7 +242,7 @@ func (s *Session) startIn(c *call, request *wire.Request, orphan bool) *call {
 	c.request = *request
 	c.request.Slot, c.request.Seq = c.slot, c.seq
 	c.busy, c.sent, c.orphan, c.cause = true, false, orphan, nil
-	c.delivers, c.undelivered, c.haulSpace = false, false, 0
+	c.delivers, c.undelivered, c.haulSpace, c.refusals = false, false, 0, 0
 	s.outstanding++
 	s.serials++
 	c.serial = s.serials

@@ -116,6 +116,9 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		delete(s.claims, *request.Claim)
 	}
 	s.wide.hear(request, reply)
+	if s.triesElsewhere(c, reply) {
+		return
+	}
 	if request.Op == wire.OpSettle {
 		s.forgetSettled(request, reply)
 	} else if reply.Hint != nil && request.Op != wire.OpOut {

@@ -57,7 +57,7 @@ func (s *Session) startUndo(take *call, kept int) *call {
 }
 
 func holdsGroupBack(r *wire.Request, reply *wire.Reply) bool {
-	return (r.Op == wire.OpIn || r.Op == wire.OpInp) && r.Name == "" && r.Area == wire.Waiting && wire.HasMember(reply.Notes)
+	return (r.Op == wire.OpIn || r.Op == wire.OpInp) && r.Name == "" && (r.Area == wire.Waiting || r.OrWaiting) && wire.HasMember(reply.Notes)
 }
 
 // confirm lets a group go on, once the take of its members will not be undone. Unlike a receipt, an undo finds its shard through any node.

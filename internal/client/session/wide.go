@@ -12,6 +12,8 @@ const (
 	// An out's hint lapses once the outs that follow it have had no answer for outHintPatience, as its shard may be down.
 	outHintPatience = time.Second
 	mostOutHints    = 256
+	// mostFullShards is how many an out passes over, since all may be full.
+	mostFullShards = 8
 )
 
 // wideBags is what replies have said about wide bags. See "Wide bags" in docs/internals/protocol.md. Its zero value knows of none.
@@ -68,6 +70,18 @@ func (w *wideBags) hear(r *wire.Request, reply *wire.Reply) {
 	case r.Attempt != nil:
 		delete(w.outHints, bagOfOut(r))
 	}
+}
+
+// triesElsewhere gives a refused out's slot to a new request for the same tuples, on a shard that may have room.
+func (s *Session) triesElsewhere(c *call, reply *wire.Reply) bool {
+	if !reply.Elsewhere || c.orphan || c.cause != nil || c.refusals == mostFullShards {
+		return false
+	}
+	c.refusals++
+	c.seq++
+	c.request.Seq, c.request.Attempt, c.sent = c.seq, reply.Hint, false
+	s.send(c)
+	return true
 }
 
 // bagOfOut returns the bag of an out's first tuple. The node refuses a batch that has none.

@@ -86,3 +86,24 @@ func TestAnOutOfColumnsFollowsOnlyItsOwnBagsHint(t *testing.T) {
 	require.Equal(t, hint, attemptOf(out(1, "job", columns)))
 	require.Equal(t, hint, attemptOf(out(1, "job", nil)))
 }
+
+func TestAnOutPassesOverFullShardsAsNewRequests(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		for _, full := range []uint32{mostFullShards, mostFullShards + 1} {
+			done := begin(t.Context(), s, wire.Request{Op: wire.OpOut, Space: 1})
+			request := n.expect(wire.OpOut)
+			for shard := range full {
+				hint, seq := &wire.Attempt{Number: 1, Shard: shard}, request.Seq
+				n.reply(request, wire.Reply{Code: "disk_full", Elsewhere: true, Hint: hint})
+				if shard == mostFullShards {
+					require.Error(t, (<-done).err)
+					return
+				}
+				request = n.expect(wire.OpOut)
+				require.Equal(t, []any{hint, seq + 1}, []any{request.Attempt, request.Seq})
+			}
+			n.reply(request, wire.Reply{})
+			require.NoError(t, (<-done).err)
+		}
+	})
+}

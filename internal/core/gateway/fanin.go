@@ -115,14 +115,14 @@ func (o *out) seedGroups() {
 }
 
 // standByForMembers reports whether the members of an out's groups would have to wait for their shards, and there is no room for that.
-func (o *out) standByForMembers() bool {
-	g, parcel := o.gateway, &o.parcels[0]
+func (o *out) standByForMembers(shard uint32, parcel *command.Parcel) bool {
+	g := o.gateway
 	if !g.stuckShareIsFull() || o.client.isOlderLibrary() {
 		return false
 	}
-	stalled := slices.DeleteFunc(parcel.OtherHomes(), func(home uint32) bool { return !g.links.IsStalled(link.Stall{From: parcel.Shard, To: home}) })
+	stalled := slices.DeleteFunc(parcel.OtherHomes(shard), func(home uint32) bool { return !g.links.IsStalled(link.Stall{From: shard, To: home}) })
 	if len(stalled) > 0 {
-		o.standBy(parcel.Shard, &command.Standby{Shards: stalled})
+		o.standBy(shard, &command.Standby{Shards: stalled})
 	}
 	return len(stalled) > 0
 }

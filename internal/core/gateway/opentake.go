@@ -72,6 +72,8 @@ type openTake struct {
 	isDry, isOverdue bool
 	// hasHeardWide is set if its bag is wide, which the gateway may have yet to learn.
 	hasHeardWide bool
+	// isInOtherArea is set while a take with OrWaiting looks for waiting matches.
+	isInOtherArea bool
 	// stock is set for an unnamed claim. Any other take may have urgency, until it has looked there.
 	stock, urgency *stockTable
 	// askingUrgent is its Reserve at the shard that urgency has named.
@@ -81,6 +83,9 @@ type openTake struct {
 func (t *openTake) start() {
 	t.Area = t.takenArea()
 	t.startPatience()
+	if t.takesEitherArea() {
+		t.changeAreaAfter(firstAreaTurn)
+	}
 	if t.Op == wire.OpClaim {
 		t.stock = t.gateway.stockTableFor(&t.Request)
 	}
@@ -95,6 +100,8 @@ func (t *openTake) start() {
 	case t.Attempt != nil && t.Fresh && !t.Cancel && t.urgency != nil && t.urgency.moreUrgent(t.urgency.stocks[t.Attempt.Shard]) != nil:
 		t.attempt = t.Attempt.Number // See startClaim.
 		t.listen()
+	case t.Attempt != nil && t.OrWaiting: // Another gateway may have reserved in the other area.
+		t.commit(wire.Attempt{Number: t.Attempt.Number, Shard: t.Attempt.Shard})
 	case t.Attempt != nil:
 		t.commit(*t.Attempt)
 	default:
@@ -265,6 +272,8 @@ func (t *openTake) isAcceptedBy(repeated *wire.Request) bool {
 func (t *openTake) foundNone() {
 	t.stopListening()
 	switch {
+	case t.isInOtherArea:
+		t.changeArea()
 	case t.isOverdue:
 		t.giveUp(command.Cancelled)
 	case t.Name == "":

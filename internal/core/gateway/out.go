@@ -30,7 +30,9 @@ func (o *out) check(p *preparer) (err error) {
 		return errcode.New(errcode.Invalid, "tuples of area %d cannot have a priority or delay", o.Area)
 	}
 	if err == nil && r.fanIns.open.ID != 0 {
-		return o.gatherGroups(r.fanIns.open.Shard)
+		if err = o.gatherGroups(r.fanIns.open.Shard); err != nil || o.Name != "" {
+			return err
+		}
 	}
 	if o.Attempt != nil || o.Name != "" || len(p.view.Listings(o.Space)) > 0 {
 		o.lone = o.loneSignature(p)
@@ -49,7 +51,7 @@ func (o *out) start() {
 		o.startWide()
 	case crowded >= 0:
 		o.standBy(o.parcels[crowded].Shard, &command.Standby{})
-	case o.standByForMembers():
+	case o.standByForMembers(o.home(), &o.parcels[0]):
 	default:
 		o.pending = len(o.parcels)
 		for _, parcel := range o.parcels {

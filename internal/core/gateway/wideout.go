@@ -51,7 +51,7 @@ type stripeKey struct {
 	signature string
 }
 
-// loneSignature returns that of all the out's tuples, or nil if they have several, or a key, or cannot be in a wide bag.
+// loneSignature returns that of all the out's tuples but its last jobs, or nil if they have several, or a key, or cannot be in a wide bag.
 // Every gateway judges that alike.
 func (o *out) loneSignature(p *preparer) (lone tuple.Signature) {
 	if len(o.parcels) != 1 || o.Area != wire.Waiting || p.view.ClusterVersion < wire.Version4 {
@@ -62,6 +62,9 @@ func (o *out) loneSignature(p *preparer) (lone tuple.Signature) {
 		signature tuple.Signature
 	)
 	for _, run := range o.parcels[0].Runs {
+		if run.Schedule.IsLastJob() {
+			continue
+		}
 		fields = tuple.Fields(run.Tuples, fields)
 		signature = tuple.AppendSignature(signature[:0], fields)
 		if lone == nil {
@@ -70,7 +73,7 @@ func (o *out) loneSignature(p *preparer) (lone tuple.Signature) {
 			return nil
 		}
 	}
-	if o.placement.KeyField(fields) > 0 {
+	if lone == nil || o.placement.KeyField(fields) > 0 {
 		return nil
 	}
 	return lone
@@ -81,7 +84,7 @@ func (o *out) home() uint32 { return o.parcels[0].Shard }
 // startWide starts an out that has a lone signature.
 func (o *out) startWide() {
 	switch {
-	case o.Name == "" && o.Attempt != nil:
+	case o.hintedAttempt() != nil:
 		o.attempt(o.Attempt.Number, o.Attempt.Shard)
 	case o.Name == "" || len(o.Tuples) < spreadBytes:
 		o.attempt(0, o.home())
@@ -99,12 +102,17 @@ func (o *out) attempt(number, shard uint32) {
 		o.standBy(shard, &command.Standby{})
 		return
 	}
-	c := &command.Out{Request: o.identity(), Area: o.Area, Parcel: o.parcels[0]}
+	c := &command.Out{Request: o.identity(), Area: o.Area, Parcel: o.parcelFor(shard)}
+	if o.standByForMembers(shard, &c.Parcel) {
+		return
+	}
 	c.Attempt = number
 	o.callWrite(shard, c, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Done:
 			o.reply(&wire.Reply{Hint: o.hint()})
+		case command.Undecided: // See answered.
+			o.start()
 		case command.Missed:
 			o.passOver(shard)
 			o.attempt(number+1, o.home())
@@ -115,14 +123,18 @@ func (o *out) attempt(number, shard uint32) {
 			if reply.Code == string(errcode.DiskFull) {
 				o.passOver(shard)
 				reply.Hint = o.hint()
+				reply.Elsewhere = reply.Hint != nil && a.Outcome.Message == command.DiskFullOn(shard).Message &&
+					!o.stripe().isFull(reply.Hint.Shard, o.gateway.env.Now())
 			}
 			o.reply(reply)
 		}
 	})
 }
 
+func (o *out) stripe() *stripe { return o.gateway.stripes[stripeKey{o.Space, string(o.lone)}] }
+
 func (o *out) passOver(shard uint32) {
-	if s := o.gateway.stripes[stripeKey{o.Space, string(o.lone)}]; s != nil {
+	if s := o.stripe(); s != nil {
 		s.refusedAt[shard] = o.gateway.env.Now()
 	}
 }
@@ -143,13 +155,17 @@ func (o *out) callHome(c command.Command) {
 
 // hint names the shard for the client's next out of this bag, or is nil if that is narrow.
 func (o *out) hint() *wire.Attempt {
-	if o.Name != "" {
+	if o.Name != "" || o.hasGroups() && o.gateway.clusterVersion() < wire.Version5 {
 		return nil
 	}
-	if shard, isWide := o.nextShard(); isWide {
+	switch shard, isWide := o.nextShard(); {
+	case !isWide:
+		return nil
+	case o.hasGroups():
+		return &wire.Attempt{Number: groupAttempt, Shard: shard}
+	default:
 		return &wire.Attempt{Number: 1, Shard: shard}
 	}
-	return nil
 }
 
 // nextShard chooses where an out of this size should go. The open shards take turns, but for those that do not answer.
@@ -159,11 +175,11 @@ func (o *out) nextShard() (shard uint32, isWide bool) {
 	if !g.cluster.View().IsListed(o.Space, o.lone) {
 		return o.home(), false
 	}
-	open := g.spans.OpenShards(o.Space, o.home(), o.lone)
+	open := g.spans.OpenShards(o.Space, o.bagsHome(), o.lone)
 	if len(open) < 2 {
 		return o.home(), false
 	}
-	s := g.stripes[stripeKey{o.Space, string(o.lone)}]
+	s := o.stripe()
 	if s == nil {
 		if g.stripes == nil || len(g.stripes) >= mostStripes {
 			g.stripes = map[stripeKey]*stripe{}

@@ -9,7 +9,6 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -91,13 +90,14 @@ func TestARefusedOutIsSentToAShardWithRoom(t *testing.T) {
 		w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Attempt: hint})
 		r.play(func(call *leaderCall, a *command.Answer) {
 			if call.shard == r.home {
-				a.Outcome = command.Refuse(errcode.New(errcode.DiskFull, "full"))
+				a.Outcome = command.DiskFullOn(r.home)
 			} else if call.shard != roomy {
 				*a = status(command.Missed)
 			}
 		})
 		reply := w.expectReply()
 		if hint = reply.Hint; reply.Code != "" {
+			require.True(t, reply.Elsewhere)
 			refusals++
 		}
 	}

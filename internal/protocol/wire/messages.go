@@ -236,6 +236,8 @@ type Request struct {
 	// ForJobs says that an OpRdp is from a worker, which will claim a match. From cluster version 5 on, it passes
 	// over paused bags, and its reply then never has Paused.
 	ForJobs bool `msg:"for_jobs,omitempty"`
+	// OrWaiting lets an unnamed OpInp of delayed matches take waiting ones while a shard is silent. Its "none" is still about the delayed ones.
+	OrWaiting bool `msg:"or_waiting,omitempty"`
 	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. It is not sent.
 	Discard bool `msg:"-"`
 }
@@ -387,6 +389,8 @@ type Reply struct {
 	// pattern that is sent within HintMillis. It saves a round trip. See also Request.Fresh.
 	// In the reply to an OpOut, it may be that of the next unnamed OpOut whose tuples all have the same signature.
 	Hint *Attempt `msg:"hint,omitempty"`
+	// Elsewhere says that an OpOut which a full disk has refused may find room as a new request that follows Hint.
+	Elsewhere bool `msg:"elsewhere,omitempty"`
 	// Token names the latest wide bag of the request's space, and comes if the request had another. See Request.Token.
 	Token   uint64    `msg:"token,omitempty"`
 	Stamp   uint64    `msg:"stamp,omitempty"`

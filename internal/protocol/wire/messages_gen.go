@@ -1287,8 +1287,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(43)
-	var zb0001Mask uint64 /* 43 bits */
+	zb0001Len := uint32(44)
+	var zb0001Mask uint64 /* 44 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1326,133 +1326,137 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Token == 0 {
+	if z.Elsewhere == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Stamp == 0 {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Space == 0 {
+	if z.Stamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Tuples == nil {
+	if z.Space == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Count == 0 {
+	if z.Tuples == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Claims == nil {
+	if z.Count == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Notes == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Changed == false {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.JoinsNumbers == false {
+	if z.Changed == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Claimed == 0 {
+	if z.JoinsNumbers == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Parked == 0 {
+	if z.Claimed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Cursor == nil {
+	if z.Parked == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Body == nil {
+	if z.Cursor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Delayed == 0 {
+	if z.Body == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Past == 0 {
+	if z.Delayed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Priority == 0 {
+	if z.Past == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.WaitedMillis == 0 {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Reads == nil {
+	if z.WaitedMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Digest == nil {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Refusals == nil {
+	if z.Digest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.ParkedGroups == nil {
+	if z.Refusals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Later == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Walked == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.FromLoad == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.TakenBack == false {
+	if z.FromLoad == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.HeldBack == false {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Paused == false {
+	if z.HeldBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Held == nil {
+	if z.Paused == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Values == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Addrs == nil {
+	if z.Values == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
+	}
+	if z.Receipt == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1530,31 +1534,36 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "elsewhere"
+			o = append(o, 0xa9, 0x65, 0x6c, 0x73, 0x65, 0x77, 0x68, 0x65, 0x72, 0x65)
+			o = msgp.AppendBool(o, z.Elsewhere)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "token"
 			o = append(o, 0xa5, 0x74, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "stamp"
 			o = append(o, 0xa5, 0x73, 0x74, 0x61, 0x6d, 0x70)
 			o = msgp.AppendUint64(o, z.Stamp)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "space"
 			o = append(o, 0xa5, 0x73, 0x70, 0x61, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.Space)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "tuples"
 			o = append(o, 0xa6, 0x74, 0x75, 0x70, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBytes(o, z.Tuples)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "count"
 			o = append(o, 0xa5, 0x63, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendUint64(o, z.Count)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "claims"
 			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -1565,7 +1574,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0002].Secret)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "notes"
 			o = append(o, 0xa5, 0x6e, 0x6f, 0x74, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
@@ -1577,67 +1586,67 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "changed"
 			o = append(o, 0xa7, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Changed)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "joins_numbers"
 			o = append(o, 0xad, 0x6a, 0x6f, 0x69, 0x6e, 0x73, 0x5f, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.JoinsNumbers)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "claimed"
 			o = append(o, 0xa7, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Claimed)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "parked"
 			o = append(o, 0xa6, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Parked)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "cursor"
 			o = append(o, 0xa6, 0x63, 0x75, 0x72, 0x73, 0x6f, 0x72)
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "body"
 			o = append(o, 0xa4, 0x62, 0x6f, 0x64, 0x79)
 			o = msgp.AppendBytes(o, z.Body)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "delayed"
 			o = append(o, 0xa7, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Delayed)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "past"
 			o = append(o, 0xa4, 0x70, 0x61, 0x73, 0x74)
 			o = msgp.AppendUint8(o, z.Past)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "priority"
 			o = append(o, 0xa8, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			o = msgp.AppendUint8(o, z.Priority)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "waited_ms"
 			o = append(o, 0xa9, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.WaitedMillis)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "reads"
 			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
 			o = msgp.AppendBytes(o, z.Reads)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "digest"
 			o = append(o, 0xa6, 0x64, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBytes(o, z.Digest)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "refusals"
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
@@ -1675,7 +1684,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "parked_groups"
 			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -1683,7 +1692,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0005])
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -1691,32 +1700,32 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0006])
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "walked"
 			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Walked)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "from_load"
 			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendBool(o, z.FromLoad)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "held_back"
 			o = append(o, 0xa9, 0x68, 0x65, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.HeldBack)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "paused"
 			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Paused)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -1728,7 +1737,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "values"
 			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
@@ -1740,7 +1749,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1748,12 +1757,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0009])
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
@@ -1920,6 +1929,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Hint", "Reservation")
 					return
 				}
+			}
+		case "elsewhere":
+			z.Elsewhere, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Elsewhere")
+				return
 			}
 		case "token":
 			z.Token, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2297,7 +2312,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Tuples) + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize
+	s += 10 + msgp.BoolSize + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Tuples) + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize
 	for za0003 := range z.Notes {
 		s += z.Notes[za0003].Msgsize()
 	}
@@ -2329,8 +2344,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(48)
-	var zb0001Mask uint64 /* 48 bits */
+	zb0001Len := uint32(49)
+	var zb0001Mask uint64 /* 49 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2511,6 +2526,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ForJobs == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
+	}
+	if z.OrWaiting == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2820,6 +2839,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "for_jobs"
 			o = append(o, 0xa8, 0x66, 0x6f, 0x72, 0x5f, 0x6a, 0x6f, 0x62, 0x73)
 			o = msgp.AppendBool(o, z.ForJobs)
+		}
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+			// string "or_waiting"
+			o = append(o, 0xaa, 0x6f, 0x72, 0x5f, 0x77, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.OrWaiting)
 		}
 	}
 	return
@@ -3321,6 +3345,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ForJobs")
 				return
 			}
+		case "or_waiting":
+			z.OrWaiting, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OrWaiting")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3379,7 +3409,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 5 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 5 + msgp.BoolSize + 9 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }
 

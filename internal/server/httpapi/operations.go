@@ -141,7 +141,7 @@ func (o operation) serve(x *exchange) error {
 func (o operation) serveCancel(ctx context.Context, x *exchange, request *wire.Request) error {
 	request.Discard = true
 	waiting := *request
-	waiting.Area = wire.Waiting
+	waiting.Area, request.OrWaiting = wire.Waiting, true
 	d, err := x.callInSpace(ctx, request)
 	if err == nil && d.Count == 0 {
 		d, err = x.callInSpace(ctx, &waiting)

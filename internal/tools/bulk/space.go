@@ -74,7 +74,7 @@ func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (r
 	for i := range errs {
 		takers.Go(func() {
 			for {
-				reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples, Discard: true})
+				reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples, Discard: true, OrWaiting: area == wire.Delayed})
 				if err != nil || reply.Count == 0 {
 					errs[i] = err
 					return

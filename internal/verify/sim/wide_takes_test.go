@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -57,6 +58,21 @@ func (w *wideScript) spread(name string, count int) {
 func (w *wideScript) homeOf(name string) uint32 {
 	homes, _ := (&tuple.Placement{Space: w.space, Shards: 12}).Candidates(tuple.MustParsePattern(encode(name, tuple.Int)))
 	return homes[0]
+}
+
+// stopHomeOf kills two of its nodes, and returns a client of another.
+func (w *wideScript) stopHomeOf(name string) *client {
+	view := w.servers[0].node.Cluster().View()
+	var survivor *client
+	for _, v := range w.servers {
+		if slices.Contains(view.Replicas(w.homeOf(name))[:2], v.id) {
+			v.outages++
+			v.Kill()
+		} else {
+			survivor = w.newClientAt(v)
+		}
+	}
+	return survivor
 }
 
 func someNames(count int) (names []string) {
@@ -140,16 +156,41 @@ func TestUpdatesOfWideBagsGetThroughAChainOfNodes(t *testing.T) {
 func TestAProbeOfAWideBagFindsAMatchWhileItsHomeIsDown(t *testing.T) {
 	playWideScript(t, 5, someNames(1), func(w *wideScript) {
 		w.spread("bag0", 24)
-		view := w.servers[0].node.Cluster().View()
-		var reader *client
-		for _, v := range w.servers {
-			if slices.Contains(view.Replicas(w.homeOf("bag0"))[:2], v.id) {
-				v.outages++
-				v.Kill()
-			} else {
-				reader = w.newClientAt(v)
-			}
-		}
+		reader := w.stopHomeOf("bag0")
 		w.within(10*time.Second, reader, wire.Request{Op: wire.OpRdp, Pattern: encode("bag0", tuple.Int)})
+	})
+}
+
+func TestACancelRemovesTheJobsOfLiveShardsWhileOthersAreDown(t *testing.T) {
+	playWideScript(t, 5, someNames(1), func(w *wideScript) {
+		w.spread("bag0", 24)
+		cancel := wire.Request{Op: wire.OpInp, Area: wire.Delayed, OrWaiting: true, Pattern: encode("bag0", tuple.Int)}
+		require.Zero(t, w.operator.must(w.task, cancel).Count)
+		cancel.Token = w.operator.must(w.task, wire.Request{Op: wire.OpSpace, Name: "default"}).Token
+		survivor := w.stopHomeOf("bag0")
+		for range 2 {
+			w.within(10*time.Second, survivor, cancel)
+		}
+	})
+}
+
+func TestGroupsSpreadOverAWideBag(t *testing.T) {
+	playWideScript(t, 3, []string{"member"}, func(w *wideScript) {
+		const groups, size = 13, 9000
+		members := bytes.Repeat(encode("member", 1), size)
+		var hint *wire.Attempt
+		for i := range groups {
+			hint = w.operator.must(w.task, wire.Request{Op: wire.OpOut, Attempt: hint, Tuples: wire.Schedule{}.AppendGroup(nil, encode("last", i), members)}).Hint
+		}
+		shards := map[uint32]bool{}
+		for left := uint64(groups * size); left > 0; {
+			take := w.operator.start(wire.Request{Op: wire.OpIn, Space: w.space, Pattern: anyMember, Max: size}, forever)
+			left -= take.wait(w.task).Count
+			shards[take.request.Attempt.Shard] = true
+		}
+		require.Greater(t, len(shards), groups/2)
+		for i := range groups {
+			w.within(10*time.Second, w.operator, wire.Request{Op: wire.OpIn, Pattern: encode("last", i)})
+		}
 	})
 }

@@ -178,3 +178,8 @@ func Refuse(err *errcode.Error) Outcome {
 func SpaceDropped() Outcome {
 	return Refuse(errcode.New(errcode.NoSpace, "the space was dropped or emptied"))
 }
+
+// DiskFullOn is a shard's refusal of a write for which one of its disks has no room.
+func DiskFullOn(shard uint32) Outcome {
+	return Refuse(errcode.New(errcode.DiskFull, "a disk of shard %d is nearly full; take tuples out, drop a space or free some room", shard))
+}

@@ -1,6 +1,10 @@
 package command
 
-import "github.com/shardline/shardline/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
@@ -16,15 +20,20 @@ type FanIn struct {
 	Members uint32
 }
 
-// OtherHomes returns the shards to which an out of groups passes members on. Any other out has none.
-func (p *Parcel) OtherHomes() (shards []uint32) {
+// OtherHomes returns the shards to which an out of groups passes tuples on, if it runs on this one. Any other out has none.
+func (p *Parcel) OtherHomes(own uint32) (shards []uint32) {
 	for i := 0; i < len(p.Runs) && p.Runs[i].FanIn.ID != 0; i++ {
 		// The runs of each home are together.
-		if home := p.Runs[i].FanIn.Home; home != p.Shard && (i == 0 || home != p.Runs[i-1].FanIn.Home) {
+		if home := p.Runs[i].FanIn.Home; home != own && (i == 0 || home != p.Runs[i-1].FanIn.Home) {
 			shards = append(shards, home)
 		}
 	}
 	return shards
+}
+
+// SpreadRun returns a run of the one bag that an out with an attempt is for. That is any but a last job's.
+func (p *Parcel) SpreadRun() *Run {
+	return &p.Runs[max(0, slices.IndexFunc(p.Runs, func(run Run) bool { return !run.Schedule.IsLastJob() }))]
 }
 
 // Ended reports to a shard that members of its groups have ended. Version 5 sends a GroupReport in its place.

@@ -123,7 +123,7 @@ func (l *leader) stalledHomes(out *command.Out) []uint32 {
 	if l.logVersion() < wire.Version5 {
 		return nil
 	}
-	return slices.DeleteFunc(out.Parcel.OtherHomes(), func(shard uint32) bool { return l.stalledBytes(l.sender(shard)) == 0 })
+	return slices.DeleteFunc(out.Parcel.OtherHomes(l.shard), func(shard uint32) bool { return l.stalledBytes(l.sender(shard)) == 0 })
 }
 
 func (l *leader) serveStandby(c *call, standby *command.Standby) {

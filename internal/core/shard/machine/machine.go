@@ -231,10 +231,7 @@ func (m *Machine) close(c *command.Close, _ *command.Pick) command.Outcome {
 	}
 }
 
-func (m *Machine) diskFull() command.Outcome {
-	return command.Refuse(errcode.New(errcode.DiskFull,
-		"a disk of shard %d is nearly full; take tuples out, drop a space or free some room", m.shard))
-}
+func (m *Machine) diskFull() command.Outcome { return command.DiskFullOn(m.shard) }
 
 // storeParcel cannot fail.
 func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parcel) {

@@ -48,7 +48,7 @@ func (m *Machine) IsOfWideBag(bag store.BagKey) bool {
 
 // Accepts reports whether this shard stores an Out's tuples. With an attempt they have one signature, and their parcel is addressed to its home.
 func (m *Machine) Accepts(c *command.Out) bool {
-	return c.Attempt == 0 || c.Parcel.Shard == m.shard || m.ledger.parts[m.BagOf(c.Space, wire.Waiting, c.Parcel.Runs[0].Tuples)].Order == command.Open
+	return c.Attempt == 0 || c.Parcel.Shard == m.shard || m.ledger.parts[m.BagOf(c.Space, wire.Waiting, c.Parcel.SpreadRun().Tuples)].Order == command.Open
 }
 
 // Parts returns, in order, the bags that have a part here which has not closed.

@@ -401,7 +401,8 @@ def cancel(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     batches = _Batches(space)
     with Progress("tuples were removed") as removed:
         with suppress(VersionMismatch):  # such a cluster has no delays
-            yield from _repeat(batches, request | {"area": wire.DELAYED}, timeout, removed)
+            delayed = request | {"area": wire.DELAYED, "or_waiting": True}
+            yield from _repeat(batches, delayed, timeout, removed)
         yield from _repeat(batches, request, timeout, removed)
     return removed.count
 

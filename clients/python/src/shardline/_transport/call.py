@@ -47,6 +47,8 @@ class Call(Generic[T]):
     deadline = math.inf
     sent = False
     resent = False
+    # The full shards that an out has passed over.
+    refusals = 0
     # The cluster's version when the call got its slot.
     sent_version = 0
     given_up = False

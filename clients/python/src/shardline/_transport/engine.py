@@ -43,6 +43,8 @@ _SURELY_DELIVERED_AFTER = 3.0
 _LOOK_IF_DELIVERED_AFTER = 0.01
 # Nothing wakes the engine when a caller lets go of a won take's slot.
 _LOOK_FOR_SLOTS_AFTER = 0.01
+# An out passes over no more full shards than this, since all may be full.
+_MOST_FULL_SHARDS = 8
 _MAX_HINTS = 256
 # Room for the keys that a request gains when it is offered a match or cancelled.
 _LATER_BYTES = 128
@@ -441,6 +443,10 @@ class Engine:
                 self._hints.clear()
             self._hints[_hint_key(request)] = reply["hint"], self.clock.real + wire.HINT_SECONDS
 
+        if "elsewhere" in reply and not call.given_up and call.refusals < _MOST_FULL_SHARDS:
+            call.refusals += 1
+            self._start_anew(call)
+            return
         if code == "no_space" and call.space is not None and not self.pins_spaces:
             if self._space_ids.get(call.space) == request["space"]:
                 del self._space_ids[call.space]
@@ -448,14 +454,8 @@ class Engine:
             # Only a watch's cursor says which space it is from.
             is_bound = "cursor" in request and request["op"] != wire.WATCH
             if call.cached_space and not (call.resent or call.given_up or is_bound):
-                self._free_slot(call)
-                self._queue.remove(call)
-                if call.yields_slot:
-                    call.yields_slot = False
-                    del request["cancel"]
-                request.pop("attempt", None)
                 del request["space"]
-                self._route(call)
+                self._start_anew(call)
                 return
         if code == "outcome_unknown" and self._can_undo(call):
             self._undo_undecided(call, reply.get("message", ""))
@@ -603,6 +603,16 @@ class Engine:
         undo.on_settled, take.on_settled = take.on_settled, ignore
         self._send_in_slot(undo)
         return undo.request
+
+    def _start_anew(self, call: Call[Any]) -> None:
+        """Make a new request of one that is known to have changed nothing."""
+        self._free_slot(call)
+        self._queue.remove(call)
+        if call.yields_slot:
+            call.yields_slot = False
+            del call.request["cancel"]
+        call.request.pop("attempt", None)
+        self._route(call)
 
     def _send_again(self, call: Call[Any]) -> None:
         if not call.ended:

@@ -36,7 +36,9 @@ def needs_receipt(request: Message, reply: Message) -> bool:
 
 def holds_group_back(request: Message, reply: Message) -> bool:
     """Whether a group waits until this take is confirmed or undone."""
-    if request["op"] not in (wire.IN, wire.INP) or "name" in request or request.get("area"):
+    if request["op"] not in (wire.IN, wire.INP) or "name" in request:
+        return False
+    if request.get("area") and "or_waiting" not in request:
         return False
     return any("g" in note for note in reply.get("notes", ()))
 

@@ -1,5 +1,5 @@
 """A wide bag's "new tuples are spread over many shards", except a client's first `out` and small named ones.
-One client writes 40 unnamed groups of 6,000 jobs to a bag that is set wide. With CONTROL=1 it writes the same jobs with `out_many`."""
+One client writes 40 named groups of 6,000 jobs to a bag that is set wide. With CONTROL=1 they have no names."""
 
 from lib import *
 import shardline
@@ -11,7 +11,7 @@ with Cluster(shards=16) as c:
     space.out("job", -1, 0)
     for g in range(40):
         jobs = [("job", g, i * 7919 % 99991) for i in range(6000)]
-        space.out_many(jobs) if os.environ.get("CONTROL") else space.group(jobs, ("reduce", g))
+        space.group(jobs, ("reduce", g), id=None if os.environ.get("CONTROL") else f"group-{g}")
     h.must(
         "set_bag", pattern=["job", INT, INT], width="ordered"
     )  # The bag leaves those shards that have none of its tuples.

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A cancel removes delayed matches until there is none, which only all shards together can say. While one is
+// silent, its takes look for waiting matches in turn. An attempt's outcome does not depend on its area, so a
+// copy that makes the same attempt in the other one learns what this one took.
+
+// firstAreaTurn doubles with each turn, so that a long search ends too.
+const firstAreaTurn, longestAreaTurn = 250 * time.Millisecond, time.Minute
+
+func (t *openTake) takesEitherArea() bool {
+	return t.OrWaiting && t.Op == wire.OpInp && t.Area == wire.Delayed && t.Name == "" && t.gateway.clusterVersion() >= wire.Version5
+}
+
+func (t *openTake) changeAreaAfter(turn time.Duration) {
+	t.after(turn, func() {
+		if t.needs(t.gateway.links.IsStuck) {
+			t.changeArea()
+			turn = min(2*turn, longestAreaTurn)
+		}
+		t.changeAreaAfter(turn)
+	})
+}
+
+func (t *openTake) changeArea() {
+	t.stopListening()
+	if t.isInOtherArea = !t.isInOtherArea; t.isInOtherArea {
+		t.Area = wire.Waiting
+	} else {
+		t.Area = wire.Delayed
+	}
+	t.listen()
+}
