@@ -51,6 +51,8 @@ func (w watcher) Partners() []NodeID   { return w.host.Peers() }
 
 func (w watcher) SetReachable(id NodeID, reachable bool) { w.host.SetReachable(id, reachable) }
 func (w watcher) Restarted(id NodeID)                    { w.host.Restarted(id) }
+func (w watcher) Congested(id NodeID) bool               { return w.host.Congested(id) }
+func (w watcher) BulkCongested(id NodeID)                { w.host.BulkCongested(id) }
 
 func (w watcher) Disconnected(id NodeID) {
 	w.host.Disconnected(id)

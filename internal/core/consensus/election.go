@@ -115,7 +115,7 @@ func (r *replica) roleChanged() {
 		}
 	case r.role == raft.StateCandidate:
 		r.awaitBallot()
-	case r.leader != 0 && !r.host.unreachable[r.leaderNode()]:
+	case r.leader != 0 && !r.leaderIsOutOfReach():
 		r.election = election{}
 	case r.election.wait == 0:
 		r.backOff(voteTicks)
@@ -129,7 +129,7 @@ func (r *replica) hadLeader() bool {
 }
 
 func (r *replica) tickElection() bool {
-	if r.leader != 0 && !r.host.unreachable[r.leaderNode()] {
+	if r.leader != 0 && !r.leaderIsOutOfReach() {
 		return false
 	}
 	// A round does not time out while it waits for this node's own disk.
@@ -234,7 +234,7 @@ func (r *replica) admitElectionMessage(from NodeID, m *message) bool {
 		return false
 	}
 	if r.leadership == nil && r.leader != 0 && m.term > r.state.Term &&
-		(r.leader == m.from || r.host.unreachable[r.leaderNode()]) {
+		(r.leader == m.from || r.leaderIsOutOfReach()) {
 		r.forgetLeader()
 	}
 	theirs := entryID{m.logTerm, m.index}

@@ -38,6 +38,7 @@ type Host struct {
 	ordered     []*replica
 	peers       []NodeID
 	unreachable map[NodeID]bool
+	congestion  map[NodeID]congestion
 	// disconnected holds the nodes that have not been heard since a connection with them broke.
 	disconnected map[NodeID]bool
 	// newborn is set if this NodeID had no past before Open. It then has forgotten nothing.

@@ -39,6 +39,8 @@ type leadership struct {
 type follower struct {
 	Member
 	match, applied uint64
+	// sent is the last entry that has gone to it since its last refusal.
+	sent uint64
 	// silent counts ticks without an answer, while the group is not quiet.
 	silent int
 	// owed is set until the last heartbeat is answered.
@@ -149,6 +151,7 @@ func (l *leadership) replicate(m message) {
 		return
 	}
 	m.token = r.allHave
+	l.trimRepeat(f, &m)
 	switch {
 	case m.kind == pb.MsgHeartbeat:
 		l.tellGoal(f)
@@ -196,7 +199,9 @@ func (l *leadership) heard(m *message) {
 	f.silent, f.missing = 0, 0
 	if m.kind == pb.MsgAppResp {
 		f.probed = m.flag
-		if !m.flag {
+		if m.flag {
+			f.sent = 0
+		} else {
 			f.match = max(f.match, m.index)
 		}
 		return
@@ -224,7 +229,9 @@ func (l *leadership) heard(m *message) {
 func (l *leadership) peerChanged(id uint64) {
 	if f := l.follower(id); f != nil {
 		f.applied, f.silent, f.probed, f.hasGoal = 0, 0, true, false
-		l.r.host.endSend(f.snapshot)
+		if !l.r.host.isCongested(f.Node) {
+			l.r.host.endSend(f.snapshot)
+		}
 		l.r.raft.ReportUnreachable(id)
 		l.r.touch()
 	}
@@ -255,7 +262,7 @@ func (l *leadership) tick() (active bool) {
 		return true
 	}
 	if !r.members.majority(func(m Member) bool {
-		return m.ID == r.id || !r.host.unreachable[m.Node] && l.follower(m.ID).silent < quorumTicks
+		return m.ID == r.id || !r.host.unreachable[m.Node] && (l.follower(m.ID).silent < quorumTicks || r.host.isCongested(m.Node))
 	}) {
 		r.resign()
 		return true

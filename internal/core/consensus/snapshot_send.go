@@ -281,7 +281,7 @@ func (h *Host) tickSnapshots() {
 	for _, s := range slices.Clone(h.sending) {
 		s.silent++
 		s.stalled++
-		if s.silent >= abandonTicks {
+		if s.silent >= abandonTicks || h.isCutOff(s.to.Node) {
 			h.endSend(s)
 		} else if !s.ended && s.stalled%resendTicks == 0 {
 			s.resend()
@@ -292,7 +292,7 @@ func (h *Host) tickSnapshots() {
 	}
 	for _, s := range slices.Clone(h.receiving) {
 		s.silent++
-		if s.silent >= abandonTicks || h.unreachable[s.from] {
+		if s.silent >= abandonTicks || h.isCutOff(s.from) {
 			h.abortReceive(s.group)
 		} else {
 			h.makeRoomFor(s)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,18 @@ const (
 	rerouteAfter = 300 * time.Millisecond
 	// echoEvery is how often a relayed stream tries whether the direct way has healed.
 	echoEvery = time.Second
+	// A route is kept for at most longestTrial, and for as long as its calls need at slowestRate bytes a second.
+	longestTrial, slowestRate = 3 * time.Second, 32 << 10
 )
+
+// routeTrials are changes of route with no answer between them. A large call silences any slow route that it takes, and
+// starts again on the next. So each route is kept for twice as long as all before it.
+type routeTrials struct{ began, keptUntil time.Duration }
+
+func (t *routeTrials) add(now time.Duration, bytes int) {
+	t.began = cmp.Or(t.began, now)
+	t.keptUntil = now + min(2*(now-t.began), longestTrial+time.Duration(bytes/slowestRate)*time.Second)
+}
 
 // party is a node's gateway, or its shard leaders.
 type party struct {
@@ -96,9 +108,13 @@ func (l *Links) receiveEcho(from route, h *header) {
 		return
 	}
 	s, now := l.stream(h.Shard), l.env.Now()
+	if now < s.trials.keptUntil {
+		return
+	}
 	took := now - time.Duration(h.Seq)
 	healed := from.via == 0 && took < rerouteAfter
 	if s.leader.node == from.node && s.leader.via != from.via && (healed || l.routeSilence(s) >= rerouteAfter+2*took) {
 		s.leader.via, s.routedAt, s.pingAt = from.via, now, now
+		s.trials.add(now, s.bytes)
 	}
 }

@@ -71,6 +71,7 @@ type stream struct {
 	ping        bool
 	// routedAt is when the route last changed or carried something.
 	routedAt, echoAt time.Duration
+	trials           routeTrials
 
 	attester *attester
 
@@ -161,7 +162,7 @@ func (l *Links) greet(s *stream) {
 		return
 	}
 	if leader != s.leader.node {
-		s.leader, s.routedAt = route{party: party{node: leader}}, l.env.Now()
+		s.leader, s.routedAt, s.trials = route{party: party{node: leader}}, l.env.Now(), routeTrials{}
 	}
 	s.epoch, s.sent, s.heard = l.env.Random()|1, 0, 0
 	s.ping, s.pingEvery = true, l.firstPing()
@@ -291,6 +292,8 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 		for _, call := range s.oldestFirst() {
 			l.offer(s, call)
 		}
+	} else if s.bytes < slowestRate {
+		s.trials = routeTrials{}
 	}
 	for len(items) > 0 {
 		id, rest, err := msgp.ReadUint64Bytes(items)
@@ -321,6 +324,7 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 		default:
 			if !isNotice {
 				l.forget(call)
+				s.trials = routeTrials{}
 			}
 			if call.handler != nil {
 				call.handler(&l.answer)

@@ -379,3 +379,39 @@ func TestAStreamKeepsNoLargeBuffer(t *testing.T) {
 	require.Len(t, n.b.served, 1)
 	require.LessOrEqual(t, cap(large.stream.out), ownBufferBytes)
 }
+
+func TestALargeCallIsNotChasedFromOneSlowRouteToTheNext(t *testing.T) {
+	const size, crossing = 1 << 20, 4 * time.Second
+	n := newNetwork(t)
+	n.connect()
+	// The last hop of each route holds up a large batch, and all behind it.
+	heldUntil, held := map[*node]time.Duration{}, map[*node][]packet{}
+	n.cut = func(p packet) bool {
+		if p.to != n.b {
+			return false
+		}
+		if len(p.batch) > size {
+			heldUntil[p.from] = max(heldUntil[p.from], n.now) + crossing
+		}
+		if n.now < heldUntil[p.from] {
+			held[p.from] = append(held[p.from], p)
+		}
+		return n.now < heldUntil[p.from]
+	}
+	large := n.a.out("large", size)
+	for end := n.now + 5*crossing; len(large.answers) == 0; n.pass(env.TickInterval) {
+		require.Less(t, n.now, end)
+		for _, from := range n.nodes() {
+			if n.now+env.TickInterval >= heldUntil[from] {
+				for _, p := range held[from] {
+					p.deliver()
+				}
+				held[from] = nil
+			}
+		}
+		if len(n.b.served) > 0 {
+			n.b.served = nil
+			n.b.answer("large", "done")
+		}
+	}
+}

@@ -5,7 +5,7 @@
 // come frames: a length, four bytes big-endian, and a message. The length goodbye
 // ends an idle connection. The listener sends back one byte within receiptDelay of
 // any input, so that the dialler can tell a quiet connection from a dead one. It also
-// sends bytes of another value while its loop is behind (pulse.go).
+// sends bytes of other values while its loop is behind (pulse.go), and while a message is slow to arrive (congestion.go).
 package peer
 
 import (
@@ -36,6 +36,8 @@ const (
 const (
 	receiptByte = iota
 	pulseByte
+	// progressByte is a receipt to release 0.4.
+	progressByte
 )
 
 // greeting is JSON, so that every version can read every other's.

@@ -38,6 +38,9 @@ type Node interface {
 	SetReachable(id NodeID, reachable bool)
 	Restarted(id NodeID)
 	Disconnected(id NodeID)
+	// Congested and BulkCongested are those of consensus.Host.
+	Congested(id NodeID) (isNeeded bool)
+	BulkCongested(id NodeID)
 }
 
 // Transport is what lies beneath the loop. It sees a peer's bytes before the loop sees its messages.
@@ -46,6 +49,8 @@ type Transport interface {
 	Silence(addr string) time.Duration
 	// IsBusy reports whether the loop at either end of the link to addr has lately been behind with its work.
 	IsBusy(addr string) bool
+	// IsCongested reports whether a message to or from addr has lately been slow to cross a lane, but kept moving.
+	IsCongested(addr string, lane env.Lane) bool
 	// Segments counts the packets of the current connection to addr.
 	Segments(addr string) (sent, lost uint32)
 	// Doubt says that the member at addr does not answer, so the link may lead somewhere else.
@@ -57,6 +62,7 @@ type OnlyMessages struct{}
 
 func (OnlyMessages) Silence(string) time.Duration        { return math.MaxInt64 }
 func (OnlyMessages) IsBusy(string) bool                  { return false }
+func (OnlyMessages) IsCongested(string, env.Lane) bool   { return false }
 func (OnlyMessages) Segments(string) (sent, lost uint32) { return 0, 0 }
 func (OnlyMessages) Doubt(string)                        {}
 
@@ -123,6 +129,8 @@ type Peer struct {
 	outOfRoomUntil time.Duration
 	health         peerHealth
 	distance       distance
+	// excusedUntil follows the last wait for its congested link.
+	excusedUntil time.Duration
 	// silentFrom is when it was last heard, while it is down for its silence but has not yet missed its heartbeats.
 	// outageAt is when it was last seen to have missed them, on the Env's clock.
 	silentFrom, outageAt time.Duration

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology"
 )
 
@@ -97,10 +98,22 @@ func (ps *Peers) HearsNobody() bool {
 
 // checkPeer finds a watched peer down.
 func (ps *Peers) checkPeer(p *Peer) {
+	isCongested := ps.transport.IsCongested(p.Addr, env.Fast)
+	if ps.transport.IsCongested(p.Addr, env.Bulk) {
+		isCongested = true // The lanes share the link's queue.
+		ps.node.BulkCongested(p.ID)
+	}
+	isNeeded := isCongested && ps.node.Awake()-p.echoed > missedHeartbeats*p.slowest && ps.node.Congested(p.ID)
+	if isNeeded {
+		p.excusedUntil = ps.node.Awake() + congestionExcuse
+	}
 	switch {
 	case ps.hasMissedHeartbeats(p):
 		p.outageAt, p.silentFrom = ps.env.Now(), 0
-	case !p.Down && ps.hasFallenSilent(p):
+		if isNeeded {
+			return
+		}
+	case !p.Down && !isCongested && ps.hasFallenSilent(p):
 		p.silentFrom = p.Heard
 	default:
 		return
@@ -108,7 +121,7 @@ func (ps *Peers) checkPeer(p *Peer) {
 	if !p.Down {
 		ps.setDown(p, true)
 	}
-	if ps.node.Awake()-p.echoed > missedHeartbeats*p.slowest+longestReprieve {
+	if !isCongested && ps.node.Awake()-p.echoed > missedHeartbeats*p.slowest+longestReprieve {
 		ps.transport.Doubt(p.Addr)
 	}
 }

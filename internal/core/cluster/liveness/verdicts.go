@@ -24,6 +24,8 @@ const (
 	bulkKeepAlive = 128
 	// A peer that is silent for outageTime is gone, and not just slow. A choked one may be silent for seconds.
 	outageTime = 5 * time.Second
+	// A peer whose congested link had to be waited for is not blamed for congestionExcuse, since no other was better.
+	congestionExcuse = 10 * time.Second
 )
 
 // peerHealth is what a peer and this node make of each other.
@@ -116,7 +118,7 @@ func (ps *Peers) delayOf(p *Peer) *Slowness {
 func (ps *Peers) compare(p *Peer, measure func(*path) time.Duration, margin time.Duration) *Slowness {
 	growth := func(p *Peer) time.Duration { return max(measure(&p.health.path)-p.distance.roundTrip(), 0) }
 	excess := growth(p) - p.distance.roundTrip() - margin
-	if excess < 0 {
+	if excess < 0 || ps.node.Awake() < p.excusedUntil {
 		return nil
 	}
 	others := slices.DeleteFunc(slices.Clone(ps.watched), func(other *Peer) bool {

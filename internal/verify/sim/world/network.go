@@ -35,6 +35,7 @@ type Network struct {
 
 // link is one direction between two machines.
 type link struct {
+	bandwidth
 	cuts int
 	lag  time.Duration
 	// lastArrival keeps each lane in order.
@@ -124,7 +125,7 @@ func (n *Network) send(from *Machine, addr string, lane env.Lane, given []byte) 
 		n.deliver(from, to, l, w.Between(0, n.MaxStraggle), msg)
 		return
 	}
-	l.lastArrival[lane] = max(l.lastArrival[lane], w.now+n.Delay()+l.lag)
+	l.lastArrival[lane] = l.carry(lane, len(msg), w.now, max(l.lastArrival[lane], w.now+n.Delay()+l.lag))
 	n.deliver(from, to, l, l.lastArrival[lane]-w.now, msg)
 }
 
