@@ -295,7 +295,7 @@ func (t *openTake) commit(attempt wire.Attempt) {
 		take.Client = 0
 	}
 	asked := t.sendable(take)
-	if t.Cancel && t.ships() {
+	if t.Cancel && (t.ships() || t.wasAnswered()) {
 		asked = &command.Close{Request: take.Request, Ending: command.Missed}
 	}
 	t.decide(attempt, asked)

@@ -262,7 +262,10 @@ type refusal struct {
 	cause error
 }
 
-func (o *refusal) start() { o.client.send(o.Request.Request, errorReply(o.cause)) }
+func (o *refusal) start() {
+	o.client.noteAnswered(&o.Request)
+	o.client.send(o.Request.Request, errorReply(o.cause))
+}
 
 // ping is answered without taking its slot.
 type ping struct{ Request }

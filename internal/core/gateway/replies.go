@@ -157,6 +157,7 @@ func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 		r.end()
 		r.client.run(newClaimReads(r, reply, notice))
 	default:
+		r.client.noteAnswered(r)
 		r.client.send(r.Request, reply)
 		r.end()
 	}
