@@ -6,7 +6,7 @@ A job of `space.work` can give another result than a plain loop, with no refusal
   and set-up code that a job skips because a copied flag says that it has run.
 - The job makes a set of texts, or calls a text's `__hash__`, and depends on the order or the number that the program would get.
 - A function has called `random.seed` before `import shardline`. That module keeps no record of it, so this is a case of the first kind.
-- After its first call, a program has patched a library's function that its calls use but do not name. A search of all libraries is too slow for every call.
+- After its first call, a program has patched a library's function that its calls use but do not name, or a method of a class that they do not name. A search of all libraries is too slow for every call.
 
 **What to avoid:** set libraries up in `setup=`, or name the function as `"module:function"`. Sort a set whose order matters.
 

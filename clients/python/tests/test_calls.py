@@ -176,6 +176,7 @@ def test_a_call_leaves_nothing_in_its_process(call, tmp_path):
         os.environ["TZ"], tempfile.tempdir = "ODD-9:17", str(tmp_path)
         time.tzset()
         os.umask(0o057)
+        signal.alarm(1000)
         numpy.seterr(all="raise")
         logging.getLogger("dock").setLevel(5)
         random.seed(1)
@@ -183,12 +184,13 @@ def test_a_call_leaves_nothing_in_its_process(call, tmp_path):
 
     def look():
         settings = decimal.getcontext().prec, numpy.geterr(), logging.getLogger("dock").level
-        derived = time.localtime(0), tempfile.gettempdir(), os.umask(0o022)
+        derived = time.localtime(0), tempfile.gettempdir(), os.umask(0o022), signal.alarm(0)
         return os.getpid(), os.getcwd(), os.getenv("LIGAND"), sys.path, settings, derived
 
     before, drawn = call(look), set()
     for _ in range(2):
         call(meddle)
+        call(setattr, tempfile, "tempdir", str(tmp_path))
         assert call(look) == before
         drawn.update(call(lambda: (random.random(), numpy.random.random())))
     assert len(drawn) == 4
@@ -417,9 +419,43 @@ def test_calls_of_one_method_do_not_share_its_generator(space):
             with pytest.raises(shardline.Invalid, match="random generator"):
                 list(executor.map(draw, [True, True]))
         shared = Simulation(1)
+        executor.submit(shared.run, False).result()
         executor.submit(shared.run, True).result()
         with pytest.raises(shardline.Invalid, match="random generator"):
             executor.submit(shared.run, True).result()
+
+
+def test_only_a_call_that_resets_its_generator_may_share_it(space):
+    class Walk:
+        def __init__(self):
+            self.rng = random.Random()
+            self.restart(1)
+
+        def restart(self, seed):
+            self.rng.seed(seed)
+            return self.advance()
+
+        def advance(self, _=None):
+            return self.rng.random()
+
+    with space.executor(processes=1) as executor:
+        assert list(executor.map(Walk().restart, [1, 2, 3])) == [*map(Walk().restart, [1, 2, 3])]
+        with pytest.raises(shardline.Invalid, match="random generator"):
+            list(executor.map(Walk().advance, [1, 2]))
+
+
+def test_a_patch_arrives_from_a_base_class_or_inside_a_wrapper(with_library):
+    library = "class Base:\n    def unit(self): return 1\nclass Scale(Base): pass\n"
+    script = """
+        import functools, lab
+        from unittest import mock
+        def score(): return lab.Scale().unit()
+        assert call(score) == call(score) == 1
+        for patch in functools.partial(lambda n: n, 3), lambda _: 3:
+            with mock.patch.object(lab.Base, "unit", patch):
+                assert call(score) == 3
+    """
+    with_library(library, script)
 
 
 def test_a_patch_between_two_calls_arrives(with_library):

@@ -474,6 +474,31 @@ def test_a_loop_at_its_limit_is_not_failed_by_its_own_running_jobs(space):
     assert not any(space.count("job", int))
 
 
+def test_a_loop_at_its_limit_leaves_its_jobs_their_maximum_age(space):
+    space.out("job", 1)
+    for job in list(space.jobs("job", int, limit=1, until_done=True, max_age=8)):
+        job.finish()
+
+
+def test_a_loop_that_has_passed_jobs_on_fails_at_its_limit_if_others_are_left(space):
+    space.out_many([("job", 1), ("job", 2)])
+    jobs = iter(space.jobs("job", int, limit=1, until_done=True))
+    with next(jobs) as job:
+        pickle.dumps(job._loop)
+    with space.claim("job", int), pytest.raises(shardline.Unfinished):
+        next(jobs)
+
+
+def test_a_loop_that_runs_until_done_leaves_the_next_campaign_alone(space):
+    space.out("job", 1)
+    for job in space.jobs("job", int, until_done=True):
+        assert job.tuple == ("job", 1)
+        job.finish()
+        space.empty_space(space.name)
+        space.out("job", 2)
+    assert space.count("job", int).waiting == 1
+
+
 def test_a_loop_at_its_limit_ends_before_jobs_that_begin_only_then(space):
     space.out_many(("job", n) for n in range(3))
     for job in list(space.jobs("job", int, limit=3, until_done=True)):

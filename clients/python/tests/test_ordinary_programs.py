@@ -248,6 +248,33 @@ def test_the_settings_of_a_cached_loader_last_for_the_calls_that_use_it(run, tmp
     """)
 
 
+def test_map_sends_the_variables_that_its_items_read_as_they_were_yielded(with_executor):
+    with_executor("""
+        CONFIG = {}
+        class Model:
+            def __call__(self): return CONFIG["rate"], level
+        def run(model: Model): return model()
+        def sweep(make):
+            global level
+            for CONFIG["rate"], level in steps:
+                yield make()
+        steps, level = [(1, 1), (2, 1), (2, 2), (2, 2)], 0
+        assert list(executor.map(run, sweep(Model))) == steps
+        assert list(executor.map(run, sweep(lambda: lambda: (CONFIG["rate"], level)))) == steps
+    """)
+
+
+def test_map_sends_a_module_that_its_generator_has_imported(with_executor, tmp_path):
+    (tmp_path / "plugin.py").write_text("SCALE = 1\ndef scale(): return SCALE\n")
+    with_executor("""
+        def tasks():
+            import plugin
+            plugin.SCALE = 7
+            yield plugin.scale
+        assert list(executor.map(lambda task: task(), tasks())) == [7]
+    """)
+
+
 def test_map_sends_a_set_or_a_class_as_it_was_yielded(with_executor):
     with_executor("""
         class Config: rate = 0

@@ -16,6 +16,13 @@ def test_try_claim_passes_over_paused_bags(space):
     assert space.try_claim(str, int, timeout=60).tuple == ("b", 1)
 
 
+def test_try_claim_outlasts_an_outage_that_begins_after_its_probe():
+    steps = TryClaim("default", (str, int), {}, (), None).steps()
+    probe = next(steps)
+    steps.send(probe.parse({"count": 1}))
+    assert steps.throw(shardline.OutcomeUnknown("timed out")).request == probe.request
+
+
 def test_only_a_probe_makes_try_claim_say_none():
     steps = TryClaim("default", (str, int), {}, (), None).steps()
     probe = next(steps)

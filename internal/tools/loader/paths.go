@@ -66,11 +66,13 @@ func within(folder, name string) string { return strings.TrimSuffix(folder, "/")
 const attemptsFolder = "_temporary"
 
 func (l *listing) addMatches(pattern string) error {
-	matches, err := doublestar.FilepathGlob(pattern, doublestar.WithFailOnIOErrors(), doublestar.WithNoHidden())
+	base, rest := doublestar.SplitPattern(filepath.Clean(pattern))
+	matches, err := doublestar.Glob(linkCheckingFS{os.DirFS(base), base}, rest, doublestar.WithFailOnIOErrors(), doublestar.WithNoHidden())
 	if err != nil {
 		return fmt.Errorf("%s: %w", pattern, err)
 	}
 	for _, match := range matches {
+		match = filepath.Join(base, match)
 		if strings.Contains("/"+match+"/", "/"+attemptsFolder+"/") && !strings.Contains(pattern, attemptsFolder) {
 			continue
 		}
@@ -89,6 +91,24 @@ func (l *listing) addMatches(pattern string) error {
 		return matched
 	})
 	return nil
+}
+
+// linkCheckingFS fails a search at a broken link, since that may lead to a folder which is not mounted.
+type linkCheckingFS struct {
+	fs.FS
+	base string
+}
+
+func (f linkCheckingFS) Stat(name string) (fs.FileInfo, error) {
+	info, err := fs.Stat(f.FS, name)
+	if !errors.Is(err, fs.ErrNotExist) || name == "." {
+		return info, err
+	}
+	if _, linkErr := fs.Lstat(f.FS, name); linkErr == nil {
+		return nil, fmt.Errorf("%s is a link to nothing; mount its target, or remove it", filepath.Join(f.base, name))
+	}
+	_, above := f.Stat(filepath.Dir(name))
+	return nil, cmp.Or(above, err)
 }
 
 // addFolder passes over what Spark and others keep beside a table, such as _SUCCESS and _temporary.

@@ -5,14 +5,26 @@ from __future__ import annotations
 import gc
 import hashlib
 import pickle
+import sys
 from collections.abc import Iterable
+from functools import lru_cache
 from types import FunctionType, ModuleType, SimpleNamespace
+
+from .._work.by_value.bytecode import uses_of
+from .._work.by_value.pickler import Variable
+
+_uses_of = lru_cache(maxsize=4096)(uses_of)
+
+
+def variables_among(objects: dict[int, object]) -> dict[tuple[int, str], int]:
+    """Return the key of each variable, by the ID of its namespace and its name."""
+    return {(id(v.namespace), v.name): key for key, v in objects.items() if type(v) is Variable}
 
 
 class Fingerprints:
     def __init__(self, objects: dict[int, object]) -> None:
         """Note the present state of these objects, whose keys are their IDs."""
-        self._objects = objects
+        self._objects, self._variables = objects, variables_among(objects)
         self._before = {key: _fingerprint(each, objects) for key, each in objects.items()}
 
     def have_changed(self, keys: Iterable[int]) -> bool:
@@ -23,10 +35,24 @@ class Fingerprints:
             digest, held = _fingerprint(self._objects[key := unread.pop()], self._objects)
             if digest is None or digest != self._before[key][0]:
                 return True
-            new = [each for each in held if each in self._objects and each not in seen]
+            reached = {*held, *self._named_by(self._objects[key])}
+            new = [each for each in reached if each in self._objects and each not in seen]
             seen.update(new)
             unread += new
         return False
+
+    def _named_by(self, value: object) -> list[int]:
+        """Return the keys of a class's methods, a module's variables, or what a function uses."""
+        if isinstance(value, type):
+            parts = [each for each in vars(value).values() if hasattr(type(each), "__get__")]
+            return list(map(id, parts + gc.get_referents(*parts)))
+        if type(value) is ModuleType:
+            return [self._variables.get((id(vars(value)), name), 0) for name in list(vars(value))]
+        if type(value) is not FunctionType:
+            return []
+        uses = _uses_of(value.__code__)
+        named = [self._variables.get((id(value.__globals__), name), 0) for name in uses.variables]
+        return named + [id(sys.modules.get(name)) for name, _ in uses.imports]
 
 
 class _Shallow(pickle.Pickler):
@@ -47,7 +73,11 @@ class _Shallow(pickle.Pickler):
 def _fingerprint(
     value: object, others: dict[int, object]
 ) -> tuple[bytes | None, dict[int, object]]:
-    if isinstance(value, type):
+    if type(value) is Variable:
+        value = [value.namespace.get(value.name)]
+    elif type(value) is ModuleType:
+        value = list(vars(value))
+    elif isinstance(value, type):
         # Descriptors and Python's own attributes cannot be pickled.
         value = (
             value.__bases__,

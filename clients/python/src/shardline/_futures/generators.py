@@ -1,46 +1,102 @@
-"""Refuses a call that would repeat another's draws from a generator that their function holds."""
+"""Refuses a call that repeats another's draws from a generator that their function holds.
+
+Calls that get a generator in one state share a mark. A result names the marks of the generators
+that its call drew from, and the program accepts each mark from one call.
+"""
 
 from __future__ import annotations
 
+import os
 import pickle
+import sys
 from collections.abc import Callable
-from types import ModuleType
+from types import FrameType, ModuleType
+from typing import Any, NamedTuple
 
 from . import refusals
 
 _SHARED = (
-    "the function holds a random generator that an earlier call got in the same state, so both "
-    "would draw the same numbers; give each call a generator or a seed of its own as an argument"
+    "the function holds a random generator that another call got in the same state, so both "
+    "drew the same numbers; give each call a generator or a seed of its own as an argument"
 )
-_RESETS = "seed", "manual_seed", "setstate", "set_state", "advance"
-_REMEMBERED = 1024
+_RESETS = "seed", "manual_seed", "setstate", "set_state"
+_REMEMBERED, _REMEMBERED_MARKS = 1024, 1 << 16
+
+
+class Sent(NamedTuple):
+    generator: object
+    mark: bytes
+    is_repeat: bool
+
 
 # In a program: the last generators that were sent, which keeps their IDs taken, and their states.
-_sent: dict[int, tuple[object, bytes]] = {}
-# In a child: the present call's shared generators, and their first states.
-_watched: list[tuple[object, bytes]] = []
+_sent: dict[int, tuple[Sent, bytes]] = {}
+# In a program: the result that has used each mark.
+_used: dict[bytes, bytes] = {}
+# In a child: the present call's generators, and their first states.
+_watched: list[tuple[Sent, bytes]] = []
 
 
-def note_sent(generator: object) -> bool:
-    """Return whether an earlier call got it in this state."""
-    state, (_, before) = pickle.dumps(generator), _sent.pop(id(generator), (None, b""))
-    _sent[id(generator)] = generator, state
+def note_sent(generator: object) -> Sent:
+    state, (last, before) = pickle.dumps(generator), _sent.pop(id(generator), (None, b""))
+    sent = Sent(
+        generator, last.mark if last and state == before else os.urandom(8), state == before
+    )
+    _sent[id(generator)] = sent, state
     if len(_sent) > _REMEMBERED:
         del _sent[next(iter(_sent))]
-    return state == before
+    return sent
 
 
 def may_reset(methods: set[str], names: set[str]) -> bool:
     """Return whether code with these calls and names may change a generator without a draw."""
-    return not methods.isdisjoint(_RESETS) or {"bit_generator", "state"} <= names
+    is_moved = "bit_generator" in names and not names.isdisjoint(("state", "advance"))
+    return is_moved or not methods.isdisjoint(_RESETS)
 
 
-def watch(_: ModuleType, value: list[object]) -> Callable[[], None]:
-    """Stored calls name this function."""
-    _watched[:] = [(each, pickle.dumps(each)) for each in value]
-    return _watched.clear
+def watch(_: ModuleType, value: tuple[list[Sent], set[str]]) -> Callable[[], None]:
+    """Take the generators, and the names of the functions that may reset one.
+
+    Stored calls name this function.
+    """
+    _watched[:], resetters = [(each, pickle.dumps(each.generator)) for each in value[0]], value[1]
+
+    def note_call(frame: FrameType, event: str, _: object) -> None:
+        code = frame.f_code
+        is_candidate = event == "call" and code.co_name in resetters
+        if is_candidate and may_reset(names := set(code.co_names), names):
+            stop()
+
+    def stop() -> None:
+        _watched.clear()
+        if sys.getprofile() is note_call:
+            sys.setprofile(None)
+
+    if resetters and any(each.is_repeat for each in value[0]):
+        sys.setprofile(note_call)
+    return stop
+
+
+def _drawn() -> list[Sent]:
+    return [each for each, first in _watched if pickle.dumps(each.generator) != first]
 
 
 def refuse_draws() -> None:
-    if any(pickle.dumps(each) != first for each, first in _watched):
-        refusals.refuse(_SHARED)
+    """Serve a call whose result no program reads."""
+    if any(each.is_repeat for each in _drawn()):
+        raise refusals.error(_SHARED)
+
+
+def drawn_marks() -> list[bytes]:
+    return [each.mark for each in _drawn()]
+
+
+def unless_repeated(marks: list[bytes], result_id: bytes, pickled: bytes) -> Any:
+    """Stored outcomes name this function."""
+    users = {_used.setdefault(mark, result_id) for mark in marks}
+    if len(_used) > 2 * _REMEMBERED_MARKS:
+        for mark in list(_used)[:_REMEMBERED_MARKS]:
+            _used.pop(mark, None)
+    if users != {result_id}:
+        raise refusals.error(_SHARED)
+    return pickle.loads(pickled)

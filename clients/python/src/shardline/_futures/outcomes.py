@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import io
+import os
 import pickle
 import sys
 import traceback
@@ -24,7 +25,7 @@ from .._work.by_value import exceptions, unsent
 from .._work.by_value.objects import whole_molecules
 from .._work.job import WorkJob
 from ..errors import Invalid
-from . import refusals
+from . import generators, refusals
 
 Classes = Mapping[int, str]
 """For the ID of each class that came with a call, the key under which the program knows it."""
@@ -46,6 +47,12 @@ def of_result(value: object, came: Classes) -> bytes:
             return _Pickler(came, copies_nameless=True).dumps(value)
         except Exception:  # Those copies serve only a program that has lost its own classes.
             return _Pickler(came, copies_nameless=False).dumps(value)
+
+
+def with_draws(result: bytes, marks: list[bytes]) -> bytes:
+    if not marks:
+        return result
+    return pickle.dumps(_Reduced(generators.unless_repeated, (marks, os.urandom(8), result)))
 
 
 def of_error(error: BaseException, came: Classes) -> bytes:

@@ -28,7 +28,7 @@ from .._work.by_value.modules import Modules, Namespace
 from .._work.by_value.objects import Reduced, Unsendable
 from .._work.by_value.settings import Setting
 from . import caller, generators, refusals, unpacking
-from .fingerprints import Fingerprints
+from .fingerprints import Fingerprints, variables_among
 from .program import Program
 from .tuples import INLINE_BYTES
 
@@ -71,6 +71,7 @@ class _Pickler(pickler.Pickler):
         self._keys: dict[int, tuple[Namespace, list[str]]] = {}
         # The IDs of what the function's copy holds and the program could change since.
         self._functions_own: Container[int] = ()
+        self._functions_variables: dict[tuple[int, str], int] = {}
         self.shared_with_function: set[int] = set()
         # The random generators that were copied, by their IDs.
         self.generators: dict[int, object] = {}
@@ -86,13 +87,25 @@ class _Pickler(pickler.Pickler):
             for value in copied
             if not (cannot_change(value) or issubclass(type(value), fixed))
             or (issubclass(type(value), (type, FunctionType)) and self._is_own(value))
+            or (type(value) is ModuleType and value.__name__ in self.modules.own)
         }
+
+    @cached_property
+    def variables(self) -> dict[tuple[int, str], int]:
+        return variables_among(self.changeable)
+
+    @cached_property
+    def resetters(self) -> set[str]:
+        """The names of the copied functions that may reset a random generator."""
+        found = [each for each in self.uses if generators.may_reset(each.methods, each.names)]
+        return {name for each in found for name in each.functions}
 
     def dump_arguments(self, first: _Pickler, arguments: object) -> None:
         self.follow(first)
         self.is_constant, self._functions_own = False, first.changeable
+        self._functions_variables = first.variables
         self.dump(arguments)
-        self._functions_own = ()
+        self._functions_own, self._functions_variables = (), {}
 
     def packed(self, carried: list[Setting]) -> Packed:
         self.finish(carried)
@@ -149,6 +162,9 @@ class _Pickler(pickler.Pickler):
             if value.cluster != self._client.cluster:
                 return self.reduce_unsendable(value, "is a connection to another cluster")
             return unpacking.workers_client, ()
+        place = (id(value.namespace), value.name) if kind is pickler.Variable else None
+        if place in self._functions_variables:
+            self.shared_with_function.add(self._functions_variables[place])
         reduced = super().reducer_override(value)
         if self.is_constant and reduced is not NotImplemented:
             self._note_copy(value)
@@ -229,8 +245,11 @@ class Copy:
 
     def __init__(self, packer: Packer, program: Program, function: object) -> None:
         self._packer, self._client = packer, packer.client
-        self._program, self._function = program, function
-        self._header = program.header()
+        self._function = function
+        self._copy_program(program)
+
+    def _copy_program(self, program: Program) -> None:
+        self._program, self._header = program, program.header()
         self._shared: dict[int, object] = {}
         self._copy_function()
         if self._must_share(self._first):
@@ -277,12 +296,13 @@ class Copy:
         is_later says that the program's code may have run since the function was copied.
         """
         with pickler.lock:
+            if is_later and not self._program.is_current():
+                self._copy_program(self._packer.program())
             first, entangled = self._first, self._header[1]
             # joblib has a task's arguments inside its function.
             held = [] if caller.acted_for.get() else first.generators.values()
-            repeated = list(filter(generators.note_sent, held))
-            if repeated and not generators.may_reset(first.called_methods, first.names):
-                entangled = [*entangled, ("builtins", generators.watch, repeated)]
+            if sent := list(map(generators.note_sent, held)):
+                entangled = [*entangled, ("builtins", generators.watch, (sent, first.resetters))]
             arguments = args, keys, self._program.next_seeds(self._packer.series)
             given = (*args, *keys.values())
             is_plain = _PLAIN.issuperset(map(type, given)) and not any(map(first.has_token, given))
@@ -317,13 +337,17 @@ class Packer:
         # The executor's name, and how many calls other runs of the program have left under it.
         self.series = "", 0
 
+    def program(self) -> Program:
+        if Packer._program is None or not Packer._program.is_current():
+            Packer._program = Program()
+        return Packer._program
+
     def function(self, function: object) -> Copy:
         """Return the last call's copy, if nothing in it can have changed."""
         with pickler.lock:
-            if Packer._program is None or not Packer._program.is_current():
-                Packer._program = Program()
-            if self._last and self._last.is_current(Packer._program, function):
+            program = self.program()
+            if self._last and self._last.is_current(program, function):
                 return self._last
-            copy = Copy(self, Packer._program, function)
+            copy = Copy(self, program, function)
             self._last = copy if copy.is_constant else None
             return copy

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Iterable
+from functools import partialmethod
 from types import ModuleType
+from typing import Any
 
 
 class Patches:
@@ -14,13 +16,15 @@ class Patches:
 
     def may_be_new(self, modules: Iterable[str], classes: Iterable[type], names: set[str]) -> bool:
         """Return whether these, or the modules' classes, have a new function by such a name."""
-        owners: list[object] = [*map(sys.modules.get, modules), *classes]
+        owners: list[Any] = [*map(sys.modules.get, modules), *classes]
         for kind in ModuleType, type:
             owners += [each for _, each in _named(owners, names) if issubclass(type(each), kind)]
+        owners += [base for each in owners if issubclass(type(each), type) for base in each.__mro__]
         new = {
             place: each
             for place, each in _named(owners, names)
-            if (callable(each) or type(each) is classmethod) and self._seen.get(place) is not each
+            if (callable(each) or type(each) in (classmethod, property, partialmethod))
+            and self._seen.get(place) is not each
         }
         self._seen |= new
         return bool(new)

@@ -40,7 +40,9 @@ def run(job: WorkJob) -> None:
         return
     try:
         if executor == tuples.EVAL:
-            job.out(*_checked(_load(function, arguments)))
+            fields = _checked(_load(function, arguments))
+            generators.refuse_draws()
+            job.out(*fields)
             if tuples.refs(arguments):  # Until this job is finished, another try may need them.
                 job.out(tuples.CALL, tuples.DELETE_VALUES, 0, b"", arguments)
             return
@@ -77,7 +79,6 @@ def _checked(call: Callable[[], Any]) -> Any:
         unsent.refuse_if_cause_of(error)
         raise
     finally:
-        generators.refuse_draws()
         if refusals.noted:
             raise refusals.error(refusals.noted[0])
 
@@ -91,7 +92,8 @@ def _outcome(function: bytes, arguments: bytes) -> tuple[int, bytes]:
         return tuples.RAISED, outcomes.of_error(refusals.error(refusals.noted[0]), {})
     came = {id(kind): key for key, kind in _stage().classes.items()}
     try:
-        return tuples.RETURNED, outcomes.of_result(_checked(call), came)
+        pickled = outcomes.of_result(_checked(call), came)
+        return tuples.RETURNED, outcomes.with_draws(pickled, generators.drawn_marks())
     except BaseException as error:
         if stop_signals.came_during_job():
             raise

@@ -7,6 +7,7 @@ calls that import it, since that import will not run again.
 from __future__ import annotations
 
 import os
+import signal
 import sys
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -87,7 +88,8 @@ class Surroundings:
         return {**environment, **{key: now for key, (_, now) in self._written.items()}}
 
     def end(self) -> None:
-        """Note what they have set during this one. An import's changes are noted by themselves."""
+        """Stop the call's alarm, and note what they have set, other than by their import."""
+        signal.setitimer(signal.ITIMER_REAL, 0)
         if not self._call:
             return
         (reader, environment), self._call = self._call, None
@@ -167,8 +169,8 @@ class Surroundings:
             for name in environment.keys() - self._environment.keys():
                 del os.environb[name]
             os.environb.update(self._environment)
-            if tempfile := sys.modules.get("tempfile"):
-                vars(tempfile)["tempdir"] = None
+        if tempfile := sys.modules.get("tempfile"):
+            vars(tempfile)["tempdir"] = None
         time.tzset()
         os.umask(self._umask)
         os.chdir(self._folder)

@@ -208,6 +208,8 @@ class Campaign:
         # The stages that are not yet known to have had a job.
         self._unbegun = [*options.after, options.pattern]
         self._not_idle_before = -math.inf
+        # With until_done, the ID of the space from its first job on. Emptying it ends the campaign.
+        self._space_id: int | None = None
         # Whether the last claim ended because all stages had begun and run out.
         self._has_seen_end = False
         # What the loop must raise for the jobs that were parked then.
@@ -241,7 +243,10 @@ class Campaign:
                 continue
             except NoSpace:  # an emptied space has a new ID, and a dropped one fails the lookup
                 yield from insist_on(partial(operations.lookup, options.space))
-                continue
+                if self._space_id is None:
+                    continue
+                self._has_seen_end = True
+                return []
             if granted:
                 self._unbegun = [stage for stage in self._unbegun if stage != options.pattern]
             self._has_seen_end = not granted and not self._unbegun
@@ -260,8 +265,13 @@ class Campaign:
             call.until_done = _wait_request(options.after, options.pattern)
             call.asks_at_once = not self._unbegun and asked_at - self._began < _YOUNG_SECONDS
         call.timeout = _seconds_until(idle_at)
+        if self._space_id is not None:
+            call.space, call.request["space"] = None, self._space_id
+            call.until_done = {**(call.until_done or {}), "space": self._space_id}
         try:
-            return claims.without_stale_reads((yield call), asked_at)
+            if (granted := (yield call)) and options.until_done:
+                self._space_id = call.request["space"]
+            return claims.without_stale_reads(granted, asked_at)
         except Timeout as error:
             if call.is_refused:
                 raise
@@ -293,25 +303,35 @@ class Campaign:
 
         Up to `running` of them may not have ended. The program may begin those only after its
         loop, as `Pool.map` does, so this waits only a while to see whether they leave further jobs.
+        It never uses up their maximum age.
         """
         options, counts = self.options, (yield from self.count())
-        deadline = time.monotonic() + _OWN_JOBS_SECONDS
-        while counts is not None and not counts.waiting and 0 < counts.claimed <= running:
-            if time.monotonic() > deadline:
-                return
+        deadline = time.monotonic() + (0 if options.patience else _OWN_JOBS_SECONDS)
+        while counts and not counts.waiting + counts.delayed and 0 < counts.claimed <= running:
+            if time.monotonic() >= deadline:
+                if not options.after or (yield from self._has_run_out(options.after)):
+                    return
+                break
             yield _OWN_JOBS_POLL_SECONDS
             counts = yield from self.count()
-        if counts is not None and not counts.waiting + counts.claimed:
-            call = new_call(options.space, _wait_request(options.after, options.pattern), ignore)
-            call.timeout = COUNT_SECONDS
-            with suppress(*WAITS):
-                yield call
-                if (yield from self._confirm_end()):
-                    yield from self._refuse_twins()
-                    if self.parked:
-                        raise self.parked
-                    return
-        raise Unfinished("the limit of jobs was reached before the campaign was done")
+        if not (
+            counts
+            and not counts.waiting + counts.claimed
+            and (yield from self._has_run_out([*options.after, options.pattern]))
+            and (yield from self._confirm_end())
+        ):
+            raise Unfinished("the limit of jobs was reached before the campaign was done")
+        yield from self._refuse_twins()
+        if self.parked:
+            raise self.parked
+
+    def _has_run_out(self, stages: list[bytes]) -> Steps[bool]:
+        call = new_call(self.options.space, _wait_request(stages[:-1], stages[-1]), ignore)
+        call.timeout = COUNT_SECONDS
+        with suppress(*WAITS):
+            yield call
+            return True
+        return False
 
     def count(self, timeout: float = COUNT_SECONDS) -> Steps[Counts | None]:
         """Count the campaign's jobs, or return None if the cluster does not answer."""

@@ -50,7 +50,7 @@ class JobLoop:
         self._judge = Judge(self._campaign)
         self._id = os.urandom(8)
         self._pid: int | None = lifecycle.pid
-        self._started = 0
+        self._started = self._ended_here = 0
         # Jobs may be running in other processes, once one is pickled or this process forks.
         self._is_passed_on, self._forks_before = False, lifecycle.forks
         self._comebacks = Comebacks(self._campaign)
@@ -93,7 +93,8 @@ class JobLoop:
             self._started += 1
             return job
         if self.options.until_done:
-            running = self._started if self._may_feed_pool() else self._count_held()
+            unended = self._started - self._ended_here
+            running = unended if self._may_feed_pool() else self._count_held()
             yield from self._campaign.check_end_at_limit(running)
         return None
 
@@ -205,6 +206,7 @@ class JobLoop:
         self._comebacks.note_own_end(job._claimed)
         if neighbours.leave(id(job)):
             self._job_ended_at = time.monotonic()
+            self._ended_here += 1
 
     def note_finish(self, job: BaseJob) -> None:
         self._judge.note_finish(job._claimed, job._started_at, time.monotonic() - job._started_at)

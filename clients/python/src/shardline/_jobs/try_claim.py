@@ -12,7 +12,7 @@ from .._requests.operations import Fields, new_call
 from .._transport import wire
 from .._transport.call import Steps, seconds
 from .._transport.wire import Message
-from ..errors import Timeout
+from ..errors import OutcomeUnknown, Timeout, Unavailable
 from .claims import Claimed, claim_with_reads
 
 # How much longer than a few round trips a claim waits for a job that the probe has seen.
@@ -56,6 +56,9 @@ class TryClaim:
                 # Before cluster version 5, a probe cannot pass over paused bags.
                 if timeout.paused and seen.get("paused"):
                     return None
+                if not self._left():
+                    raise
+            except (OutcomeUnknown, Unavailable):  # The engine releases a job that comes late.
                 if not self._left():
                     raise
             patience *= 2

@@ -34,7 +34,7 @@ import cloudpickle
 from ..._libraries import if_imported
 from ...errors import Invalid
 from . import exceptions, rebuild, sets, settings, unsent
-from .bytecode import uses_of, words_in
+from .bytecode import Uses, uses_of, words_in
 from .caches import entries_of
 from .changes import Changes
 from .modules import Modules, Namespace
@@ -201,7 +201,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # Every name in the copied code, and the packages of libraries that it has or imports.
         self.names: set[str] = set()
         self._packages: set[str] = set()
-        self.called_methods: set[str] = set()
+        self.uses: list[Uses] = []
         # The packages that the copied code imports, and that the program has not.
         self.late: set[str] = set()
         # The copied functions' lines in a notebook's cells, for tracebacks.
@@ -225,7 +225,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             "names",
             "_packages",
             "library_classes",
-            "called_methods",
+            "uses",
         ):
             setattr(self, name, getattr(first, name).copy())
         self.objects.follow(first.objects)
@@ -420,7 +420,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         uses = uses_of(code)
         self.functions |= uses.functions
         self.names |= uses.names
-        self.called_methods |= uses.methods
+        self.uses.append(uses)
         if not os.path.exists(file := code.co_filename):
             self._sources[file] = self._sources.get(file, {}) | self.lines_of(code, uses.last_line)
         names = _names(namespace) if _REFLECTION & uses.variables.keys() else uses.variables

@@ -6,9 +6,9 @@ import os
 import re
 import sys
 from collections.abc import Callable, Container, Iterator
-from functools import partial
+from functools import partial, partialmethod
 from operator import methodcaller
-from types import FunctionType
+from types import FunctionType, MethodType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 if TYPE_CHECKING:
@@ -59,6 +59,12 @@ _SETTERS = {
     "torch": "set_default_dtype set_default_tensor_type",
     "rdkit": "BlockLogs DisableLog EnableLog setLevel",
     "_locale": "setlocale",
+}
+# The attribute that has the function of each.
+_WRAPPERS: dict[type, str] = {
+    **dict.fromkeys((staticmethod, classmethod, MethodType), "__func__"),
+    **dict.fromkeys((partial, partialmethod), "func"),
+    property: "fget",
 }
 _SCALARS = {int, float, complex, bool, str, bytes, type(None)}
 _LOCALE_CATEGORIES = "LC_CTYPE", "LC_COLLATE", "LC_TIME", "LC_MONETARY", "LC_MESSAGES", "LC_NUMERIC"
@@ -117,8 +123,8 @@ def variables(modules: Modules, mentioned: set[str], *, public: bool = True) -> 
     mock = getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ())
 
     def is_programs(name: str, value: Any, owner: str) -> bool:
-        if type(value) in (staticmethod, classmethod):
-            value = value.__func__
+        while type(value) in _WRAPPERS:
+            value = getattr(value, _WRAPPERS[type(value)])
         if type(value) is FunctionType:
             return id(value.__globals__) in own or is_autospec(value)
         if issubclass(type(value), mock):

@@ -1,0 +1,21 @@
+package loader
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAPatternDoesNotPassOverABrokenLinkToAFolder(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.MkdirAll(root+"/a/in", 0o700))
+	require.NoError(t, os.WriteFile(root+"/a/in/x.smi", nil, 0o600))
+	require.NoError(t, os.Symlink("unmounted", root+"/b"))
+	for _, pattern := range []string{"*/*/*.smi", "{a,b}/in/*.smi", "{a/in,b/in}/x.smi", "**/*.smi"} {
+		require.ErrorContains(t, new(listing).addMatches(root+"/"+pattern), "/b is a link to nothing", pattern)
+	}
+	var found listing
+	require.NoError(t, found.addMatches(root+"/{a,c}*/in/*.smi"))
+	require.Equal(t, []string{root + "/a/in/x.smi"}, found.files)
+}

@@ -1,0 +1,7 @@
+# 1360. `map` sends stale variables of its items
+
+- **Found by.** The tester of the clients.
+- **How it showed.** A generator set a variable and yielded an object whose method read it. If the function held that class too, every call got the first value.
+- **Cause.** Fingerprints stopped at methods, and left variables out.
+- **Fix.** They follow a class to its methods, and a function to the variables and modules that it names.
+- **Test.** `test_map_sends_the_variables_that_its_items_read_as_they_were_yielded`.
