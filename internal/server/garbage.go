@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,10 +24,55 @@ func (c *Config) awaitCollector(bytes int, longestWait time.Duration) {
 	if int64(bytes) < c.MemoryBytes/largeShare {
 		return
 	}
-	for began := time.Now(); c.wouldPassLimit(bytes) && time.Since(began) < longestWait; {
-		collections.DoChan("", collect) // With all writers waiting, nothing else would start one.
+	isClients := longestWait == clientsWait
+	for began, isFirst := time.Now(), true; c.wouldPassLimit(bytes) && time.Since(began) < longestWait; isFirst = false {
+		if isClients {
+			lastingHeap.freeze(time.Now())
+		}
+		if isFirst || isClients { // With all writers waiting, nothing else would start one.
+			collections.DoChan("", collect)
+		}
 		time.Sleep(pause)
 	}
+}
+
+// heapFloor is the part of the live heap that lasts, so that no wait would free it. If that alone is near the limit, every
+// piece of a replica's copy would otherwise wait in vain, with one collection after another slowing the whole node.
+type heapFloor struct {
+	mu    sync.Mutex
+	bytes int64
+	// risesFrom is when it last rose, or the end of a freeze.
+	risesFrom time.Time
+}
+
+var lastingHeap heapFloor
+
+// A floor takes floorRiseTime to rise by the node's whole memory.
+const floorRiseTime, floorFreezeTime = 64 * time.Second, 5 * time.Second
+
+// follow falls at once and rises slowly.
+func (f *heapFloor) follow(now time.Time, live, memoryBytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if elapsed := min(now.Sub(f.risesFrom), time.Second); elapsed > 0 {
+		f.bytes, f.risesFrom = f.bytes+int64(float64(memoryBytes)*elapsed.Seconds()/floorRiseTime.Seconds()), now
+	}
+	f.bytes = min(f.bytes, live)
+}
+
+// freeze keeps clients' large writes from raising the floor, and so their own limit.
+func (f *heapFloor) freeze(now time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.risesFrom = now.Add(floorFreezeTime)
+}
+
+// isPassed reports whether a write would take a heap of so many objects past the limit for this floor.
+func (f *heapFloor) isPassed(memoryBytes, objects, overhead int64, bytes int) bool {
+	const copies = 4 // These are made before a write next waits.
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return objects+overhead+copies*int64(bytes) > limitFor(memoryBytes, f.bytes+overhead)
 }
 
 var collections singleflight.Group
@@ -36,12 +82,11 @@ func collect() (any, error) {
 	return struct{}{}, nil
 }
 
-// wouldPassLimit goes by the usual limit, since the one that Go is given follows a swollen heap upwards.
+// wouldPassLimit does not go by the limit that Go is given, which follows a swollen heap upwards.
 func (c *Config) wouldPassLimit(bytes int) bool {
-	const copies = 4 // These are made before a write next waits.
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64())+overheadBytes()+copies*int64(bytes) > runtimeLimit(c.MemoryBytes)
+	return lastingHeap.isPassed(c.MemoryBytes, int64(samples[0].Value.Uint64()), overheadBytes(), bytes)
 }
 
 // pacedTables is a disk on which the writers of the store's tables wait for the collector.

@@ -128,7 +128,9 @@ func (a *heapAccount) isCrowded() bool { return a.live > a.limit/100*crowdedHeap
 // that is short of processors fills them all at once. A follower needs this too, since other nodes' gateways fill it.
 func (l *loop) fitBuffers() {
 	wasCrowded := l.heap.isCrowded()
-	if l.heap.measure(); l.heap.isCrowded() == wasCrowded {
+	l.heap.measure()
+	lastingHeap.follow(time.Now(), l.heap.live, l.config.MemoryBytes)
+	if l.heap.isCrowded() == wasCrowded {
 		return
 	}
 	var times uint
