@@ -20,14 +20,14 @@ type Call func(*wire.Request) (wire.Reply, error)
 
 // Wait runs a wait, and returns the jobs that are parked at its end, or nil if none is.
 //
-// They are counted after the wait, so someone may have requeued them in between. A count that finds
+// Unless the node says that there are none, they are counted after the wait, so someone may have requeued them in between. A count that finds
 // work but nothing parked therefore proves nothing, and the wait begins again.
 func Wait(wait wire.Request, call Call) (*Parked, error) {
 	stages := slices.Concat(wait.After, [][]byte{wait.Pattern})
 	slices.SortFunc(stages, bytes.Compare)
 	stages = slices.CompactFunc(stages, bytes.Equal)
 	for {
-		if _, err := call(&wait); err != nil {
+		if reply, err := call(&wait); err != nil || reply.Lacks&wire.LacksParked != 0 {
 			return nil, err
 		}
 		all, err := countAll(wait.Space, stages, call)

@@ -118,7 +118,10 @@ func (s *Space) AwaitCampaign(ctx context.Context, c *Campaign) error {
 // the space is emptied meanwhile. A spaceID of 0 stands for the ID that the session knows.
 func (s *Space) Wait(ctx context.Context, spaceID uint64, c *Campaign) error {
 	var left error
-	err := s.wait(ctx, spaceID, c, func() {
+	err := s.wait(ctx, spaceID, c, func(lack wire.Lack) {
+		if lack&wire.LacksOtherNumbers != 0 {
+			return
+		}
 		patience := noneLeftWait
 		if deadline, ok := ctx.Deadline(); ok {
 			patience = min(patience, time.Until(deadline)/2)
@@ -161,8 +164,12 @@ func (w *endWatch) await(ctx context.Context) error {
 		var past uint8
 		var err error
 		parked := w.space.wait(ctx, 0, w.Campaign,
-			func() { still, past = w.stageNotBegun(ctx) },
-			func() { err = w.space.CheckNoneLeft(ctx, w.Pattern, own) })
+			func(wire.Lack) { still, past = w.stageNotBegun(ctx) },
+			func(lack wire.Lack) {
+				if err = nil; lack&wire.LacksOtherNumbers == 0 {
+					err = w.space.CheckNoneLeft(ctx, w.Pattern, own)
+				}
+			})
 		if parked != nil && !errors.Is(parked, campaign.ErrParked) {
 			return parked
 		}
@@ -270,7 +277,7 @@ func (s *Space) checkMatches(ctx context.Context, loose []any, wanted *tuple.Pat
 
 // wait returns once there has been an instant at which no stage had work. Parked jobs are then
 // a *[campaign.Parked], unless they are allowed. The checks run after that instant, beside the count of those.
-func (s *Space) wait(ctx context.Context, spaceID uint64, c *Campaign, checks ...func()) error {
+func (s *Space) wait(ctx context.Context, spaceID uint64, c *Campaign, checks ...func(wire.Lack)) error {
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	call := func(request *wire.Request) (wire.Reply, error) {
@@ -278,7 +285,7 @@ func (s *Space) wait(ctx context.Context, spaceID uint64, c *Campaign, checks ..
 		if err == nil && request.Op == wire.OpWait {
 			checking.Wait()
 			for _, check := range checks {
-				checking.Go(check)
+				checking.Go(func() { check(reply.Lacks) })
 			}
 		}
 		return reply, err

@@ -45,8 +45,11 @@ func (p *preparer) addMoveSteps(r *Request) {
 func (s *moveSteps) start() {
 	if s.request().Cancel {
 		s.take()
-	} else {
-		s.awaitTurn()
+		return
+	}
+	s.awaitTurn()
+	if t, ok := s.operation.(*openTake); ok && s.isWaiting() {
+		t.probeEarly()
 	}
 }
 

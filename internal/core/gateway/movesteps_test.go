@@ -228,9 +228,14 @@ func TestTopIsNotRefusedForAShardWhoseLargeTuplesAreNotTheBest(t *testing.T) {
 func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
 	r := newRig(t, wire.Version3)
 	r.connect(1).send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToPriority: new(uint8(3)), Name: "steer"})
-	answerOwnTurns(r, slices.Repeat([]command.Outcome{doneOutcome}, int(r.placement.Shards))...)
+	r.hop(func(call *leaderCall) {
+		if call.command.Kind() == command.KindTurn {
+			call.answer(status(command.Done))
+		}
+	})
 	first := answerNext[*command.Home](r, command.Refuse(errcode.New(errcode.IDMismatch, "other arguments")))
-	require.NotEqual(t, first.Digest, answerNext[*command.Home](r, doneOutcome).Digest)
+	second, _ := expectCall[*command.Home](r)
+	require.NotEqual(t, first.Digest, second.Digest)
 }
 
 func TestAProbeThatWaitsForAShipmentHasItsEndCarried(t *testing.T) {

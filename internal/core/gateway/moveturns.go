@@ -107,7 +107,7 @@ func (s *moveSteps) awaitTurnFrom(round *turnRound, shard uint32, silent int) {
 	}
 	answered := func(a *command.Answer) {
 		if a.Outcome.Status == command.Missed {
-			decide(func() { r.after(turnPoll, s.awaitTurn) })
+			decide(func() { s.forgetEarlyProbe(); r.after(turnPoll, s.awaitTurn) })
 		} else {
 			decide(func() { round.hear(a); s.awaitOwnTurns(round) })
 		}
@@ -194,6 +194,7 @@ func (s *moveSteps) concludeRound(round *turnRound) {
 func (s *moveSteps) stepBack() {
 	r := s.request()
 	s.endTurn()
+	s.forgetEarlyProbe()
 	s.hasAskedOnce, s.hasMetRival = false, true
 	r.after(turnPoll+time.Duration(r.gateway.env.Random()%uint64(4*turnPoll)), s.awaitTurn)
 }

@@ -70,6 +70,8 @@ type openTake struct {
 	reserving *link.Call
 	// isDry says that its shard has no free match, and isOverdue that the take's patience is over.
 	isDry, isOverdue bool
+	// See named_head_start.go.
+	hasProbedEarly, sawNone bool
 	// hasHeardWide is set if its bag is wide, which the gateway may have yet to learn.
 	hasHeardWide bool
 	// isInOtherArea is set while a take with OrWaiting looks for waiting matches.
@@ -95,6 +97,7 @@ func (t *openTake) start() {
 	switch {
 	case t.Name != "":
 		t.callHome(readingHome, &command.Home{Request: t.namedIdentity()}, nil)
+		t.probeEarly()
 	case t.stock != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
 		t.startClaim()
 	case t.Attempt != nil && t.Fresh && !t.Cancel && t.urgency != nil && t.urgency.moreUrgent(t.urgency.stocks[t.Attempt.Shard]) != nil:
@@ -118,9 +121,13 @@ func (t *openTake) cancel() {
 	case t.state == undecided && t.isUnsent():
 		t.timeOut()
 	case t.state == undecided && t.ships():
-		t.withdrawCalls()
-		t.commit(wire.Attempt{Number: t.attempt, Shard: t.shard})
+		t.afterShipment(t.closeShipment)
 	}
+}
+
+func (t *openTake) closeShipment() {
+	t.withdrawCalls()
+	t.commit(wire.Attempt{Number: t.attempt, Shard: t.shard})
 }
 
 // endsOtherCopies reports whether an ending must go through the name's home shard. A fresh request has no other copy.
@@ -181,6 +188,10 @@ func (t *openTake) listen() {
 	}
 	if t.unwelcome != nil {
 		t.giveUp(command.Refused)
+		return
+	}
+	if t.sawNone {
+		t.foundNone()
 		return
 	}
 	if t.triesUrgent() {
@@ -271,6 +282,7 @@ func (t *openTake) isAcceptedBy(repeated *wire.Request) bool {
 // foundNone is told by a probe that there was no match at some instant.
 func (t *openTake) foundNone() {
 	t.stopListening()
+	t.sawNone = false
 	switch {
 	case t.isInOtherArea:
 		t.changeArea()
@@ -295,10 +307,15 @@ func (t *openTake) commit(attempt wire.Attempt) {
 		take.Client = 0
 	}
 	asked := t.sendable(take)
-	if t.Cancel && (t.ships() || t.wasAnswered()) {
-		asked = &command.Close{Request: take.Request, Ending: command.Missed}
+	switch {
+	case !t.Cancel || !t.ships() && !t.wasAnswered():
+		t.decide(attempt, asked)
+	case t.Name != "" && attempt.Reservation != 0 && !t.wasAnswered():
+		t.decide(attempt, asked)
+		t.afterShipment(t.closeShipment)
+	default:
+		t.decide(attempt, &command.Close{Request: take.Request, Ending: command.Missed})
 	}
-	t.decide(attempt, asked)
 }
 
 // decide asks the attempt's shard to make or close it. A refusal for lack of room leaves the attempt

@@ -330,7 +330,7 @@ func (p *reservationPool) startProbes() {
 		if t.pool != p || t.seat.probe != nil {
 			continue
 		}
-		p.gateway.probeFor(&t.seat, t.probeScope(), probeOnce, func(outcome *command.Outcome) {
+		p.gateway.probeFor(&t.seat, t.probeScope(), probeNone, func(outcome *command.Outcome) {
 			switch outcome.Status {
 			case command.None:
 				t.foundNone()

@@ -21,7 +21,9 @@ const (
 	probeUntilMatch probeMode = iota + 1
 	// probeOnce ends with a match or None.
 	probeOnce
-	// probeWork is probeOnce, but takes claimed and finishing jobs for matches too.
+	// probeNone is probeOnce for those who need only None, and ask again after a match. That match may have gone before they asked.
+	probeNone
+	// probeWork is probeNone, but takes claimed and finishing jobs for matches too.
 	probeWork
 )
 
@@ -29,6 +31,8 @@ const (
 type probeQueue struct {
 	running int
 	next    *sharedProbe
+	// standing may be nil. See standing.go.
+	standing *sharedProbe
 	// workAt is the index of the shard on which a probe for work last found some, if foundWork is set.
 	workAt    int
 	foundWork bool
@@ -71,6 +75,10 @@ type sharedProbe struct {
 	// unchecked counts the answers whose change of epoch has yet to be explained. none waits for that.
 	unchecked int
 	none      *command.Outcome
+	// lacks has what each shard has said in round two of a probe for work.
+	lacks []wire.Lack
+	// pauses counts them. See standing.go.
+	pauses int
 	// aside waits for a match on any shard while a home is silent.
 	aside probeSeat
 	// It starts only once it has a place.
@@ -83,7 +91,13 @@ type probeMember struct {
 }
 
 // probeSeat is an operation's place in a probe. The zero value is in none.
-type probeSeat struct{ probe *sharedProbe }
+type probeSeat struct {
+	probe *sharedProbe
+	// index is among the members, where it may have been before.
+	index int
+	// lack is set when a probe for work ends with None.
+	lack wire.Lack
+}
 
 func (s *probeSeat) needs(shards func(uint32) bool) bool {
 	return s.probe != nil && s.probe.asksAny(shards)
@@ -99,7 +113,7 @@ func (s *probeSeat) leave() {
 	switch {
 	case p.left > 0:
 	case p.started:
-		p.finish(nil)
+		p.conclude(nil)
 	case p.place.list != nil:
 		p.resume()
 	}
@@ -113,6 +127,10 @@ func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, do
 		queue = &probeQueue{}
 		g.probes[scope.key] = queue
 	}
+	if p := queue.standing; p != nil && p.mayBeJoined() {
+		p.join(seat, done)
+		return
+	}
 	p := queue.next
 	if p == nil {
 		p = &sharedProbe{probeScope: scope, gateway: g, queue: queue}
@@ -121,10 +139,26 @@ func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, do
 			g.after(0, p.start)
 		}
 	}
-	seat.probe, p.members, p.left = p, append(p.members, probeMember{seat, done}), p.left+1
+	p.seat(probeMember{seat, done})
 	if queue.running == 0 {
 		p.start()
 	}
+}
+
+func (p *sharedProbe) seat(member probeMember) {
+	member.seat.probe, member.seat.index = p, len(p.members)
+	p.members, p.left = append(p.members, member), p.left+1
+}
+
+// takeMembers returns those that still wait, and leaves the probe without any. Their seats are still the probe's.
+func (p *sharedProbe) takeMembers() (waiting []probeMember) {
+	for i, member := range p.members {
+		if member.seat.probe == p && member.seat.index == i {
+			waiting = append(waiting, member)
+		}
+	}
+	p.members, p.left = nil, 0
+	return waiting
 }
 
 func (s *probeScope) fannedBytes() (total int) {
@@ -145,7 +179,7 @@ func (p *sharedProbe) start() {
 	case p.started || p.place.list != nil:
 	case p.left == 0:
 		p.resume()
-	case pool != nil && g.places.holds(&pool.place) && p.key.mode == probeOnce && p.queue.running == 0:
+	case pool != nil && g.places.holds(&pool.place) && p.key.mode == probeNone && p.queue.running == 0:
 		// The pool's takers wait for this probe, which therefore shares its turn.
 		g.places.hold(&p.place, g.env.Now())
 		p.resume()
@@ -156,6 +190,10 @@ func (p *sharedProbe) start() {
 
 // suspend has the members wait for the queue's next probe, which may be this one again.
 func (p *sharedProbe) suspend() {
+	if p.left == 0 {
+		p.finish(nil)
+		return
+	}
 	p.stopRounds()
 	p.queue.running--
 	places, next := &p.gateway.places, p.queue.next
@@ -163,10 +201,8 @@ func (p *sharedProbe) suspend() {
 		next = &sharedProbe{probeScope: p.probeScope, gateway: p.gateway, queue: p.queue}
 		p.queue.next, next.place = next, places.newPlace(next, p.place.bytes)
 	}
-	for _, member := range p.members {
-		if member.seat.probe == p {
-			member.seat.probe, next.members, next.left = next, append(next.members, member), next.left+1
-		}
+	for _, member := range p.takeMembers() {
+		next.seat(member)
 	}
 	places.leave(&p.place)
 	if next.place.list == nil {
@@ -175,7 +211,7 @@ func (p *sharedProbe) suspend() {
 }
 
 func (p *sharedProbe) tenancy() tenancy {
-	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds != nil && p.rounds.IsDry()}
+	t := tenancy{idle: p.left == 0, popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds != nil && p.rounds.IsDry()}
 	t.restless = p.gateway.places.queuedBytes > 0 && p.asksAny(p.gateway.links.IsStuck)
 	return t
 }
@@ -213,14 +249,21 @@ func (p *sharedProbe) startRounds() {
 	}
 	if p.follower == nil {
 		p.rounds.Heard = func(i int, a *command.Answer) {
+			if p.key.mode == probeWork && stages[i].area != wire.Loading {
+				p.lacks[i] = wire.Lack(a.Lacks)
+			}
 			if stages[i].span.IsStale(shards[i], a.Epoch) {
 				p.checkSpans(stages, shards[i], a.Epoch)
 			}
 		}
 	}
+	if p.key.mode == probeWork {
+		p.lacks = slices.Repeat([]wire.Lack{wire.LacksParked | wire.LacksOtherNumbers}, len(shards))
+	}
 	p.unchecked, p.none = 0, nil
+	p.standIfWorthIt()
 	p.rounds.Start()
-	if p.key.mode == probeOnce && len(p.stages[0].span.Homes()) > 0 {
+	if (p.key.mode == probeOnce || p.key.mode == probeNone) && len(p.stages[0].span.Homes()) > 0 {
 		p.watchHomes(p.rounds)
 	}
 }
@@ -262,16 +305,23 @@ func (p *sharedProbe) stopRounds() {
 		p.follower.Stop()
 	}
 	p.rounds, p.follower = nil, nil
+	if p.queue.standing == p {
+		p.queue.standing = nil
+	}
 	p.aside.leave()
 }
 
 // pace begins with the shard that last had work, since a wait asks again and again while there is some.
 // A wait that knows of none may be over, and that has to be found out within the time-out of one request.
-func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
-	switch g, patternBytes, count := p.gateway, len(p.key.pattern), len(p.rounds.Shards); {
+func (p *sharedProbe) pace(round probe.Round, count int, ask func(int)) probe.Pacer {
+	switch g, patternBytes := p.gateway, len(p.key.pattern); {
 	case round == probe.Confirming:
 		p.queue.foundWork = false
 		return g.fanOutWide(0, count, ask)
+	case round == probe.Resuming && (count <= fewShards || !p.queue.foundWork):
+		return g.fanOutWide(patternBytes, count, ask)
+	case round == probe.Resuming:
+		return g.fanOutFrom(0, patternBytes, count, ask)
 	case p.queue.foundWork:
 		return g.fanOutFrom(p.queue.workAt%count, patternBytes, count, ask)
 	case p.key.mode == probeWork:
@@ -317,8 +367,17 @@ func (p *sharedProbe) answered(index int, a *command.Answer) {
 	case a.Outcome.Status == command.None && p.unchecked > 0:
 		p.none = new(a.Outcome)
 	default:
-		p.finish(&a.Outcome)
+		p.conclude(&a.Outcome)
 	}
+}
+
+// lackOfAll is what no shard has, once a probe for work has found none.
+func (p *sharedProbe) lackOfAll() wire.Lack {
+	all := wire.LacksParked | wire.LacksOtherNumbers
+	for _, lack := range p.lacks {
+		all &= lack
+	}
+	return all
 }
 
 func (p *sharedProbe) finish(outcome *command.Outcome) {
@@ -330,9 +389,18 @@ func (p *sharedProbe) finish(outcome *command.Outcome) {
 	} else if p.queue.running == 0 {
 		p.dropQueue()
 	}
-	for _, member := range p.members {
-		if member.seat.probe == p {
-			member.seat.probe = nil
+	p.tellMembers(outcome)
+}
+
+// tellMembers moves them to a probe that has ended, since one may end another's request, or ask again at once.
+func (p *sharedProbe) tellMembers(outcome *command.Outcome) {
+	members, ended, lack := p.takeMembers(), &sharedProbe{}, p.lackOfAll()
+	for _, member := range members {
+		member.seat.probe = ended
+	}
+	for _, member := range members {
+		if member.seat.probe == ended {
+			member.seat.probe, member.seat.lack = nil, lack
 			member.done(outcome)
 		}
 	}

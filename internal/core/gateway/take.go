@@ -26,8 +26,10 @@ func (o *blocking) cancel() {
 	case len(o.calls) > 0 && o.calls[0].NearlyDone():
 		o.after(0, o.cancel)
 	default:
-		o.withdrawCalls()
-		o.callWrite(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
+		o.afterShipment(func() {
+			o.withdrawCalls()
+			o.callWrite(o.span.Home(), &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
+		})
 	}
 }
 

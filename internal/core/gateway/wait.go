@@ -69,13 +69,21 @@ func (o *wait) start() {
 	o.gateway.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
-			o.reply(&wire.Reply{})
+			o.reply(&wire.Reply{Lacks: o.lack()})
 		case command.Done:
 			o.lookAgain()
 		default:
 			o.conclude(0, outcome)
 		}
 	})
+}
+
+// lack is what the client need not look for. Tuples with other kinds of numbers may be on any shard.
+func (o *wait) lack() wire.Lack {
+	if o.span.Len() < int(o.placement.Shards) {
+		return o.seat.lack &^ wire.LacksOtherNumbers
+	}
+	return o.seat.lack
 }
 
 func (o *wait) lookAgain() {

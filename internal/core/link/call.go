@@ -55,6 +55,9 @@ func (c *Call) Waiting() bool { return c.id != 0 }
 // Unsent reports whether the call waits, and has never left this node.
 func (c *Call) Unsent() bool { return c.Waiting() && !c.written && !c.repeated }
 
+// Stalled reports whether the call's leader has said that it waits for another shard.
+func (c *Call) Stalled() bool { return c.stall != nil }
+
 // HeldBack reports whether the call waits for room in its window.
 func (c *Call) HeldBack() bool { return c.heldIn != nil }
 

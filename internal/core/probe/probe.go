@@ -11,6 +11,9 @@
 // While leaders keep moving, some shard's watch would end in every try.
 // So then round one logs a mark with each watch, which any leader can confirm.
 //
+// Round one may be of any age, since the instant is just before round two. So an owner that asks again and again
+// can pause a probe at a match, and then ask only the shards whose watches have ended.
+//
 // The shards of a wide bag are the right ones only if none has joined its span from when they
 // were chosen until its home's last answer. That is for the owner to check. models/wide_span.pml checks that.
 package probe
@@ -33,10 +36,11 @@ type Unrest struct{ until time.Duration }
 // Round is one of a probe's two passes.
 type Round uint8
 
-// Round one leaves the watches, and round two confirms them.
+// Round one leaves the watches, and round two confirms them. After a pause, round one is Resuming.
 const (
 	Watching Round = iota
 	Confirming
+	Resuming
 )
 
 // Pacer asks the shards of one round a few at a time.
@@ -67,26 +71,36 @@ type Probe struct {
 	ConfirmOwn func(tokens []uint64) bool
 	// Heard, if set, sees each answer that has no match. It may stop the probe.
 	Heard func(index int, a *command.Answer)
-	// Pace, if set, must call ask once with each index, unless it is stopped. Otherwise all shards are asked at once.
-	Pace func(round Round, ask func(index int)) Pacer
-	// Done is called once, unless the probe is stopped first, and never before Start returns. The answer is a match,
+	// Pace, if set, must call ask once with each number below count, unless it is stopped. Otherwise all shards are asked at once.
+	Pace func(round Round, count int, ask func(int)) Pacer
+	// PausesAtMatch has a match pause the probe instead of stopping it. It needs several shards, and no Own.
+	PausesAtMatch bool
+	// Done is called once for each Start or Resume, and after it, unless the probe is stopped or paused first. The answer is a match,
 	// a refusal, None or Missed. It is from the shard at index.
 	Done func(index int, a *command.Answer)
 
 	space  uint64
 	pacer  Pacer
-	calls  []*link.Call
 	tokens []uint64
-	// watches has each shard's latest.
-	watches []*link.Call
+	// watches has each shard's latest, and is nil once the probe is stopped.
+	watches, rechecks []*link.Call
 	// pending counts the answers that the next round two waits for.
 	pending int
 	// hasFailed is set once a round two has, since the last Start.
 	hasFailed bool
+	isPaused  bool
 }
 
 // Start begins round one.
 func (p *Probe) Start() {
+	marked := p.needsMarks()
+	p.Stop()
+	p.tokens, p.watches = make([]uint64, len(p.Shards)), make([]*link.Call, len(p.Shards))
+	p.pending, p.hasFailed, p.isPaused = len(p.Shards), false, false
+	p.askAll(Watching, len(p.Shards), func(i int) { p.watch(i, marked && i >= p.Own) })
+}
+
+func (p *Probe) needsMarks() bool {
 	unsettled := p.hasFailed
 	if u, now := p.Unrest, p.Links.Now(); u != nil {
 		if p.hasFailed {
@@ -94,12 +108,41 @@ func (p *Probe) Start() {
 		}
 		unsettled = now < u.until
 	}
-	p.Stop()
-	p.tokens, p.watches = make([]uint64, len(p.Shards)), make([]*link.Call, len(p.Shards))
-	p.pending, p.hasFailed = len(p.Shards), false
-	marked := !p.UntilMatch && len(p.Shards) > 1 && unsettled
-	p.askAll(Watching, func(i int) { p.watch(i, marked && i >= p.Own) })
+	return !p.UntilMatch && len(p.Shards) > 1 && unsettled
 }
+
+// Pause keeps the watches, but asks and reports nothing more until Resume. It may be repeated.
+func (p *Probe) Pause() {
+	p.stopPacer()
+	for _, call := range p.rechecks {
+		p.Links.Withdraw(call, nil)
+	}
+	p.rechecks, p.hasFailed, p.isPaused = nil, false, true
+}
+
+// Resume goes on after a pause, beginning with the shard at an index. A match that it finds may have gone before this call.
+func (p *Probe) Resume(first int) {
+	var unwatched []int
+	p.pending, p.isPaused = 0, false
+	for offset := range p.Shards {
+		i := (first + offset) % len(p.Shards)
+		if p.watches[i] == nil || !p.watches[i].Waiting() {
+			p.tokens[i], unwatched = 0, append(unwatched, i)
+		}
+		if p.tokens[i] == 0 {
+			p.pending++
+		}
+	}
+	switch marked := p.needsMarks(); {
+	case len(unwatched) > 0:
+		p.askAll(Resuming, len(unwatched), func(n int) { p.watch(unwatched[n], marked) })
+	case p.pending == 0:
+		p.confirm()
+	}
+}
+
+// IsPaused reports whether the probe waits for Resume.
+func (p *Probe) IsPaused() bool { return p.isPaused }
 
 func (p *Probe) watch(i int, marked bool) {
 	watch := p.Watch(i)
@@ -116,13 +159,21 @@ func (p *Probe) watch(i int, marked bool) {
 
 // Stop withdraws the probe's calls. It may be repeated.
 func (p *Probe) Stop() {
+	p.stopPacer()
+	for _, calls := range [...][]*link.Call{p.watches, p.rechecks} {
+		for _, call := range calls {
+			if call != nil {
+				p.Links.Withdraw(call, nil)
+			}
+		}
+	}
+	p.watches, p.rechecks = nil, nil
+}
+
+func (p *Probe) stopPacer() {
 	if p.pacer != nil {
 		p.pacer.Stop()
 	}
-	for _, call := range p.calls {
-		p.Links.Withdraw(call, nil)
-	}
-	p.calls = nil
 }
 
 // IsDry reports whether every shard has said in round one that it has no match.
@@ -133,14 +184,16 @@ func (p *Probe) IsDryAt(index int) bool { return p.tokens[index] != 0 }
 
 func (p *Probe) watched(i int, a *command.Answer) {
 	if a.Outcome.Status != command.Dry {
-		p.end(i, a)
+		if !p.isPaused {
+			p.end(i, a)
+		}
 		return
 	}
 	// A watch says Dry again to each new leader. Round two carries the tokens that
 	// it started with, so a later one cannot confirm it.
 	isFirst := p.tokens[i] == 0
 	p.tokens[i] = a.Token
-	if !isFirst || p.isStoppedBy(i, a) {
+	if !isFirst || p.isPaused || p.isStoppedBy(i, a) {
 		return
 	}
 	p.advance()
@@ -187,9 +240,9 @@ func (p *Probe) confirm() {
 			p.end(i, a)
 		}
 	}
-	p.askAll(Confirming, func(i int) {
+	p.askAll(Confirming, len(p.Shards), func(i int) {
 		if i >= p.Own {
-			p.call(i, &command.Recheck{Space: p.space, Token: tokens[i]}, rechecked)
+			p.rechecks = append(p.rechecks, p.call(i, &command.Recheck{Space: p.space, Token: tokens[i]}, rechecked))
 		}
 	})
 }
@@ -201,12 +254,12 @@ func (p *Probe) watchAgain(i int) {
 	p.watch(i, true)
 }
 
-func (p *Probe) askAll(round Round, ask func(index int)) {
+func (p *Probe) askAll(round Round, count int, ask func(int)) {
 	if p.Pace != nil {
-		p.pacer = p.Pace(round, ask)
+		p.pacer = p.Pace(round, count, ask)
 		return
 	}
-	for i := range p.Shards {
+	for i := range count {
 		ask(i)
 	}
 }
@@ -218,19 +271,21 @@ func (p *Probe) advance() {
 }
 
 func (p *Probe) call(i int, c command.Command, answered func(int, *command.Answer)) *link.Call {
-	call := p.Links.Call(p.Shards[i], c, func(a *command.Answer) { answered(i, a) })
-	p.calls = append(p.calls, call)
-	return call
+	return p.Links.Call(p.Shards[i], c, func(a *command.Answer) { answered(i, a) })
 }
 
 func (p *Probe) isStoppedBy(i int, a *command.Answer) bool {
 	if p.Heard != nil {
 		p.Heard(i, a)
 	}
-	return p.calls == nil
+	return p.watches == nil
 }
 
 func (p *Probe) end(i int, a *command.Answer) {
-	p.Stop()
+	if p.PausesAtMatch && a.Outcome.Status == command.Done {
+		p.Pause()
+	} else {
+		p.Stop()
+	}
 	p.Done(i, a)
 }

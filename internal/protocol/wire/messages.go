@@ -365,6 +365,16 @@ type Update struct {
 // MostNumbers bounds the bits of Request.Numbers, each of which doubles the bags to search.
 const MostNumbers = 8
 
+// Lack is what the shards have found that they do not have, just after the instant that ended a wait. Zero says nothing.
+type Lack uint8
+
+const (
+	// LacksParked says that no job of any stage is parked.
+	LacksParked Lack = 1 << iota
+	// LacksOtherNumbers says that no waiting or delayed tuple differs from the pattern only by int against float.
+	LacksOtherNumbers
+)
+
 // Reply is a frame from a node. It is final unless it has Offer or Move.
 type Reply struct {
 	Slot uint32 `msg:"slot"`
@@ -410,6 +420,8 @@ type Reply struct {
 	Delayed uint64 `msg:"delayed,omitempty"`
 	// Past comes with a count that found no match. See past.go.
 	Past uint8 `msg:"past,omitempty"`
+	// Lacks may come with the end of an OpWait.
+	Lacks Lack `msg:"lacks,omitempty"`
 	// Priority is that of all the tuples of a take or claim.
 	Priority uint8 `msg:"priority,omitempty"`
 	// WaitedMillis is how long the node had the request before it began the reads. It is left out if that was brief.

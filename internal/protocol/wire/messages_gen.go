@@ -782,6 +782,34 @@ func (z *Holding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Lack) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lack) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Lack(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Lack) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1287,8 +1315,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(44)
-	var zb0001Mask uint64 /* 44 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1390,73 +1418,77 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Priority == 0 {
+	if z.Lacks == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.WaitedMillis == 0 {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Reads == nil {
+	if z.WaitedMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Digest == nil {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Refusals == nil {
+	if z.Digest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.ParkedGroups == nil {
+	if z.Refusals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Later == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Walked == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.FromLoad == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.TakenBack == false {
+	if z.FromLoad == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.HeldBack == false {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Paused == false {
+	if z.HeldBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Held == nil {
+	if z.Paused == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Values == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Addrs == nil {
+	if z.Values == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
+	}
+	if z.Receipt == false {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1627,26 +1659,31 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint8(o, z.Past)
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "lacks"
+			o = append(o, 0xa5, 0x6c, 0x61, 0x63, 0x6b, 0x73)
+			o = msgp.AppendUint8(o, uint8(z.Lacks))
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "priority"
 			o = append(o, 0xa8, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			o = msgp.AppendUint8(o, z.Priority)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "waited_ms"
 			o = append(o, 0xa9, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.WaitedMillis)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "reads"
 			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
 			o = msgp.AppendBytes(o, z.Reads)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "digest"
 			o = append(o, 0xa6, 0x64, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBytes(o, z.Digest)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "refusals"
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
@@ -1684,7 +1721,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "parked_groups"
 			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -1692,7 +1729,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0005])
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -1700,32 +1737,32 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0006])
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "walked"
 			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Walked)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "from_load"
 			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendBool(o, z.FromLoad)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "held_back"
 			o = append(o, 0xa9, 0x68, 0x65, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.HeldBack)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "paused"
 			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Paused)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -1737,7 +1774,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "values"
 			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
@@ -1749,7 +1786,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1757,12 +1794,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0009])
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
@@ -2067,6 +2104,16 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Past")
 				return
 			}
+		case "lacks":
+			{
+				var zb0008 uint8
+				zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lacks")
+					return
+				}
+				z.Lacks = Lack(zb0008)
+			}
 		case "priority":
 			z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
@@ -2092,26 +2139,26 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "refusals":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Refusals")
 				return
 			}
-			if cap(z.Refusals) >= int(zb0008) {
-				z.Refusals = (z.Refusals)[:zb0008]
+			if cap(z.Refusals) >= int(zb0009) {
+				z.Refusals = (z.Refusals)[:zb0009]
 			} else {
-				z.Refusals = make([]Refusal, zb0008)
+				z.Refusals = make([]Refusal, zb0009)
 			}
 			for za0004 := range z.Refusals {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Refusals", za0004)
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Refusals", za0004)
@@ -2146,16 +2193,16 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "parked_groups":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ParkedGroups")
 				return
 			}
-			if cap(z.ParkedGroups) >= int(zb0010) {
-				z.ParkedGroups = (z.ParkedGroups)[:zb0010]
+			if cap(z.ParkedGroups) >= int(zb0011) {
+				z.ParkedGroups = (z.ParkedGroups)[:zb0011]
 			} else {
-				z.ParkedGroups = make([]uint32, zb0010)
+				z.ParkedGroups = make([]uint32, zb0011)
 			}
 			for za0005 := range z.ParkedGroups {
 				z.ParkedGroups[za0005], bts, err = msgp.ReadUint32Bytes(bts)
@@ -2165,16 +2212,16 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "later":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Later")
 				return
 			}
-			if cap(z.Later) >= int(zb0011) {
-				z.Later = (z.Later)[:zb0011]
+			if cap(z.Later) >= int(zb0012) {
+				z.Later = (z.Later)[:zb0012]
 			} else {
-				z.Later = make([][]byte, zb0011)
+				z.Later = make([][]byte, zb0012)
 			}
 			for za0006 := range z.Later {
 				z.Later[za0006], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0006])
@@ -2214,16 +2261,16 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "held":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
 				return
 			}
-			if cap(z.Held) >= int(zb0012) {
-				z.Held = (z.Held)[:zb0012]
+			if cap(z.Held) >= int(zb0013) {
+				z.Held = (z.Held)[:zb0013]
 			} else {
-				z.Held = make([]Holding, zb0012)
+				z.Held = make([]Holding, zb0013)
 			}
 			for za0007 := range z.Held {
 				bts, err = z.Held[za0007].UnmarshalMsg(bts)
@@ -2233,16 +2280,16 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "values":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Values")
 				return
 			}
-			if cap(z.Values) >= int(zb0013) {
-				z.Values = (z.Values)[:zb0013]
+			if cap(z.Values) >= int(zb0014) {
+				z.Values = (z.Values)[:zb0014]
 			} else {
-				z.Values = make([]Value, zb0013)
+				z.Values = make([]Value, zb0014)
 			}
 			for za0008 := range z.Values {
 				bts, err = z.Values[za0008].UnmarshalMsg(bts)
@@ -2252,16 +2299,16 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "addrs":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addrs")
 				return
 			}
-			if cap(z.Addrs) >= int(zb0014) {
-				z.Addrs = (z.Addrs)[:zb0014]
+			if cap(z.Addrs) >= int(zb0015) {
+				z.Addrs = (z.Addrs)[:zb0015]
 			} else {
-				z.Addrs = make([]string, zb0014)
+				z.Addrs = make([]string, zb0015)
 			}
 			for za0009 := range z.Addrs {
 				z.Addrs[za0009], bts, err = msgp.ReadStringBytes(bts)
@@ -2316,7 +2363,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0003 := range z.Notes {
 		s += z.Notes[za0003].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 14 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 5 + msgp.Uint8Size + 9 + msgp.Uint8Size + 10 + msgp.Uint32Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 7 + msgp.BytesPrefixSize + len(z.Digest) + 9 + msgp.ArrayHeaderSize
+	s += 8 + msgp.BoolSize + 14 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 5 + msgp.Uint8Size + 6 + msgp.Uint8Size + 9 + msgp.Uint8Size + 10 + msgp.Uint32Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 7 + msgp.BytesPrefixSize + len(z.Digest) + 9 + msgp.ArrayHeaderSize
 	for za0004 := range z.Refusals {
 		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0004].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0004].Message)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/shardline/shardline/internal/client/campaign"
 	"github.com/shardline/shardline/internal/client/loop"
@@ -29,14 +30,7 @@ func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Req
 		awaited.Stages = append(awaited.Stages, stage)
 	}
 	awaited.Pattern, _, _ = tuple.Decode(request.Pattern) // it has been parsed
-	// The count replaces an ID from before this request, so that only a later emptying fails the wait.
-	count := wire.Request{Op: wire.OpCount, Pattern: request.Pattern}
-	counted, err := x.callInSpace(ctx, &count)
-	if err != nil {
-		return err
-	}
-	counted.Keep()
-	err = loop.NewSpace(x.session, x.r.PathValue("space")).Wait(ctx, count.Space, &awaited)
+	err := x.await(ctx, &awaited)
 	d := &session.Delivery{}
 	switch parked, isParked := errors.AsType[*campaign.Parked](err); {
 	case isParked:
@@ -47,6 +41,30 @@ func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Req
 		return err
 	}
 	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, &d.Reply) })
+}
+
+// await fails for an emptied space only if that happened during this request. The session's ID may be older, so
+// the name is looked up beside the wait, which would otherwise need one more round trip.
+func (x *exchange) await(ctx context.Context, awaited *loop.Campaign) error {
+	name := x.r.PathValue("space")
+	known, err := x.session.SpaceID(ctx, name)
+	if err != nil {
+		return err
+	}
+	var current uint64
+	var lookingUp sync.WaitGroup
+	defer lookingUp.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lookingUp.Go(func() { current, _ = x.session.LookUpSpace(ctx, name) })
+	space := loop.NewSpace(x.session, name)
+	if err = space.Wait(ctx, known, awaited); !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) {
+		return err
+	}
+	if lookingUp.Wait(); current == known {
+		return err
+	}
+	return space.Wait(ctx, current, awaited) // After a failed lookup, this makes another.
 }
 
 func (printer) replyWaited(_ *wire.Request, reply *wire.Reply) json.RawMessage {

@@ -96,6 +96,8 @@ type Answer struct {
 	Stock uint64 `msg:"s,omitempty"`
 	// Past is this shard's part of wire.Reply.Past.
 	Past uint8 `msg:"past,omitempty"`
+	// Lacks is this shard's part of wire.Reply.Lacks. It answers the Recheck of a wait.
+	Lacks uint8 `msg:"lacks,omitempty"`
 	// SameTuples is the link's own: it stands for the last large Outcome.Tuples on the stream.
 	SameTuples bool     `msg:"r,omitempty"`
 	Token      uint64   `msg:"t,omitempty"`

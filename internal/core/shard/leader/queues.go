@@ -40,7 +40,7 @@ func (c *call) unpark() {
 	if c.reads() {
 		c.readQueue().Remove(c.place)
 		if watches := c.leader.waiters.watches; watches[c.watch].calls > 1 {
-			watches[c.watch] = standing{c.group.pattern, watches[c.watch].calls - 1}
+			watches[c.watch] = standing{c.group.pattern, watches[c.watch].calls - 1, watches[c.watch].isForWait}
 		} else {
 			delete(watches, c.watch)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // serveConfirmed answers a call that has passed the read barrier.
@@ -216,7 +217,7 @@ func (l *leader) tellDry(c *call) {
 	if c.inProgress {
 		c.watch ^= waitTokenBit
 	}
-	l.waiters.watches[c.watch] = standing{c.group.pattern, l.waiters.watches[c.watch].calls + 1}
+	l.waiters.watches[c.watch] = standing{c.group.pattern, l.waiters.watches[c.watch].calls + 1, c.inProgress && c.Area == wire.Waiting}
 	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
 }
 
@@ -239,11 +240,14 @@ func (l *leader) recheck(c *call, asked *command.Recheck) {
 }
 
 func (l *leader) answerRecheck(c *call) {
-	status := command.Missed
-	if l.standingWatch(c.Command.(*command.Recheck).Token) != nil {
-		status = command.None
+	token, answer := c.Command.(*command.Recheck).Token, command.Answer{Outcome: command.Outcome{Status: command.Missed}}
+	if l.standingWatch(token) != nil {
+		answer.Outcome.Status = command.None
 	}
-	c.answer(command.Outcome{Status: status})
+	if watch := l.waiters.watches[token]; watch.isForWait {
+		answer.Lacks = uint8(l.lackOf(c.Space, watch.pattern))
+	}
+	c.reply(&answer)
 }
 
 // standingWatch returns the pattern of the watch or mark with this token, or nil if neither is left.

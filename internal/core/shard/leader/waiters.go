@@ -104,6 +104,8 @@ type waiters struct {
 type standing struct {
 	pattern *tuple.Pattern
 	calls   int
+	// isForWait is set if it is the watch of a wait for jobs.
+	isForWait bool
 }
 
 func newWaiters() waiters {

@@ -98,7 +98,7 @@ var steeringBugs = []Bug{
 		edits: []edit{
 			{gatewayDir + "wait.go", "\tscope probeScope\n", "\tscope, last probeScope\nisLast bool\n"},
 			{gatewayDir + "wait.go", "o.scope.include(o.Area, ", "o.last, o.scope = o.scope, probeScope{key: queryKey{space: o.Space, area: o.Area}}\no.scope.include(o.Area, "},
-			{gatewayDir + "wait.go", "o.reply(&wire.Reply{})", "o.scope, o.last, o.isLast = o.last, o.scope, !o.isLast\nif o.isLast {\no.start()\n} else {\no.reply(&wire.Reply{})\n}"},
+			{gatewayDir + "wait.go", "o.reply(&wire.Reply{Lacks: o.lack()})", "o.scope, o.last, o.isLast = o.last, o.scope, !o.isLast\nif o.isLast {\no.start()\n} else {\no.reply(&wire.Reply{})\n}"},
 		},
 		flags: []string{"--workloads=stages"}, breaks: waitEndsEarly,
 	},

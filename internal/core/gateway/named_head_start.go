@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// A named take may be tried again and again, each time at another gateway and with the same time-out. If a try kept
+// nothing of the last, then one that needs more hops than fit into that time would never end. So it has few hops
+// before its first step is logged, and a time-out does not undo a step that is under way.
+
+// probeEarly has a named take that does not wait look for "none" while it learns of its earlier attempts. If those have all
+// missed, they had no effect, and so any instant of this request will do.
+func (t *openTake) probeEarly() {
+	g := t.gateway
+	if t.Name == "" || !t.probes() || t.Cancel || t.OrWaiting || t.unwelcome != nil || t.hasProbedEarly || g.places.used > g.places.limit/4*3 {
+		return
+	}
+	scope := t.probeScope()
+	scope.key.area, scope.stages[0].area = t.takenArea(), t.takenArea()
+	if p := g.pools[scope.key]; scope.stages[0].span.Len() <= fewShards || p != nil && (p.expectsMatch() || len(p.stocked)+len(p.collection.near) > 0) {
+		return
+	}
+	t.hasProbedEarly = true
+	g.probeFor(&t.seat, scope, probeNone, func(outcome *command.Outcome) {
+		switch t.sawNone = outcome.Status == command.None; {
+		case t.pool == nil:
+		case t.sawNone:
+			t.foundNone()
+		default:
+			t.pool.addProber(t)
+		}
+	})
+}
+
+// forgetEarlyProbe is for a move that has to wait for a rival, whose tuples it is then to move too.
+func (s *moveSteps) forgetEarlyProbe() {
+	if t, ok := s.operation.(*openTake); ok {
+		t.seat.leave()
+		t.sawNone = false
+	}
+}
+
+// shipmentGrace is how long a named move's shipment may go on after its time-out.
+const shipmentGrace = 3 * time.Second
+
+// afterShipment calls giveUp, unless the request is a named move whose shipment is answered without stalling.
+func (r *Request) afterShipment(giveUp func()) {
+	last := len(r.calls) - 1
+	if r.Name == "" || !r.ships() || last < 0 || !r.calls[last].Waiting() {
+		giveUp()
+		return
+	}
+	shipment, until := r.calls[last], r.gateway.env.Now()+shipmentGrace
+	var look func()
+	look = func() {
+		switch {
+		case !shipment.Waiting():
+		case shipment.Stalled() || r.gateway.env.Now() >= until:
+			giveUp()
+		default:
+			r.after(0, look)
+		}
+	}
+	look()
+}
