@@ -166,3 +166,34 @@ func TestRequestsThatNeedEveryShardAskThemAllAtOnce(t *testing.T) {
 		require.Len(t, r.calls, atOnce)
 	}
 }
+
+func TestANewLeadersWatchStandsInIfNoMatchCameBetween(t *testing.T) {
+	const nextEntry = 10
+	for dryFrom, want := range map[uint64]int{nextEntry: 66, nextEntry + 1: 129, 0: 129} {
+		r := newRig(t, wire.LatestVersion)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpRdp, Pattern: encode(tuple.Int)})
+		dry := command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: 1, DryFrom: 1, NextEntry: nextEntry}
+		r.hop(func(call *leaderCall) { call.answer(dry) })
+		r.replaceLeader(7)
+		dry.Token, dry.DryFrom = 2, dryFrom
+		rechecks := 0
+		var watch *leaderCall
+		_, reply := w.hopsToReply(func(call *leaderCall) {
+			recheck, ok := call.command.(*command.Recheck)
+			if !ok {
+				require.Nil(t, watch, "it is made anew only once")
+				watch = call
+				return
+			}
+			if rechecks++; call.shard != 7 || recheck.Token == 2 {
+				call.answer(status(command.None))
+			} else if watch != nil {
+				call.answer(status(command.Missed))
+				watch.answer(dry)
+			}
+		})
+		require.Empty(t, reply.Code)
+		require.Equal(t, want, rechecks)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 )
 
 // Waits and probing takes ask again for as long as there is a match. If each look left a new watch on every shard, a slow
@@ -11,7 +12,7 @@ import (
 // looks and keeps its watches. A request may join it at any time before round two, which is what gives "none" its instant.
 
 // It is not worth keeping the watches of up to fewShards.
-const fewShards = 8
+var fewShards = threshold.Of(8, 1)
 
 // standIfWorthIt leaves out wide bags. Only a new round one would show that a dead shard has left their span.
 func (p *sharedProbe) standIfWorthIt() {

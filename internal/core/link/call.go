@@ -33,6 +33,8 @@ type Call struct {
 	stall *Stall
 	// repeated is set once it has been sent in an earlier one.
 	repeated bool
+	// isHeard is set once it has had a notice in this epoch.
+	isHeard bool
 	// index is the place in the stream's calls.
 	index int
 	bytes int
@@ -51,6 +53,9 @@ func (c *Call) Repeated() bool { return c.repeated }
 
 // Waiting reports whether the call is still unanswered.
 func (c *Call) Waiting() bool { return c.id != 0 }
+
+// IsUnheard reports whether the call waits, and has had no Dry notice from its present leader.
+func (c *Call) IsUnheard() bool { return c.Waiting() && !c.isHeard }
 
 // Unsent reports whether the call waits, and has never left this node.
 func (c *Call) Unsent() bool { return c.Waiting() && !c.written && !c.repeated }

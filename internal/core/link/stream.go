@@ -143,7 +143,7 @@ func (l *Links) restart(s *stream) {
 		if call.withdrawn || call == s.flight.fence {
 			l.forget(call)
 		}
-		call.repeated, call.written = call.repeated || call.written, false
+		call.repeated, call.written, call.isHeard = call.repeated || call.written, false, false
 	}
 	l.setWindow(s, nil)
 	s.flight = flight{}
@@ -322,7 +322,7 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 		case isNotice && call.check != nil:
 			l.hearVersions(call, l.answer.Versions)
 		default:
-			if !isNotice {
+			if call.isHeard = true; !isNotice {
 				l.forget(call)
 				s.trials = routeTrials{}
 			}

@@ -7,8 +7,9 @@
 // leader confirm, through a read barrier, that its watch still waits. Then no shard
 // held a match at the instant between the rounds. models/probe.pml checks this.
 //
-// A watch ends with its leader. Only that shard's is made anew, but all must be confirmed again, for a later instant.
-// While leaders keep moving, some shard's watch would end in every try.
+// A watch ends with its leader, and is made anew. The new one stands in for the old if its leader knows that no entry between
+// them has stored a match. Otherwise all must be confirmed again, for a later instant.
+// While leaders keep moving, that might happen in every try.
 // So then round one logs a mark with each watch, which any leader can confirm.
 //
 // Round one may be of any age, since the instant is just before round two. So an owner that asks again and again
@@ -84,6 +85,7 @@ type Probe struct {
 	tokens []uint64
 	// watches has each shard's latest, and is nil once the probe is stopped.
 	watches, rechecks []*link.Call
+	chains            []chain
 	// pending counts the answers that the next round two waits for.
 	pending int
 	// hasFailed is set once a round two has, since the last Start.
@@ -91,11 +93,22 @@ type Probe struct {
 	isPaused  bool
 }
 
+// chain is the watches that one call has had at a shard's leaders.
+type chain struct {
+	// nextEntry came with the latest.
+	nextEntry uint64
+	// isBroken says that since round two began, one has not stood in for the one before.
+	isBroken bool
+	// onNext, if set, waits for the next.
+	onNext func()
+}
+
 // Start begins round one.
 func (p *Probe) Start() {
 	marked := p.needsMarks()
 	p.Stop()
 	p.tokens, p.watches = make([]uint64, len(p.Shards)), make([]*link.Call, len(p.Shards))
+	p.chains = make([]chain, len(p.Shards))
 	p.pending, p.hasFailed, p.isPaused = len(p.Shards), false, false
 	p.askAll(Watching, len(p.Shards), func(i int) { p.watch(i, marked && i >= p.Own) })
 }
@@ -116,6 +129,9 @@ func (p *Probe) Pause() {
 	p.stopPacer()
 	for _, call := range p.rechecks {
 		p.Links.Withdraw(call, nil)
+	}
+	for i := range p.chains {
+		p.chains[i].onNext = nil
 	}
 	p.rechecks, p.hasFailed, p.isPaused = nil, false, true
 }
@@ -193,6 +209,12 @@ func (p *Probe) watched(i int, a *command.Answer) {
 	// it started with, so a later one cannot confirm it.
 	isFirst := p.tokens[i] == 0
 	p.tokens[i] = a.Token
+	before := p.chains[i]
+	p.chains[i] = chain{nextEntry: a.NextEntry, isBroken: before.isBroken || a.DryFrom == 0 || a.DryFrom > before.nextEntry}
+	if before.onNext != nil {
+		before.onNext()
+		return
+	}
 	if !isFirst || p.isPaused || p.isStoppedBy(i, a) {
 		return
 	}
@@ -240,11 +262,38 @@ func (p *Probe) confirm() {
 			p.end(i, a)
 		}
 	}
+	for i := range p.chains {
+		p.chains[i].isBroken = false
+	}
 	p.askAll(Confirming, len(p.Shards), func(i int) {
 		if i >= p.Own {
-			p.rechecks = append(p.rechecks, p.call(i, &command.Recheck{Space: p.space, Token: tokens[i]}, rechecked))
+			p.recheck(i, tokens, rechecked)
 		}
 	})
+}
+
+// recheck asks about the watch with a shard's token, and then about any that stands in for it.
+func (p *Probe) recheck(i int, tokens []uint64, rechecked func(int, *command.Answer)) {
+	missed := func() {
+		if p.chains[i].isBroken {
+			rechecked(i, &command.Answer{Outcome: command.Outcome{Status: command.Missed}})
+		} else {
+			tokens[i] = p.tokens[i]
+			p.recheck(i, tokens, rechecked)
+		}
+	}
+	p.rechecks = append(p.rechecks, p.call(i, &command.Recheck{Space: p.space, Token: tokens[i]}, func(i int, a *command.Answer) {
+		switch {
+		case a.Outcome.Status != command.Missed:
+			rechecked(i, a)
+		case p.tokens[i] != tokens[i]:
+			missed()
+		case p.chains[i].nextEntry != 0 && p.watches[i].IsUnheard():
+			p.chains[i].onNext = missed
+		default:
+			rechecked(i, a)
+		}
+	}))
 }
 
 func (p *Probe) watchAgain(i int) {

@@ -98,6 +98,9 @@ type Answer struct {
 	Past uint8 `msg:"past,omitempty"`
 	// Lacks is this shard's part of wire.Reply.Lacks. It answers the Recheck of a wait.
 	Lacks uint8 `msg:"lacks,omitempty"`
+	// DryFrom and NextEntry may come with a Watch's Dry. No entry from DryFrom on has stored a match, and any that is still to come is at or after NextEntry.
+	DryFrom   uint64 `msg:"df,omitempty"`
+	NextEntry uint64 `msg:"ne,omitempty"`
 	// SameTuples is the link's own: it stands for the last large Outcome.Tuples on the stream.
 	SameTuples bool     `msg:"r,omitempty"`
 	Token      uint64   `msg:"t,omitempty"`

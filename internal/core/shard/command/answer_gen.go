@@ -11,8 +11,8 @@ import (
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -26,85 +26,93 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.SameTuples == false {
+	if z.DryFrom == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Token == 0 {
+	if z.NextEntry == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Claimed == 0 {
+	if z.SameTuples == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Parked == 0 {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Delayed == 0 {
+	if z.Claimed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Cursor == nil {
+	if z.Parked == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Later == nil {
+	if z.Delayed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Claims == nil {
+	if z.Cursor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Body == nil {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Moved == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Stayed == nil {
+	if z.Body == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Noticed == false {
+	if z.Moved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Stalled == false {
+	if z.Stayed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Expects == false {
+	if z.Noticed == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Spared == false {
+	if z.Stalled == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Others == nil {
+	if z.Expects == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Versions == nil {
+	if z.Spared == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Epoch == 0 {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Wide == nil {
+	if z.Versions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Shown == nil {
+	if z.Epoch == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Wide == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
+	}
+	if z.Shown == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -134,36 +142,46 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint8(o, z.Lacks)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "df"
+			o = append(o, 0xa2, 0x64, 0x66)
+			o = msgp.AppendUint64(o, z.DryFrom)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "ne"
+			o = append(o, 0xa2, 0x6e, 0x65)
+			o = msgp.AppendUint64(o, z.NextEntry)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendBool(o, z.SameTuples)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "t"
 			o = append(o, 0xa1, 0x74)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendUint64(o, z.Claimed)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendUint64(o, z.Parked)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "delayed"
 			o = append(o, 0xa7, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Delayed)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -171,7 +189,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0001])
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -179,12 +197,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0002])
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "b"
 			o = append(o, 0xa1, 0x62)
 			o = msgp.AppendBytes(o, z.Body)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "moved"
 			o = append(o, 0xa5, 0x6d, 0x6f, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Moved)))
@@ -192,7 +210,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Moved[za0003])
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "stayed"
 			o = append(o, 0xa6, 0x73, 0x74, 0x61, 0x79, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stayed)))
@@ -200,27 +218,27 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Stayed[za0004])
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendBool(o, z.Noticed)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "stalled"
 			o = append(o, 0xa7, 0x73, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Stalled)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "expects"
 			o = append(o, 0xa7, 0x65, 0x78, 0x70, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendBool(o, z.Expects)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "spared"
 			o = append(o, 0xa6, 0x73, 0x70, 0x61, 0x72, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Spared)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "others"
 			o = append(o, 0xa6, 0x6f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -232,7 +250,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -243,12 +261,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Versions[za0006].Live)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "epoch"
 			o = append(o, 0xa5, 0x65, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendUint64(o, z.Epoch)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "wide"
 			o = append(o, 0xa4, 0x77, 0x69, 0x64, 0x65)
 			if z.Wide == nil {
@@ -261,7 +279,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "shown"
 			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
 			if z.Shown == nil {
@@ -318,6 +336,18 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Lacks, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lacks")
+				return
+			}
+		case "df":
+			z.DryFrom, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DryFrom")
+				return
+			}
+		case "ne":
+			z.NextEntry, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextEntry")
 				return
 			}
 		case "r":
@@ -569,7 +599,7 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
-	s = 3 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 5 + msgp.Uint8Size + 6 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 8 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
+	s = 3 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 5 + msgp.Uint8Size + 6 + msgp.Uint8Size + 3 + msgp.Uint64Size + 3 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 8 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}

@@ -93,3 +93,31 @@ func TestTakersThatAreAllTooSlowStillGetTheTuple(t *testing.T) {
 	require.Len(t, itemsOf(commit(first)), 1)
 	require.Equal(t, command.Missed, commit(second).Outcome.Status)
 }
+
+func TestAWatchTellsWhetherAMatchMayHaveComeSinceAnEarlierOne(t *testing.T) {
+	r := newRig(t, 1)
+	pattern := encode("a", 1)
+	watch := func() *command.Answer { return r.do(&command.Watch{Query: queryOf(pattern)}) }
+	comeAndGo := func() {
+		r.do(r.request(outOfOne("a", 1)))
+		r.do(r.request(&command.Take{Pattern: pattern}))
+	}
+	others := func(count int) {
+		for i := range count {
+			r.do(r.request(outOfOne(i, 1)))
+		}
+	}
+	standsIn := func(between func()) bool {
+		others(1)
+		next := watch().NextEntry
+		between()
+		from := watch().DryFrom
+		return from != 0 && from <= next
+	}
+	require.True(t, standsIn(func() { others(100); r.restart() }))
+	require.False(t, standsIn(comeAndGo))
+	require.False(t, standsIn(comeAndGo), "its bag is listed already")
+	require.False(t, standsIn(func() { comeAndGo(); others(300) }))
+	require.False(t, standsIn(func() { comeAndGo(); r.checkpoint(); r.restart() }))
+	require.False(t, standsIn(func() { comeAndGo(); r.checkpoint(); r.restart(); others(1) }))
+}

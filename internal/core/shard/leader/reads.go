@@ -210,15 +210,18 @@ func (l *leader) noMatch(c *call, budget *int) {
 // tellDry tells a Watch that it has no match. It stays, to be answered by the next.
 func (l *leader) tellDry(c *call) {
 	var token uint64
+	answer := command.Answer{Outcome: command.Outcome{Status: command.Dry}}
 	if !c.isForJobs { // It sees fewer bags, so it must not confirm other watches.
 		token, _ = l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
+		answer.DryFrom, answer.NextEntry = l.machine.DryEntries(c.Space, c.Area, c.group.pattern)
 	}
 	c.watch = cmp.Or(token, l.host.env.Random()|1)
 	if c.inProgress {
 		c.watch ^= waitTokenBit
 	}
 	l.waiters.watches[c.watch] = standing{c.group.pattern, l.waiters.watches[c.watch].calls + 1, c.inProgress && c.Area == wire.Waiting}
-	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
+	answer.Token = c.watch
+	c.reply(&answer)
 }
 
 // The watches of a pattern take their token from its mark, and any of them can then confirm the others. A delayed

@@ -28,6 +28,9 @@ const space = 1
 
 // rig is one node that leads shard 0, over a log that commits when the rig settles.
 type rig struct {
+	// trimmed counts the entries before log.
+	trimmed int
+
 	// diskWaits counts the rounds of work off the loop, each of which costs a real node a turn.
 	diskWaits int
 
@@ -116,8 +119,8 @@ func (r *rig) open() {
 		func(uint32) bool { return r.engine.OutOfRoom() },
 		func(uint32) bool { return r.engine.OutOfRoom() && !r.othersHaveRoom })
 	r.replica = r.host.Open(0, r.shard, r)
-	for _, entry := range r.log {
-		r.replica.Apply(0, entry)
+	for i, entry := range r.log {
+		r.replica.Apply(uint64(r.trimmed+i+1), entry)
 	}
 	r.replica.Lead(1)
 }
@@ -158,7 +161,7 @@ func (r *rig) failOver(committed bool) {
 func (r *rig) checkpoint() {
 	r.replica.Save()
 	r.engine.Checkpoint([]*store.Shard{r.shard}, [][]byte{{1}}, func(err error) { require.NoError(r.t, err) })
-	r.log, r.applied = nil, 0
+	r.log, r.applied, r.trimmed = nil, 0, r.trimmed+len(r.log)
 	r.settle()
 }
 
@@ -177,7 +180,7 @@ func (r *rig) turn() (busy bool) {
 		if r.replica.(consensus.Fetcher).Fetch(r.log[r.applied:r.applied+1], func() {}) {
 			r.runWork()
 		}
-		r.replica.Apply(0, r.log[r.applied])
+		r.replica.Apply(uint64(r.trimmed+r.applied+1), r.log[r.applied])
 	}
 	if ticket := r.ticket; ticket != 0 && !r.outvoted {
 		r.ticket = 0

@@ -22,6 +22,8 @@ type Machine struct {
 	shard uint32
 	store *store.Shard
 
+	// recent is this replica's alone.
+	recent recentInserts
 	// OnInsert, if set, sees every tuple that appears, however it does. The batch is mixed, and
 	// valid during the call only.
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
@@ -280,6 +282,7 @@ func (m *Machine) inserted(bag store.BagKey, first uint64, count int, batch []by
 	if len(m.marks) > 0 {
 		m.eraseMarks(bag, batch)
 	}
+	m.recent.note(bag)
 	m.Views.Inserted(bag, first)
 	m.rankInserted(bag, first, batch)
 	if m.OnInsert != nil {
