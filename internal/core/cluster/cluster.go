@@ -69,6 +69,7 @@ type Cluster struct {
 	asks      asks
 	surveyor  surveyor
 	disk      diskWatch
+	older     olderCopy
 	backups   *backup.Service
 	recoverer recoverer
 	census    topology.Census

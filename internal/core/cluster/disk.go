@@ -28,6 +28,8 @@ type diskWatch struct {
 	lack uint64
 	// tidied is set once data that was set aside has been removed.
 	tidied bool
+	// yielded is set once the older copies have been given up for their room.
+	yielded bool
 }
 
 func (c *Cluster) findDisks() {
@@ -47,8 +49,13 @@ func (c *Cluster) watchDisk() {
 	}
 	tidy := !c.disk.tidied && c.setAsideIsSpare()
 	disks := make([]vfs.DiskUsage, len(c.disk.dirs))
-	var usageErr, tidyErr error
+	yield := !c.disk.yielded && (c.disk.full || c.engine.ShortOfRoom() || c.host.Unstored() > 0)
+	var yielded []string
+	var usageErr, tidyErr, yieldErr error
 	c.env.Go(func() {
+		if yield {
+			yielded, yieldErr = c.yieldOlderCopies()
+		}
 		if tidy {
 			tidyErr = c.folder.RemoveSetAside()
 		}
@@ -57,6 +64,10 @@ func (c *Cluster) watchDisk() {
 		}
 	}, func() {
 		c.disk.checking, c.disk.tidied = false, c.disk.tidied || tidy
+		c.disk.yielded = c.disk.yielded || yield
+		if len(yielded) > 0 || yieldErr != nil {
+			c.log.Warn("the disk is short of room, so the copies of this node's older data are deleted", "dirs", yielded, "error", yieldErr)
+		}
 		if tidyErr != nil {
 			c.log.Warn("cannot remove data that was set aside", "error", tidyErr)
 		}

@@ -38,6 +38,9 @@ func Open(e env.Env, config Config, app App) (*Cluster, error) {
 	if needsSalvage(err) {
 		c, err = open(e, config, app, f, nil) // The first attempt has marked the store.
 	}
+	if errors.Is(err, consensus.ErrOlder) {
+		c, err = open(e, config, app, f, nil) // The attempt before has begun a copy.
+	}
 	if isDamage(err) {
 		c, err = open(e, config, app, f, err)
 	}
@@ -105,6 +108,7 @@ func open(e env.Env, config Config, app App, f *folder.Folder, damage error) (*C
 		return nil, err
 	}
 	c.me = me
+	c.finishOlderCopy(state)
 	c.gate = identity.NewGate(e, gateNode{c}, &c.me, state, c.peers, c.log)
 	if state != nil {
 		c.adopt(state)
@@ -152,7 +156,7 @@ func (c *Cluster) hostConfig(headers []byte) consensus.Config {
 		Self: c.me.ID, Dir: f.Path(folder.DataName, folder.LogName), Create: !c.me.Joined, Resumed: !c.me.Fresh,
 		Repair: c.me.MayRepair(), Headers: headers, SaveHeaders: f.WriteHeaders,
 		OnlyCopy: func() bool { return c.state != nil && c.state.Replicas == 1 }, DropLastWrite: config.DropLastWrite,
-		Base: c.baseOf, StartsSince: c.me.StartsSince,
+		Base: c.baseOf, StartsSince: c.me.StartsSince, StopsIfOlder: c.beginOlderCopy,
 		MemoryDir: c.loader.MirrorDir(c.me), Headroom: envelope.Headroom, Log: c.log,
 		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: c.segmentBytes(), RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),

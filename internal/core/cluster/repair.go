@@ -36,6 +36,8 @@ func (c *Cluster) stopFor(err error) {
 		c.err = fmt.Errorf("%w to repair itself: %w", ErrRestart, err)
 	case errors.Is(err, consensus.ErrSuperseded):
 		c.err = fmt.Errorf("%w to check its disk against the other replicas: %w", ErrRestart, err)
+	case errors.Is(err, consensus.ErrOlder):
+		c.err = fmt.Errorf("%w to keep a copy of its data: %w", ErrRestart, err)
 	case isDamage(err):
 		c.condemn(err)
 	default:

@@ -83,6 +83,19 @@ func (h *Host) setMending(mending bool) {
 	h.recordStart(h.config.Self, s.own, trusted)
 }
 
+// beginMending takes a proof that this disk is older, and reports whether the Host goes on.
+func (h *Host) beginMending() bool {
+	if s := &h.starts; !s.mending && s.stopAt == 0 && h.config.stopsIfOlder() {
+		h.fail(ErrOlder)
+	}
+	if h.err == nil {
+		h.setMending(true)
+	}
+	return h.err == nil
+}
+
+func (c *Config) stopsIfOlder() bool { return c.StopsIfOlder != nil && c.StopsIfOlder() }
+
 // witnessIfDescended notes a node's latest start, unless that would drop the proof that its disk is older.
 func (h *Host) witnessIfDescended(node NodeID, a ancestry) {
 	if !a.lacks(h.starts.latest[node].witnessed) {

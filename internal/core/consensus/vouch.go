@@ -234,8 +234,8 @@ func (v *vouching) receive(from NodeID, m *message, p past) {
 		a.memberships = nil // They are older than this replica's, or of the lost time.
 	}
 	v.answers[m.from] = a
-	if h := v.r.host; h.starts.ancestry.lacks(a.witnessed[h.config.Self]) {
-		h.setMending(true)
+	if h := v.r.host; h.starts.ancestry.lacks(a.witnessed[h.config.Self]) && !h.beginMending() {
+		return
 	}
 	before := v.memberships[0].Index
 	v.gatherMemberships()

@@ -30,7 +30,12 @@ func IsOnlyCopy(disk vfs.FS, dir string) bool {
 
 // OwnsName reports whether a log would use a file of this name in its folder.
 func OwnsName(name string) bool {
-	_, isSegment := numberIn(name, segmentPattern)
 	_, isSpare := numberIn(name, sparePattern)
-	return isSegment || isSpare || name == receiptName
+	return IsSegment(name) || isSpare || name == receiptName
+}
+
+// IsSegment reports whether a log's file of this name has records.
+func IsSegment(name string) bool {
+	_, isSegment := numberIn(name, segmentPattern)
+	return isSegment
 }
