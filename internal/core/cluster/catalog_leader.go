@@ -161,6 +161,8 @@ func (c *Cluster) onAsk(from NodeID, m *ask) {
 	case o == nil:
 		c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})
 	case m.Change != nil && m.Change.Kind == catalog.Raise && c.version() < m.Change.ClusterVersion && !o.amendSettings():
+	case m.Change != nil && m.Change.IsStepOfDrop() && m.Version > c.state.Version:
+		// Either this node is about to have that version, and the ask is repeated, or the asker is a used clone.
 	case m.Change != nil:
 		same := func(p pendingChange) bool {
 			return p.ask != nil && p.ask.ID == m.ID && p.ask.asker(p.from) == m.asker(from)

@@ -144,3 +144,30 @@ func TestTheOriginalsGoOnBesideASuspendedClone(t *testing.T) {
 		})
 	}
 }
+
+func TestASuspendedCloneDoesNotFinishItsEmptyOnTheOriginals(t *testing.T) {
+	for clone := range 4 {
+		t.Run(fmt.Sprint("node ", clone), func(t *testing.T) {
+			r := foundForCloning(t, 1)
+			var space admin.Space
+			require.NoError(t, r.admin(r.nodes[0], admin.CreateSpace, admin.Space{Name: "kept"}, &space))
+			r.Run(time.Second)
+			h := r.rehearseRunning(clone)
+			note := admin.Setting{Key: fmt.Sprint(admin.DropPrefix, space.ID), Value: admin.EmptySpace}
+			require.False(t, h.clone.AllowsDrop(space.ID))
+			require.NoError(t, r.admin(h.clone, admin.PutSetting, note, nil))
+			require.True(t, h.clone.AllowsDrop(space.ID))
+			heal := h.Net.Isolate(h.clone.Machine)
+			h.clone.Admin(admin.EmptySpace, fmt.Appendf(nil, `{"id": %d}`, space.ID), func([]byte, error) {})
+			resume := h.clone.Life().Freeze()
+			h.wakeOriginals()
+			h.Run(3 * time.Second)
+			heal()
+			resume()
+			h.Run(10 * time.Second)
+			for _, n := range h.originals {
+				require.False(t, n.AllowsDrop(space.ID), n.Addr())
+			}
+		})
+	}
+}

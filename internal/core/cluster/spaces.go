@@ -43,3 +43,12 @@ func (c *Cluster) parsePause(body []byte, change *catalog.Change) (refusal *errc
 	change.Pattern, refusal = catalog.PauseText(asked.Pattern)
 	return cmp.Or(refusal, change.Space.Check())
 }
+
+// AllowsDrop reports whether this node's catalog lets a shard delete a space. If not, it asks for the latest one.
+func (c *Cluster) AllowsDrop(space uint64) bool {
+	allows := c.state.AllowsDrop(space)
+	if !allows && len(c.asks.waiting) == 0 {
+		c.Sync(func(error) {})
+	}
+	return allows
+}

@@ -39,6 +39,8 @@ func (l *leader) lacksSettingsFor(c *call) bool {
 	switch c.Kind {
 	case command.KindOut, command.KindUpdate, command.KindTry, command.KindBeginPut, command.KindPutPiece, command.KindReserveJob:
 		return view.Precedes(c.Space)
+	case command.KindDrop:
+		return l.host.AllowsDrop != nil && !l.host.AllowsDrop(c.Command.(*command.Drop).Space)
 	case command.KindShip:
 		target, _ := c.growth()
 		return view.Precedes(target)

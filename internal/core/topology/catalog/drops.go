@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // These prepare the first catalog of a restore or a recovery, which nobody else has seen yet.
@@ -30,4 +32,16 @@ func (s *State) NoteDrop(id uint64) {
 	if i, exists := s.settingIndex(dropKey(id)); !exists {
 		s.Settings = slices.Concat(s.Settings[:i], []Setting{{dropKey(id), admin.DropSpace}}, s.Settings[i:])
 	}
+}
+
+// AllowsDrop reports whether the drop of an ID has begun or ended. One that found the catalog full has no note,
+// and some room may have been freed since.
+func (s *State) AllowsDrop(id uint64) bool {
+	_, noted := s.settingIndex(dropKey(id))
+	return noted || s.Space(id) == nil && id <= s.LastSpace || s.roomFor(limits.CatalogBytes/2) != nil
+}
+
+// IsStepOfDrop reports whether c begins or ends the drop or the emptying of a space.
+func (c *Change) IsStepOfDrop() bool {
+	return c.EndsSpace() || c.Kind == PutSetting && c.Setting != nil && strings.HasPrefix(c.Setting.Key, admin.DropPrefix)
 }
