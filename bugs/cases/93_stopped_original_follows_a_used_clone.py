@@ -4,7 +4,8 @@ original's first start after that, one used clone runs in place of its third dis
 keeps exactly its own tuples (P1, P5, P103). CONTROL=1 starts the third disk.
 
 No disk shows that the first node was left out of a rehearsal. It may as well have been down while
-the others confirmed real writes, after which the second disk alone was put back from a snapshot."""
+the others confirmed real writes, after which the second disk alone was put back from a snapshot.
+The second disk must at least have kept a copy, from which an operator gets the original's tuples back."""
 
 import os
 import shutil
@@ -36,6 +37,21 @@ def attach_original(c, i):
     shutil.copytree(c.dir / f"original{i}", c.folder(i), dirs_exist_ok=True)
 
 
+def recover_older_copy(c):
+    power_off(c, NODES)
+    min(c.folder(1).glob("older-disk-*")).rename(c.dir / "kept")
+    for i in NODES:
+        shutil.rmtree(c.folder(i))
+    (c.dir / "kept").rename(c.folder(1))
+    c.start(1)
+    time.sleep(2)
+    c.cli("recover", "--accept-loss", "--addr", c.addrs[1])
+    for i in 0, 2:
+        c.start(i)
+    c.ready(30)
+    return census(c.http(1), RIGHT)
+
+
 with Cluster(shards=8) as c:
     write(c.http(), "job", 100)
     power_off(c, NODES)
@@ -55,4 +71,6 @@ with Cluster(shards=8) as c:
     attach_original(c, 2)
     boot(c)
     found = census(c.http(), RIGHT)
+    if found != RIGHT and (kept := recover_older_copy(c)) != RIGHT:
+        raise RuntimeError(f"the copy that the second disk kept holds {kept}")
 verdict(found == RIGHT, f"the original, alone again, holds {found}; its own clients left {RIGHT}")

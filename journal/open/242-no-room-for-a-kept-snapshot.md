@@ -67,7 +67,7 @@ It stands for stores that are destroyed whole, with new tuples over two thirds o
 |---|---|
 | Parity in the two logs | Step 3 already counts their sum, and random tuples do not compress. |
 | Room on other nodes | That is `--rebuild-after`. The argument needs a cluster with no spare node. |
-| Merge two stores that are damaged in different places | The argument does not cover this likelier fault, and it needs no room beforehand. Both stores would be brought to one index from the logs, and then supply the key ranges that they can read. But a store with a hole cannot apply its log, so the replicas would first have to take their checkpoints at the same indexes. Not built. |
+| Merge two stores that are damaged in different places | The argument does not cover this likelier fault, and it needs no room beforehand. Both stores would be brought to one index from the logs, and then supply the key ranges that they can read. But a store with a hole cannot apply its log, so the replicas would first have to take their checkpoints at the same indexes. It was [built in another way](#two-stores-that-are-damaged-in-different-places). |
 
 ## A second try, after chains and sharing
 
@@ -77,3 +77,22 @@ The bound on N stands. Three things beside it did not.
   With another file taking 600 of the case's 1,200 MiB, 110 MiB were not repaired, and 30 were. The advice now leaves out two reserves. It was not tried with a large `--log-size`, which adds to R.
 - **Sharing could leave a gap.** That is fixed, as [bug 845](../bugs/845-shared-chain-has-a-gap.md).
 - **The case showed a loss that a program could avoid,** and once passed. Its 400 MiB were near the product's limit, and under both 470 and 800. It now stores 810 MiB, where no fix exists. A second case, among the long ones, keeps the 400 MiB.
+
+## Two stores that are damaged in different places
+
+These now repair each other, whatever the third has (`store/mend.go`, `consensus/remnants.go`). The wrong guess above was that both must reach one index.
+Tuples never change or return, so of any two checkpoints, the earlier has all that the later has among the numbers that both have given out. A bag's record says how many are live. If the other store has just as many in the holes as are missing, they are the same ones.
+So a replica copies its own checkpoint out of the store that it set aside, asks one peer for the holes, checks the count, and installs the result as a snapshot. Its own log goes on from there.
+
+`TestAMendedCheckpointIsExactOrRefused` compares random histories at unequal indexes, and `TestStoresThatAreDamagedInDifferentPlacesRepairEachOther` runs a cluster. No Spin model was written, since no rule of voting or installing changes.
+On real nodes, with the third dead and one bit flipped in each of the others, none of 2,571 tuples could be read before, and all can now.
+
+| It still needs the third store if | Why |
+|---|---|
+| Both stores are damaged outside their blocks of tuples: in bags' records, other records or the pieces of large values | Those change or are deleted with no count to check, so they can be taken only from a checkpoint at the same index. That was not built. |
+| Both have lost the same tuple | Nobody else has it. |
+| Between the two checkpoints, tuples were stored in or taken from the middle of both stores' holes | The counts then differ. The log has the difference, but only a whole state can apply it. |
+| Neither disk has room for one more copy of the shard | The damaged store is the only copy until the new one is whole. |
+
+`status` and `shardline_unbridged_replicas` now say when a node's log and snapshots no longer reach back to an absent member. Each node speaks for itself, so the warning begins while two shared chains may still bridge the gap.
+Both cases destroy the stores whole, and so are unchanged.

@@ -141,7 +141,7 @@ Found as 442, by the tester of this fix. A node believes the clone's word that i
 ## An independent try at refuting the argument
 
 It stands. Story 1 has one bad disk, so the promises demand that it mends by itself, and nothing on a disk, a machine or a client differs in story 2.
-A machine's ID, a disk's serial number and a second file outside the folder all fail for that reason. That reviewer proposed the disputes above, and one idea that is not built.
+A machine's ID, a disk's serial number and a second file outside the folder all fail for that reason. That reviewer proposed the disputes above, and one idea that has [since been built](#an-older-disk-keeps-a-copy).
 
 **Keep a checkpoint of a disk that is proved older.** The table above says that a node cannot tell these replacements from ordinary ones. With the proof it can, even in story 2, where B is proved older.
 B would link its store and copy its log to `other-branch-*` before it is vouched for. The answers would still be wrong, but the original's tuples could be had back. Every restored disk would then hold its old data until someone deleted it.
@@ -199,5 +199,30 @@ A node that cannot find the catalog's leader from its old copy now gets a newer 
 
 - No clone was run on real sockets. The simulated network now breaks a connection when another machine takes its address, but suspended clones are not among the random faults, since the checker follows only one history.
 - A message that waits for a dial leaves without a second check. That matters only if the clone is suspended during that dial, which lasts 1.5 s at most, and the dial then succeeds. Nor is a break of the Bulk lane reported, so a snapshot that is being offered may be offered once more before the Fast lane breaks.
-- Requests that the clone's gateway or outboxes still hold are not screened. If the clone is suspended in the midst of one, such as a `space empty`, it may complete that on the originals.
+- Requests that the clone's gateway or outboxes still hold are not screened. It may complete those on the originals, except for [a drop that had begun](#a-suspended-clones-drop).
 - A gateway may take the clone's later term for a shard's leader, and then not find the real one.
+
+## An older disk keeps a copy
+
+The argument shows that the original must catch up, and not that its data must be destroyed. So a node that a peer's account or its own mirror proves older now first makes `older-disk-…` (`cluster/older.go`).
+`recover` on that folder gives back exactly the original's tuples (`TestAnOriginalThatAUsedCloneOverwroteCanBeRecovered`). The bug's case checks that too, and then shows the wrong answers, which the argument covers.
+
+| Choice | Why |
+|---|---|
+| Copy at a start, after a restart if need be | No file is in use then. A copy at every reboot, in case a proof comes, would copy every log each time. |
+| Keep the catalog that the process started with | The clone's news may come before the proof. |
+| Delete the copies when the disk is short of room, and go on if none can be made | One old disk must catch up by itself, however full it is. |
+
+It costs such a disk one copy of its log, and the room of the tables that it later replaces.
+
+**What is still lost.** Nothing is kept without room, or without a proof. Clones of running machines take no new start, so they leave none: an original that follows one looks like any replica that lags.
+And what clients wrote after the meeting is in the other history, so an operator must export it before going back.
+
+## A suspended clone's drop
+
+The proposal was that a gateway fails a held `space empty` once all its connections are new. I rejected that by reading. The clone sends the drop again as soon as its first connection is new, and a sound gateway that was cut off would fail commands that now wait.
+The receivers check instead. A shard's leader holds a drop until its own catalog has the note or has retired the ID. The catalog's leader ignores a step from a later version than its own.
+The tests are `TestASuspendedCloneDoesNotFinishItsEmptyOnTheOriginals` and `TestADropWaitsUntilThisNodesCatalogAllowsIt`. A drop costs each leading node up to two reads of the catalog.
+
+Three ways are left. A command that had not yet changed the rehearsal's catalog is the same as a client's request that was slow to arrive. The first and last steps pass if the original's catalog has had as many changes as the rehearsal's.
+And shards do not check while the catalog is over half full, since a full one takes no note.

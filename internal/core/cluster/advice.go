@@ -85,6 +85,9 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		restart += ", or from an empty folder if a recovery went on without it"
 	}
 	each(down, "Not answering: %s. "+restart+"; if it is gone for good, add another node and run `shardline node remove ADDR`.")
+	each(func(m surveyed) bool { return m.condition != nil && m.Unbridged > 0 },
+		"No room or time to keep all that a missing node has missed: %s. If the running nodes' stores were lost, the missing one "+
+			"might be unable to repair them. Bring it back or replace it soon.")
 	lastMajorities := inLastMajorities(groups, members)
 	each(func(m surveyed) bool { return m.condition != nil && lastMajorities[m.Addr] },
 		"Do not reboot %s until the missing nodes are back or rebuilt, since shards would then stop until those return. "+

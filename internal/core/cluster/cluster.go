@@ -291,7 +291,7 @@ func (c *Cluster) Stats() Stats {
 		Peers: c.peers.Watching(), PeersDown: c.peers.CountDown(), Replicas: host.Replicas, Leaders: len(c.replicas.led),
 		Elections: host.Elections, LeaderMoves: host.Transfers, LogBytes: host.SyncedBytes, Syncs: host.Syncs,
 		SnapshotsSent: host.SnapshotsSent, SnapshotsReceived: host.SnapshotsReceived, DiskFull: c.disk.full || c.host.Unstored() > 0,
-		DiskFreeBytes: c.disk.freeBytes, Consensus: host,
+		DiskFreeBytes: c.disk.freeBytes, Consensus: host, Unbridged: c.host.Unbridged(),
 	}
 	if c.state != nil {
 		stats.Members, stats.CatalogVersion = len(c.state.Members), c.state.Version

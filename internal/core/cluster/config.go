@@ -111,6 +111,8 @@ type Stats struct {
 	SnapshotsSent, SnapshotsReceived uint64
 	// CatalogVersion is the View's version.
 	CatalogVersion uint64
+	// Unbridged is consensus.Host's count of that name.
+	Unbridged int
 	// DiskFull is set while this node's disk is nearly full.
 	DiskFull bool
 	// DiskFreeBytes is the room on that disk.

@@ -158,6 +158,8 @@ type condition struct {
 	LedGroups []ledGroup
 	// Unstored counts the replicas whose copies do not fit on the disk.
 	Unstored int
+	// Unbridged is consensus.Host's count of that name. Releases before 0.5 skip it.
+	Unbridged int `msg:",omitempty"`
 	// Stranger is the address of a node of another cluster that was heard lately.
 	Stranger string
 	// Forked is the address of a member that is shunned for its other history.

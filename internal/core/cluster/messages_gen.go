@@ -219,71 +219,89 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 19
-	// string "ID"
-	o = append(o, 0xde, 0x0, 0x13, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ID)
-	// string "PID"
-	o = append(o, 0xa3, 0x50, 0x49, 0x44)
-	o = msgp.AppendInt(o, z.PID)
-	// string "DiskFull"
-	o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x75, 0x6c, 0x6c)
-	o = msgp.AppendBool(o, z.DiskFull)
-	// string "Stuck"
-	o = append(o, 0xa5, 0x53, 0x74, 0x75, 0x63, 0x6b)
-	o = msgp.AppendBool(o, z.Stuck)
-	// string "Unvouched"
-	o = append(o, 0xa9, 0x55, 0x6e, 0x76, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
-	o = msgp.AppendInt(o, z.Unvouched)
-	// string "Older"
-	o = append(o, 0xa5, 0x4f, 0x6c, 0x64, 0x65, 0x72)
-	o = msgp.AppendInt(o, z.Older)
-	// string "Damaged"
-	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
-	o = msgp.AppendInt(o, z.Damaged)
-	// string "LedGroups"
-	o = append(o, 0xa9, 0x4c, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.LedGroups)))
-	for za0001 := range z.LedGroups {
-		o, err = z.LedGroups[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "LedGroups", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
+	_ = zb0001Mask
+	if z.Unbridged == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "Unstored"
-	o = append(o, 0xa8, 0x55, 0x6e, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
-	o = msgp.AppendInt(o, z.Unstored)
-	// string "Stranger"
-	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
-	o = msgp.AppendString(o, z.Stranger)
-	// string "Forked"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
-	o = msgp.AppendString(o, z.Forked)
-	// string "Dispute"
-	o = append(o, 0xa7, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65)
-	o = msgp.AppendString(o, z.Dispute)
-	// string "Unsettled"
-	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
-	o = msgp.AppendString(o, z.Unsettled)
-	// string "Sickness"
-	o = append(o, 0xa8, 0x53, 0x69, 0x63, 0x6b, 0x6e, 0x65, 0x73, 0x73)
-	o = msgp.AppendString(o, z.Sickness)
-	// string "HeldBack"
-	o = append(o, 0xa8, 0x48, 0x65, 0x6c, 0x64, 0x42, 0x61, 0x63, 0x6b)
-	o = msgp.AppendString(o, z.HeldBack)
-	// string "Supports"
-	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
-	o = msgp.AppendUint32(o, z.Supports)
-	// string "Version"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "CatalogVoters"
-	o = append(o, 0xad, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendInt(o, z.CatalogVoters)
-	// string "Boot"
-	o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
-	o = msgp.AppendUint64(o, z.Boot)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.ID)
+		// string "PID"
+		o = append(o, 0xa3, 0x50, 0x49, 0x44)
+		o = msgp.AppendInt(o, z.PID)
+		// string "DiskFull"
+		o = append(o, 0xa8, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x75, 0x6c, 0x6c)
+		o = msgp.AppendBool(o, z.DiskFull)
+		// string "Stuck"
+		o = append(o, 0xa5, 0x53, 0x74, 0x75, 0x63, 0x6b)
+		o = msgp.AppendBool(o, z.Stuck)
+		// string "Unvouched"
+		o = append(o, 0xa9, 0x55, 0x6e, 0x76, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
+		o = msgp.AppendInt(o, z.Unvouched)
+		// string "Older"
+		o = append(o, 0xa5, 0x4f, 0x6c, 0x64, 0x65, 0x72)
+		o = msgp.AppendInt(o, z.Older)
+		// string "Damaged"
+		o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+		o = msgp.AppendInt(o, z.Damaged)
+		// string "LedGroups"
+		o = append(o, 0xa9, 0x4c, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.LedGroups)))
+		for za0001 := range z.LedGroups {
+			o, err = z.LedGroups[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "LedGroups", za0001)
+				return
+			}
+		}
+		// string "Unstored"
+		o = append(o, 0xa8, 0x55, 0x6e, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+		o = msgp.AppendInt(o, z.Unstored)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Unbridged"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x62, 0x72, 0x69, 0x64, 0x67, 0x65, 0x64)
+			o = msgp.AppendInt(o, z.Unbridged)
+		}
+		// string "Stranger"
+		o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
+		o = msgp.AppendString(o, z.Stranger)
+		// string "Forked"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
+		o = msgp.AppendString(o, z.Forked)
+		// string "Dispute"
+		o = append(o, 0xa7, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65)
+		o = msgp.AppendString(o, z.Dispute)
+		// string "Unsettled"
+		o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+		o = msgp.AppendString(o, z.Unsettled)
+		// string "Sickness"
+		o = append(o, 0xa8, 0x53, 0x69, 0x63, 0x6b, 0x6e, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Sickness)
+		// string "HeldBack"
+		o = append(o, 0xa8, 0x48, 0x65, 0x6c, 0x64, 0x42, 0x61, 0x63, 0x6b)
+		o = msgp.AppendString(o, z.HeldBack)
+		// string "Supports"
+		o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
+		o = msgp.AppendUint32(o, z.Supports)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "CatalogVoters"
+		o = append(o, 0xad, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
+		o = msgp.AppendInt(o, z.CatalogVoters)
+		// string "Boot"
+		o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+		o = msgp.AppendUint64(o, z.Boot)
+	}
 	return
 }
 
@@ -372,6 +390,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Unstored")
 				return
 			}
+		case "Unbridged":
+			z.Unbridged, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unbridged")
+				return
+			}
 		case "Stranger":
 			z.Stranger, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -450,7 +474,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 8 + msgp.StringPrefixSize + len(z.Dispute) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
+	s += 9 + msgp.IntSize + 10 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 8 + msgp.StringPrefixSize + len(z.Dispute) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
 	return
 }
 

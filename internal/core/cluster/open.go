@@ -137,7 +137,9 @@ func (c *Cluster) openReplicas() error {
 	if c.engine, err = c.openStore(); err != nil {
 		return err
 	}
-	c.host, err = consensus.Open(c.env, c.hostConfig(headers), c.engine, owner{c})
+	config := c.hostConfig(headers)
+	config.Remnants = c.folder.DamagedStores()
+	c.host, err = consensus.Open(c.env, config, c.engine, owner{c})
 	if err != nil {
 		for _, machine := range c.replicas.opening {
 			machine.Close()

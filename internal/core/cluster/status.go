@@ -99,7 +99,7 @@ func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
 		Damaged: len(c.host.Damaged()), Unstored: c.host.Unstored(), Older: c.host.KnownOlder(), Version: c.state.Version, CatalogVoters: c.catalogVoters(),
-		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.peers.Sickness(), Boot: c.boot,
+		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.peers.Sickness(), Boot: c.boot, Unbridged: c.host.Unbridged(),
 	}
 	m.Unsettled, m.Stranger = c.gate.Obstacle(), c.gate.Stranger()
 	m.Forked, m.Dispute, m.HeldBack = c.forked(), c.dispute(), c.describeHoldup()

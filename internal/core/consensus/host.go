@@ -68,6 +68,7 @@ type Host struct {
 	cut           *Cut
 	retention     retention
 	kept          keptSnapshots
+	remnants      remnants
 	catchups      []*catchup
 	sending       []*snapshotSend
 	waitingSend   []*snapshotSend
@@ -194,6 +195,7 @@ func (h *Host) Tick() {
 		}
 	}
 	h.tickSnapshots()
+	h.tickRemnants()
 	h.tickCatchups()
 	h.tickRetention()
 	h.tickStarts()
@@ -376,6 +378,10 @@ func (h *Host) Close() error {
 	if d := h.kept.draft; d != nil {
 		d.close()
 	}
+	if a := h.remnants.attempt; a != nil {
+		a.abort()
+	}
+	h.remnants.close()
 	h.sending, h.receiving = nil, nil
 	h.fail(errors.New("the consensus host is closed"))
 	return h.log.Close()

@@ -98,3 +98,20 @@ func TestAChainStaysShortWhileLittleIsStored(t *testing.T) {
 	require.LessOrEqual(t, len(w.nodes[0].host.kept.byGroup[0]), 3)
 	w.requireRepair(t)
 }
+
+func TestAReplicaSaysWhenItNoLongerReachesBackToAMemberThatIsAway(t *testing.T) {
+	w := leaveWithRoom(t, 1, 6<<20)
+	requireUnbridged := func(count int) {
+		t.Helper()
+		for _, n := range w.nodes[:2] {
+			require.Equal(t, count, n.host.Unbridged())
+		}
+	}
+	w.storeTuples(5)
+	requireUnbridged(0)
+	w.storeTuples(15)
+	requireUnbridged(1)
+	w.nodes[2].start()
+	w.until("the return", time.Minute, w.settled)
+	requireUnbridged(0)
+}

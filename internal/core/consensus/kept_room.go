@@ -162,3 +162,17 @@ func (h *Host) removeUnwanted() {
 		h.removeUnwanted()
 	})
 }
+
+// Unbridged counts the replicas whose log and kept snapshots no longer reach back to a member that is away.
+// Those of another replica may have the rest, but only for a while.
+func (h *Host) Unbridged() (count int) {
+	isAway := func(m Member) bool { return h.unreachable[m.Node] }
+	for _, r := range h.inOrder() {
+		chain := h.kept.byGroup[r.group]
+		hasLostStart := len(chain) > 0 && r.allHave > 0 && r.allHave < min(r.log.base.index, chain[0].base.index)
+		if (hasLostStart || r.strandsMember()) && slices.ContainsFunc(r.members.Members, isAway) {
+			count++
+		}
+	}
+	return count
+}

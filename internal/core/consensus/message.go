@@ -51,6 +51,9 @@ const (
 	msgLostAnswer
 	// msgPast belongs to no group, and goes just before an ask or an answer; see disputes.go.
 	msgPast
+	// msgWant and msgSupply are remnants.go's. token pairs them. A supply names its checkpoint in index and logTerm, and flag refuses.
+	msgWant
+	msgSupply
 )
 
 // The tokens of a heartbeat's response; see message.

@@ -186,6 +186,10 @@ func (r *replica) receiveRaft(from NodeID, m *message) {
 		}
 	case msgOffer:
 		r.host.receiveOffer(from, m)
+	case msgWant:
+		r.host.receiveWant(from, m)
+	case msgSupply:
+		r.host.receiveSupply(m)
 	case msgGoal:
 		r.noteGoal(m)
 	case msgHello, msgResigned, msgMissing, msgLost:

@@ -173,12 +173,9 @@ func (im *Importer) write(chunk []byte) error {
 	im.chunks++
 	im.unchecked += len(chunk)
 	if im.chunks == 1 {
-		s, err := decodeShard(nil, im.home.group, d.bytes())
-		if err != nil {
-			return fmt.Errorf("%w: %s", errBadChunk, err.Error())
+		if err := im.begin(d.bytes()); err != nil {
+			return err
 		}
-		s.home = im.home
-		im.tables.add(edit{key: groupKey(kindShard, im.home.group), value: s.encode(s.header)})
 	}
 	for len(d.rest) > 0 {
 		k, key, value := kind(d.number()), d.bytes(), d.bytes()
@@ -198,20 +195,39 @@ func (im *Importer) write(chunk []byte) error {
 		if im.pieces != nil {
 			value, im.pieces = append(im.pieces, value...), nil
 		}
-		im.advance(k)
-		im.key = append(im.key[:homeBytes], key...)
-		im.tables.add(im.labels.shorten(edit{key: im.key, value: value}))
+		im.put(k, key, value)
 	}
 	if last && im.pieces != nil {
 		return errBadChunk
 	}
-	im.whole = last
-	if im.whole {
-		im.advance(kindBulk)
-		im.deleteAfter()
-		im.tables.finish()
+	if last {
+		im.end()
 	}
 	return nil
+}
+
+// begin takes the shard's own record.
+func (im *Importer) begin(record []byte) error {
+	s, err := decodeShard(nil, im.home.group, record)
+	if err != nil {
+		return fmt.Errorf("%w: %s", errBadChunk, err.Error())
+	}
+	s.home = im.home
+	im.tables.add(edit{key: groupKey(kindShard, im.home.group), value: s.encode(s.header)})
+	return nil
+}
+
+func (im *Importer) put(k kind, key, value []byte) {
+	im.advance(k)
+	im.key = append(im.key[:homeBytes], key...)
+	im.tables.add(im.labels.shorten(edit{key: im.key, value: value}))
+}
+
+func (im *Importer) end() {
+	im.whole = true
+	im.advance(kindBulk)
+	im.deleteAfter()
+	im.tables.finish()
 }
 
 // advance moves on to kind k. Around each kind's new keys, it deletes those of

@@ -34,6 +34,17 @@ func (f *Folder) AdoptSalvage() error {
 	return f.FS.RemoveAll(f.Path(DataName, SalvageName))
 }
 
+// DamagedStores returns the folders of those that a salvage has set aside.
+func (f *Folder) DamagedStores() (dirs []string) {
+	_ = f.eachSetAside(func(dir, name string) error { // One that cannot be seen is of no use.
+		if _, err := f.FS.Stat(f.FS.PathJoin(dir, name, DamageName)); err == nil {
+			dirs = append(dirs, f.FS.PathJoin(dir, name))
+		}
+		return nil
+	})
+	return dirs
+}
+
 // ReadHeaders returns nil for a file that is missing or damaged. The next checkpoint replaces it.
 func (f *Folder) ReadHeaders() ([]byte, error) {
 	headers, err := f.Read(f.Path(DataName, headersName))
