@@ -39,15 +39,15 @@ def attach_original(c, i):
 
 def recover_older_copy(c):
     power_off(c, NODES)
-    min(c.folder(1).glob("older-disk-*")).rename(c.dir / "kept")
-    for i in NODES:
-        shutil.rmtree(c.folder(i))
-    (c.dir / "kept").rename(c.folder(1))
+    for path in c.folder(0), c.folder(1) / "data", c.folder(2):
+        shutil.rmtree(path)
+    for entry in min(c.folder(1).glob("older-disk-*")).iterdir():
+        entry.rename(c.folder(1) / entry.name)
     c.start(1)
     time.sleep(2)
     c.cli("recover", "--accept-loss", "--addr", c.addrs[1])
     for i in 0, 2:
-        c.start(i)
+        c.start(i, "--listen", c.addrs[i], "--join", c.addrs[1], "--memory-dir", c.dir / f"mem{i}")
     c.ready(30)
     return census(c.http(1), RIGHT)
 

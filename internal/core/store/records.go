@@ -1,9 +1,7 @@
 package store
 
 import (
-	"maps"
 	"slices"
-	"strings"
 )
 
 const recordOverhead = 128
@@ -137,15 +135,7 @@ func (s *Shard) RecordsFrom(space uint64, prefix, from string, visit func(key st
 	if sp == nil {
 		return
 	}
-	changes := map[string][]byte{}
-	for _, layer := range []map[string][]byte{sp.savingRecords, sp.records} {
-		for key, value := range layer {
-			if strings.HasPrefix(key, prefix) && key >= from {
-				changes[key] = value
-			}
-		}
-	}
-	changed, more := slices.Sorted(maps.Keys(changes)), true
+	changed, more := sp.changesFrom(prefix, from), true
 	emit := func(key string, value []byte) {
 		if value != nil && more {
 			more = visit(key, slices.Clone(value))
@@ -156,16 +146,18 @@ func (s *Shard) RecordsFrom(space uint64, prefix, from string, visit func(key st
 		defer v.close()
 		s.engine.fail(v.scan(s.home.recordKey(space, from), prefixEnd(s.home.recordKey(space, prefix)), func(diskKey, value []byte) bool {
 			key := string(diskKey[homeBytes+spaceBytes:])
-			for ; len(changed) > 0 && changed[0] <= key; changed = changed[1:] {
-				emit(changed[0], changes[changed[0]])
+			hidden := false
+			for more && len(changed) > 0 && changed[0].key <= key {
+				hidden = changed[0].key == key
+				emit(changed.takeFirst())
 			}
-			if _, hidden := changes[key]; !hidden && more {
+			if !hidden && more {
 				more = visit(key, append([]byte{}, value...))
 			}
 			return more
 		}))
 	}
-	for _, key := range changed {
-		emit(key, changes[key])
+	for more && len(changed) > 0 {
+		emit(changed.takeFirst())
 	}
 }

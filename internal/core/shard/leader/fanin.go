@@ -22,6 +22,8 @@ type fanIns struct {
 	checkedAt time.Duration
 	// recounted is the Base of the last Recount that it has proposed.
 	recounted uint64
+	// isStepping is set while a step of a recount is in the log.
+	isStepping bool
 }
 
 // tickTakenMembers counts checks and not time, so that a pause of this node costs no taker anything.
@@ -46,7 +48,7 @@ func (l *leader) serveKeepTaken(c *call, asked *command.KeepTaken) {
 	c.answer(command.Outcome{Status: command.Done})
 }
 
-// recountGroups logs Recount once for each generation of the catalog. A shard that has lost writes does so before it serves a call.
+// recountGroups logs Recount once for each generation of the catalog, and then for each step. A shard that has lost writes does so before it serves a call.
 func (l *leader) recountGroups() {
 	view := l.host.links.View()
 	if view == nil || view.ClusterVersion < wire.Version5 {
@@ -56,5 +58,13 @@ func (l *leader) recountGroups() {
 		l.fanIns.recounted = base
 		l.reachVersion(view.ClusterVersion)
 		l.proposeOwn(&command.Recount{Base: base, Shards: view.Shards})
+	} else if l.machine.RecountNeedsStep() && !l.fanIns.isStepping {
+		l.fanIns.isStepping = true
+		l.proposeOwn(&command.Recount{Base: l.machine.Recounted(), Shards: view.Shards})
 	}
+}
+
+func (l *leader) recountApplied(c *call, r result) {
+	l.fanIns.isStepping = false
+	c.answer(r.outcome)
 }

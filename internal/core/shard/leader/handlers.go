@@ -41,6 +41,7 @@ func init() {
 		command.KindUndo:        {serve: l.serveUndo, applied: l.undoApplied},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
 		command.KindReportTaken: {serve: l.propose},
+		command.KindRecount:     {applied: l.recountApplied},
 		command.KindKeepTaken:   {serve: typed(l.serveKeepTaken)},
 		command.KindRequeue:     {serve: typed(l.serveRequeue)},
 

@@ -22,6 +22,8 @@ type groups struct {
 	taken   map[slotID]takenRecord
 	due     []postedMessage
 	recount recountRecord
+	// found has, as negative departures, the members that the present command adds to a recount.
+	found departures
 	// isUncounted is set while a message is stored that was on its way during a recount.
 	isUncounted bool
 }
@@ -85,7 +87,7 @@ func (m *Machine) outGroups(c *command.Out) command.Outcome {
 
 func (m *Machine) group(space, id uint64) (group groupRecord) {
 	if value, ok := m.store.Get(space, numberedKey(groupPrefix, id)); ok {
-		decode(value, &group)
+		return m.decodeGroup(value)
 	}
 	return group
 }
@@ -109,7 +111,7 @@ func (m *Machine) putGroup(space, id uint64, group groupRecord) (isEarly bool) {
 	case group == groupRecord{}:
 		m.store.Delete(space, key)
 	case group.Bag == "" || group.Left > 0 || m.groups.recount.holdsLastJobs():
-		m.store.Put(space, key, m.encode(&group))
+		m.store.Put(space, key, m.encodeGroup(&group))
 	default:
 		m.store.Delete(space, key)
 		m.moveDue(&timer{bag: store.BagKey(group.Bag), span: command.Span{First: group.Seq, End: group.Seq + 1}}, 1)
@@ -154,7 +156,11 @@ func (m *Machine) endEarlyReports(group uint64) {
 // dropGroups ends the members that were moved to a space, and the wait for its last jobs.
 func (m *Machine) dropGroups(space uint64) {
 	if _, ok := m.store.Get(space, movedMembersKey); ok {
-		m.eachStoredNote(space, func(note *wire.Note, count int) { m.departures.addIn(space, note, count) })
+		m.eachStoredNote(space, func(key string, note *wire.Note, count int) {
+			if m.departures.addIn(space, note, count); m.groups.recount.isCounting() {
+				m.correctWalk(space, key, note, -count)
+			}
+		})
 	}
 	for group, early := range m.groups.early {
 		if early.Space == space {

@@ -87,7 +87,7 @@ func (g *groupRig) deliver(from, to uint32) (hadAny bool) {
 	if posted > delivered {
 		g.run(to, sender.Delivery(to, delivered, math.MaxInt), nil)
 	}
-	g.run(from, &command.Arrived{To: to, Through: posted, Running: g.shards[to].RunningFrom(from)}, nil)
+	g.run(from, &command.Arrived{To: to, Through: g.shards[to].ledger.received[from], Running: g.shards[to].RunningFrom(from)}, nil)
 	return posted > delivered
 }
 
@@ -306,7 +306,7 @@ func TestSharedNotesStayWithTheirMembers(t *testing.T) {
 		}
 	}
 	r.remove(bag, command.Span{End: math.MaxUint64}, &command.Outcome{})
-	r.eachStoredNote(1, func(note *wire.Note, _ int) { t.Errorf("%+v is left", note) })
+	r.eachStoredNote(1, func(_ string, note *wire.Note, _ int) { t.Errorf("%+v is left", note) })
 }
 
 func TestARecountsReportsAreDeliveredInOrderAndOneAtATime(t *testing.T) {
@@ -326,4 +326,46 @@ func TestARecountsReportsAreDeliveredInOrderAndOneAtATime(t *testing.T) {
 			next++
 		}
 	}
+}
+
+func TestARecountOfManyGroupsTakesStepsWhileMembersEndAndMove(t *testing.T) {
+	g, groups := newGroupRig(t), 2*recordsPerStep+100
+	last := g.shards[0].tupleOf("last")
+	for id := range uint64(groups) {
+		group := command.FanIn{ID: theGroup + id, Members: 1}
+		g.run(0, &command.Out{Request: command.Request{Space: 1}, Parcel: command.Parcel{Runs: []command.Run{
+			{Count: 1, Tuples: last, Schedule: wire.Schedule{DelayMillis: wire.UntilGroupEnds}, FanIn: group},
+			{Count: 1, Tuples: g.member(), Schedule: wire.Schedule{Member: true}, FanIn: group},
+		}}}, nil)
+	}
+	released := func() int {
+		g.hasLastJob()
+		return int(g.shards[0].Live(g.shards[0].BagOf(1, wire.Waiting, last)))
+	}
+	step := func() { g.run(0, &command.Recount{Base: 1, Shards: 3}, nil) }
+	g.recover()
+	require.True(t, g.shards[0].RecountNeedsStep())
+	// These lie on both sides of the walk's place, and the moved ones enter what it has yet to reach.
+	ended := recordsPerStep + 10
+	g.end(0, 1, ended)
+	space := g.move(0, 0, 20)
+	g.move(0, 1, 5)
+	g.end(0, space, 3)
+	ended += 3
+	g.saveAndRestartAll()
+	require.Zero(t, released())
+
+	for g.shards[0].groups.recount.isCounting() {
+		step()
+	}
+	require.Equal(t, recordsPerStep, released(), "one entry releases no more")
+	for g.shards[0].RecountNeedsStep() {
+		require.True(t, g.holdsWait(0))
+		step()
+	}
+	require.Equal(t, ended, released())
+	require.False(t, g.holdsWait(0))
+	g.end(0, space, 17)
+	g.end(0, 1, groups-ended-17-5)
+	require.Equal(t, groups-5, released())
 }

@@ -193,7 +193,7 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 
 // endCommand does what any command may have made due. A dropped tuple may end a group, whose last job may overfill a bag.
 func (m *Machine) endCommand(finished []*Claim, messages []command.Receipt) {
-	for m.dropExcess(); len(m.departures.groups)+len(m.groups.due) > 0; m.dropExcess() {
+	for m.dropExcess(); len(m.departures.groups)+len(m.groups.due)+len(m.groups.found.groups) > 0; m.dropExcess() {
 		m.reportDepartures(finished, messages)
 		m.sendFreedReports()
 	}

@@ -134,7 +134,7 @@ func isUntried(note wire.Note) bool { return note.Group != 0 && note == note.Mem
 
 func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
 	m.store.Put(bag.Space(), numberedKey(noteStem(bag), seq), m.encode(&note))
-	m.countNotes(bag, &note, 1)
+	m.countNotes(bag, seq, false, &note, 1)
 	m.notes.add(bag, seq)
 	m.notes.window.forgetIfOver(bag, seq)
 }
@@ -143,7 +143,7 @@ func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
 func (m *Machine) takeNotes(bag store.BagKey, span command.Span, haul *command.Outcome) {
 	var shared []uint64
 	m.visitNotes(bag, span, haul, func(note storedNote) {
-		m.countNotes(bag, &haul.Notes[len(haul.Notes)-1], -1)
+		m.countNotes(bag, note.Number, note.isShared, &haul.Notes[len(haul.Notes)-1], -1)
 		if note.isShared {
 			shared = append(shared, note.Number)
 			return
@@ -154,8 +154,11 @@ func (m *Machine) takeNotes(bag store.BagKey, span command.Span, haul *command.O
 	m.leaveSharedNotes(bag, shared)
 }
 
-// countNotes is told that more or fewer of a bag's tuples have a note.
-func (m *Machine) countNotes(bag store.BagKey, note *wire.Note, change int) {
+// countNotes is told that more or fewer of a bag's tuples have a note, in the record that has seq's.
+func (m *Machine) countNotes(bag store.BagKey, seq uint64, isShared bool, note *wire.Note, change int) {
+	if m.groups.recount.isCounting() {
+		m.correctWalk(bag.Space(), noteKey(bag, seq, isShared), note, change)
+	}
 	bucket := bucketOf(bag)
 	m.ledger.noted.set(bucket, m.ledger.noted.get(bucket)+uint64(change))
 	if isUntried(*note) {

@@ -12,7 +12,7 @@ import (
 
 //msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
 //msgp:tuple relocationRecord Relocation spaceCounter Running Conversion
-//msgp:tuple groupRecord reportRecord earlyRecord takenRecord recountRecord sharedNotes sharedNote
+//msgp:tuple groupRecord reportRecord earlyRecord takenRecord recountRecord recordCursor sharedNotes sharedNote
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -220,6 +220,14 @@ type recountRecord struct {
 	Stages []byte
 	// Spaces are those in which no wait ends meanwhile.
 	Spaces []uint64
+	// Walks is set while the stage's walk is under way, which goes on at Next.
+	Walks bool
+	Next  recordCursor
+}
+
+type recordCursor struct {
+	Space uint64
+	Key   string
 }
 
 // sharedNotes are those of one block of a bag's numbers, in order.

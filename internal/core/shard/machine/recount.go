@@ -1,8 +1,6 @@
 package machine
 
 import (
-	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -14,7 +12,7 @@ import (
 //
 // A shard begins by setting its groups to zero and reporting every member that it holds. What another shard sent before
 // it began is in neither count. So such reports are ignored, such last jobs start at zero, and such members are reported.
-// Only a shard that has to do with a group starts all this. models/recount.pml checks it.
+// Only a shard that has to do with a group starts all this. models/recount.pml checks it. The stored records take several entries; see recount_steps.go.
 
 // recountReleased is the last stage. A shard enters each once all have reached the one before. Stage 1 comes before its reports
 // of the members that it holds, and 2 after those of the members that were on their way to it. At 3 its groups have their
@@ -26,7 +24,9 @@ func (m *Machine) Recounted() uint64 { return m.groups.recount.Logged }
 
 func (r *recountRecord) isUnderWay() bool { return len(r.Stages) > 0 }
 
-func (r *recountRecord) holdsLastJobs() bool { return r.isUnderWay() && r.Stage < recountReleased }
+func (r *recountRecord) holdsLastJobs() bool {
+	return r.isUnderWay() && r.Stage < recountReleased && !r.isReleasing()
+}
 
 // awaits reports whether this shard has begun, and another's messages are still from before that one began.
 func (r *recountRecord) awaits(shard uint32) bool { return r.isUnderWay() && r.Stages[shard] == 0 }
@@ -43,6 +43,9 @@ func (m *Machine) recount(c *command.Recount) {
 		if r.Logged = c.Base; r.isUnderWay() || m.knowsOfGroups() {
 			m.beginRecount(c)
 		}
+	} else if m.RecountNeedsStep() {
+		m.stepRecount()
+		m.advanceRecount()
 	}
 }
 
@@ -68,35 +71,29 @@ func (m *Machine) beginRecount(c *command.Recount) {
 		m.groups.recount.holdWaits(space)
 	}
 	m.enterNextStage()
-	for g := range m.storedGroups {
-		m.putGroup(g.space, g.id, groupRecord{Bag: g.Bag, Seq: g.Seq})
+	for group := range m.groups.early {
+		m.endEarlyReports(group)
 	}
-	m.eachMember(func(space uint64, note *wire.Note, count int) { m.departures.addIn(space, note, -count) })
-	// In this order, each report's receiver finds its records side by side on the disk.
-	slices.SortFunc(m.departures.groups, func(a, b departed) int { return cmp.Compare(a.id, b.id) })
-	m.reportDepartures(nil, nil)
+	m.groups.found = departures{}
+	m.eachUnstoredMember(m.noteFound)
+	m.groups.recount.startWalk()
+	m.stepRecount()
 }
 
-// advanceRecount follows each delivery.
+// advanceRecount follows each delivery and each step.
 func (m *Machine) advanceRecount() {
 	r := &m.groups.recount
 	switch {
-	case !r.isUnderWay() || slices.Min(r.Stages) < r.Stage:
+	case !r.isUnderWay() || r.Walks || slices.Min(r.Stages) < r.Stage:
 	case r.Stage == recountReleased:
 		*r = recountRecord{Logged: r.Logged, Base: r.Base}
+	case r.Stage == recountReleased-1:
+		m.reportDepartures(nil, nil)
+		r.startWalk()
+		m.stepRecount()
 	default:
 		m.reportDepartures(nil, nil)
-		if m.enterNextStage(); r.Stage == recountReleased {
-			m.releaseEndedGroups()
-		}
-	}
-}
-
-func (m *Machine) releaseEndedGroups() {
-	for g := range m.storedGroups {
-		if g.Left <= 0 {
-			m.putGroup(g.space, g.id, g.groupRecord)
-		}
+		m.enterNextStage()
 	}
 }
 
@@ -110,45 +107,21 @@ func (m *Machine) enterNextStage() {
 	}
 }
 
+// knowsOfGroups is also true if there are more notes than one step reads.
 func (m *Machine) knowsOfGroups() (found bool) {
-	for range m.storedGroups {
-		return true
-	}
-	m.eachMember(func(_ uint64, note *wire.Note, _ int) { found = found || note.Group != 0 })
-	return found || len(m.spacesOfPostedGroups()) > 0
+	see := func(_ uint64, note *wire.Note, _ int) { found = found || note.Group != 0 }
+	m.walkOn(new(recordCursor), groupPrefixes, 1, func(uint64, string, []byte) { found = true })
+	ended := found || m.walkNotes(new(recordCursor), see)
+	m.eachUnstoredMember(see)
+	return found || !ended || len(m.spacesOfPostedGroups()) > 0
 }
 
 func (m *Machine) spacesWithRecords() []uint64 {
 	return slices.DeleteFunc(m.store.SpacesWithRecords(), func(space uint64) bool { return space == noSpace })
 }
 
-type storedGroup struct {
-	space, id uint64
-	groupRecord
-}
-
-// storedGroups yields those that have a record here. The caller may change the one that it is given.
-func (m *Machine) storedGroups(yield func(storedGroup) bool) {
-	var g storedGroup
-	for _, space := range m.spacesWithRecords() {
-		more := true
-		m.store.RecordsFrom(space, groupPrefix, groupPrefix, func(key string, value []byte) bool {
-			g.space, g.id = space, binary.BigEndian.Uint64([]byte(key[len(groupPrefix):]))
-			decode(value, &g.groupRecord)
-			more = yield(g)
-			return more
-		})
-		if !more {
-			return
-		}
-	}
-}
-
-// eachMember visits, in a fixed order, the notes of the jobs that are stored or claimed here, or whose ends have yet to be reported.
-func (m *Machine) eachMember(visit func(space uint64, note *wire.Note, count int)) {
-	for _, space := range m.spacesWithRecords() {
-		m.eachStoredNote(space, func(note *wire.Note, count int) { visit(space, note, count) })
-	}
+// eachUnstoredMember visits, in a fixed order, the notes of the jobs that are claimed here, or whose ends have yet to be reported.
+func (m *Machine) eachUnstoredMember(visit func(space uint64, note *wire.Note, count int)) {
 	var secrets []uint64
 	for claim := range m.Claims() {
 		if claim.note != nil {

@@ -112,6 +112,9 @@ func comparePaths(a, b reportPath) int {
 
 // reportDepartures follows each command. A Settle gives the claims that it has finished, and its messages.
 func (m *Machine) reportDepartures(finished []*Claim, after []command.Receipt) {
+	if len(m.groups.found.groups) > 0 {
+		m.reportFound()
+	}
 	d := m.departures
 	m.departures = departures{}
 	var posted postedMessage

@@ -3,6 +3,7 @@ package machine
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
@@ -33,16 +34,16 @@ func (m *Machine) putRunNote(bag store.BagKey, span command.Span, note wire.Note
 		m.changeBlock(bag, first, func(block *sharedNotes) {
 			block.Runs = append(block.Runs, sharedNote{first, end, end - first, encoded})
 		})
+		m.countNotes(bag, first, true, &note, int(end-first))
 		first = end
 	}
-	m.countNotes(bag, &note, int(count))
 	m.notes.window.forgetIfOver(bag, span.First)
 }
 
 // changeBlock changes the record of the block that has a number.
 func (m *Machine) changeBlock(bag store.BagKey, seq uint64, change func(*sharedNotes)) {
 	var block sharedNotes
-	key := numberedKey(sharedStem(bag), seq/noteBlock)
+	key := noteKey(bag, seq, true)
 	if value, ok := m.store.Get(bag.Space(), key); ok {
 		decode(value, &block)
 	}
@@ -90,19 +91,32 @@ func (m *Machine) readNotes(bag store.BagKey, span command.Span) (notes []stored
 	return notes
 }
 
-// eachStoredNote visits all the notes beside a space's tuples, with how many tuples have each.
-func (m *Machine) eachStoredNote(space uint64, visit func(note *wire.Note, count int)) {
-	show := func(encoded []byte, count uint64) {
-		var note wire.Note
-		decode(encoded, &note)
-		visit(&note, int(count))
+// eachStoredNote visits all the notes beside a space's tuples, with their records' keys and how many tuples have each.
+func (m *Machine) eachStoredNote(space uint64, visit func(key string, note *wire.Note, count int)) {
+	for _, prefix := range notePrefixes {
+		m.store.Records(space, prefix, func(key string, value []byte) {
+			eachNoteOfRecord(key, value, func(note *wire.Note, count int) { visit(key, note, count) })
+		})
 	}
-	m.store.Records(space, notePrefix, func(_ string, value []byte) { show(value, 1) })
-	m.store.Records(space, sharedNotesPrefix, func(_ string, value []byte) {
-		var block sharedNotes
+}
+
+func eachNoteOfRecord(key string, value []byte, visit func(note *wire.Note, count int)) {
+	block := sharedNotes{Runs: []sharedNote{{Left: 1, Note: value}}}
+	if strings.HasPrefix(key, sharedNotesPrefix) {
+		block = sharedNotes{}
 		decode(value, &block)
-		for _, run := range block.Runs {
-			show(run.Note, run.Left)
-		}
-	})
+	}
+	for _, run := range block.Runs {
+		var note wire.Note
+		decode(run.Note, &note)
+		visit(&note, int(run.Left))
+	}
+}
+
+// noteKey is that of the record which has a tuple's note.
+func noteKey(bag store.BagKey, seq uint64, isShared bool) string {
+	if isShared {
+		return numberedKey(sharedStem(bag), seq/noteBlock)
+	}
+	return numberedKey(noteStem(bag), seq)
 }

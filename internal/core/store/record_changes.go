@@ -1,0 +1,50 @@
+package store
+
+import "strings"
+
+// recordChanges is a heap of unsaved records, with the lowest key first. A walk that stops early so need not sort them all.
+type recordChanges []recordChange
+
+type recordChange struct {
+	key   string
+	value []byte
+}
+
+func (sp *space) changesFrom(prefix, from string) (changes recordChanges) {
+	for key, value := range sp.records {
+		if strings.HasPrefix(key, prefix) && key >= from {
+			changes = append(changes, recordChange{key, value})
+		}
+	}
+	for key, value := range sp.savingRecords {
+		if strings.HasPrefix(key, prefix) && key >= from {
+			if _, hidden := sp.records[key]; !hidden {
+				changes = append(changes, recordChange{key, value})
+			}
+		}
+	}
+	for i := len(changes)/2 - 1; i >= 0; i-- {
+		changes.sink(i)
+	}
+	return changes
+}
+
+func (c recordChanges) sink(i int) {
+	for child := 2*i + 1; child < len(c); i, child = child, 2*child+1 {
+		if child+1 < len(c) && c[child+1].key < c[child].key {
+			child++
+		}
+		if c[i].key <= c[child].key {
+			return
+		}
+		c[i], c[child] = c[child], c[i]
+	}
+}
+
+func (c *recordChanges) takeFirst() (key string, value []byte) {
+	all := *c
+	first, last := all[0], len(all)-1
+	all[0], *c = all[last], all[:last]
+	c.sink(0)
+	return first.key, first.value
+}
