@@ -12,7 +12,7 @@ Someone who had written none of them read their code, and used them through Pyth
 | Futures | A worker reused a function with its state, so four equal calls gave 1, 2, 3 and 4. | Fixed |
 | Futures and a quota | One crashed call broke the whole executor. | Fixed |
 | Futures and a pause | `cancel` hung. | Fixed |
-| Quotas | A request ID can pass one. | [Bug 760](open/760-drain-id-passes-a-quota.md) |
+| Quotas | A request ID can pass one. | [Bug 760](bugs/760-drain-id-passes-a-quota.md) |
 | Sums and wide bags | One sum became two tuples. | [Bug 761](bugs/761-sum-splits-beside-a-wide-bag-of-ints.md) |
 | Rejoining | A sound majority stayed without a leader. | [Fixed](bugs/762-rejoiner-trusts-a-leader-that-has-moved.md) |
 

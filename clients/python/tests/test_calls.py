@@ -458,6 +458,16 @@ def test_a_patch_arrives_from_a_base_class_or_inside_a_wrapper(with_library):
     with_library(library, script)
 
 
+def test_a_librarys_disabled_warnings_refuse_no_call(with_library):
+    library = "import warnings\ndef disable_warnings(): warnings.simplefilter('ignore')\n"
+    script = """
+        import lab
+        lab.disable_warnings()
+        assert call(lambda: lab.warnings.filters[0][0]) == "ignore"
+    """
+    with_library(library, script)
+
+
 def test_a_patch_between_two_calls_arrives(with_library):
     library = "def mean(): return 2\nclass Scale:\n    def unit(self): return 1\n"
     script = """

@@ -34,7 +34,7 @@ _ALSO_FOR_QUERIES = {"execute", "executemany", "sql", "query"}
 # These change only messages, where work runs, or what a call gets with Matplotlib's settings and
 # `_FORMATS`.
 _CARRIED_SETTERS = (
-    r".*\.(set_verbosity\w*|set_log_?level|(en|dis)able_progress_bars?)"
+    r".*\.(set_verbosity\w*|set_log_?level|(en|dis)able_progress_bars?|disable_warnings)"
     r"|.*\.logging\.(en|dis)able_(default_handler|propagation)"
     r"|dask\.config\.set|numexpr\.(utils\.)?set_num_threads|pyarrow\.(lib\.)?set_(cpu|io_thread)_count"
     r"|seaborn\.(.*\.)?set(_theme|_style|_context|_palette)?"
