@@ -62,6 +62,8 @@ type openTake struct {
 	shard uint32
 	// offeredAt is when it was last offered a reservation.
 	offeredAt time.Duration
+	// sawMatchAt is when its probe first found a match since it joined its pool, or zero.
+	sawMatchAt time.Duration
 	// While it is listening, it has a place in a pool, and perhaps a seat in a probe.
 	pool  *reservationPool
 	place *list.Element

@@ -77,8 +77,10 @@ type reservationPool struct {
 	collection collection
 	unexplored unexplored
 	usedAt     time.Duration
-	ticking    bool
-	closed     bool
+	// hurriedAt is when it last asked the shards to serve it first.
+	hurriedAt time.Duration
+	ticking   bool
+	closed    bool
 }
 
 // source is one candidate shard.
@@ -182,7 +184,7 @@ func (p *reservationPool) tenancy() tenancy {
 }
 
 func (p *reservationPool) join(t *openTake) {
-	t.pool, t.place = p, p.takers.PushBack(t)
+	t.pool, t.place, t.sawMatchAt = p, p.takers.PushBack(t), 0
 	p.collection.active = p.collection.active || t.collects()
 	if !p.isPopular && (t.Op == wire.OpClaim || p.takers.Len() > 1) {
 		p.isPopular = true
@@ -338,11 +340,33 @@ func (p *reservationPool) startProbes() {
 				// The match may be reserved for someone else. The probe can say neither "none"
 				// nor wait behind thousands, so it takes the next offer.
 				p.takers.MoveToFront(t.place)
+				p.hurryIfPassedOver(t)
 				t.after(0, func() { p.addProber(t) })
 			default:
 				t.conclude(0, outcome)
 			}
 		})
+	}
+}
+
+// A prober is passed over once it has seen matches for passedOverAfter, and has been offered none.
+const passedOverAfter = 200 * time.Millisecond
+
+// hurryIfPassedOver is for a prober that has seen a match. While other gateways' takers get a steady trickle of tuples,
+// one is always on its way to them, so there is never "none". And at each shard, the pool's turn comes only after all theirs.
+func (p *reservationPool) hurryIfPassedOver(t *openTake) {
+	g, now := p.gateway, p.gateway.env.Now()
+	if t.sawMatchAt == 0 {
+		t.sawMatchAt = now
+	}
+	if now-t.sawMatchAt < passedOverAfter || p.hurriedAt > t.sawMatchAt || p.key.isForJobs || g.clusterVersion() < wire.Version5 {
+		return
+	}
+	p.hurriedAt = now
+	for _, shard := range p.span.Shards() {
+		if s := p.sources[shard]; s != nil && s.parked > 0 && !g.links.IsStuck(shard) {
+			g.call(shard, &command.Hurry{Query: p.key.query()}, nil)
+		}
 	}
 }
 

@@ -105,3 +105,39 @@ func TestOpenRequestsReachEveryOneOfManyShards(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{jobs, jobs, jobs}, []uint64{counted, read, taken})
 }
+
+func TestAnOpenInpEndsBesideATrickleToBlockedTakers(t *testing.T) {
+	t.Parallel()
+	var longest time.Duration
+	pattern := encode(tuple.Int, "item")
+	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+		s.shape = shape{nodes: 5, replicas: 3, shards: 64, logBytes: 1 << 20, rebuildAfter: time.Minute}
+		s.startServers()
+		s.mend(task)
+		s.space, s.pace = 1, 200*time.Millisecond
+		for _, v := range s.servers[1:] {
+			s.actor(s.newClientAt(v), func(_ *world.Task, c *client) {
+				c.start(wire.Request{Op: wire.OpOut, Space: 1, Tuples: encode(s.Rand.IntN(1<<20), "item")}, forever)
+			})
+			for taker := s.newClientAt(v); len(taker.calls) < 20; task.Sleep(0, 0) {
+				s.Spawn(func(task *world.Task) {
+					for {
+						taker.must(task, wire.Request{Op: wire.OpIn, Pattern: pattern})
+					}
+				})
+			}
+		}
+		c := s.newClientAt(s.servers[0])
+		s.Net.Latency = 40 * time.Millisecond
+		for range 5 {
+			task.Sleep(3*time.Second, 3*time.Second) // The last pool closes.
+			began := s.Now()
+			c.must(task, wire.Request{Op: wire.OpInp, Pattern: pattern})
+			longest = max(longest, s.Now()-began)
+		}
+		s.stopped = true
+	})
+	require.NoError(t, err)
+	t.Log(longest)
+	require.Less(t, longest, 1500*time.Millisecond)
+}

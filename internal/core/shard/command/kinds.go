@@ -89,6 +89,7 @@ const (
 	KindWatchJobs   Kind = 83
 	KindKeepTaken   Kind = 84
 	KindStarved     Kind = 85
+	KindHurry       Kind = 86
 	KindAwaitRuns   Kind = 87
 	KindCarryOn     Kind = 88
 	KindTopOfEach   Kind = 89
@@ -196,6 +197,7 @@ var kinds = [Kinds]struct {
 	KindFindTake:    {empty[FindTake], wire.Version5},
 	KindWatchJobs:   {empty[WatchJobs], wire.Version5},
 	KindKeepTaken:   {empty[KeepTaken], wire.Version5},
+	KindHurry:       {empty[Hurry], wire.Version5},
 	KindStarved:     {empty[Starved], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindSupply:      {empty[Supply], wire.Version4},

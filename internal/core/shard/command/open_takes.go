@@ -3,7 +3,7 @@ package command
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 //msgp:replace Status with:uint8
-//msgp:tuple Reserve Queue Decline Advance Home
+//msgp:tuple Reserve Queue Hurry Decline Advance Home
 
 // Reserve waits for a free match and answers with its reservation's token. It sends Dry when
 // it starts to wait.
@@ -12,6 +12,9 @@ type Reserve struct{ Query }
 // Queue is a Reserve that stands for one taker of a directed pattern, and ends when that taker does.
 // Once it has waited, no other take gets the match that it is offered.
 type Queue struct{ Query }
+
+// Hurry says that a taker which does not wait stands behind its node's Reserve of this pattern. The next free match is then that one's.
+type Hurry struct{ Query }
 
 // Decline gives up a reservation.
 type Decline struct{ Token uint64 }
@@ -35,6 +38,7 @@ type Home struct{ Request }
 
 func (*Reserve) Kind() Kind { return KindReserve }
 func (*Queue) Kind() Kind   { return KindQueue }
+func (*Hurry) Kind() Kind   { return KindHurry }
 func (*Decline) Kind() Kind { return KindDecline }
 func (*Advance) Kind() Kind { return KindAdvance }
 func (*Home) Kind() Kind    { return KindHome }

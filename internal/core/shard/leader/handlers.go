@@ -81,6 +81,7 @@ func init() {
 		command.KindHold:      {serve: typed(l.serveHold), confirmed: typed(l.answerHold)},
 		command.KindHeartbeat: {serve: typed(l.serveHeartbeat)},
 		command.KindReport:    {serve: typed(l.serveReport), confirmed: l.answerReport},
+		command.KindHurry:     {serve: l.serveHurry},
 		command.KindStarved:   {serve: l.serveStarved},
 		command.KindAssign:    {applied: l.assignApplied},
 		command.KindExpire:    {applied: l.leaseCommandApplied},

@@ -28,3 +28,16 @@ func (l *leader) serveDecline(c *call, asked *command.Decline) {
 func (l *leader) answerHome(c *call, asked *command.Home) {
 	l.answerRetry(c, l.machine.Home(&asked.Request))
 }
+
+// serveHurry does for an open take that does not wait what serveUndecided does for a directed one.
+func (l *leader) serveHurry(c *call) {
+	takers := &l.groupFor(c).takers
+	for place := takers.Back(); place != nil; place = place.Prev() {
+		if taker := place.Value.(*call); taker.Kind == command.KindReserve && !taker.isQueued && taker.ticket.Caller() == c.ticket.Caller() {
+			taker.arrival = 0
+			takers.MoveToFront(place)
+			break
+		}
+	}
+	c.answer(command.Outcome{Status: command.Done})
+}
