@@ -106,6 +106,27 @@ def test_a_loop_repeats_every_request_whose_error_will_pass(space, proxy, behind
     assert_done_once(space, 1)
 
 
+def test_a_worker_is_not_idle_while_a_job_that_it_saw_is_on_its_way(space, proxy, behind_proxy):
+    space.out("job", 0)
+    probes = []
+
+    def hold_the_claim(request):
+        if request.get("op") == wire.CLAIM and len(probes) < 3:
+            return {}
+        if request.get("op") == wire.RDP:
+            probes.append(request)
+            if len(probes) == 2:
+                return {"count": 0}
+            if len(probes) == 3:
+                proxy.cut()
+        return None
+
+    proxy.answer = hold_the_claim
+    by_work(behind_proxy, idle_timeout=1, limit=1)
+    proxy.answer = lambda request: None
+    assert_done_once(space, 1)
+
+
 @pytest.mark.parametrize("loop", [by_jobs, by_work])
 def test_an_outage_is_not_idleness(space, proxy, behind_proxy, loop):
     space.out("job", 0)

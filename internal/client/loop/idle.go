@@ -17,9 +17,12 @@ type idleSpell struct {
 	timer *time.Timer
 	// number rises when a spell ends.
 	number uint64
+	// sawJob is set if a job was waiting as the spell began. If that is gone, the loop's own claim may have it.
+	sawJob bool
 }
 
 func (s *idleSpell) end() {
+	s.sawJob = false
 	if s.number++; s.timer != nil {
 		s.timer.Stop()
 	}
@@ -35,8 +38,9 @@ func (l *loop) idleFor(limit time.Duration) {
 		defer l.mu.Unlock()
 		switch lost := l.space.Session.TimeInOutages() - outages; {
 		case l.idle.number != number || l.claiming.Err() != nil:
-		case l.hasWork(isJobWaiting):
+		case l.hasWork(isJobWaiting) || l.idle.sawJob:
 			l.idleFor(max(l.IdleLimit, retryPause))
+			l.idle.sawJob = isJobWaiting
 		case lost > 0:
 			l.idleFor(min(lost, limit))
 		default:
