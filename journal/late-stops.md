@@ -9,12 +9,12 @@ A worker can have any two of these: a program starts only when its slot's last r
 
 | Give up | Outcome |
 |---|---|
-| The third | The default for scripts, since it alone is [always right](open/926-earlier-results-over-http.md). A slot does one job a second. |
+| The third | `--ahead 0`. A slot does one job a second. It was the default for scripts for a while, until results were [announced](announced-results.md). |
 | The second, for quick jobs with no evidence of a signal | Release 0.3 did, with a grace of 0.25 s. It left [bug 386](bugs/386-quick-script-stopped-by-its-id.md), and still halved the rate of short jobs. |
-| The first | `--ahead`, persistent children, and the default of 0.4. The slot goes on, so the grace can be a whole second. |
+| The first | The default. The slot goes on, so the grace can be a whole second. |
 
 Scripts that read their own earlier results relied on the first. So their clients ask at the worker's gate before each call with a pattern. A gate that held every call made each such script take a second,
-so it waits only for results that the pattern matches. `curl` and older libraries know no gate, and must not work ahead.
+so it waits only for results that the pattern matches. `curl` knows no gate, so the nodes wait in its place. Older libraries know none either, and need `--ahead 0`.
 
 A failure or a success is judged at once, since their order tells a broken worker from bad jobs. Only the charge or the finish waits. The costs are that a campaign ends a second later, that a chain of jobs makes
 one step a second, and that a stop repeats the jobs of its last second. A lone slot now holds several jobs, so a job that kills its worker counts two losses before its first try.

@@ -5,7 +5,6 @@
 # DIR is the one given to cluster.sbatch. The workers exit once no job is waiting, claimed or
 # being loaded, and wait 30 s for the first. Two minutes before the time limit they start no more jobs.
 # Parked jobs do not fail the array. `shardline wait PATTERN` exits with 5 if there are any.
-# SHARDLINE_WORK_FLAGS holds more flags for `shardline work`, with spaces between them, such as --ahead for short jobs.
 #SBATCH --job-name=shardline-workers
 #SBATCH --cpus-per-task=8
 #SBATCH --time=12:00:00
@@ -14,8 +13,7 @@ set -euo pipefail
 
 usage="usage: sbatch workers.sbatch DIR PATTERN PROGRAM [ARGUMENT...]"
 export SHARDLINE_CREDENTIALS=${1:?$usage}/credentials/worker.json
-read -ra flags <<< "--until-done --allow-parked --grace 90s ${SHARDLINE_WORK_FLAGS:-}"
-work=(shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --exit-when-idle "${SHARDLINE_IDLE:-0}" "${flags[@]}" -- "${3:?$usage}" "${@:4}")
+work=(shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --exit-when-idle "${SHARDLINE_IDLE:-0}" --until-done --allow-parked --grace 90s -- "${3:?$usage}" "${@:4}")
 if [[ ${SHARDLINE_IDLE:-0} == 0 ]]; then
   exec "${work[@]}"
 fi

@@ -65,7 +65,7 @@ def start(space: shardline.Space) -> str:
 
 def scripts(space: shardline.Space, jobs: int) -> str:
     command = [os.environ["SHARDLINE_BIN"], "work", '("job", ?int, ?string)', "-j8", "--until-done"]
-    command += [f"--addr={space.status()['nodes'][0]['addr']}", "--ahead", "--", *SCRIPT]
+    command += [f"--addr={space.status()['nodes'][0]['addr']}", "--", *SCRIPT]
     run = partial(subprocess.run, check=True, stdout=subprocess.DEVNULL)
 
     def xargs() -> float:

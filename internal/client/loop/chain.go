@@ -116,7 +116,7 @@ func (c *chain) makeReady() bool {
 		c.fault = c.returnUnstarted(c.job)
 		return false
 	}
-	if err := c.beforeAged(func(ctx context.Context) error { return c.admit(ctx, c.job, &c.seat) }); err != nil {
+	if err := c.beforeAged(c.awaitAdmission); err != nil {
 		c.fault = c.giveUp(c.job, err)
 		return false
 	}
@@ -143,6 +143,13 @@ func (c *chain) makeReady() bool {
 	}
 	c.verdict, c.fault = c.blame(c.job, jobRun{started: c.started}, err, "its reads were refused")
 	return false
+}
+
+func (c *chain) awaitAdmission(ctx context.Context) error {
+	if err := c.slot.awaitOverdue(ctx); err != nil {
+		return err
+	}
+	return c.admit(ctx, c.job, &c.seat)
 }
 
 func (c *chain) readInSlot(ctx context.Context) error {

@@ -29,7 +29,8 @@ type Config struct {
 	Slots int
 	// Ahead is the most unstarted jobs that the loop holds. If it is nil, the loop decides.
 	Ahead *int
-	// HasUnseenReads says that jobs may read in ways that the loop cannot hold up, such as by HTTP. It then works ahead only if Ahead says so.
+	// HasUnseenReads says that jobs may read in ways that the loop cannot hold up, such as by HTTP. Unless Ahead is set, a slot
+	// then goes on only once its result is stored or announced; see announce.go.
 	HasUnseenReads bool
 	// Record keeps a tuple for each try; see record.go.
 	Record bool
@@ -45,12 +46,17 @@ type Config struct {
 	Grace time.Duration
 	// SignalGrace is how long an ending waits after [Slot.Defer].
 	SignalGrace time.Duration
+
+	// announced has an entry for each slot, if the worker announces its deferred results.
+	announced []announcements
 }
 
 // defersInBackground reports whether a slot goes on during the signal grace.
-func (c *Config) defersInBackground() bool { return c.SignalGrace > 0 && !c.StoresFirst() }
+func (c *Config) defersInBackground() bool {
+	return c.SignalGrace > 0 && (c.Ahead == nil || *c.Ahead > 0)
+}
 
-// StoresFirst reports whether a slot starts a job only once its last one is stored.
+// StoresFirst reports whether a slot starts a job only once its last one is stored or announced.
 func (c *Config) StoresFirst() bool {
 	if c.Ahead == nil {
 		return c.HasUnseenReads

@@ -147,7 +147,7 @@ func (l *loop) removals(ctx context.Context) *health.Removals {
 	}
 	removals := &health.Removals{Space: space}
 	for _, bag := range bags.Bags {
-		if bag.Space == space && overlap(tuple.Fields(bag.Pattern, nil), l.jobs.Fields) {
+		if bag.Space == space && tuple.Overlap(tuple.Fields(bag.Pattern, nil), l.jobs.Fields) {
 			removals.Jobs += int64(bag.Removed + bag.Dropped)
 		}
 	}

@@ -17,7 +17,8 @@ import (
 
 // A scheduler signals each of a worker's processes, and may come to the worker last. A program that traps the
 // signal can by then have exited with 0 and half its results. So the ending of a job that ran a program is deferred
-// for the signal grace, and the job goes back if the loop is stopped meanwhile. Its slot goes on at once if it may work ahead.
+// for the signal grace, and the job goes back if the loop is stopped meanwhile. Its slot goes on at once if it may work ahead,
+// or has announced the result.
 
 // deferredBytes bounds the deferred endings. Each counts at least leastDeferredBytes, which bounds their number too.
 const deferredBytes, leastDeferredBytes = 64 << 20, 8 << 10
@@ -26,22 +27,34 @@ const deferredBytes, leastDeferredBytes = 64 << 20, 8 << 10
 type deferral struct {
 	job     []any
 	effects claimed.Effects
-	// stored is closed once the claim has ended.
-	stored chan struct{}
+	// stored is closed once the claim has ended, which was by storedAt.
+	stored   chan struct{}
+	storedAt time.Duration
 	// placed is closed once the ending has joined the request whose end closes settled.
 	placed, settled chan struct{}
 	// previous is the slot's deferred finish before this one, which is stored first.
 	previous *deferral
 }
 
+func (d *deferral) isStored() bool {
+	select {
+	case <-d.stored:
+		return true
+	default:
+		return false
+	}
+}
+
 // Defer says that the running job has run another program, so that its ending must wait for the signal grace.
 func (s *Slot) Defer() { s.defers = true }
 
 // outlastsGrace waits until the grace after a run has passed. It reports false if the loop is told to stop first.
-func (l *loop) outlastsGrace(run jobRun) bool {
+func (l *loop) outlastsGrace(run jobRun) bool { return l.outlasts(run, l.SignalGrace) }
+
+func (l *loop) outlasts(run jobRun, grace time.Duration) bool {
 	l.enterCallback() // The cluster is not to blame for this wait.
 	defer l.leaveCallback()
-	return pace.Sleep(l.unstopped, run.started+run.took+l.SignalGrace-clock()) && l.unstopped.Err() == nil
+	return pace.Sleep(l.unstopped, run.started+run.took+grace-clock()) && l.unstopped.Err() == nil
 }
 
 // finishAfterGrace is finishInSlot for a job whose ending is deferred.
@@ -65,6 +78,9 @@ func (l *loop) finishAfterGrace(own *ending) (*claimed.Job, health.Verdict, erro
 		if slot.lastFinish = d; l.ahead != nil {
 			l.ahead.update(func(time.Duration) { l.ahead.planner.Succeeded(run.took, claim.Size+effects.Size()) })
 			slot.awaitRoom()
+		}
+		if l.announced != nil {
+			l.announce(slot, claim, d, run)
 		}
 		return nil, health.Verdict{}, nil
 	}
@@ -110,7 +126,7 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 			l.stopOn(l.releaseOnStop(claim))
 		}
 		slot.deferrals.Delete(d)
-		d.previous = nil
+		d.previous, d.storedAt = nil, clock()
 		close(d.stored)
 		l.room.leave()
 		l.deferredRoom.Release(size)
@@ -159,7 +175,7 @@ func (d *deferral) writes(pattern *tuple.Pattern) bool {
 		}
 	}
 	return slices.ContainsFunc(d.effects.Updates, func(u wire.Update) bool {
-		return overlap(rule.Footprint(&u), pattern.Fields) || pattern.Matches(u.Operand) || u.Initial != nil && pattern.Matches(u.Initial)
+		return tuple.Overlap(rule.Footprint(&u), pattern.Fields) || pattern.Matches(u.Operand) || u.Initial != nil && pattern.Matches(u.Initial)
 	})
 }
 

@@ -125,6 +125,9 @@ func Run(ctx context.Context, space *Space, config Config) error {
 	if _, err := history.Pattern(config.Pattern); config.Record && err != nil {
 		return err
 	}
+	if config.HasUnseenReads && config.Ahead == nil {
+		config.announced, config.Handle = make([]announcements, config.Slots), whileAnnounced(config.Handle)
+	}
 	switch err := config.CheckSpaces(); {
 	case err != nil:
 		return err

@@ -130,7 +130,7 @@ func (p *pipeline) awaitVisible(ctx context.Context, request *wire.Request, enco
 	if encoded != nil {
 		pattern = tuple.Fields(encoded, scratch[:])
 	}
-	onJobs := overlap(pattern, p.loop.jobs.Fields)
+	onJobs := tuple.Overlap(pattern, p.loop.jobs.Fields)
 	if onJobs && request.Op != wire.OpCount && request.Op != wire.OpWait {
 		return p.drainQueues(ctx)
 	}
@@ -175,20 +175,6 @@ func awaitAll(ctx context.Context, all []chan struct{}) error {
 	return nil
 }
 
-// overlap reports whether some tuple matches both patterns.
-func overlap(a, b []tuple.Field) bool { return slices.EqualFunc(a, b, fieldsOverlap) }
-
-func fieldsOverlap(a, b tuple.Field) bool {
-	switch {
-	case a.Wild && b.Wild:
-		return a.Kind == tuple.Any || b.Kind == tuple.Any || a.Kind == b.Kind
-	case b.Wild:
-		return b.Accepts(&a)
-	default:
-		return a.Accepts(&b)
-	}
-}
-
 // maxHeads is how many heads a summary tells apart. With more, it could match anything.
 const maxHeads = 16
 
@@ -221,7 +207,7 @@ func (s *settlement) couldMatch(pattern []tuple.Field) bool {
 	}
 	summary.endings = len(s.endings)
 	return len(summary.heads) > maxHeads ||
-		slices.ContainsFunc(summary.heads, func(h head) bool { return h.length == len(pattern) && fieldsOverlap(h.first, pattern[0]) })
+		slices.ContainsFunc(summary.heads, func(h head) bool { return h.length == len(pattern) && tuple.FieldsOverlap(&h.first, &pattern[0]) })
 }
 
 // note adds the head of the first tuple or pattern of batch.

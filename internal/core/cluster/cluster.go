@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/announced"
 	"github.com/shardline/shardline/internal/core/cluster/backup"
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/folder"
@@ -71,6 +72,7 @@ type Cluster struct {
 	disk      diskWatch
 	older     olderCopy
 	backups   *backup.Service
+	announced *announced.Service
 	recoverer recoverer
 	census    topology.Census
 	readiness readiness
@@ -182,6 +184,10 @@ func (c *Cluster) dispatch(e envelope.Header, body []byte) {
 		envelope.Decode(c.log, body, func(m *backup.Order) { c.backups.OnOrder(from, m) })
 	case envelope.BackupReply:
 		envelope.Decode(c.log, body, c.backups.OnReply)
+	case envelope.Announcement:
+		envelope.Decode(c.log, body, func(m *announced.Post) { c.announced.OnPost(from, m) })
+	case envelope.Announced:
+		envelope.Decode(c.log, body, func(m *announced.Receipt) { c.announced.OnReceipt(from, m) })
 	case envelope.Hello, envelope.Referral, envelope.Stranger, envelope.Refused, envelope.Inquiry, envelope.Testimony:
 	}
 }
@@ -208,6 +214,7 @@ func (c *Cluster) Tick() {
 	c.engine.Tick()
 	c.host.Tick()
 	c.watchDisk()
+	c.announced.Tick()
 	if c.state == nil {
 		c.seeker.tick()
 		return

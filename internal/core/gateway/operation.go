@@ -51,6 +51,8 @@ func newOperation(op wire.Op, directed bool) operation {
 		return new(scan)
 	case wire.OpWatch:
 		return new(watch)
+	case wire.OpAnnounce:
+		return new(announce)
 	case wire.OpTop:
 		return new(top)
 	case wire.OpHeld:

@@ -114,7 +114,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 
 func hasPattern(r *wire.Request) bool {
 	switch r.Op {
-	case wire.OpOut, wire.OpUpdate, wire.OpRelease, wire.OpFail, wire.OpRenew:
+	case wire.OpOut, wire.OpUpdate, wire.OpRelease, wire.OpFail, wire.OpRenew, wire.OpAnnounce:
 		return false
 	case wire.OpAcknowledge:
 		return !isReceipt(r)

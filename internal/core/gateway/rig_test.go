@@ -73,6 +73,10 @@ func (r *rig) Sync(done func(error)) { done(r.syncErr) }
 
 func (r *rig) Unheard() map[topology.NodeID]string { return nil }
 
+func (r *rig) Announce(_ string, _ wire.Announcement, done func(bool)) { done(false) }
+
+func (r *rig) Expected(string, []byte, time.Duration, bool) bool { return false }
+
 func (r *rig) Admin(command string, _ []byte, done func([]byte, error)) {
 	require.NotNil(r.t, r.catalog, "a script asked the catalog")
 	done(nil, r.catalog(command))

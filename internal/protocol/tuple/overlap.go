@@ -1,19 +1,23 @@
 package tuple
 
 // MayOverlap reports false only if no tuple matches both patterns.
-func (p *Pattern) MayOverlap(other *Pattern) bool {
-	if len(p.Fields) != len(other.Fields) {
+func (p *Pattern) MayOverlap(other *Pattern) bool { return Overlap(p.Fields, other.Fields) }
+
+// Overlap is MayOverlap for two patterns' fields.
+func Overlap(a, b []Field) bool {
+	if len(a) != len(b) {
 		return false
 	}
-	for i := range p.Fields {
-		if !mayOverlap(&p.Fields[i], &other.Fields[i]) {
+	for i := range a {
+		if !FieldsOverlap(&a[i], &b[i]) {
 			return false
 		}
 	}
 	return true
 }
 
-func mayOverlap(a, b *Field) bool {
+// FieldsOverlap is Overlap for one field.
+func FieldsOverlap(a, b *Field) bool {
 	switch {
 	case !a.Wild:
 		return b.Accepts(a)

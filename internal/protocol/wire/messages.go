@@ -103,6 +103,7 @@ const (
 	OpValues                    // Value (the last of the page before) → Values (none at the end)
 	OpDeleteValue               // Value, or ForClaim and Max for all that so many consecutive claims have put so far → Changed
 	OpWatch                     // Pattern, Max, Cursor → Tuples, Count, Cursor, Body. See watch.go.
+	OpAnnounce                  // Body (an Announcement) → Changed (every node knows of it)
 
 	// LastOp is the highest.
 	LastOp = iota

@@ -30,7 +30,7 @@ func (s *shell) finishAndWait(job string) {
 func parkedJobsFail(s *shell) {
 	const pattern = `("job", ?int)`
 	s.start("out", "-").feed(numbered(`("job", %d)`+"\n", 0, 20)).exits(0)
-	s.start("work", pattern, "--ahead", "--until-done", "--tries", "2", "--", s.script(`[ $2 -lt 13 ]`)).exits(5)
+	s.start("work", pattern, "--until-done", "--tries", "2", "--", s.script(`[ $2 -lt 13 ]`)).exits(5)
 	s.counts(pattern, 0, 0, 7)
 	s.fails(5, "--allow-parked", "wait", pattern)
 	s.ok("work", pattern, "--until-done", "--allow-parked", "--", "true")
@@ -86,7 +86,7 @@ func waitBeforeFirstJob(s *shell) {
 // The cluster remembers fewer values than these jobs have.
 func waitForAPart(s *shell) {
 	s.start("out", "-").feed(numbered(`("job", %d)`+"\n", 0, 100)).exits(0)
-	s.ok("work", `("job", ?int)`, "--ahead", "--until-done", "--", "true")
+	s.ok("work", `("job", ?int)`, "--until-done", "--", "true")
 	s.ok("wait", `("job", 99)`)
 	s.ok("wait", `("job", ?int>=50)`)
 }

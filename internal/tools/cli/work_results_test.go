@@ -20,7 +20,7 @@ func TestWorkResults(t *testing.T) {
 func (s *shell) scorer() func() *process {
 	program := s.script(`printf '("low", %s, %s)\n("high", %s, %s)\n("sum", "all", %s)\n' $3 $2 $3 $2 $3`)
 	return func() *process {
-		return s.start("work", jobs, "-j", "2", "--ahead", "--until-done", "--keep-min", "low:1", "--keep-max", "high:1", "--add", "sum:2", "--", program)
+		return s.start("work", jobs, "-j", "2", "--until-done", "--keep-min", "low:1", "--keep-max", "high:1", "--add", "sum:2", "--", program)
 	}
 }
 
@@ -101,7 +101,7 @@ func latin1ParksOnlyItsJob(line string) func(*shell) {
 	return func(s *shell) {
 		s.start("load", "--as", "job").feed(rows(0, 20)).exits(0)
 		program := s.script(`name=cafe; [ $2 = 3 ] && name=$(printf 'caf\351'); printf '` + line + `' $2 $name`)
-		s.start("work", jobs, "--ahead", "--until-done", "--", program).exits(5)
+		s.start("work", jobs, "--until-done", "--", program).exits(5)
 		s.counts(`("result", ?int, "cafe")`, 19, 0, 0)
 		s.counts(jobs, 0, 0, 1)
 		require.Contains(s, s.ok("parked", "list", `("job", 3, ?string)`), "UTF-8")

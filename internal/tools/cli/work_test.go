@@ -200,9 +200,9 @@ func TestCampaignSurvivesTheLossOfANodeAndAWorker(t *testing.T) {
 	work := func(args ...string) *process {
 		return s.start(append([]string{"work", pattern, "-j", "2", "--lease", "1s", "--until-done", "--keep-max", "best:1"}, args...)...)
 	}
-	doomed := work("--ahead", "--", s.script("exec sleep 600"))
+	doomed := work("--", s.script("exec sleep 600"))
 	s.untilPrints(`"claimed":2`, "count", pattern, "--json")
-	survivors := []*process{work("--ahead", "--", examplePath(t, "score.sh")), work("--", examplePath(t, "score.sh"))}
+	survivors := []*process{work("--", examplePath(t, "score.sh")), work("--", examplePath(t, "score.sh"))}
 	s.until(func() bool { done, _ := strconv.Atoi(s.ok("count", results)); return done >= 20 })
 	s.cluster.Kill(s.busiestNode())
 	doomed.kill()

@@ -79,10 +79,8 @@ func (w *worker) run(working context.Context, isWitnessed bool) (made []shardlin
 		})
 		defer timer.Stop()
 	}
-	began := time.Now()
 	err = cmd.Wait()
 	outsideStop := itsWitness.Dismiss()
-	w.noteIdling(&w.slots[slot], time.Since(began))
 	// A program that traps a signal may exit with any code, so what it printed counts only if nobody has stopped it.
 	stop := context.Cause(ctx)
 	if stop == nil {
@@ -147,16 +145,6 @@ func (w *worker) warnUnwitnessed(why string) {
 	w.unwitnessedOnce.Do(func() {
 		_, _ = fmt.Fprintf(w.Log, "shardline: %s, so a signal to a program's group may go unseen\n", why)
 	})
-}
-
-// noteIdling says once how to go faster, when a slot has waited much longer than its programs have run.
-func (w *worker) noteIdling(s *slot, ran time.Duration) {
-	const notable = 30 * time.Second
-	if s.idleExcess += w.Loop.SignalGrace - ran; s.idleExcess > notable && w.Loop.Ahead == nil {
-		w.idlingOnce.Do(func() {
-			_, _ = fmt.Fprintf(w.Log, "shardline: each slot waits %v after each of these short jobs; pass --ahead, unless they read their earlier results over HTTP or from a container\n", w.Loop.SignalGrace)
-		})
-	}
 }
 
 func arguments(job []tuple.Field) (arguments []string, err error) {

@@ -74,8 +74,8 @@ type worker struct {
 	hasAnswer  atomic.Bool
 	unreadJobs atomic.Int64
 
-	hasWitnesses                bool
-	unwitnessedOnce, idlingOnce sync.Once
+	hasWitnesses    bool
+	unwitnessedOnce sync.Once
 
 	mu     sync.Mutex
 	totals Totals
@@ -89,8 +89,6 @@ type slot struct {
 	child atomic.Pointer[child]
 	// leavers counts the children in a row that have gone without reading the slot's job.
 	leavers int
-	// idleExcess is by how much the slot's signal graces exceed the time that its programs have run.
-	idleExcess time.Duration
 }
 
 // Run works until ctx ends, when it stops its programs and hands their jobs back, or

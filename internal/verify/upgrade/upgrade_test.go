@@ -23,7 +23,7 @@ func upgradeInTurn(t *testing.T, from release) {
 	f := startFleet(t, released)
 	c := startCampaign(t, f.Addrs(), 0, map[string]string{"released": source, "present": absolute(t, checkout)})
 	c.startWorker("released command", source, "sh", "testdata/worker.sh", released)
-	c.startWorker("present command", source, "env", "FLAGS=--ahead", "sh", "testdata/worker.sh", present)
+	c.startWorker("present command", source, "sh", "testdata/worker.sh", present)
 	c.awaitProgress("on the release")
 	if from.version < wire.Version4 {
 		f.requireRefusal(wire.ErrNeedsUpgrade.Message, present, "bag", "show", `("job", ?int)`) // A new node can answer this.

@@ -15,30 +15,32 @@ const protocol = 1
 type Kind uint8
 
 const (
-	App         Kind = iota + 1 // the App's bytes
-	Raft                        // package consensus's bytes
-	Heartbeat                   // liveness.Heartbeat
-	Hello                       // hello
-	Referral                    // referral
-	Stranger                    // nothing: the sender is in another cluster
-	Report                      // report
-	Pull                        // pull
-	News                        // news
-	Ask                         // ask
-	Answer                      // answer
-	WhoLeads                    // whoLeads
-	Leaders                     // leaders
-	Handover                    // leaders, as they should be
-	Survey                      // survey
-	Condition                   // condition
-	BackupOrder                 // backup.Order
-	BackupReply                 // backup.Reply
-	Refused                     // nothing: its stamp shows what was wrong with the receiver's
-	Timing                      // liveness.Timing
-	Succession                  // succession
-	Inquiry                     // inquiry
-	Testimony                   // testimony
-	OutOfRoom                   // nothing: the sender is in the last bytes of its disk
+	App          Kind = iota + 1 // the App's bytes
+	Raft                         // package consensus's bytes
+	Heartbeat                    // liveness.Heartbeat
+	Hello                        // hello
+	Referral                     // referral
+	Stranger                     // nothing: the sender is in another cluster
+	Report                       // report
+	Pull                         // pull
+	News                         // news
+	Ask                          // ask
+	Answer                       // answer
+	WhoLeads                     // whoLeads
+	Leaders                      // leaders
+	Handover                     // leaders, as they should be
+	Survey                       // survey
+	Condition                    // condition
+	BackupOrder                  // backup.Order
+	BackupReply                  // backup.Reply
+	Refused                      // nothing: its stamp shows what was wrong with the receiver's
+	Timing                       // liveness.Timing
+	Succession                   // succession
+	Inquiry                      // inquiry
+	Testimony                    // testimony
+	OutOfRoom                    // nothing: the sender is in the last bytes of its disk
+	Announcement                 // announced.Post
+	Announced                    // announced.Receipt
 )
 
 // Header starts every message, so that none is taken for another cluster's or

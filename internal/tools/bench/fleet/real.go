@@ -47,7 +47,7 @@ func (m *machine) workerCommand(port string) *exec.Cmd {
 	args := []string{h.Python, "-c", pythonWorker, port, strconv.Itoa(m.Slots)}
 	if m.Kind == commandWork {
 		args = []string{
-			h.Program, "work", `("job", ?int, ?string, ?int)`, "--jobs", strconv.Itoa(m.Slots), "--ahead",
+			h.Program, "work", `("job", ?int, ?string, ?int)`, "--jobs", strconv.Itoa(m.Slots),
 			"--read", `("param", @3, ?string)`, "--keep-max", "best:2", "--", "bash", "-c", commandJob, port,
 		}
 	}
