@@ -14,7 +14,7 @@ A worker can have any two of these: a program starts only when its slot's last r
 | The first | The default. The slot goes on, so the grace can be a whole second. |
 
 Scripts that read their own earlier results relied on the first. So their clients ask at the worker's gate before each call with a pattern. A gate that held every call made each such script take a second,
-so it waits only for results that the pattern matches. `curl` knows no gate, so the nodes wait in its place. Older libraries know none either, and need `--ahead 0`.
+so it waits only for results that the pattern matches. `curl` and older libraries know no gate, so the nodes wait in their place.
 
 A failure or a success is judged at once, since their order tells a broken worker from bad jobs. Only the charge or the finish waits. The costs are that a campaign ends a second later, that a chain of jobs makes
 one step a second, and that a stop repeats the jobs of its last second. A lone slot now holds several jobs, so a job that kills its worker counts two losses before its first try.
@@ -84,6 +84,7 @@ This is the one in use. The starter takes over in an early package's `init`, for
 - Nothing is traced, so filters do not object and nothing dumps core.
 - It asks for a sender's session at once. A sender that is gone counts as a stranger, since a repeated job is the safe mistake. The program's own ID always counts as its own.
 - The starter reports on descriptor 0, so programs still inherit the worker's others. If it fails, the program is started alone.
+- A persistent child keeps one witness for life. After each read of its answers, the worker looks in `/proc` whether the witness sleeps. A signal wakes it while being sent, so that needs no round trip.
 - Four starters run at once, and none under a tight limit on processes. Quick jobs are no exception.
 
 A witness as the program's parent would have to pass on its exit status, and would stop `kill -- -$$` from working. One for each slot cannot join another session. Signals that are pending in `/proc` name no sender.

@@ -4,8 +4,8 @@
 - **How it showed.** Scripts trapped a SIGTERM to their groups and exited with 0. The worker's signal came 3 s later, or reached only a Python handler that set `stop_event`. All four jobs were stored with half their results.
 - **Cause.** The worker goes only by time, and Python passed on a mere notice.
 - **Fixed.** While `space.work` runs on the main thread, Python stops the worker before it calls the program's own handler. `test_sigterm_stops_the_worker_although_the_programs_handler_only_gives_notice` shows that.
-- **Fixed on Linux.** Each script's group has [a forked witness](../late-stops.md#a-forked-witness), and a stop from outside is an interruption. Both cases pass, and `TestASignalToAProgramsGroup` shows it.
-- **Open.** There is no witness on macOS, for persistent children, or under a tight limit on processes. Only the grace protects there, as in [387](387-signal-later-than-the-grace.md).
+- **Fixed on Linux.** Each script's and each persistent child's group has [a forked witness](../late-stops.md#a-forked-witness), and a stop from outside is an interruption. The cases pass, and `TestASignalToAProgramsGroup` shows it.
+- **Open.** There is no witness on macOS, or under a tight limit on processes. Only the grace protects there, as in [387](387-signal-later-than-the-grace.md).
 
 A [traced witness](../late-stops.md#a-witness-that-never-runs) in each script's group passed the case, and was undone. It missed any sender that exited before the script did, such as `kill`. A tester also showed that it broke workers which 0.4 ran well:
 

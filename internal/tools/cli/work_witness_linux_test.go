@@ -13,8 +13,9 @@ import (
 
 func TestASignalToAProgramsGroup(t *testing.T) {
 	runAll(t, map[string]func(*shell){
-		"SIGTERM":        groupSignalHandsBack(),
-		"SIGTERM, ahead": groupSignalHandsBack("--ahead"),
+		"SIGTERM":                        groupSignalHandsBack(),
+		"SIGTERM, ahead":                 groupSignalHandsBack("--ahead"),
+		"SIGTERM, to a persistent child": groupSignalReplacesAChild,
 		"another signal is harmless": func(s *shell) {
 			s.add("a")
 			worker := s.start("work", jobs, "--until-done", "--", s.script(`trap 'exit 0' USR1; echo $$ > group; while :; do sleep 0.02; done`))
@@ -65,6 +66,18 @@ func (s *shell) spareTerminal() string {
 func (s *shell) signalGroup(name string) {
 	s.until(func() bool { return strings.HasSuffix(s.read("group"), "\n") })
 	require.NoError(s, exec.Command("sh", "-c", "kill -"+name+" -"+s.read("group")).Run())
+}
+
+// groupSignalReplacesAChild has a first child that answers with half a job, and stays. Each child also signals its group itself.
+func groupSignalReplacesAChild(s *shell) {
+	s.add("a")
+	program := s.script(`trap 'part=1' TERM; kill 0; part=2; echo '{"type": "ready", "version": 1}' >&3; read job <&3
+[ -e group ] || { echo $$ > group; until [ $part = 1 ]; do sleep 0.02; done; }
+echo '{"type": "done", "n": 1, "outs": [["result", '$part']]}' >&3; read job <&3`)
+	worker := s.start("work", jobs, "--persistent", "--until-done", "--tries", "1", "--", program)
+	s.signalGroup("TERM")
+	require.Contains(s, worker.exits(0), "1 job finished, 0 failed (0 parked), 1 handed back")
+	s.prints(`("result", 2)`, "scan", childResults)
 }
 
 // groupSignalHandsBack never signals the worker, so only the job's second run may count.

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/protocol/workmsg"
 	"github.com/shardline/shardline/internal/tools/worker/process"
+	"github.com/shardline/shardline/internal/tools/worker/witness"
 )
 
 // The ways in which a wait for a child's message ends without one.
@@ -47,6 +48,11 @@ type child struct {
 	exited, gone chan struct{}
 	state        *os.ProcessState
 
+	witness witness.Witness
+	// dismissWitness may be called many times. isWitnessAsked holds for all that has been read from the socket.
+	dismissWitness func() syscall.Signal
+	isWitnessAsked bool
+
 	// mayQueue is the child's word that it follows start_by_ms, and isLeaving that it takes no more jobs.
 	mayQueue, isLeaving bool
 	// sent and answered are the numbers of the last such jobs. queued counts those that the loop has yet to call the handler for.
@@ -65,7 +71,7 @@ type child struct {
 	listeners []chan struct{}
 }
 
-func (w *worker) startChild(slot int) (*child, error) {
+func (w *worker) startChild(slot int, isWitnessed bool) (*child, error) {
 	own, other, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -88,19 +94,20 @@ func (w *worker) startChild(slot int) (*child, error) {
 		if log == io.Discard {
 			cmd.Stderr = os.Stderr
 		}
-		started, err = w.start(cmd, c.output)
+		started, c.witness, err = w.startProgram(cmd, c.output, isWitnessed)
 	}
 	if err != nil {
 		terminate()
 		c.socket.close()
 		return nil, err
 	}
-	c.pid = cmd.Process.Pid
+	c.pid, c.dismissWitness = cmd.Process.Pid, sync.OnceValue(c.witness.Dismiss)
 	go func() {
 		_ = cmd.Wait() // its state says it all
 		c.state = cmd.ProcessState
 		close(c.exited)
 		c.socket.wake()
+		c.dismissWitness()
 		started.End(life.Err() != nil || !c.state.Success())
 		close(c.gone)
 	}()
@@ -208,6 +215,7 @@ func (c *child) receive(ctx context.Context, deadline time.Time) (*workmsg.Messa
 		return m, err
 	}
 	defer context.AfterFunc(ctx, c.socket.wake)()
+	c.isWitnessAsked = false
 	for {
 		if err := c.fill(ctx, deadline); err != nil {
 			return nil, err

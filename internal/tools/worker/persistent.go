@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/workmsg"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/worker/process"
+	"github.com/shardline/shardline/internal/tools/worker/witness"
 )
 
 // This file is the worker's side of docs/reference/persistent.md.
@@ -35,7 +36,10 @@ func (w *worker) provideChild(ctx context.Context, s *slot) error {
 		}
 		s.dismissChild(process.KillGrace)
 	}
-	c, err := w.startChild(s.inLoop.Load().Index)
+	c, err := w.startChild(s.inLoop.Load().Index, w.hasWitnesses)
+	if errors.Is(err, witness.ErrNotStarted) {
+		c, err = w.startChild(s.inLoop.Load().Index, false)
+	}
 	if err != nil {
 		return err
 	}
@@ -124,6 +128,15 @@ func (w *worker) errorOf(s *slot, m *workmsg.Message) error {
 	}
 	if s.leavers = 0; m.Hold {
 		s.inLoop.Load().Defer()
+	}
+	if c := s.child.Load(); m.Type == "done" || m.Type == "fail" {
+		if signal := c.outsideStop(); signal != 0 { // Its later answers would have no witness.
+			c.isLeaving = true
+			s.unqueue()
+			if s.inLoop.Load().Defer(); m.Type == "done" {
+				return stoppedFromOutside(signal)
+			}
+		}
 	}
 	switch m.Type {
 	case "done":

@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -91,7 +89,7 @@ func (w *worker) run(working context.Context, isWitnessed bool) (made []shardlin
 	case stop != nil:
 		err = stop
 	case outsideStop != 0 && (err == nil || errors.Is(err, exec.ErrWaitDelay)):
-		err = loop.Interruption("its process group got " + unix.SignalName(outsideStop) + " from outside, so its output may be incomplete")
+		err = stoppedFromOutside(outsideStop)
 	case errors.Is(err, exec.ErrWaitDelay):
 		err = errors.New("it ended while a process that it started could still print results; wait for that, or send its output to /dev/null")
 	case err == nil:
@@ -109,42 +107,6 @@ func (w *worker) run(working context.Context, isWitnessed bool) (made []shardlin
 		return nil, &jobFailure{err, tail}
 	}
 	return made, nil
-}
-
-// wantsWitnesses reports whether each program should have one in its group.
-func (w *worker) wantsWitnesses() bool {
-	if w.Persistent || w.Loop.SignalGrace == 0 || !witness.IsSupported {
-		return false
-	}
-	hasRoom := witness.HasRoom(len(w.slots))
-	if !hasRoom {
-		w.warnUnwitnessed("the limit on processes is tight")
-	}
-	return hasRoom
-}
-
-func (w *worker) startProgram(cmd *exec.Cmd, stderr *process.ErrorOutput, isWitnessed bool) (started *process.Session, its witness.Witness, err error) {
-	start := func() (err error) {
-		started, err = w.start(cmd, stderr)
-		return err
-	}
-	if !isWitnessed {
-		if err = start(); err == nil && w.hasWitnesses {
-			w.warnUnwitnessed("a witness could not be started")
-		}
-		return started, 0, err
-	}
-	defer stderr.Pipe.Close()
-	if its, err = witness.Start(cmd, start); err != nil && started != nil {
-		started.End(false)
-	}
-	return started, its, err
-}
-
-func (w *worker) warnUnwitnessed(why string) {
-	w.unwitnessedOnce.Do(func() {
-		_, _ = fmt.Fprintf(w.Log, "shardline: %s, so a signal to a program's group may go unseen\n", why)
-	})
 }
 
 func arguments(job []tuple.Field) (arguments []string, err error) {

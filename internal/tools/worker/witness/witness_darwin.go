@@ -14,5 +14,8 @@ func HasRoom(int) bool { return false }
 // Start starts nothing here.
 func Start(*exec.Cmd, func() error) (Witness, error) { return 0, ErrNotStarted }
 
+// HasSeenNothing is always true here.
+func (Witness) HasSeenNothing() bool { return true }
+
 // Dismiss has nothing to report here.
 func (Witness) Dismiss() syscall.Signal { return 0 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -73,7 +75,39 @@ func Start(program *exec.Cmd, start func() error) (Witness, error) {
 	return Witness(id), nil
 }
 
-// Dismiss ends the witness of a program that has exited. It returns the signal that came from outside the program's session, or 0.
+// HasSeenNothing reports whether the witness still waits for a stop. Otherwise only Dismiss can tell more.
+// A signal wakes it while that is being sent, so one that sleeps has dealt with all so far.
+func (w Witness) HasSeenNothing() bool {
+	for ; w != 0; time.Sleep(time.Millisecond) {
+		switch w.state() {
+		case 'S':
+			return true
+		case 'T':
+			_ = syscall.Kill(int(w), syscall.SIGCONT) // The next look shows whether it is gone.
+		case 'R', 'D', 't':
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// state returns the letter that ps shows, or 0. It is called for most answers of a persistent child, so it avoids package os.
+func (w Witness) state() byte {
+	file, err := syscall.Open("/proc/"+strconv.Itoa(int(w))+"/stat", syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	var start [64]byte
+	_, _ = syscall.Read(file, start[:]) // An error leaves it empty.
+	_ = syscall.Close(file)
+	if _, rest, _ := bytes.Cut(start[:], []byte(") ")); len(rest) > 0 {
+		return rest[0]
+	}
+	return 0
+}
+
+// Dismiss ends a witness, and may be called only once. It returns the signal that came from outside the program's session, or 0.
 func (w Witness) Dismiss() syscall.Signal {
 	if w == 0 {
 		return 0

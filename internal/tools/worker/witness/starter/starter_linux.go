@@ -93,7 +93,7 @@ func (w *watch) detach() {
 	}
 	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_NAME, uintptr(unsafe.Pointer(unsafe.SliceData(w.name))), 0)
 	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_PDEATHSIG, uintptr(syscall.SIGKILL), 0)
-	for _, descriptor := range [...]uintptr{0, 1, 2, w.report} {
+	for _, descriptor := range [...]uintptr{0, 1, 2, 3, 4, 5, w.report} { // A persistent child has up to three more.
 		_, _, _ = syscall.RawSyscall(syscall.SYS_CLOSE, descriptor, 0, 0)
 	}
 }
