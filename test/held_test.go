@@ -123,6 +123,32 @@ func TestALoopCarriesOnAfterItsJobIsTakenBack(t *testing.T) {
 	s.requireDoneOnce(200)
 }
 
+func TestJobsThatFailAfterTheyWereTakenBackDoNotCountAgainstTheirWorker(t *testing.T) {
+	const count = 12
+	s, jobs := newSpace(t, nil), sl.Pattern{"job", sl.Int}
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(count)))
+	stuck, goOn, ended := make(chan struct{}, count), make(chan struct{}), make(chan error)
+	go func() {
+		ended <- s.another().Work(s.ctx, jobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
+			time.Sleep(time.Second)
+			stuck <- struct{}{}
+			<-goOn
+			return sl.Effects{}, os.ErrInvalid
+		}, sl.UntilDone(), sl.WithSlots(count), sl.WithAhead(0))
+	}()
+	for range count {
+		<-stuck
+	}
+	taken, err := s.TakeBack(s.ctx, s.held(jobs)...)
+	require.NoError(t, err)
+	require.Equal(t, count, taken)
+	for range count {
+		require.NoError(t, s.claim(jobs).Finish(s.ctx, sl.Effects{}))
+	}
+	close(goOn)
+	require.NoError(t, <-ended)
+}
+
 func TestWorkersThatHaveLeftAreStillNamed(t *testing.T) {
 	s, jobs := newSpace(t, nil), sl.Pattern{"job", sl.Int}
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(2)))

@@ -51,6 +51,16 @@ def test_a_loop_carries_on_after_its_job_is_taken_back(space):
     assert sorted(space.scan("done", int)) == [("done", n) for n in range(20)]
 
 
+def test_jobs_that_fail_for_being_taken_back_do_not_count_against_their_loop(space):
+    space.out_many(("job", n) for n in range(30))
+    for job in space.jobs("job", int, until_done=True, keep_going=True):
+        with job:
+            space.take_back(space.held(*job.tuple))
+            space.claim(*job.tuple).finish()
+            job.put(b"pose")
+    assert space.count("job", int) == (0, 0, 0)
+
+
 def test_a_hosts_name_stays_text_on_the_command_line(
     monkeypatch, program, shardline_cluster, space
 ):

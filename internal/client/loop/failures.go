@@ -52,6 +52,18 @@ func withAdviceOnSize(cause error) error {
 	return errcode.New(errcode.TooLarge, "%s", strings.TrimSpace(headline+"; "+errcode.UsePut+"\n"+rest))
 }
 
+// wasTakenAway reports whether a failed job's claim has ended before its maximum age, as when a full disk takes it back. The job's
+// own puts fail then, so its failure says nothing about this worker. The cluster takes no job back in its first second.
+func (l *loop) wasTakenAway(claim *claimed.Job, run jobRun) bool {
+	if maxAge := fromMillis(l.Lease.MaxAgeMillis); run.took < time.Second || maxAge > 0 && clock()-claim.Arrived >= maxAge {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(l.working, censusWait)
+	defer cancel()
+	_, err := claim.Call(ctx, &wire.Request{Op: wire.OpRenew})
+	return errcode.Is(err, errcode.ClaimLost)
+}
+
 // charge ends the claim of a job that failed, at the cost that the worker's record calls for.
 func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdict, error) {
 	if l.ahead != nil {

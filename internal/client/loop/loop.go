@@ -505,6 +505,8 @@ func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause err
 	_, aborted := errors.AsType[abortError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	switch {
+	case l.isChargeable(cause) && l.wasTakenAway(claim, run):
+		return verdict, l.release(claim, nil) // Its refusal says why.
 	case l.isChargeable(cause):
 		return l.chargeInSlot(claim, slot, run, cause)
 	case errors.Is(cause, ErrNotStarted):

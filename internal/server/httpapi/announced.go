@@ -57,7 +57,7 @@ func (x *exchange) hasMatches(pattern []byte, wanted uint32) bool {
 		return false
 	}
 	found.Keep()
-	return uint64(found.Count) >= uint64(wanted)
+	return found.Count >= uint64(wanted)
 }
 
 // expectsValues returns all the results that are announced in a space, since any may bring large values.

@@ -28,6 +28,7 @@ from ..errors import (
     ClaimLost,
     Closed,
     Invalid,
+    NoValue,
     OutcomeUnknown,
     Refused,
     ShardlineError,
@@ -549,11 +550,24 @@ class BaseJob(Results):
             if not blame.is_failed_exit(error):
                 yield from self._hand_back(error)
                 return
+        if isinstance(error, (ClaimLost, NoValue)) and (yield from self._is_lost()):
+            # A full disk may have taken the job back, which says nothing about this machine.
+            yield from self._hand_back()
+            return
         way = _Way.CAUGHT if goes_on else _Way.RAISED
         with suppress(Refused, OutcomeUnknown, Timeout, Unavailable):
             yield from self._fail_or_pass_over(
                 blame.describe(error), None, timeout, way, is_last_try=isinstance(error, TooLarge)
             )
+
+    def _is_lost(self) -> Steps[bool]:
+        call = self._renew()
+        call.timeout = _HAND_BACK_SECONDS
+        try:
+            yield call
+        except ShardlineError as error:
+            return isinstance(error, ClaimLost)
+        return False
 
     def _finish_block(self) -> Steps[None]:
         try:
