@@ -13,11 +13,12 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// Each disk has room for 64 pieces, and eight jobs put 20 each. One lost try would park a job.
+// Each disk has room for 64 pieces, and the jobs put 20 each. One lost try would park a job.
 func TestJobsWhoseValuesFillTheDisksAllEnd(t *testing.T) {
-	const jobs, piecesOfJob = 8, 20
-	for seed, valuesOfJob := range []int{1, 2, piecesOfJob} {
-		t.Run(fmt.Sprint(valuesOfJob), func(t *testing.T) {
+	const piecesOfJob = 20
+	for seed, campaign := range [][2]int{{8, 1}, {8, 2}, {8, piecesOfJob}, {24, 1}} {
+		jobs, valuesOfJob := campaign[0], campaign[1]
+		t.Run(fmt.Sprint(campaign), func(t *testing.T) {
 			t.Parallel()
 			report, err := perform(uint64(seed), nil, func(s *simulation, task *world.Task) {
 				s.shape = shape{nodes: 3, replicas: 3, shards: 4, logBytes: 4 << 20, rebuildAfter: time.Hour}
@@ -37,9 +38,9 @@ func TestJobsWhoseValuesFillTheDisksAllEnd(t *testing.T) {
 				}
 				s.Spawn(func(task *world.Task) {
 					task.Sleep(5*time.Second, 10*time.Second)
-					s.servers[seed].outage(task, s.servers[seed].Kill)
+					s.servers[seed%3].outage(task, s.servers[seed%3].Kill)
 				})
-				for end := s.Now() + 3*time.Minute; left > 0 && s.Now() < end; task.Sleep(100*time.Millisecond, 100*time.Millisecond) {
+				for end := s.Now() + time.Duration(max(jobs/6, 3))*time.Minute; left > 0 && s.Now() < end; task.Sleep(100*time.Millisecond, 100*time.Millisecond) {
 					s.fillDisksWithPieces()
 				}
 				s.require(left == 0, "jobs wait for each other's room", func() string { return fmt.Sprint(left) })
@@ -47,6 +48,7 @@ func TestJobsWhoseValuesFillTheDisksAllEnd(t *testing.T) {
 			})
 			require.NoError(t, err)
 			require.Positive(t, report.Counts["jobs taken back"])
+			require.LessOrEqual(t, report.Counts["jobs taken back"], 3*jobs)
 		})
 	}
 }

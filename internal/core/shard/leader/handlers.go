@@ -127,7 +127,7 @@ func init() {
 		command.KindFindTake: {serve: l.confirm, confirmed: typed(l.findTake)},
 		command.KindBooking:  {serve: typed(l.serveBooking), confirmed: typed(l.bookingConfirmed), applied: l.bookingApplied},
 		// Large values
-		command.KindBeginPut:    {serve: l.propose, diskFull: l.refuseForRoom},
+		command.KindBeginPut:    {serve: l.propose, diskFull: typed(l.withholdPut)},
 		command.KindPutPiece:    {serve: l.propose, diskFull: l.refuseForRoom},
 		command.KindSealPut:     {serve: l.serveSealPut},
 		command.KindDeleteValue: {serve: l.propose},
@@ -136,7 +136,7 @@ func init() {
 		command.KindTouchPut:    {serve: typed(l.serveTouchPut)},
 		command.KindPutWaits:    {serve: typed(l.servePutWaits)},
 		command.KindListStuck:   {serve: typed(l.serveListStuck)},
-		command.KindGiveBack:    {serve: l.propose},
+		command.KindGiveBack:    {serve: l.propose, applied: l.beginRationing},
 		command.KindGetPiece:    {serve: l.confirm, confirmed: typed(l.getPiece)},
 		command.KindListValues:  {serve: l.confirm, confirmed: typed(l.listValues)},
 		command.KindMendValues:  {serve: l.propose},

@@ -87,7 +87,7 @@ func (l *leader) propose(c *call) {
 		}
 		l.withholdForQuota(c)
 	}
-	if l.host.diskFull(l.shard) {
+	if l.host.diskFull(l.shard) || l.isRationed(c) {
 		l.run(handlers[c.Kind].diskFull, c)
 	}
 	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command)))

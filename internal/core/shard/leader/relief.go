@@ -12,7 +12,7 @@ import (
 )
 
 // A node whose disk stays full asks every shard for its stuck jobs (stuck_jobs.go). If their values are what
-// keeps the disk full, it has the youngest taken back. The oldest never is, so some job always gets its room.
+// keeps the disk full, it has the youngest taken back. The oldest never is, and rationing.go keeps the room for those that stay.
 
 const (
 	// reliefGap is how long a disk must be full without gaining room. Deleted values free theirs sooner.
@@ -91,7 +91,8 @@ func chooseToGiveBack(jobs command.StuckJobs, lack uint64) command.StuckJobs {
 	}
 	count := 0
 	for ; count < len(jobs)-1 && freed < max(lack, all/2); count++ {
-		if freed >= lack && jobs[count].Stamp == jobs[len(jobs)-1].Stamp { // The oldest may be a batch, which ends whole.
+		// The oldest jobs may be a batch, which ends whole. So they are all spared, unless some must go anyway.
+		if oldest := jobs[len(jobs)-1].Stamp; freed >= lack && jobs[count].Stamp == oldest && jobs[count-1].Stamp != oldest {
 			break
 		}
 		freed += jobs[count].Bytes

@@ -24,4 +24,5 @@ func TestOnlyTheYoungestJobsAreTakenBackAndOnlyIfThatMakesRoom(t *testing.T) {
 	require.Empty(t, chosen(31, 2, 4, 1, 3), "the disk is full of other things")
 	require.Empty(t, chosen(1, 1))
 	require.Equal(t, []uint64{3}, chosen(1, 1, 1, 1, 2), "the oldest batch stays whole")
+	require.Equal(t, []uint64{3, 2}, chosen(1, 1, 1, 1, 1), "jobs that were claimed together are halved too")
 }

@@ -41,6 +41,16 @@ func (l *leader) noteRoomWait(claim *machine.Claim) *roomWait {
 	return w
 }
 
+// withholdPut starts a job's wait at its first refusal. Otherwise that wait would count as time which it has run.
+func (l *leader) withholdPut(c *call, asked *command.BeginPut) {
+	if asked.Claim != nil {
+		if claim := l.machine.Claim(*asked.Claim); claim != nil {
+			l.noteRoomWait(claim)
+		}
+	}
+	l.refuseForRoom(c)
+}
+
 func (l *leader) servePutWaits(c *call, asked *command.PutWaits) {
 	if claim := l.machine.ClaimOfOpenPut(asked.Space, asked.Serial); claim != nil {
 		w := l.noteRoomWait(claim)

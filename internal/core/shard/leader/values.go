@@ -31,6 +31,8 @@ type values struct {
 	ends command.EndPuts
 	// roomWaits has the jobs that have values on a full disk, by their claims.
 	roomWaits map[uint64]*roomWait
+	// ration is nil unless jobs have lately been taken back for their values.
+	ration *ration
 }
 
 func newValues() values {
