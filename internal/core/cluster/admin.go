@@ -85,13 +85,16 @@ func (c *Cluster) startSync() {
 
 func (c *Cluster) startAsk(change *catalog.Change, done func(catalog.Space, error)) {
 	c.asks.lastID++
-	a := &openAsk{ask: ask{ID: c.asks.lastID, Change: change}, deadline: c.awake + askTimeout, done: done}
+	a := &openAsk{ask: ask{ID: c.asks.lastID, Version: c.state.Version, Change: change}, deadline: c.awake + askTimeout, done: done}
 	c.asks.open = append(c.asks.open, a)
 	c.sendAsk(a)
 }
 
 func (c *Cluster) sendAsk(a *openAsk) {
-	a.Version, a.sentTo, a.sentAt = c.state.Version, c.catalogLeader(), c.awake
+	if !a.Change.IsChoice() { // See choices.go.
+		a.Version = c.state.Version
+	}
+	a.sentTo, a.sentAt = c.catalogLeader(), c.awake
 	if a.sentTo != 0 {
 		c.post(a.sentTo, envelope.Ask, &a.ask)
 	}

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -191,4 +193,40 @@ func TestManyDropsAllEndAndHoldUpNoOtherChange(t *testing.T) {
 	require.NoError(t, r.admin(r.nodes[1], admin.CreateSpace, admin.Space{Name: "other"}, nil))
 	require.Less(t, dropped, len(spaces))
 	require.True(t, r.RunUntil(2*time.Minute, func() bool { return dropped == len(spaces) }))
+}
+
+func TestAChoiceThatArrivesLateUndoesNoLaterOne(t *testing.T) {
+	jobs, err := tuple.Append(nil, "job", tuple.Int)
+	require.NoError(t, err)
+	pause := admin.PauseChange{Name: admin.DefaultSpace, Pattern: jobs}
+	quota := func(bytes int64) any { return admin.SpaceChange{Name: admin.DefaultSpace, MaxBytes: &bytes} }
+	width := func(width string) any { return map[string]any{"space": 1, "pattern": jobs, "width": width} }
+	for _, c := range []struct {
+		first, second         string
+		firstBody, secondBody any
+	}{
+		{admin.Unpause, admin.Pause, pause, pause},
+		{admin.SetSpace, admin.SetSpace, quota(1 << 20), quota(1 << 30)},
+		{admin.SetBag, admin.SetBag, width(admin.Wide), width(admin.Ordered)},
+	} {
+		for i := range 3 { // One of them leads the catalog.
+			t.Run(fmt.Sprint(c.first, " at node ", i), func(t *testing.T) {
+				r := found(t, 3, cluster.Config{Shards: 1})
+				late, other := r.nodes[i], r.nodes[(i+1)%3]
+				heal := r.Net.Isolate(late.Machine)
+				body, _ := json.Marshal(c.firstBody)
+				late.Life().Post(func() { late.Admin(c.first, body, func([]byte, error) {}) })
+				for r.admin(other, c.second, c.secondBody, nil) != nil {
+					require.Less(t, r.Now(), time.Minute)
+					r.Run(10 * time.Millisecond)
+				}
+				chosen := other.View()
+				heal()
+				r.Run(6 * time.Second)
+				assert.Equal(t, chosen.Pauses(), late.View().Pauses())
+				assert.Equal(t, chosen.Spaces()[0].MaxBytes, late.View().Spaces()[0].MaxBytes)
+				assert.Equal(t, chosen.Bags(), late.View().Bags())
+			})
+		}
+	}
 }

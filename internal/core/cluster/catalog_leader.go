@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
@@ -34,6 +35,7 @@ type catalogLeadership struct {
 	queued, proposed []pendingChange
 	// endedSpace is set if the last entry did.
 	endedSpace bool
+	choices    recentChoices
 	joining    map[uint64]bool
 	// spentTickets has the last one that each address can have got before a node there was let in.
 	spentTickets map[string]time.Duration
@@ -114,7 +116,7 @@ type groupReport struct {
 func newCatalogLeadership(k *catalogReplica, term uint64) *catalogLeadership {
 	return &catalogLeadership{
 		c: k.c, catalogReplica: k, term: term, since: k.c.awake, joining: map[uint64]bool{}, spentTickets: map[string]time.Duration{},
-		members: map[NodeID]*reportingMember{}, groups: make([]groupReport, len(k.c.state.Groups)),
+		members: map[NodeID]*reportingMember{}, groups: make([]groupReport, len(k.c.state.Groups)), choices: recentChoices{since: k.c.state.Version},
 	}
 }
 
@@ -163,6 +165,8 @@ func (c *Cluster) onAsk(from NodeID, m *ask) {
 	case m.Change != nil && m.Change.Kind == catalog.Raise && c.version() < m.Change.ClusterVersion && !o.amendSettings():
 	case m.Change != nil && m.Change.IsStepOfDrop() && m.Version > c.state.Version:
 		// Either this node is about to have that version, and the ask is repeated, or the asker is a used clone.
+	case m.Change.IsChoice() && o.isOvertaken(m):
+		o.startRead(from, m) // The refusal carries news, which only a confirmed leader may give.
 	case m.Change != nil:
 		same := func(p pendingChange) bool {
 			return p.ask != nil && p.ask.ID == m.ID && p.ask.asker(p.from) == m.asker(from)
@@ -379,6 +383,9 @@ func (o *catalogLeadership) applied(results []catalog.Result) {
 		if p.ask == nil {
 			continue
 		}
+		if p.change.IsChoice() {
+			o.choices.note(c.state.Version, p.ask.Change)
+		}
 		m := &answer{ID: p.ask.ID, Origin: p.ask.Origin, News: *c.newsSince(p.ask.Version), Space: results[i].Space}
 		if err := results[i].Err; err != nil {
 			m.Code, m.Message = string(err.Code), err.Message
@@ -393,7 +400,11 @@ func (o *catalogLeadership) confirmed(ticket uint64) {
 		r := o.reads[0]
 		o.reads = o.reads[1:]
 		if r.ask != nil {
-			o.c.post(r.from, envelope.Answer, &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)})
+			m := &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)}
+			if r.ask.Change != nil { // An earlier copy of the ask may have been applied.
+				m.Code, m.Message = string(errcode.OutcomeUnknown), "another change of this setting may have come meanwhile; this one is safe to repeat"
+			}
+			o.c.post(r.from, envelope.Answer, m)
 		} else if a := o.members[r.from]; a != nil {
 			a.awaitsRead = false
 			o.tell(r.from, a)

@@ -24,6 +24,7 @@ type catalogCommand struct {
 	Request
 	// mayHaveRun is set once an earlier step or try may have changed something.
 	mayHaveRun bool
+	sentAt     time.Duration
 }
 
 // inDoubt keeps a later step's error from promising that nothing changed.
@@ -50,9 +51,31 @@ func (o *catalogCommand) run(next func(body []byte)) {
 	})
 }
 
-// ask runs a command of the catalog. Programs use spaces while they work, so those commands wait
-// out a lost majority as other requests do. The others are an operator's, who is told the cause.
+// ask runs a command of the catalog. A setting may undo all that this node knows of when it is sent (cluster/choices.go),
+// so its client must still want it then.
 func (o *catalogCommand) ask(command string, body []byte, done func([]byte, error)) {
+	send := func() { o.send(command, body, done) }
+	if !changesSetting(o.operation) {
+		send()
+		return
+	}
+	o.afterSync(func() { o.afterReadingCancels(max(o.began, o.sentAt), send) })
+}
+
+// afterReadingCancels puts next off if this node may have been frozen since then, with a cancel yet to be read.
+func (r *Request) afterReadingCancels(since time.Duration, next func()) {
+	const longestAwakeGap, readingTime = 500 * time.Millisecond, 200 * time.Millisecond
+	if now := r.gateway.env.Now(); now-since > longestAwakeGap {
+		r.after(readingTime, func() { r.afterReadingCancels(now+readingTime, next) })
+	} else {
+		next()
+	}
+}
+
+// send hands a command to the catalog. Programs use spaces while they work, so those commands wait
+// out a lost majority as other requests do. The others are an operator's, who is told the cause.
+func (o *catalogCommand) send(command string, body []byte, done func([]byte, error)) {
+	o.sentAt = o.gateway.env.Now()
 	waits := command == admin.SetBag ||
 		slices.Contains([]string{admin.CreateSpace, admin.SetSpace, admin.Pause, admin.Unpause, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
 	answered := func() {}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +43,22 @@ func TestASettingThatArrivesCancelledDoesNotRun(t *testing.T) {
 		require.Equal(t, string(errcode.OutcomeUnknown), w.expectReply().Code)
 		require.Zero(t, asks)
 	}
+}
+
+func TestASettingIsNotAskedAgainBeforeAFrozenNodeHasReadItsCancel(t *testing.T) {
+	r, asks := newRig(t, wire.LatestVersion), 0
+	r.catalog = func(string) error {
+		if asks++; asks > 1 {
+			return nil
+		}
+		r.now += time.Minute
+		return errcode.New(errcode.OutcomeUnknown, "overtaken")
+	}
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpAdmin, Name: admin.Unpause, Body: []byte(`{"name":"default"}`)})
+	w.replies = nil // It has been advised to move.
+	w.cancel()
+	require.Equal(t, string(errcode.OutcomeUnknown), w.expectReply().Code)
+	r.pass(time.Second)
+	require.Equal(t, 1, asks)
 }

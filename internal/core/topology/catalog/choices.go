@@ -1,0 +1,28 @@
+package catalog
+
+// IsChoice reports whether c is an owner's choice for a space or a bag, which a later one may replace.
+func (c *Change) IsChoice() bool {
+	return c != nil && (c.Kind == SetSpace || c.Kind == Pause || c.Kind == Unpause || c.Kind == SetBag)
+}
+
+// Undoes reports whether one choice would take back some of another.
+func (c *Change) Undoes(other *Change) bool {
+	switch {
+	case c.Kind == SetBag && other.Kind == SetBag:
+		return c.Bag.Is(*other.Bag) && c.Bag.contradicts(other.Bag)
+	case c.Kind == SetSpace && other.Kind == SetSpace:
+		return c.Space.Name == other.Space.Name && (differ(c.MaxBytes, other.MaxBytes) || differ(c.Share, other.Share))
+	case c.Kind == Pause && other.Kind == Unpause, c.Kind == Unpause && other.Kind == Pause:
+		return c.Space.Name == other.Space.Name && PausedPattern(c.Pattern).MayOverlap(PausedPattern(other.Pattern))
+	default:
+		return false
+	}
+}
+
+func differ[T comparable](a, b *T) bool { return a != nil && b != nil && *a != *b }
+
+func (bag *Bag) contradicts(other *Bag) bool {
+	a, b := bag.Cap, other.Cap
+	return bag.Width != "" && other.Width != "" && bag.Width != other.Width ||
+		a.Serial != 0 && b.Serial != 0 && (a.Keep != b.Keep || a.Field != b.Field || a.Lowest != b.Lowest)
+}
