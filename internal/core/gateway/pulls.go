@@ -30,9 +30,9 @@ type pulls struct {
 }
 
 type pullKey struct {
-	space, tenure     uint64
-	shard, max, bytes uint32
-	pattern, position string
+	space, tenure, numbers uint64
+	shard, max, bytes      uint32
+	pattern, position      string
 }
 
 type pull struct {
@@ -81,7 +81,11 @@ func (g *Gateway) startPull(key pullKey, pattern []byte) *pull {
 	follow := &command.Follow{
 		Query: command.Query{Space: key.space, Pattern: pattern}, At: command.Instant{Tenure: key.tenure}, Position: []byte(key.position), Max: key.max, Bytes: key.bytes,
 	}
-	p.call = g.call(key.shard, follow, func(a *command.Answer) {
+	var asked command.Command = follow
+	if key.numbers != 0 {
+		asked = &command.FollowNumbers{Follow: *follow, Numbers: key.numbers}
+	}
+	p.call = g.call(key.shard, asked, func(a *command.Answer) {
 		if p.outcome = a.Outcome; a.Outcome.Status == command.Done {
 			p.followed = a.Shown.Followed
 			g.pulls.weigh(p, p.weight+len(p.outcome.Tuples)+len(p.followed.Runs))

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -52,6 +53,9 @@ func (o *watch) check(*preparer) error {
 	if o.Area != wire.Waiting {
 		return errcode.New(errcode.Invalid, "only waiting tuples can be watched")
 	}
+	if o.Numbers&^o.pattern.NumberWildcards() != 0 {
+		return errcode.New(errcode.Invalid, "numbers may name only wildcards for an int or a float, after the first field")
+	}
 	if len(o.Cursor) == 0 {
 		return nil
 	}
@@ -78,8 +82,19 @@ func (o *watch) start() {
 		return
 	}
 	o.reportAt = g.env.Now() + longestPage
-	o.follower = g.spans.Follow(o.span, func(span.Span) { o.markDue() })
+	o.follower = g.spans.Follow(o.watchedSpan(), func(span.Span) { o.markDue() })
 	o.markDue()
+}
+
+func (o *watch) watchedSpan() span.Span {
+	if o.Numbers == 0 {
+		return o.span
+	}
+	open := tuple.MustParsePattern(o.pattern.Opened(o.Numbers))
+	if o.placement.SplitsNumbers {
+		return span.Of(open, &o.placement)
+	}
+	return o.span.Covering(open)
 }
 
 func (o *watch) markDue() {
@@ -205,6 +220,9 @@ func (o *watch) collect(part *watchPart, page *watchPage) {
 func (o *watch) joins(part *watchPart) bool {
 	bytes := uint32(min(max(pulledBytes/len(o.parts), leastPulledBytes), limits.BatchBytes))
 	key := pullKey{space: o.Space, tenure: part.At.Tenure, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.text, position: string(part.Position)}
+	if o.gateway.clusterVersion() >= wire.Version5 {
+		key.numbers = o.Numbers
+	}
 	if part.pull, part.place, part.isOwn = o.gateway.joinPull(key, o); part.pull == nil {
 		o.fail(errCrowded)
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // spaceBags indexes the catalog's records of one space's bags.
@@ -14,6 +15,8 @@ type spaceBags struct {
 	bySignature map[string]int
 	byToken     map[uint64]int
 	latestToken uint64
+	// orderedFamilies are those in which an owner has made some bag ordered.
+	orderedFamilies map[string]bool
 }
 
 func indexBags(records []catalog.Bag) map[uint64]spaceBags {
@@ -21,9 +24,12 @@ func indexBags(records []catalog.Bag) map[uint64]spaceBags {
 	for _, bag := range records {
 		bags, known := index[bag.Space]
 		if !known {
-			bags = spaceBags{records: map[string]catalog.Bag{}, bySignature: map[string]int{}, byToken: map[uint64]int{}}
+			bags = spaceBags{records: map[string]catalog.Bag{}, bySignature: map[string]int{}, byToken: map[uint64]int{}, orderedFamilies: map[string]bool{}}
 		}
 		bags.records[string(bag.Signature)] = bag
+		if signature := tuple.Signature(bag.Signature); bag.Width == admin.Ordered && signature.IsValid() {
+			bags.orderedFamilies[string(signature.AppendFamily(nil))] = true
+		}
 		if bag.Token != 0 {
 			bags.listings, bags.latestToken = append(bags.listings, bag.Signature), bag.Token
 			bags.bySignature[string(bag.Signature)], bags.byToken[bag.Token] = len(bags.listings), len(bags.listings)
@@ -36,7 +42,18 @@ func indexBags(records []catalog.Bag) map[uint64]spaceBags {
 // Width returns admin.Auto, admin.Ordered or admin.Wide: the owner's choice for a bag, or else its space's default.
 func (v *View) Width(space uint64, signature tuple.Signature) string {
 	record := catalog.Space(v.byID[space])
-	return record.WidthOf(v.bags[space].records[string(signature)].Width)
+	return record.WidthOf(v.ChosenWidth(space, signature))
+}
+
+// ChosenWidth is empty if the owner has made no choice. Sums go from bag to bag of a family as floats come,
+// so a bag without a choice of its own is ordered if another of its family is.
+func (v *View) ChosenWidth(space uint64, signature tuple.Signature) string {
+	bags := v.bags[space]
+	own := bags.records[string(signature)].Width
+	if own == "" && len(bags.orderedFamilies) > 0 && v.ClusterVersion >= wire.Version5 && bags.orderedFamilies[string(signature.AppendFamily(nil))] {
+		return admin.Ordered
+	}
+	return own
 }
 
 // Cap returns the last that a bag's owner has chosen.

@@ -182,6 +182,7 @@ type Request struct {
 	Lowest bool   `msg:"lowest,omitempty"`
 	// Numbers has a bit for each of up to MostNumbers wildcards in which an OpTop takes both ints and floats. The pattern's own type
 	// wins a tie. A node that has done so sets JoinsNumbers, which it cannot before cluster version 5, or in a space that splits numbers.
+	// An OpWatch follows it for any wildcards after the first field, from cluster version 5 on.
 	Numbers uint64 `msg:"numbers,omitempty"`
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`

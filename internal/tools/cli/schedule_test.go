@@ -11,6 +11,7 @@ func TestSchedules(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"priorities": priorities, "delays": delays, "resumed load": resumedLoadKeepsItsPriority, "move": moveJobs, "held jobs": heldJobsAreReportedAsLeft,
 		"top of two kinds": topPointsOutTheOtherKindOfNumber, "bag widths": bagWidths, "the best N": bagKeepsItsBest, "watch": watchGoesOnFromItsCursor,
+		"a watch of two kinds": watchTakesBothKindsOfNumber, "settings of sums": pauseAndOrderFollowASumToFloats,
 		"groups": groups,
 	})
 }

@@ -28,6 +28,7 @@ func newWatchCommand() *cobra.Command {
 	most := set.Uint64P("max", "n", 0, "stop after this many")
 	since := set.String("since", "", "go on after this `cursor`")
 	file := set.String("cursor-file", "", "go on after the cursor in this `file`, if it exists, and keep it up to date")
+	strictTypes := set.Bool("strict-types", false, "leave out tuples that differ from the pattern by int against float")
 	cmd.MarkFlagsMutuallyExclusive("since", "cursor-file")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) (err error) {
 		if *file != "" {
@@ -36,6 +37,9 @@ func newWatchCommand() *cobra.Command {
 			}
 		}
 		request := wire.Request{Op: wire.OpWatch, Pattern: pattern.Encoded}
+		if !*strictTypes {
+			request.Numbers = pattern.NumberWildcards()
+		}
 		if request.Cursor, err = wire.ParseWatchCursor(*since); err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
@@ -30,6 +32,19 @@ func firstFloatConvertsOtherSums(s *shell) {
 ("total", "urgent", 5.0)`, s.ok("scan", `("total", ?string, ?)`))
 	s.prints(`("total", "urgent", 5.0)`, "rd", `("total", ?string, ?float)`)
 	s.prints(`("best", 3.5)`, "scan", `("best", ?)`)
+}
+
+func pauseAndOrderFollowASumToFloats(s *shell) {
+	const ints, floats = `("total", ?string, ?int)`, `("total", ?string, ?float)`
+	s.finishWith(`("total", "a", 1)`).exits(0)
+	s.ok("pause", ints)
+	s.ok("bag", "set", ints, "--ordered")
+	s.finishWith(`("total", "a", 0.5)`).exits(0)
+	require.Contains(s, s.ok("bag", "show", floats, "--json"), `"ordered"`)
+	s.fails(3, "paused", "claim", floats, "--timeout", "300ms")
+	s.fails(3, "paused", "claim", `(?string, ?string, ?float)`, "--timeout", "300ms")
+	s.ok("unpause", floats)
+	s.ok("claim", floats)
 }
 
 func largeIntsCompareExactly(s *shell) {

@@ -6,7 +6,7 @@ import "github.com/shardline/shardline/internal/protocol/errcode"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple BeginTenure Follow Followed Instant Position Seen
+//msgp:tuple BeginTenure Follow FollowNumbers Followed Instant Position Seen
 
 // Follow waits for matches that an encoded Position has not seen, and is answered with up to Max of them and about Bytes.
 // After a while it may be answered with none, if the position has moved on. It is Missed if At has another leader's tenure.
@@ -17,6 +17,12 @@ type Follow struct {
 	At         Instant
 	Position   []byte `msg:",zerocopy"`
 	Max, Bytes uint32
+}
+
+// FollowNumbers is a Follow that takes both ints and floats in the wildcards that have a bit in Numbers. It needs cluster version 5.
+type FollowNumbers struct {
+	Follow
+	Numbers uint64
 }
 
 // Followed comes with the answer to a Follow.
@@ -41,7 +47,7 @@ type Position struct {
 	Bags []Seen
 }
 
-// Seen is some numbers of one bag. Key is its priority, and its signature unless the pattern has only one.
+// Seen is some numbers of one bag. Key is its priority, and its signature unless that is the pattern's own.
 type Seen struct {
 	Key   string
 	Spans []Span
@@ -59,5 +65,6 @@ var ErrOtherHistory = errcode.New(errcode.ScanLost,
 
 //revive:disable:exported
 
-func (*Follow) Kind() Kind      { return KindFollow }
-func (*BeginTenure) Kind() Kind { return KindBeginTenure }
+func (*Follow) Kind() Kind        { return KindFollow }
+func (*FollowNumbers) Kind() Kind { return KindFollowNumbers }
+func (*BeginTenure) Kind() Kind   { return KindBeginTenure }

@@ -125,6 +125,52 @@ func (z *Follow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FollowNumbers) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Follow.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Follow")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Numbers)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FollowNumbers) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Follow.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Follow")
+		return
+	}
+	z.Numbers, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Numbers")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FollowNumbers) Msgsize() (s int) {
+	s = 1 + z.Follow.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Followed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3

@@ -110,6 +110,8 @@ const (
 	KindDescribe    Kind = 106
 	KindFollow      Kind = 107
 
+	KindFollowNumbers Kind = 119
+
 	KindCheckPieces Kind = 108
 	KindCheckValues Kind = 109
 
@@ -219,6 +221,8 @@ var kinds = [Kinds]struct {
 	KindBook:        {empty[Book], wire.Version4},
 	KindDescribe:    {empty[Describe], wire.Version4},
 	KindFollow:      {empty[Follow], wire.Version4},
+
+	KindFollowNumbers: {empty[FollowNumbers], wire.Version5},
 
 	KindBeginPut:    {empty[BeginPut], wire.Version4},
 	KindPutPiece:    {empty[PutPiece], wire.Version4},

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"bytes"
 	"container/list"
 	"slices"
 	"time"
@@ -46,6 +47,10 @@ type following struct {
 	asked    *command.Follow
 	place    *list.Element
 	position command.Position
+	// own is the call's pattern, and ownBag its only bag, if it has one. The pager's pattern is open in the fields of numbers.
+	own     *tuple.Pattern
+	ownBag  store.BagKey
+	numbers uint64
 
 	page     command.Outcome
 	runs     command.Runs
@@ -71,7 +76,7 @@ func (l *leader) follow(c *call) {
 	if l.followings.tenure == 0 {
 		l.beginTenure()
 	}
-	switch asked := c.Command.(*command.Follow); {
+	switch asked, numbers := followOf(c); {
 	case l.machine.Instant().Tenure != l.followings.tenure:
 		c.ticket.Await(c)
 		l.followings.early = append(l.followings.early, c)
@@ -82,7 +87,10 @@ func (l *leader) follow(c *call) {
 	case asked.At.Tenure != l.followings.tenure:
 		c.answer(command.Outcome{Status: command.Missed})
 	default:
-		f := &following{pager: l.newPager(c, nil), call: c, asked: asked}
+		f := &following{pager: l.newPager(c, nil), call: c, asked: asked, numbers: numbers}
+		if f.own, f.ownBag = f.pattern, f.bag; numbers != 0 {
+			f.start(l.newQuery(c.Space, c.Area, f.own.Opened(numbers)))
+		}
 		if !f.readsPosition() {
 			c.answer(command.Refuse(command.ErrWatchCursor))
 			return
@@ -93,6 +101,13 @@ func (l *leader) follow(c *call) {
 		l.countWaiters(f.bytes())
 		l.queueSearch(f.step)
 	}
+}
+
+func followOf(c *call) (_ *command.Follow, numbers uint64) {
+	if joined, isJoined := c.Command.(*command.FollowNumbers); isJoined {
+		return &joined.Follow, joined.Numbers
+	}
+	return c.Command.(*command.Follow), 0
 }
 
 func (l *leader) answerFollow(c *call, page command.Outcome, position, runs []byte) {
@@ -108,20 +123,20 @@ func (f *following) readsPosition() (ok bool) {
 	f.position, ok = command.ReadPosition(f.asked.Position)
 	return ok && len(f.position.Bags) <= limits.WatchedBags && f.position.Moves <= f.machine.Moves(f.space) &&
 		!slices.ContainsFunc(f.position.Bags, func(seen command.Seen) bool {
-			return len(seen.Key) == 0 || seen.Key[0] > limits.Priority || f.bag == "" && !tuple.Signature(seen.Key[1:]).IsValid()
+			return len(seen.Key) == 0 || seen.Key[0] > limits.Priority || (f.ownBag == "" || len(seen.Key) > 1) && !tuple.Signature(seen.Key[1:]).IsValid()
 		})
 }
 
 func (f *following) keyOf(priority uint8, signature tuple.Signature) string {
-	if f.bag != "" {
+	if f.ownBag != "" && bytes.Equal(signature, f.ownBag.Signature()) {
 		signature = nil
 	}
 	return string(append([]byte{priority}, signature...))
 }
 
 func (f *following) bagOf(key string) store.BagKey {
-	if f.bag != "" {
-		return f.bag.At(key[0])
+	if len(key) == 1 {
+		return f.ownBag.At(key[0])
 	}
 	return store.NewBagKey(f.space, wire.Waiting.At(key[0]), tuple.Signature(key[1:]))
 }
@@ -227,9 +242,16 @@ func (f *following) fill() {
 		f.isBehind = false
 	}
 	for f.hasRoom() && f.more() {
+		pattern := f.own
+		if f.numbers != 0 && !pattern.Admits(f.at.bag.Signature()) {
+			if pattern = f.own.WithNumbersOf(f.at.bag.Signature(), f.numbers); pattern == nil {
+				f.passed = true
+				continue
+			}
+		}
 		seen := f.position.Bag(f.keyOf(f.at.bag.Priority(), f.at.bag.Signature()))
-		if unseen := seen.FirstUnseen(); f.pattern.Selective() || !f.copiesRun(seen, unseen) {
-			f.copyMatches(seen, unseen)
+		if unseen := seen.FirstUnseen(); pattern.Selective() || !f.copiesRun(seen, unseen) {
+			f.copyMatches(pattern, seen, unseen)
 		}
 	}
 }
@@ -252,9 +274,9 @@ func (f *following) copiesRun(seen *command.Seen, unseen command.Span) bool {
 }
 
 // copyMatches moves past some of the current bag's first unseen numbers, and adds their matches to the page.
-func (f *following) copyMatches(seen *command.Seen, unseen command.Span) {
+func (f *following) copyMatches(pattern *tuple.Pattern, seen *command.Seen, unseen command.Span) {
 	copied := unseen.First
-	next, done := f.reader.Find(f.shard, f.at.bag, f.pattern, unseen.First, &f.budget, func(seq uint64, match []byte) bool {
+	next, done := f.reader.Find(f.shard, f.at.bag, pattern, unseen.First, &f.budget, func(seq uint64, match []byte) bool {
 		if seq >= unseen.End {
 			return false
 		}

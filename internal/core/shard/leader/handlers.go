@@ -144,7 +144,10 @@ func init() {
 		command.KindCheckValues: {serve: l.acceptCheck, confirmed: typed(l.answerCheckValues)},
 
 		// Watches
-		command.KindFollow:      {serve: l.confirm, confirmed: l.follow},
+		command.KindFollow: {serve: l.confirm, confirmed: l.follow},
+
+		command.KindFollowNumbers: {serve: l.confirm, confirmed: l.follow},
+
 		command.KindBeginTenure: {applied: l.tenureBegun},
 
 		// Caps

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -25,11 +26,17 @@ type pausedBags struct {
 	// patterns has only the spaces with paused bags.
 	patterns map[uint64][]*tuple.Pattern
 	view     *topology.View
+	// version is the cluster version by which the patterns are read.
+	version uint32
 }
 
 // hides reports whether a bag is paused. p may be nil.
 func (p *pausedBags) hides(bag store.BagKey) bool {
-	return p != nil && slices.ContainsFunc(p.patterns[bag.Space()], func(paused *tuple.Pattern) bool { return paused.Admits(bag.Signature()) })
+	return p != nil && slices.ContainsFunc(p.patterns[bag.Space()], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused, p.version).Has(bag.Signature()) })
+}
+
+func (p *pausedBags) meet(space uint64, pattern *tuple.Pattern) bool {
+	return slices.ContainsFunc(p.patterns[space], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused, p.version).Meets(pattern) })
 }
 
 func (p *pausedBags) adopt(pause command.Pause) {
@@ -42,7 +49,7 @@ func (p *pausedBags) adopt(pause command.Pause) {
 }
 
 func (l *leader) inheritPauses() {
-	l.paused = pausedBags{copies: map[uint64]command.Pause{}, patterns: map[uint64][]*tuple.Pattern{}}
+	l.paused = pausedBags{copies: map[uint64]command.Pause{}, patterns: map[uint64][]*tuple.Pattern{}, version: l.logVersion()}
 	for _, pause := range l.machine.Pauses() {
 		l.paused.adopt(pause)
 	}
@@ -55,7 +62,12 @@ func (l *leader) followPauses() {
 	if view == p.view {
 		return
 	}
-	p.view = view
+	if p.view = view; view.ClusterVersion > p.version {
+		p.version = view.ClusterVersion
+		for _, space := range slices.Sorted(maps.Keys(p.patterns)) {
+			l.regroupClaims(space)
+		}
+	}
 	for _, space := range slices.Concat(slices.Sorted(maps.Keys(p.patterns)), slices.Sorted(maps.Keys(view.Pauses()))) {
 		if pause := command.NewPause(space, view.ClusterID, view.Version, view.Pauses()[space]); pause.Patterns != p.copies[space].Patterns && pause.Replaces(p.copies[space]) {
 			l.servePause(l.newCall(pause), pause)
@@ -90,7 +102,7 @@ func (c *call) seeksJobs() bool { return c.lease != nil || c.isForJobs }
 // groupFor returns the group in which a call looks for free matches.
 func (l *leader) groupFor(c *call) *group {
 	g := l.groupOf(c.Space, c.Area, c.Pattern, nil)
-	if len(l.paused.patterns) > 0 && c.seeksJobs() && slices.ContainsFunc(l.paused.patterns[c.Space], g.pattern.MayOverlap) {
+	if len(l.paused.patterns) > 0 && c.seeksJobs() && l.paused.meet(c.Space, g.pattern) {
 		return l.groupOf(c.Space, c.Area, c.Pattern, &l.paused)
 	}
 	return g

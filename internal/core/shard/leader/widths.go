@@ -29,6 +29,7 @@ func (l *leader) followChoices() {
 	l.widths.view, l.widths.chosen = view, map[store.BagKey]string{}
 	for _, record := range view.Bags() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
+		record.Width = view.ChosenWidth(record.Space, record.Signature)
 		if record.Width == "" || !l.isHomeOf(bag) {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // PauseText checks an encoded pattern of bags to pause, and returns it as it is stored.
@@ -31,10 +32,15 @@ func PausedPattern(text string) *tuple.Pattern {
 	return tuple.MustParsePattern(encoded)
 }
 
+// PausedBags returns the bags that a pause covers. A sum goes from bag to bag of its family as floats come.
+func PausedBags(pattern *tuple.Pattern, clusterVersion uint32) tuple.BagSet {
+	return tuple.BagSet{Pattern: pattern, JoinsNumbers: clusterVersion >= wire.Version5}
+}
+
 func (s *State) changePauses(space *Space, c *Change) *errcode.Error {
 	switch {
 	case c.Kind == Unpause:
-		return space.unpause(PausedPattern(c.Pattern))
+		return space.unpause(PausedBags(PausedPattern(c.Pattern), s.ClusterVersion))
 	case c.Kind != Pause || slices.Contains(space.Paused, c.Pattern):
 		return nil
 	case len(space.Paused) >= limits.SpacePauses:
@@ -45,9 +51,9 @@ func (s *State) changePauses(space *Space, c *Change) *errcode.Error {
 }
 
 // unpause ends the pauses that a pattern covers. It refuses a pattern that only meets a part of one.
-func (space *Space) unpause(pattern *tuple.Pattern) *errcode.Error {
-	left := slices.DeleteFunc(slices.Clone(space.Paused), func(text string) bool { return pattern.CoversBags(PausedPattern(text)) })
-	wider := slices.IndexFunc(left, func(text string) bool { return pattern.MayOverlap(PausedPattern(text)) })
+func (space *Space) unpause(bags tuple.BagSet) *errcode.Error {
+	left := slices.DeleteFunc(slices.Clone(space.Paused), func(text string) bool { return bags.Covers(PausedPattern(text)) })
+	wider := slices.IndexFunc(left, func(text string) bool { return bags.Meets(PausedPattern(text)) })
 	if wider >= 0 && len(left) == len(space.Paused) {
 		return errcode.New(errcode.Invalid, "a pause ends as a whole; unpause %s", left[wider])
 	}
