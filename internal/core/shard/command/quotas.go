@@ -49,6 +49,8 @@ type Booked struct {
 	Totals []Total
 	// Silent are the shards that have not been heard lately.
 	Silent []uint32
+	// IsEarly says that some of those may only have had no time to book with a new leader.
+	IsEarly bool
 }
 
 // Total is what the other shards have booked for one space.
@@ -86,6 +88,10 @@ func NotesOn(space uint64) uint64 { return space | 1<<63 }
 
 // UnderWayTo is the Space of the third Size. Its Bytes are the part of the first whose tuples are not known to be stored yet.
 func UnderWayTo(space uint64) uint64 { return space | 1<<62 }
+
+// PostedTo is the Space of a fourth Size that a Book has. Its Bytes are the tuples that the shard has passed on, which are left
+// out of the first, since a leader of release 0.4 would hold them against claims. Its Ahead stands in for that of the second.
+func PostedTo(space uint64) uint64 { return NotesOn(UnderWayTo(space)) }
 
 // Sizes are of different spaces. As an answer, they are its Body.
 type Sizes []Size

@@ -74,8 +74,8 @@ func (z *Book) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Booked) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Totals)))
 	for za0001 := range z.Totals {
 		o, err = z.Totals[za0001].MarshalMsg(o)
@@ -88,6 +88,7 @@ func (z *Booked) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Silent {
 		o = msgp.AppendUint32(o, z.Silent[za0002])
 	}
+	o = msgp.AppendBool(o, z.IsEarly)
 	return
 }
 
@@ -99,8 +100,8 @@ func (z *Booked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -139,6 +140,11 @@ func (z *Booked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.IsEarly, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsEarly")
+		return
+	}
 	o = bts
 	return
 }
@@ -149,7 +155,7 @@ func (z *Booked) Msgsize() (s int) {
 	for za0001 := range z.Totals {
 		s += z.Totals[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Silent) * (msgp.Uint32Size))
+	s += msgp.ArrayHeaderSize + (len(z.Silent) * (msgp.Uint32Size)) + msgp.BoolSize
 	return
 }
 

@@ -30,7 +30,8 @@ type booker struct {
 	// bookedFor is the version of the catalog with which the last answered call was made.
 	bookedFor uint64
 	// silent are the shards that the last answer listed.
-	silent []uint32
+	silent  []uint32
+	isEarly bool
 }
 
 func (l *leader) aheadBytes(q *quota) int64 {
@@ -69,13 +70,17 @@ func (l *leader) bookIfDue() {
 	all.isDue, all.bookedAt, all.listsSpaces = false, l.now(), len(listed) > 0
 	version := all.view.Version
 	all.booking = l.book(sizes, func(totals []command.Total) {
-		all.booking, all.bookedFor = nil, version
+		if all.booking = nil; !all.isEarly {
+			all.bookedFor = version
+		}
 		for i, q := range listed[:len(totals)/3] {
 			if total, notes, underWay := totals[3*i], totals[3*i+1], totals[3*i+2]; all.bySpace[q.space] == q {
 				q.booked, q.elsewhere, q.keptElsewhere = sizes[3*i].Bytes, total, max(0, notes.Bytes-notes.Silent)
 				q.elsewhere.Silent += notes.Ahead // That is just as uncertain.
-				q.underWayElsewhere = max(0, underWay.Bytes-underWay.Silent)
 				q.confirmedAt = all.bookedAt - time.Duration(total.AgeMillis)*time.Millisecond
+				if held := max(0, q.least(0)-max(0, underWay.Bytes-underWay.Silent)); !all.isEarly || held >= q.heldElsewhere {
+					q.heldElsewhere, q.heldAt = held, q.confirmedAt
+				}
 				l.endWaits(q)
 				l.handOverRoom(q)
 				l.bookIfChanged(q.space)
@@ -119,7 +124,7 @@ func (l *leader) book(sizes command.Sizes, done func([]command.Total)) *link.Cal
 		}
 		var booked command.Booked
 		_, _ = booked.UnmarshalMsg(a.Body) // a leader has encoded it, or has sent none
-		all.silent = booked.Silent
+		all.silent, all.isEarly = booked.Silent, booked.IsEarly
 		done(booked.Totals)
 	})
 }
@@ -131,7 +136,14 @@ func (l *leader) passLaterTerm(term uint64) { l.afterBarrier(l.newCall(&command.
 // bookInMemory is book before cluster version 5. It adds all other spaces, so that a new quota finds their sizes known.
 func (l *leader) bookInMemory(sizes command.Sizes, done func([]command.Total)) *link.Call {
 	unlimited := slices.DeleteFunc(l.sizes(), func(size command.Size) bool { return l.quotas.bySpace[size.Space] != nil })
-	return l.host.links.Call(bookingShard, &command.Book{Shard: l.shard, Sizes: append(unlimited, sizes...)}, func(a *command.Answer) {
+	book := &command.Book{Shard: l.shard, Sizes: unlimited}
+	for three := range slices.Chunk(sizes, 3) {
+		room, notes := three[0], three[1]
+		posted := command.Size{Space: command.PostedTo(room.Space), Bytes: l.quotas.bySpace[room.Space].postedBytes, Ahead: notes.Ahead}
+		room.Bytes, notes.Ahead = room.Bytes-posted.Bytes, 0
+		book.Sizes = append(book.Sizes, room, notes, three[2], posted)
+	}
+	return l.host.links.Call(bookingShard, book, func(a *command.Answer) {
 		var others command.Sizes
 		_, _ = others.UnmarshalMsg(a.Body) // a leader has encoded it, or has sent none
 		elsewhere := map[uint64]command.Size{}
@@ -141,6 +153,10 @@ func (l *leader) bookInMemory(sizes command.Sizes, done func([]command.Total)) *
 		totals := make([]command.Total, len(sizes))
 		for i, own := range sizes {
 			totals[i] = command.Total{Bytes: elsewhere[own.Space].Bytes, Ahead: elsewhere[own.Space].Ahead, IsPartial: a.Outcome.Status != command.Done}
+		}
+		for i := 0; i < len(sizes); i += 3 {
+			posted := elsewhere[command.PostedTo(sizes[i].Space)]
+			totals[i].Bytes, totals[i+1].Ahead = totals[i].Bytes+posted.Bytes, posted.Ahead
 		}
 		done(totals)
 	})

@@ -24,6 +24,9 @@ type ledger struct {
 	// silent are the shards that had long been unheard at reviewedAt.
 	silent     []uint32
 	reviewedAt time.Duration
+	// isEarly is set if some of those have booked room with an earlier leader, and have not had long since beganAt.
+	isEarly bool
+	beganAt time.Duration
 }
 
 type heardBooking struct {
@@ -59,7 +62,7 @@ func (g *ledger) add(sizes command.Sizes, sign int64) {
 
 // review finds out how old the totals are. Later bookings can only make them newer than it says.
 func (g *ledger) review(now, silence time.Duration) {
-	g.silent, g.reviewedAt = g.silent[:0], now
+	g.silent, g.reviewedAt, g.isEarly = g.silent[:0], now, false
 	for space, total := range g.bySpace {
 		total.silent, total.heardSince = 0, now
 		g.bySpace[space] = total
@@ -77,6 +80,7 @@ func (g *ledger) review(now, silence time.Duration) {
 			total := g.bySpace[size.Space]
 			if isSilent {
 				total.silent += size.Bytes
+				g.isEarly = now-g.beganAt <= silence
 			} else {
 				total.heardSince = min(total.heardSince, booking.heardAt)
 			}
@@ -100,7 +104,7 @@ func (g *ledger) totalsBeside(booking *command.Booking, now time.Duration) (tota
 func (l *leader) serveBooking(c *call, asked *command.Booking) {
 	g, view := &l.ledger, l.host.links.View()
 	if g.byShard == nil {
-		g.byShard, g.bySpace = make([]heardBooking, view.Shards), map[uint64]spaceTotal{}
+		g.byShard, g.bySpace, g.beganAt = make([]heardBooking, view.Shards), map[uint64]spaceTotal{}, l.now()
 		for _, logged := range l.machine.Bookings() {
 			g.enter(heardBooking{Booking: logged})
 		}
@@ -114,7 +118,7 @@ func (l *leader) serveBooking(c *call, asked *command.Booking) {
 	if g.reviewedAt == 0 || l.now()-g.reviewedAt >= bookEvery/4*view.TimeoutScale() {
 		g.review(l.now(), bookingSilence*view.TimeoutScale())
 	}
-	booked := &command.Booked{Totals: g.totalsBeside(asked, l.now()), Silent: g.silent}
+	booked := &command.Booked{Totals: g.totalsBeside(asked, l.now()), Silent: g.silent, IsEarly: g.isEarly}
 	c.totals = &command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, booked)}
 	if repeats(asked, latest) && repeats(asked, l.machine.Booking(asked.Shard)) {
 		l.confirm(c)

@@ -44,8 +44,9 @@ type quota struct {
 	elsewhere command.Total
 	// keptElsewhere is what named takes keep on the other shards that are heard.
 	keptElsewhere int64
-	// underWayElsewhere is what those have booked for tuples that they do not hold, and that may be stored here by now.
-	underWayElsewhere int64
+	// heldElsewhere is what claims go by. It is what the shards that were heard since heldAt have stored.
+	heldElsewhere int64
+	heldAt        time.Duration
 	// confirmedAt is a time since which all shards that have booked room have been heard, other than the silent ones.
 	confirmedAt time.Duration
 	// lastWanted is what it held or had writes for at the last booking.
@@ -293,10 +294,10 @@ func (l *leader) refusesClaims(q *quota) bool {
 // recentSize has only what was heard lately, since another shard's outage must not keep a job from its worker.
 func (l *leader) recentSize(q *quota) int64 {
 	own := l.machine.SizeOf(q.space).Bytes
-	if l.now()-q.confirmedAt > 2*bookingSilence*l.quotas.view.TimeoutScale() {
+	if l.now()-q.heldAt > 2*bookingSilence*l.quotas.view.TimeoutScale() {
 		return own
 	}
-	return max(own, q.least(own)-q.underWayElsewhere)
+	return own + q.heldElsewhere
 }
 
 // noteSizes follows each call that is applied while some space has a quota.

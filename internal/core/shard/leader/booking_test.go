@@ -1,0 +1,64 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// limit gives a space a quota of 10,000 bytes, in a cluster that has one shard more than the rig.
+func (w *wideRig) limit(id uint64, version uint32) {
+	w.view = topology.NewView(&catalog.State{
+		Shards: uint32(len(w.shards)) + 1, ClusterVersion: version, Spaces: []catalog.Space{{ID: id, Name: "limited", MaxBytes: 10_000}},
+	})
+	w.host.ListBag = func(uint64, tuple.Signature, func(error)) {}
+}
+
+func TestClaimsStayRefusedWhileShardZeroChangesItsLeader(t *testing.T) {
+	w := newWideRig(t, 1, 2)
+	w.at(1, w.request(outOf(item{"job", 0, 0})))
+	w.limit(space, wire.Version5)
+	w.tick()
+	w.at(0, &command.Booking{Shard: 2, Term: 1, Sizes: command.Sizes{{Space: space, Bytes: 20_000}}})
+	w.pass(400 * time.Millisecond)
+	w.elect(0, true)
+	w.pass(400 * time.Millisecond)
+	claim := func() command.Status {
+		return w.at(1, w.request(&command.Take{Pattern: anyJobTuple, Lease: new(wire.Lease)})).Outcome.Status
+	}
+	require.Equal(t, command.Refused, claim())
+	w.pass(2 * time.Second)
+	require.Equal(t, command.Done, claim(), "claims go by the shards that are up")
+}
+
+// A leader of release 0.4 reads only the size under the space's own ID.
+func TestAnEarlierReleaseCountsMovedTuplesOnce(t *testing.T) {
+	const target = space + 1
+	w, job := newWideRigAt(t, 1, 2, wire.Version4), encode("large", make([]byte, 8000))
+	out := func() command.Command {
+		return w.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: job}}}})
+	}
+	w.at(1, out())
+	w.limit(target, wire.Version4)
+	w.at(0, &command.Book{Shard: 2})
+	w.pass(time.Second)
+	move := command.NewMove(&tuple.Placement{Space: target, Shards: 1}, nil)
+	moved := w.at(1, w.request(&command.Ship{Take: command.Take{Pattern: job, IfNone: command.Probe, Move: move}}))
+	w.pass(500 * time.Millisecond)
+	require.Equal(t, command.Done, moved.Outcome.Status)
+
+	var sizes command.Sizes
+	require.NoError(t, wire.Decode(w.at(0, &command.Book{Shard: 2}).Body, &sizes))
+	booked := map[uint64]int64{}
+	for _, size := range sizes {
+		booked[size.Space] = size.Bytes
+	}
+	require.InDelta(t, len(job), booked[target], 200)
+}
