@@ -6,4 +6,4 @@
 - **Fix.** A booking says how much of its room is for tuples that are not known to be stored, and claims leave that out. Writes still count it.
 - **Test.** `sim.TestTuplesOnTheirWayStopNoClaimUnderAQuota`.
 - **Cost.** A booking has three sizes for each space instead of two.
-- **Open.** A tester showed the same refusals in a half-upgraded cluster. Try booking only stored sizes below version 5.
+- **Half upgraded.** A leader of release 0.4 knows only the first size, and so still counted the batch twice. Below version 5, passed-on tuples are now booked under a fourth key, which only new leaders add. See `leader.TestAnEarlierReleaseCountsMovedTuplesOnce`. Booking only stored sizes there would have let moves pass the quota again.

@@ -42,13 +42,7 @@ with Cluster(nodes=5, shards=8) as c:
         ),
     )
     key = max(keys)
-    grow = lambda n: c.http(via).post(
-        "update",
-        kind="set",
-        pattern=[SUM, key, INT if n % 2 else 0, STRING],
-        tuple=[SUM, key, 0, "x" * 40_000],
-        timeout_ms=50_000,
-    )
+    grow = lambda n: shardline.connect(c.addrs[via]).set((SUM, key, int if n % 2 else 0, str), (SUM, key, 0, "x" * 40_000), timeout=50)
     for n in range(0 if CONTROL else 30):
         threading.Thread(target=grow, args=(n,), daemon=True).start()
         time.sleep(0.05)

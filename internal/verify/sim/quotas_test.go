@@ -400,3 +400,34 @@ func TestTheRepeatOfAStoredWriteNeedsNoRoom(t *testing.T) {
 		require.NoError(t, err, "seed %d", seed)
 	}
 }
+
+// Finishes keep making the tuples small, which clients' updates race to enlarge.
+func TestUpdatesBesideFinishesDoNotPassAQuota(t *testing.T) {
+	const keys, smallBytes = 30, 8
+	playQuotaScript(t, 6, func(q *quotaRun, t *world.Task, operator *client) {
+		q.setQuota(t, operator, quotaBytes)
+		setting := func(bytes int) []wire.Update {
+			key := int(q.Now()/(50*time.Millisecond)) % keys
+			return []wire.Update{{Kind: wire.Set, Pattern: encode("a", key, tuple.Bytes), Operand: encode("a", key, make([]byte, bytes)), Initial: encode("a", key, []byte{})}}
+		}
+		operator.insist(t, wire.Request{Op: wire.OpOut, Space: q.space, Tuples: encode("job")})
+		for range 4 {
+			q.actor(q.newClient(), func(t *world.Task, c *client) {
+				q.succeeded("an update", c.do(t, wire.Request{Op: wire.OpUpdate, Space: q.space, Updates: setting(700)}), true)
+			})
+		}
+		q.actor(q.newClient(), func(t *world.Task, c *client) {
+			job := c.insist(t, wire.Request{Op: wire.OpClaim, Space: q.space, Pattern: encode("job"), Lease: &wire.Lease{Millis: uint64(forever.Milliseconds())}})
+			finish := wire.Request{Op: wire.OpFinish, Space: q.space, Claim: &job.Claims[0], Tuples: job.Tuples, Updates: setting(0)}
+			q.succeeded("a finish", c.insist(t, finish), false)
+			c.claims = nil
+		})
+		q.raceFaults(t, func() {
+			q.require(t.Await(progressTime, func() bool { return q.busy == 0 }), "updates are stuck beside a quota", q.openCalls)
+			var spaces []admin.Space
+			_ = json.Unmarshal(operator.admin(t, admin.ListSpaces, admin.SpaceQuery{Sizes: true}), &spaces) // a bad reply lists none
+			bytes := *spaces[len(spaces)-1].Bytes
+			q.require(bytes <= quotaBytes+quotaBytes/limits.QuotaWriteMargin+keys*smallBytes, fmt.Sprint("updates have stored ", bytes, " bytes"), q.openCalls)
+		})
+	})
+}

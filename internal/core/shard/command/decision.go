@@ -1,5 +1,11 @@
 package command
 
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 //msgp:tuple Decision Pick BagSpans SearchHint Span
@@ -18,9 +24,20 @@ type Decision struct {
 	DiskFull    bool
 	SearchHints []SearchHint
 	// Deferred is how many of a Settle's last requests stay undecided, because the Pick has no
-	// job for them although one may be free. In a Try, from version 5, 1 leaves the clients' growing updates undecided.
+	// job for them although one may be free. For an Update, a Try or a Resolve, see LimitGrowth.
 	Deferred uint32
 }
+
+// LimitGrowth leaves clients' updates undecided if they would grow by more than so many bytes in all. It needs cluster version 5.
+func (d *Decision) LimitGrowth(bytes int64) { d.Deferred = uint32(min(bytes+1, math.MaxUint32)) }
+
+// GrowthLimit undoes LimitGrowth.
+func (d *Decision) GrowthLimit() (bytes int64, isLimited bool) {
+	return int64(d.Deferred) - 1, d.Deferred > 0
+}
+
+// MostGrowth is what an update counts for if it grows.
+func MostGrowth(u *wire.Update) int64 { return int64(max(len(u.Operand), len(u.Initial))) }
 
 func (d *Decision) isEmpty() bool {
 	return d.Pick == nil && !d.DiskFull && len(d.SearchHints) == 0 && d.Deferred == 0

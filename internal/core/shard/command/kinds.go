@@ -48,6 +48,7 @@ const (
 	KindTry         Kind = 48
 	KindTried       Kind = 49
 	KindRenumber    Kind = 50
+	KindPutOff      Kind = 51
 	KindReportTaken Kind = 53
 	KindRecount     Kind = 54
 	KindPause       Kind = 56
@@ -169,6 +170,7 @@ var kinds = [Kinds]struct {
 	KindConvert:     {empty[Convert], wire.Version5},
 	KindConverted:   {empty[Converted], wire.Version5},
 	KindRenumber:    {empty[Renumber], wire.Version3},
+	KindPutOff:      {empty[PutOff], wire.Version5},
 	KindReportTaken: {empty[ReportTaken], wire.Version5},
 	KindRecount:     {empty[Recount], wire.Version5},
 	KindPause:       {empty[Pause], wire.Version4},

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Seek Resolve Finding Sought Try Trial Tried
+//msgp:tuple Seek Resolve Finding Sought Try Trial Tried PutOff
 
 // Seek is a Watch for an update's match. It does not wait for what other rounds create.
 type Seek struct{ Watch }
@@ -79,6 +79,13 @@ type Tried struct {
 	IsForgotten bool
 }
 
+// PutOff moves some of a family's updates to the end of their queue, with their clients' later ones. It needs cluster version 5.
+type PutOff struct {
+	Bag
+	// Numbers are in rising order.
+	Numbers []uint64
+}
+
 // Unstored returns the tuple that the shard had no part for, or nil.
 func (c *Tried) Unstored() []byte {
 	if n := len(c.Outcomes); n > 0 && c.Outcomes[n-1].Status == Missed {
@@ -92,4 +99,5 @@ func (c *Tried) Unstored() []byte {
 func (*Seek) Kind() Kind    { return KindSeek }
 func (*Resolve) Kind() Kind { return KindResolve }
 func (*Try) Kind() Kind     { return KindTry }
+func (*PutOff) Kind() Kind  { return KindPutOff }
 func (*Tried) Kind() Kind   { return KindTried }

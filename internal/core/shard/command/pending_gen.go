@@ -85,6 +85,68 @@ func (z *Finding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PutOff) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Bag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Numbers)))
+	for za0001 := range z.Numbers {
+		o = msgp.AppendUint64(o, z.Numbers[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PutOff) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Bag.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Numbers")
+		return
+	}
+	if cap(z.Numbers) >= int(zb0002) {
+		z.Numbers = (z.Numbers)[:zb0002]
+	} else {
+		z.Numbers = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Numbers {
+		z.Numbers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Numbers", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PutOff) Msgsize() (s int) {
+	s = 1 + z.Bag.Msgsize() + msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Resolve) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

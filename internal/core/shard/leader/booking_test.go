@@ -49,7 +49,7 @@ func TestAnEarlierReleaseCountsMovedTuplesOnce(t *testing.T) {
 	w.limit(target, wire.Version4)
 	w.at(0, &command.Book{Shard: 2})
 	w.pass(time.Second)
-	move := command.NewMove(&tuple.Placement{Space: target, Shards: 1}, nil)
+	move := command.NewMove(tuple.Placement{Space: target, Shards: 1}, nil)
 	moved := w.at(1, w.request(&command.Ship{Take: command.Take{Pattern: job, IfNone: command.Probe, Move: move}}))
 	w.pass(500 * time.Millisecond)
 	require.Equal(t, command.Done, moved.Outcome.Status)

@@ -111,6 +111,7 @@ func init() {
 		command.KindResolve: {applied: l.resolveApplied},
 		command.KindTry:     {serve: l.proposeEffects, diskFull: l.noteDiskFull, applied: l.tryApplied},
 		command.KindTried:   {applied: l.triedApplied},
+		command.KindPutOff:  {applied: l.putOffApplied},
 
 		// Ints and floats
 		command.KindConvert:   {serve: l.serveConvert},

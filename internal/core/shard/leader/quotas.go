@@ -61,6 +61,8 @@ type quota struct {
 	// waiting are the writes that can be neither admitted nor refused yet. The booking under way is for the first `covered` of them.
 	waiting []waitingWrite
 	covered int
+	// standIns are by the key of their trial.
+	standIns map[uint64]*standIn
 }
 
 type waitingWrite struct {
@@ -68,6 +70,8 @@ type waitingWrite struct {
 	bytes     int64
 	since     time.Duration
 	isStalled bool
+	// trials are those for which a Try waits.
+	trials []growingTrial
 }
 
 // most is the size of the whole space if this shard holds own. It is an upper bound, unless elsewhere is partial.
@@ -218,7 +222,9 @@ func (l *leader) serveWithRoom(c *call) {
 
 func (l *leader) refuseWrite(c *call, refusal string) {
 	if try, isTry := c.Command.(*command.Try); isTry {
-		l.refuseGrowingTrials(c, try, refusal)
+		if c.refusal = refusal; !c.holdsRoomOnly {
+			l.refuseGrowingTrials(c, try, refusal)
+		}
 		return
 	}
 	if out, isOut := c.Command.(*command.Out); isOut && out.Attempt > 0 && out.Parcel.Shard != l.shard { // Its bag's home refuses it.
@@ -242,20 +248,6 @@ func (c *call) refuseForQuota(refusal string) {
 func (q *quota) refusal(size int64, effect string) string {
 	return fmt.Sprintf("the space %q holds %s and has a quota of %s, so %s; take tuples out, or have the quota raised",
 		q.name, humanize.IBytes(uint64(size)), humanize.IBytes(uint64(q.limit)), effect)
-}
-
-// awaitsRoom sees a call that is about to be logged, and reports whether it must first wait for room. Only now is it
-// known whether an update grows.
-func (l *leader) awaitsRoom(c *call) bool {
-	q := l.quotas.bySpace[c.Space]
-	if q == nil || c.quota != nil || c.refusal != "" || c.Deferred > 0 {
-		return false
-	}
-	if bytes := l.updateGrowth(c); bytes == 0 || l.admitsAtOnce(c, q, bytes) {
-		return false
-	}
-	c.Decision = command.Decision{}
-	return true
 }
 
 // withholdForQuota changes a call that is about to be logged, if it would claim or keep an answer far above its space's limit.
@@ -331,7 +323,7 @@ func (l *leader) followQuotas() {
 	for _, space := range view.SpacesWithQuotas() {
 		q := before[space.ID]
 		if q == nil {
-			q = &quota{space: space.ID, name: space.Name, elsewhere: command.Total{IsPartial: true}}
+			q = &quota{space: space.ID, name: space.Name, elsewhere: command.Total{IsPartial: true}, standIns: map[uint64]*standIn{}}
 		}
 		if booksPosted(view) && (before[space.ID] == nil || !bookedPosted) {
 			l.inheritPosted(q)
@@ -353,6 +345,7 @@ func (l *leader) tickQuotas() {
 	if len(all.bySpace) > 0 {
 		all.isDue = all.isDue || l.now()-all.bookedAt >= bookEvery*all.view.TimeoutScale()
 		for _, space := range all.view.SpacesWithQuotas() {
+			l.tickStandIns(all.bySpace[space.ID])
 			l.tickWaiting(all.bySpace[space.ID])
 		}
 	}
@@ -364,7 +357,7 @@ func (l *leader) tickWaiting(q *quota) {
 	all, kept, covered := &l.quotas, q.waiting[:0], q.covered
 	for i, w := range q.waiting {
 		switch {
-		case w.call.endsIfWithdrawn() || w.isStalled && l.defersGrowingTrials(w.call):
+		case w.call.endsIfWithdrawn():
 			if i < covered {
 				q.covered--
 			}

@@ -23,8 +23,9 @@ type family struct {
 	rounds []*round
 	// tries has the call to each part, until its answer has been applied.
 	tries map[uint32]*link.Call
-	// creators hold room under a quota, by the number of their pending update.
-	creators map[uint64]*call
+	// creators hold room under a quota, by the request of their pending update.
+	creators map[*command.Request]*call
+	resting  resting
 	// mayOweTries is set if the log may have sent updates to other parts.
 	mayOweTries bool
 	// isStuck has further calls wait for a tick, since they would probably end as the last did.
@@ -42,6 +43,8 @@ type round struct {
 	// creation matches every tuple that it may create, or is nil. instant is zero until that may have come (creations.go).
 	creation *tuple.Pattern
 	instant  uint64
+	// creator is the request whose room its finding uses, or nil.
+	creator *command.Request
 }
 
 // advanceRounds is called at the end of each turn.
@@ -50,7 +53,7 @@ func (l *leader) advanceRounds() {
 	for _, bag := range l.machine.PendingBags() {
 		f := l.updates.families[bag]
 		if f == nil {
-			f = &family{bag: bag, tries: map[uint32]*link.Call{}, creators: map[uint64]*call{}, mayOweTries: true}
+			f = &family{bag: bag, tries: map[uint32]*link.Call{}, creators: map[*command.Request]*call{}, mayOweTries: true}
 			l.updates.families[bag] = f
 		}
 		if l.logFindings(f); !f.isStuck {
@@ -61,7 +64,7 @@ func (l *leader) advanceRounds() {
 }
 
 func (l *leader) startRounds(f *family) {
-	queue, isBusy := l.machine.Pending(f.bag), map[command.Sought]bool{}
+	queue, isBusy := l.awakePending(f), map[command.Sought]bool{}
 	for _, r := range f.rounds {
 		isBusy[r.Sought] = true
 	}
@@ -147,7 +150,9 @@ func (l *leader) logFindings(f *family) {
 		}
 	}
 	if len(resolve.Findings) > 0 {
-		l.proposeEffects(l.newCall(resolve))
+		c := l.newCall(resolve)
+		l.useCreators(c, f)
+		l.proposeEffects(c)
 	}
 }
 
@@ -172,10 +177,11 @@ func (l *leader) earlyRounds(f *family, ready map[command.Sought]*round) map[*ro
 	return isEarly
 }
 
-func (l *leader) resolveApplied(c *call, _ result) {
+func (l *leader) resolveApplied(c *call, applied result) {
 	resolve := c.Command.(*command.Resolve)
 	f := l.updates.families[keyOf(resolve.Bag)]
 	f.mayOweTries = true
+	l.noteRequeued(f, applied.outcome.Count)
 	l.endRounds(f, func(r *round) bool { return r.resolve == resolve })
 	l.endCreators(f)
 	l.followPending()
@@ -227,6 +233,7 @@ func (l *leader) triedApplied(c *call, r result) {
 	tried := c.Command.(*command.Tried)
 	if f := l.updates.families[keyOf(tried.Bag)]; f != nil { // Otherwise its space has been dropped.
 		f.endTry(tried.Shard)
+		l.noteRequeued(f, r.outcome.Count)
 		l.markDirty()
 	}
 	if l.followPending(); tried.Unstored() != nil {

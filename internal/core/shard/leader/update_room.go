@@ -3,7 +3,9 @@ package leader
 import (
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -13,33 +15,56 @@ import (
 // A client's update needs room under a quota only if it grows, which only the shard with its match can tell. In a wide
 // bag, that is a part for a Try, and the home for a round that has found no match. A finish's update needs no room.
 
-// updateGrowth is the most by which a call's updates would now enlarge their space.
-func (l *leader) updateGrowth(c *call) (bytes int64) {
+// roomMoment is how long a Try or a round waits for room, since finishes may be behind it.
+const roomMoment = 2 * env.TickInterval
+
+func (l *leader) goesOnWithoutRoom(since time.Duration) bool {
+	return l.logVersion() >= wire.Version5 && l.now()-since >= roomMoment*l.quotas.view.TimeoutScale()
+}
+
+// awaitsRoom sees a call that is about to be logged, and reports whether it has taken the call over. Only now is it
+// known whether an update is likely to grow. The replicas hold it to the room that it has got.
+func (l *leader) awaitsRoom(c *call) bool {
+	q := l.quotas.bySpace[c.Space]
+	if q == nil || c.refusal != "" {
+		return false
+	}
 	switch asked := c.Command.(type) {
 	case *command.Update:
-		u := asked.Update
-		if l.machine.MayPostpone(c.Space, &u) {
-			u.Initial = nil
+		if c.quota == nil && l.updateAwaitsRoom(c, asked.Update, q) {
+			return true
 		}
-		return l.growthOf(c, &u)
 	case *command.Try:
-		for i := range asked.Trials {
-			if trial := &asked.Trials[i]; !trial.IsEffect {
-				bytes += l.growthOf(c, &trial.Update)
-			}
+		if c.quota == nil && l.tryAwaitsRoom(c, asked, q) {
+			return true
 		}
+	case *command.Resolve:
+	default:
+		return false
 	}
-	return bytes
+	if l.logVersion() >= wire.Version5 {
+		c.LimitGrowth(c.quotaBytes)
+	}
+	return false
+}
+
+func (l *leader) updateAwaitsRoom(c *call, u wire.Update, q *quota) bool {
+	if l.machine.MayPostpone(c.Space, &u) {
+		u.Initial = nil
+	}
+	if bytes := l.growthOf(c, &u); bytes == 0 || l.admitsAtOnce(c, q, bytes) {
+		return false
+	}
+	c.Decision = command.Decision{}
+	return true
 }
 
 func (l *leader) growthOf(c *call, u *wire.Update) int64 {
 	if grows, _ := l.machine.UpdateGrows(c.Space, u, &c.Decision); grows {
-		return mostGrowth(u)
+		return command.MostGrowth(u)
 	}
 	return 0
 }
-
-func mostGrowth(u *wire.Update) int64 { return int64(max(len(u.Operand), len(u.Initial))) }
 
 // refuseGrowingTrials has the replicas do that, as on a full disk. That would stop a finish's growing update too, so
 // if such updates come first, only they run. The home sends the rest again.
@@ -53,17 +78,6 @@ func (l *leader) refuseGrowingTrials(c *call, try *command.Try, refusal string) 
 	l.proposeEffects(c)
 }
 
-// defersGrowingTrials reports whether it has logged a Try without the updates for which that has long awaited room.
-// A home has one Try under way to each part, so finishes would otherwise wait too.
-func (l *leader) defersGrowingTrials(c *call) bool {
-	if c.Kind != command.KindTry || l.logVersion() < wire.Version5 {
-		return false
-	}
-	c.Deferred = 1
-	l.proposeEffects(c)
-	return true
-}
-
 // explainRefusals names the quota in the outcomes of a Try.
 func (c *call) explainRefusals(outcomes []command.Outcome) {
 	for i := range outcomes {
@@ -74,7 +88,7 @@ func (c *call) explainRefusals(outcomes []command.Outcome) {
 }
 
 // hasRoomToCreate reports whether a round's finding may be logged. If a client's update would create a tuple, a copy of
-// it first gets the room. A refusal of that copy ends the update.
+// it first asks for the room. A refusal of that copy ends the update.
 func (l *leader) hasRoomToCreate(f *family, r *round) bool {
 	q := l.quotas.bySpace[f.bag.Space()]
 	if q == nil || !r.IsNone {
@@ -86,38 +100,29 @@ func (l *leader) hasRoomToCreate(f *family, r *round) bool {
 		return true
 	}
 	p := queue[at]
-	if finishCreatesAsMuch(queue, r.Sought) {
-		return true
-	}
-	c := f.creators[p.Number]
-	if c == nil {
+	c := f.creators[p.Request]
+	if r.creator = p.Request; c == nil {
 		c = l.newCall(&command.Update{Request: *p.Request, Update: p.Update})
-		c.holdsRoomOnly, f.creators[p.Number] = true, c
-		l.admitsAtOnce(c, q, mostGrowth(&p.Update))
+		c.holdsRoomOnly, f.creators[p.Request] = true, c
+		l.admitsAtOnce(c, q, command.MostGrowth(&p.Update))
 	}
-	return c.quota != nil
+	return c.quota != nil || len(q.waiting) > 0 && l.goesOnWithoutRoom(q.waiting[0].since)
 }
 
-// finishCreatesAsMuch reports whether a finish, which needs no room, would create a tuple as large, but for one number,
-// as any that clients' updates of its pattern may store. All of those count, since they run once the tuple is there.
-func finishCreatesAsMuch(queue []*machine.Pending, sought command.Sought) bool {
-	const numberBytes = 8
-	var created, stored int64
-	for _, p := range queue {
-		switch {
-		case p.Sought != sought:
-		case p.Request == nil:
-			created = max(created, int64(len(p.Update.Initial)))
-		default:
-			stored = max(stored, mostGrowth(&p.Update))
+// useCreators gives a Resolve the room that the creators of its rounds have got.
+func (l *leader) useCreators(c *call, f *family) {
+	q := l.quotas.bySpace[c.Space]
+	for _, r := range f.rounds {
+		if creator := f.creators[r.creator]; creator != nil && q != nil && creator.quota == q && r.resolve == c.Command {
+			c.quota, c.quotaBytes = q, c.quotaBytes+creator.quotaBytes
+			delete(f.creators, r.creator)
 		}
 	}
-	return created > 0 && created+numberBytes >= stored
 }
 
 // endCreators gives back the room of the updates that are no longer pending.
 func (l *leader) endCreators(f *family) {
-	maps.DeleteFunc(f.creators, func(_ uint64, c *call) bool {
+	maps.DeleteFunc(f.creators, func(_ *command.Request, c *call) bool {
 		if c.withdrawn = l.quotas.bySpace[c.Space] == nil || !l.machine.IsPending(c.request()) || c.refusal != ""; c.withdrawn {
 			c.returnRoom()
 		}

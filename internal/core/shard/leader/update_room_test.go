@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -94,4 +96,93 @@ func TestAFinishPassesDeferredUpdatesOfAnotherBatchAndThoseKeepTheirOrder(t *tes
 			require.Equal(t, command.Done, later.Outcome.Status)
 		})
 	}
+}
+
+// Each update is logged while it would not grow, behind an entry that gives it a small match.
+func TestAnUpdateNeedsRoomForAMatchThatComesAfterItIsLogged(t *testing.T) {
+	small := func(w *wideRig, shard uint32) {
+		w.at(shard, w.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("a", 5, []byte{})}}}}))
+	}
+	for name, race := range map[string]func(w *wideRig) *command.Answer{
+		"an update": func(w *wideRig) *command.Answer {
+			w.withholdRoom()
+			w.shards[0].slow = true
+			small(w, 0)
+			return w.at(0, w.updating(settingBytes(5, 1000)))
+		},
+		"a round": func(w *wideRig) *command.Answer {
+			finish := w.finishing(0, settingBytes(5, 1))
+			w.withholdRoom()
+			w.shards[1].frozen = true
+			w.at(0, finish)
+			return w.at(0, w.updating(settingBytes(5, 1000)))
+		},
+		"a try": func(w *wideRig) *command.Answer {
+			w.putRelative(1, 5, make([]byte, 1000))
+			finish := w.finishing(0, settingBytes(5, 1))
+			w.withholdRoom()
+			w.start(0, finish)
+			return w.at(0, w.updating(settingBytes(5, 1000)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWideRig(t, 1, 2)
+			w.putRelative(1, 0, []byte{})
+			large := race(w)
+			w.shards[0].slow, w.shards[1].frozen = false, false
+			w.pass(3 * time.Second)
+			require.Equal(t, command.Undecided, large.Outcome.Status)
+			w.grantRoom()
+			require.Equal(t, command.Done, large.Outcome.Status)
+		})
+	}
+}
+
+func TestAFinishPassesManyBatchesOfUpdatesWithoutRoom(t *testing.T) {
+	for _, c := range []struct {
+		name           string
+		key, elsewhere int
+		status         command.Status
+	}{
+		{"enlarged", 0, 0, command.Done}, {"created", 5, 0, command.Done},
+		{"not enlarged", 0, 2 << 20, command.Refused}, {"not created", 5, 2 << 20, command.Refused},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWideRig(t, 1, 2)
+			w.putRelative(1, 0, []byte{})
+			w.putRelative(1, 100, []byte{})
+			var finishes []command.Command
+			for range 10 {
+				finishes = append(finishes, w.finishing(0, settingBytes(100, 1)))
+			}
+			w.withholdRoom()
+			var growing []*command.Answer
+			for i := range 20 {
+				u := settingBytes(c.key, 1000)
+				u.Pattern, _ = notation.ParsePattern(nil, fmt.Appendf(nil, `("a", ?int>=%d<%d, ?bytes)`, c.key, 10+i))
+				growing = append(growing, w.at(0, w.updating(u)))
+			}
+			for _, finish := range finishes {
+				finished := w.at(0, finish)
+				w.pass(80 * time.Millisecond)
+				require.Equal(t, command.Done, finished.Outcome.Status)
+			}
+			for serial := range uint64(30) {
+				w.at(0, &command.Booking{Shard: 2, Term: 1, Serial: serial, Sizes: command.Sizes{{Space: space, Bytes: int64(c.elsewhere)}}})
+				w.pass(200 * time.Millisecond)
+			}
+			for _, answer := range growing {
+				require.Equal(t, c.status, answer.Outcome.Status)
+			}
+		})
+	}
+}
+
+func TestATupleCannotCreepPastAQuota(t *testing.T) {
+	w := newWideRig(t, 1, 2)
+	w.putRelative(0, 0, []byte{})
+	w.putRelative(0, 1, 0)
+	w.withholdRoom()
+	require.Equal(t, command.Undecided, w.at(0, w.updating(settingBytes(0, 8))).Outcome.Status)
+	require.Equal(t, command.Done, w.at(0, w.updating(adding(1, 1<<40, 0))).Outcome.Status, "a number needs no room")
 }

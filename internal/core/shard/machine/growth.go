@@ -2,6 +2,7 @@ package machine
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -21,7 +22,37 @@ func (m *Machine) UpdateGrows(space uint64, u *wire.Update, d *command.Decision)
 		return false, 0
 	}
 	next, _, _ := m.evaluate(u, current)
-	return len(next) > len(current)+numberBytes, len(next)
+	return len(next) > len(current)+numberBytes || len(next) > len(current) && m.Version() >= wire.Version5 && textBytes(next) > textBytes(current), len(next)
+}
+
+func textBytes(encoded []byte) (bytes int) {
+	for _, field := range tuple.Fields(encoded, nil) {
+		bytes += len(field.Data)
+	}
+	return bytes
+}
+
+// growthRoom is what a command's decision lets clients' updates grow by. Its leader could only guess whether they
+// would, since the entries before it may change their matches.
+type growthRoom struct {
+	decision  *command.Decision
+	usedBytes int64
+}
+
+// takesRoom reports whether a client's update may run now.
+func (m *Machine) takesRoom(space uint64, u *wire.Update, room *growthRoom) bool {
+	limit, isLimited := room.decision.GrowthLimit()
+	if !isLimited || m.Version() < wire.Version5 {
+		return true
+	}
+	if grows, _ := m.UpdateGrows(space, u, room.decision); !grows {
+		return true
+	}
+	fits := room.usedBytes+command.MostGrowth(u) <= limit
+	if fits {
+		room.usedBytes += command.MostGrowth(u)
+	}
+	return fits
 }
 
 // AnswerBytes is the size of the answer in memory that an unnamed request's own would replace.

@@ -18,7 +18,7 @@ func init() {
 		command.KindOut:    recorded(m.out),
 		command.KindTake:   recorded(m.take),
 		command.KindClose:  recorded(m.close),
-		command.KindUpdate: recorded(m.runUpdate),
+		command.KindUpdate: {isRecorded: true, apply: m.runUpdate},
 		command.KindRenew:  recorded(func(m m, c *command.Renew, _ *command.Pick) command.Outcome { return m.renew(c) }),
 		command.KindKeep:   recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
 
@@ -50,9 +50,10 @@ func init() {
 		command.KindBooking:   plain(m.book),
 		command.KindRenumber:  plain(m.renumber),
 
-		command.KindResolve: plain(m.resolve),
+		command.KindResolve: answered(m.resolve),
 		command.KindTry:     answered(m.try),
-		command.KindTried:   plain(m.tried),
+		command.KindTried:   answered(m.tried),
+		command.KindPutOff:  plain(m.putOff),
 		command.KindArrived: plain(m.arrived),
 
 		command.KindConvert:   answered(m.convert),

@@ -135,12 +135,17 @@ func (m *Machine) MayPostpone(space uint64, u *wire.Update) bool {
 }
 
 // runUpdate is update for a client's request.
-func (m *Machine) runUpdate(c *command.Update, pick *command.Pick) command.Outcome {
-	if !m.MayPostpone(c.Space, &c.Update) {
-		return m.update(c.Space, &c.Update, pick, refuseOverflow)
+func (m *Machine) runUpdate(logged *command.Logged) command.Outcome {
+	c, room := logged.Command.(*command.Update), growthRoom{decision: &logged.Decision}
+	u, mayPostpone := &c.Update, m.MayPostpone(c.Space, &c.Update)
+	if mayPostpone {
+		u = withoutInitial(u)
 	}
-	outcome := m.update(c.Space, withoutInitial(&c.Update), pick, refuseOverflow)
-	if outcome.Status == command.Undecided {
+	if !m.takesRoom(c.Space, u, &room) {
+		return command.Outcome{}
+	}
+	outcome := m.update(c.Space, u, logged.Pick, refuseOverflow)
+	if mayPostpone && outcome.Status == command.Undecided {
 		m.postpone(c.Space, Pending{Update: c.Update, Request: new(c.Request)})
 	}
 	return outcome

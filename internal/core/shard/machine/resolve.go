@@ -21,7 +21,8 @@ const triedBytes = limits.TupleBytes
 // deferredCode marks the undecided outcome of a trial that waits for room. No client sees it.
 const deferredCode = "deferred"
 
-func (m *Machine) resolve(c *command.Resolve) {
+// resolve counts the updates that it has requeued.
+func (m *Machine) resolve(c *command.Resolve, d *command.Decision) command.Outcome {
 	bag := store.NewBagKey(c.Space, wire.Waiting, c.Signature)
 	findings, isBusy := map[command.Sought]*command.Finding{}, map[uint32]bool{}
 	for _, finding := range c.Findings {
@@ -35,6 +36,7 @@ func (m *Machine) resolve(c *command.Resolve) {
 		}
 	}
 	try := m.nextPendingNumber()
+	room, isDeferred := &growthRoom{decision: d}, map[*Pending]bool{}
 	left := new(Pending) // the last update that stays pending
 	m.endPending(bag, func(p *Pending) (ended bool) {
 		defer func() {
@@ -54,17 +56,21 @@ func (m *Machine) resolve(c *command.Resolve) {
 			if isBehind := p.Request == nil && p.Message == left.Message; isBehind || finding.Shard != m.shard {
 				return false
 			}
-			if ended = m.runPending(c.Space, p, &command.Finding{}); !ended {
+			if ended = m.runPending(c.Space, p, &command.Finding{}, room); !ended {
 				delete(findings, p.Sought)
 			}
 			return ended
 		case finding.Shard == m.shard:
-			return m.runPending(c.Space, p, finding)
+			if ended = m.runPending(c.Space, p, finding, room); !ended && finding.IsNone {
+				isDeferred[p] = true
+			}
+			return ended
 		default:
 			m.send(p, try, finding.Shard)
 			return false
 		}
 	})
+	return m.requeueDeferred(bag, isDeferred)
 }
 
 // HasOutgrown reports whether a shard has joined a span since it was searched, and so may have had a match. One that has left does no harm.
@@ -73,8 +79,9 @@ func (m *Machine) HasOutgrown(space uint64, finding *command.Finding) bool {
 }
 
 // runPending reports whether the update has ended. One that has no match and cannot create one ends without an outcome.
+// So does a client's that lacks the room to enlarge its match here, which the leader then serves anew.
 // The instant with no match is over once an update has run.
-func (m *Machine) runPending(space uint64, p *Pending, finding *command.Finding) (ended bool) {
+func (m *Machine) runPending(space uint64, p *Pending, finding *command.Finding, room *growthRoom) (ended bool) {
 	u, rule := &p.Update, overflowRule(p.Request == nil)
 	if u.Numbers != 0 {
 		ended, finding.IsNone = m.runRule(space, u, m.familyOf(space, u), finding.IsNone), false
@@ -82,6 +89,9 @@ func (m *Machine) runPending(space uint64, p *Pending, finding *command.Finding)
 	}
 	if !finding.IsNone {
 		u = withoutInitial(u)
+	}
+	if p.Request != nil && !m.takesRoom(space, u, room) {
+		return !finding.IsNone
 	}
 	outcome := m.update(space, u, nil, rule)
 	if outcome.Status == command.Undecided {
@@ -169,9 +179,10 @@ func (m *Machine) LastTry(c *command.Try) (number uint64, outcomes []command.Out
 // runTrials refuses growth on a full disk. A finish's update cannot be refused, so it waits, with all that follow it.
 func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []command.Outcome) {
 	size, isHeld := 0, map[string]bool{} // Clients' updates of one pattern keep their order.
+	room := &growthRoom{decision: d}
 	for i := 0; i < len(c.Trials) && size < triedBytes; i++ {
 		trial, grows := &c.Trials[i], false
-		if m.defersTrial(c.Space, trial, d) {
+		if !trial.IsEffect && !m.takesRoom(c.Space, &trial.Update, room) { // Its home will send it again.
 			outcomes, isHeld[string(trial.Update.Pattern)] = append(outcomes, command.Outcome{Code: deferredCode}), true
 			continue
 		}
@@ -226,8 +237,8 @@ func (m *Machine) tryEffect(space uint64, u *wire.Update) command.Outcome {
 	return outcome
 }
 
-// tried sends the rest of a Try again if its shard first needed a part.
-func (m *Machine) tried(c *command.Tried) {
+// tried sends the rest of a Try again if its shard first needed a part. It counts the updates that it has requeued.
+func (m *Machine) tried(c *command.Tried, _ *command.Decision) command.Outcome {
 	outcomes, again := c.Outcomes, uint64(0)
 	bag, isDeferred := store.NewBagKey(c.Space, wire.Waiting, c.Signature), map[*Pending]bool{}
 	m.endPending(bag, func(p *Pending) bool {
@@ -263,14 +274,23 @@ func (m *Machine) tried(c *command.Tried) {
 		m.recordPending(p, outcome)
 		return true
 	})
-	if len(isDeferred) > 0 && m.Version() >= wire.Version5 {
-		m.requeueDeferred(bag, isDeferred)
+	return m.requeueDeferred(bag, isDeferred)
+}
+
+func (m *Machine) putOff(c *command.PutOff) {
+	bag, isDeferred := store.NewBagKey(c.Space, wire.Waiting, c.Signature), map[*Pending]bool{}
+	for _, p := range m.Pending(bag) {
+		_, isDeferred[p] = slices.BinarySearch(c.Numbers, p.Number)
 	}
+	m.requeueDeferred(bag, isDeferred)
 }
 
 // requeueDeferred moves updates that wait for room to the end of their queue, as if they had been cancelled and sent again,
 // so that later batches get their turn. Their clients' later updates go with them, and so keep their order.
-func (m *Machine) requeueDeferred(bag store.BagKey, isDeferred map[*Pending]bool) {
+func (m *Machine) requeueDeferred(bag store.BagKey, isDeferred map[*Pending]bool) command.Outcome {
+	if len(isDeferred) == 0 || m.Version() < wire.Version5 {
+		return command.Outcome{Status: command.Done}
+	}
 	var moved []*Pending
 	waits := map[uint64]bool{}
 	m.endPending(bag, func(p *Pending) bool {
@@ -283,4 +303,5 @@ func (m *Machine) requeueDeferred(bag store.BagKey, isDeferred map[*Pending]bool
 	for _, p := range moved {
 		m.postpone(bag.Space(), *p)
 	}
+	return command.Outcome{Status: command.Done, Count: uint64(len(moved))}
 }
