@@ -7,6 +7,7 @@ import time
 import pytest
 
 import shardline
+from shardline import aio
 
 MEMBERS = [("part", 7, n) for n in range(3)]
 
@@ -70,14 +71,19 @@ def test_an_idle_taker_of_a_member_lets_its_group_go_on(space, behind_proxy, rem
     behind_proxy.out("next", 1)
 
 
-@pytest.mark.parametrize("remove", ["space.take", "space.cancel"])
+@pytest.mark.parametrize(
+    "remove", ["space.take", "space.cancel", "await (await aio.connect(space=space.name)).take"]
+)
 def test_a_taker_that_goes_into_native_code_lets_its_group_go_on(space, spawn, remove):
     space.group([("member", 1)], then=("last", 1))
     spawn(f"""
-        import ctypes
+        import asyncio, ctypes
+        from shardline import aio
         sleep_with_the_lock = ctypes.PyDLL(None).sleep
-        {remove}("member", int)
-        sleep_with_the_lock(600)
+        async def main():
+            {remove}("member", int)
+            sleep_with_the_lock(600)
+        asyncio.run(main())
     """)
     assert space.read("last", int, timeout=30) == ("last", 1)
 
@@ -94,4 +100,16 @@ def test_a_member_whose_take_is_interrupted_at_the_last_moment_holds_its_group(s
     time.sleep(4)  # longer than a group waits after a notice of delivery
     assert space.try_read("last", int) is None
     assert space.try_take_many("member", int, limit=2) == [("member", 1)]
+    assert space.read("last", int, timeout=30) == ("last", 1)
+
+
+def test_many_asyncio_takes_of_members_end_at_once(shardline_cluster, space):
+    count = 10_000
+    space.group([("member", n) for n in range(count)], then=("last", 1))
+
+    async def main():
+        async with await aio.connect(shardline_cluster.addresses, space=space.name) as taker:
+            return await asyncio.gather(*(taker.take("member", int) for _ in range(count)))
+
+    assert len(set(asyncio.run(asyncio.wait_for(main(), 90)))) == count
     assert space.read("last", int, timeout=30) == ("last", 1)

@@ -73,6 +73,8 @@ type haul struct {
 	since      time.Duration
 	// awaitsTaker is set while that wait lasts as long as the connection.
 	awaitsTaker bool
+	// unsent is the reply that waits for a MarkTaken, or nil.
+	unsent *wire.Reply
 }
 
 func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
@@ -83,7 +85,7 @@ func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
 	if r.client.hauls == nil {
 		r.client.hauls = map[uint32]haul{}
 	}
-	r.client.hauls[r.Slot] = haul{shard, r.identity(), tookMembers, r.gateway.env.Now(), r.client.confirms && !r.isDelivered}
+	r.client.hauls[r.Slot] = haul{shard, r.identity(), tookMembers, r.gateway.env.Now(), r.client.confirms && !r.isDelivered, nil}
 	if tookMembers {
 		r.client.awaitConfirmations()
 	}

@@ -22,6 +22,29 @@ func (c *Client) awaitConfirmations() {
 	}
 }
 
+// needsMark reports whether r has taken members for a client that never confirms.
+func (r *Request) needsMark() bool {
+	h := r.client.hauls[r.Slot]
+	return !r.client.confirms && h.hasMembers && h.take.Seq == r.Seq && r.gateway.clusterVersion() >= wire.Version5
+}
+
+// sendOnceMarked first tells the shard what to expect, in case this node dies. A repeat of the take has a reply of its own.
+func (c *Client) sendOnceMarked(take *wire.Request, reply wire.Reply) {
+	const longestWait = time.Second
+	g, h := c.gateway, c.hauls[take.Slot]
+	h.unsent = &reply
+	c.hauls[take.Slot] = h
+	send := func() {
+		if h := c.hauls[take.Slot]; h.unsent == &reply && c.isOpen() && c.running[take.Slot] == nil {
+			h.unsent, h.since = nil, g.env.Now()
+			c.hauls[take.Slot] = h
+			c.send(take, &reply)
+		}
+	}
+	g.call(h.shard, &command.MarkTaken{Take: command.TakeID{Client: c.id, Slot: take.Slot, Seq: take.Seq}}, func(*command.Answer) { send() })
+	g.after(longestWait, send)
+}
+
 // noteDelivery leaves a taker that is handing its tuples to its caller just the time for an undo. It may never get to confirm.
 func (c *Client) noteDelivery(slot uint32, seq uint64) {
 	if h := c.hauls[slot]; h.take.Seq == seq {

@@ -147,7 +147,7 @@ func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
 	}
 }
 
-// takeForGood always confirms its take, since the group would otherwise wait a minute if the gateway died.
+// takeForGood always confirms its take, since the group would otherwise wait for seconds after each election.
 func (f *fanIn) takeForGood(t *world.Task, member []byte) {
 	reply := f.must(t, wire.Request{Op: wire.OpIn, Pattern: member})
 	if take := f.c.calls[reply.Slot]; take.reply == reply {

@@ -40,5 +40,14 @@ func TestHowLongATakenMemberHoldsItsGroup(t *testing.T) {
 		taker.cutLink(time.Hour)
 		expectAfter(55*time.Second, 0, "a group went on during a brief outage")
 		expectAfter(30*time.Second, 1, "a taker that has vanished holds its group")
+
+		takeMember(c)
+		for _, v := range s.servers {
+			v.Kill()
+		}
+		for _, v := range s.servers {
+			v.start()
+		}
+		expectAfter(15*time.Second, 1, "a client that never confirms holds its group after its node has died")
 	})
 }

@@ -40,6 +40,7 @@ from ._transport import wire
 from ._transport.call import Call, Steps, ignore, seconds
 from ._transport.dial import Addresses, Path, find_space, find_target
 from ._transport.lifecycle import Client
+from ._transport.undo import has_members
 from ._values import new_transfer
 from ._values.refs import ValueInfo
 from .updates import Update
@@ -584,6 +585,10 @@ class Space:
             link.submit(call)
             await ended
             if call.reply is not None:
+                if has_members(call):
+                    written, on_written = _signal()
+                    link.announce_delivery(call, on_written)
+                    await written
                 return call.collect()
         except GeneratorExit:  # the coroutine is being destroyed, and may not wait
             link.abandon(call, ignore)

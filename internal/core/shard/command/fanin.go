@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple FanIn Ended EndedMembers GroupReport GroupChange TakeID ReportTaken KeepTaken Recount
+//msgp:tuple FanIn Ended EndedMembers GroupReport GroupChange TakeID ReportTaken MarkTaken KeepTaken Recount
 
 // FanIn ties a run to a group of jobs. The run's schedule says whether it has members or the last job.
 type FanIn struct {
@@ -66,6 +66,9 @@ type TakeID struct {
 
 // ReportTaken sends the reports that wait for a take's undo. The take can still be undone.
 type ReportTaken struct{ Take TakeID }
+
+// MarkTaken says that a take's members are being handed to a taker that will never confirm it.
+type MarkTaken struct{ Take TakeID }
 
 // KeepTaken tells a leader that a taker is still connected, and has yet to confirm or undo its take.
 type KeepTaken struct{ Take TakeID }
@@ -136,6 +139,7 @@ func (l *Message) Recount() (c Recount, err error) {
 }
 
 //revive:disable:exported
+func (*MarkTaken) Kind() Kind   { return KindMarkTaken }
 func (*ReportTaken) Kind() Kind { return KindReportTaken }
 func (*Recount) Kind() Kind     { return KindRecount }
 func (*KeepTaken) Kind() Kind   { return KindKeepTaken }

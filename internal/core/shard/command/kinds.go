@@ -13,6 +13,7 @@ const (
 	KindOut         Kind = 1
 	KindTake        Kind = 2
 	KindUpdate      Kind = 3
+	KindMarkTaken   Kind = 4
 	KindRenew       Kind = 7
 	KindClose       Kind = 8
 	KindAdvance     Kind = 9
@@ -171,6 +172,7 @@ var kinds = [Kinds]struct {
 	KindConverted:   {empty[Converted], wire.Version5},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 	KindPutOff:      {empty[PutOff], wire.Version5},
+	KindMarkTaken:   {empty[MarkTaken], wire.Version5},
 	KindReportTaken: {empty[ReportTaken], wire.Version5},
 	KindRecount:     {empty[Recount], wire.Version5},
 	KindPause:       {empty[Pause], wire.Version4},

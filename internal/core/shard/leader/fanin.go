@@ -11,7 +11,9 @@ import (
 
 const (
 	// takerPatience is how long a group waits for a taker of its members of whom nothing is heard. A claim whose node is lost lasts as long.
-	takerPatience    = limits.LostGatewayLeases * limits.DefaultLease
+	takerPatience = limits.LostGatewayLeases * limits.DefaultLease
+	// markedPatience is the time for an undo that a taker gets if it never confirms.
+	markedPatience   = 3 * time.Second
 	checkTakersEvery = time.Second
 )
 
@@ -35,7 +37,7 @@ func (l *leader) tickTakenMembers() {
 	before := f.silences
 	f.silences, f.checkedAt = map[command.TakeID]time.Duration{}, l.now()
 	for _, take := range l.machine.UnconfirmedTakes() {
-		if before[take] < takerPatience {
+		if before[take] < markedPatience || before[take] < takerPatience && !l.machine.IsNeverConfirmed(take) {
 			f.silences[take] = before[take] + checkTakersEvery
 		} else {
 			l.proposeOwn(&command.ReportTaken{Take: take})
@@ -46,6 +48,11 @@ func (l *leader) tickTakenMembers() {
 func (l *leader) serveKeepTaken(c *call, asked *command.KeepTaken) {
 	delete(l.fanIns.silences, asked.Take)
 	c.answer(command.Outcome{Status: command.Done})
+}
+
+func (l *leader) markTakenApplied(c *call, r result) {
+	delete(l.fanIns.silences, c.Command.(*command.MarkTaken).Take)
+	c.answer(r.outcome)
 }
 
 // recountGroups logs Recount once for each generation of the catalog, and then for each step. A shard that has lost writes does so before it serves a call.

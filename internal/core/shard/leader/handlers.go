@@ -40,6 +40,7 @@ func init() {
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
 		command.KindUndo:        {serve: l.serveUndo, applied: l.undoApplied},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
+		command.KindMarkTaken:   {serve: l.propose, applied: l.markTakenApplied},
 		command.KindReportTaken: {serve: l.propose},
 		command.KindRecount:     {applied: l.recountApplied},
 		command.KindKeepTaken:   {serve: typed(l.serveKeepTaken)},

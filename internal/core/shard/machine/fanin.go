@@ -184,6 +184,11 @@ func (m *Machine) saveGroups(record *ledgerRecord) {
 		record.Early = append(record.Early, m.groups.early[group])
 	}
 	record.Taken = m.takenInOrder()
+	for _, taken := range record.Taken {
+		if taken.IsMarked {
+			record.Marked = append(record.Marked, taken.Slot)
+		}
+	}
 	if recount := m.groups.recount; recount.Logged != 0 {
 		recount.Stages = slices.Clone(recount.Stages)
 		record.Recount = &recount
@@ -201,6 +206,9 @@ func (m *Machine) loadGroups(record *ledgerRecord) {
 	}
 	for _, taken := range record.Taken {
 		m.groups.taken[taken.Slot] = taken
+	}
+	for _, slot := range record.Marked {
+		m.markTake(slot, m.groups.taken[slot].Seq)
 	}
 	if record.Recount != nil {
 		m.groups.recount = *record.Recount

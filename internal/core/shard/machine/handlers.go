@@ -70,6 +70,7 @@ func init() {
 		command.KindBarClaims: answered(m.barClaims),
 		command.KindTrim:      plain(m.trim),
 
+		command.KindMarkTaken:   plain(m.markTaken),
 		command.KindReportTaken: plain(m.reportTaken),
 		command.KindRecount:     plain(m.recount),
 

@@ -136,6 +136,7 @@ type ledgerRecord struct {
 	// These three are empty before cluster version 5.
 	Early   []earlyRecord  `msg:"ge,omitempty"`
 	Taken   []takenRecord  `msg:"gt,omitempty"`
+	Marked  []slotID       `msg:"gu,omitempty"`
 	Recount *recountRecord `msg:"gc,omitempty"`
 	// Pending and LastPending are empty before version 4.
 	Pending     []pendingRecord `msg:"pu,omitempty"`
@@ -209,6 +210,8 @@ type takenRecord struct {
 	Slot    slotID
 	Seq     uint64
 	Reports []postedMessage
+	// IsMarked is set by MarkTaken, and saved in the ledger's Marked.
+	IsMarked bool `msg:"-"`
 }
 
 // recountRecord is a shard's part in counting groups again.

@@ -1542,8 +1542,8 @@ func (z *jobBagsRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(46)
+	var zb0001Mask uint64 /* 46 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1641,65 +1641,69 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Recount == nil {
+	if z.Marked == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Pending == nil {
+	if z.Recount == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.LastPending == 0 {
+	if z.Pending == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Conversions == nil {
+	if z.LastPending == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Running == nil {
+	if z.Conversions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Capped == nil {
+	if z.Running == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Moves == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Tenures == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Pauses == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Bookings == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.JobBags == nil {
+	if z.Bookings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Bars == nil {
+	if z.JobBags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.ClaimUsages == nil {
+	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Kept == nil {
+	if z.ClaimUsages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
+	}
+	if z.Kept == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2028,6 +2032,17 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "gu"
+			o = append(o, 0xa2, 0x67, 0x75)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Marked)))
+			for za0029 := range z.Marked {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Marked[za0029].client)
+				o = msgp.AppendUint32(o, z.Marked[za0029].slot)
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "gc"
 			o = append(o, 0xa2, 0x67, 0x63)
 			if z.Recount == nil {
@@ -2040,163 +2055,163 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-			for za0029 := range z.Pending {
+			for za0030 := range z.Pending {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Pending[za0029].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0029].Updates)))
-				for za0030 := range z.Pending[za0029].Updates {
-					o, err = z.Pending[za0029].Updates[za0030].MarshalMsg(o)
+				o = msgp.AppendString(o, z.Pending[za0030].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0030].Updates)))
+				for za0031 := range z.Pending[za0030].Updates {
+					o, err = z.Pending[za0030].Updates[za0031].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0029, "Updates", za0030)
+						err = msgp.WrapError(err, "Pending", za0030, "Updates", za0031)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "lp"
 			o = append(o, 0xa2, 0x6c, 0x70)
 			o = msgp.AppendUint64(o, z.LastPending)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "cv"
 			o = append(o, 0xa2, 0x63, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Conversions)))
-			for za0031 := range z.Conversions {
-				o, err = z.Conversions[za0031].MarshalMsg(o)
+			for za0032 := range z.Conversions {
+				o, err = z.Conversions[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Conversions", za0031)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
-			// string "rn"
-			o = append(o, 0xa2, 0x72, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
-			for za0032 := range z.Running {
-				o, err = z.Running[za0032].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Running", za0032)
+					err = msgp.WrapError(err, "Conversions", za0032)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
-			// string "cb"
-			o = append(o, 0xa2, 0x63, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
-			for za0033 := range z.Capped {
-				o = msgp.AppendString(o, z.Capped[za0033])
-			}
-		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "rk"
-			o = append(o, 0xa2, 0x72, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0034 := range z.Moves {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Moves[za0034].Space)
-				o = msgp.AppendUint64(o, z.Moves[za0034].Value)
-			}
-		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "tn"
-			o = append(o, 0xa2, 0x74, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
-			for za0035 := range z.Tenures {
-				o, err = z.Tenures[za0035].MarshalMsg(o)
+			// string "rn"
+			o = append(o, 0xa2, 0x72, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
+			for za0033 := range z.Running {
+				o, err = z.Running[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0035)
+					err = msgp.WrapError(err, "Running", za0033)
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "cb"
+			o = append(o, 0xa2, 0x63, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
+			for za0034 := range z.Capped {
+				o = msgp.AppendString(o, z.Capped[za0034])
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0035 := range z.Moves {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Moves[za0035].Space)
+				o = msgp.AppendUint64(o, z.Moves[za0035].Value)
+			}
+		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0036 := range z.Pauses {
-				o, err = z.Pauses[za0036].MarshalMsg(o)
+			// string "tn"
+			o = append(o, 0xa2, 0x74, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
+			for za0036 := range z.Tenures {
+				o, err = z.Tenures[za0036].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0036)
+					err = msgp.WrapError(err, "Tenures", za0036)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
-			// string "us"
-			o = append(o, 0xa2, 0x75, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0037 := range z.Usage {
-				o, err = z.Usage[za0037].MarshalMsg(o)
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0037 := range z.Pauses {
+				o, err = z.Pauses[za0037].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0037)
+					err = msgp.WrapError(err, "Pauses", za0037)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
-			// string "bk"
-			o = append(o, 0xa2, 0x62, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
-			for za0038 := range z.Bookings {
-				o, err = z.Bookings[za0038].MarshalMsg(o)
+			// string "us"
+			o = append(o, 0xa2, 0x75, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0038 := range z.Usage {
+				o, err = z.Usage[za0038].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0038)
+					err = msgp.WrapError(err, "Usage", za0038)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "jb"
-			o = append(o, 0xa2, 0x6a, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
-			for za0039 := range z.JobBags {
-				o, err = z.JobBags[za0039].MarshalMsg(o)
+			// string "bk"
+			o = append(o, 0xa2, 0x62, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
+			for za0039 := range z.Bookings {
+				o, err = z.Bookings[za0039].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0039)
+					err = msgp.WrapError(err, "Bookings", za0039)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "bc"
-			o = append(o, 0xa2, 0x62, 0x63)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
-			for za0040 := range z.Bars {
-				// map header, size 3
-				// string "b"
-				o = append(o, 0x83, 0xa1, 0x62)
-				o = msgp.AppendString(o, z.Bars[za0040].Bag)
-				// string "s"
-				o = append(o, 0xa1, 0x73)
-				o = msgp.AppendUint64(o, z.Bars[za0040].After)
-				// string "a"
-				o = append(o, 0xa1, 0x61)
-				o = msgp.AppendUint64(o, z.Bars[za0040].Attempt)
+			// string "jb"
+			o = append(o, 0xa2, 0x6a, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
+			for za0040 := range z.JobBags {
+				o, err = z.JobBags[za0040].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "JobBags", za0040)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+			// string "bc"
+			o = append(o, 0xa2, 0x62, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
+			for za0041 := range z.Bars {
+				// map header, size 3
+				// string "b"
+				o = append(o, 0x83, 0xa1, 0x62)
+				o = msgp.AppendString(o, z.Bars[za0041].Bag)
+				// string "s"
+				o = append(o, 0xa1, 0x73)
+				o = msgp.AppendUint64(o, z.Bars[za0041].After)
+				// string "a"
+				o = append(o, 0xa1, 0x61)
+				o = msgp.AppendUint64(o, z.Bars[za0041].Attempt)
+			}
+		}
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "cu"
 			o = append(o, 0xa2, 0x63, 0x75)
 			o = msgp.AppendBytes(o, z.ClaimUsages)
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
-			for za0041 := range z.Kept {
+			for za0042 := range z.Kept {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Kept[za0041].Space)
-				o = msgp.AppendUint64(o, z.Kept[za0041].Value)
+				o = msgp.AppendUint64(o, z.Kept[za0042].Space)
+				o = msgp.AppendUint64(o, z.Kept[za0042].Value)
 			}
 		}
 	}
@@ -3031,6 +3046,40 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "gu":
+			var zb0045 uint32
+			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marked")
+				return
+			}
+			if cap(z.Marked) >= int(zb0045) {
+				z.Marked = (z.Marked)[:zb0045]
+			} else {
+				z.Marked = make([]slotID, zb0045)
+			}
+			for za0029 := range z.Marked {
+				var zb0046 uint32
+				zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marked", za0029)
+					return
+				}
+				if zb0046 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0046}
+					return
+				}
+				z.Marked[za0029].client, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marked", za0029, "client")
+					return
+				}
+				z.Marked[za0029].slot, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marked", za0029, "slot")
+					return
+				}
+			}
 		case "gc":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3049,48 +3098,48 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "pu":
-			var zb0045 uint32
-			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0045) {
-				z.Pending = (z.Pending)[:zb0045]
+			if cap(z.Pending) >= int(zb0047) {
+				z.Pending = (z.Pending)[:zb0047]
 			} else {
-				z.Pending = make([]pendingRecord, zb0045)
+				z.Pending = make([]pendingRecord, zb0047)
 			}
-			for za0029 := range z.Pending {
-				var zb0046 uint32
-				zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0030 := range z.Pending {
+				var zb0048 uint32
+				zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0029)
+					err = msgp.WrapError(err, "Pending", za0030)
 					return
 				}
-				if zb0046 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0046}
+				if zb0048 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0048}
 					return
 				}
-				z.Pending[za0029].Bag, bts, err = msgp.ReadStringBytes(bts)
+				z.Pending[za0030].Bag, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0029, "Bag")
+					err = msgp.WrapError(err, "Pending", za0030, "Bag")
 					return
 				}
-				var zb0047 uint32
-				zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0049 uint32
+				zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0029, "Updates")
+					err = msgp.WrapError(err, "Pending", za0030, "Updates")
 					return
 				}
-				if cap(z.Pending[za0029].Updates) >= int(zb0047) {
-					z.Pending[za0029].Updates = (z.Pending[za0029].Updates)[:zb0047]
+				if cap(z.Pending[za0030].Updates) >= int(zb0049) {
+					z.Pending[za0030].Updates = (z.Pending[za0030].Updates)[:zb0049]
 				} else {
-					z.Pending[za0029].Updates = make([]Pending, zb0047)
+					z.Pending[za0030].Updates = make([]Pending, zb0049)
 				}
-				for za0030 := range z.Pending[za0029].Updates {
-					bts, err = z.Pending[za0029].Updates[za0030].UnmarshalMsg(bts)
+				for za0031 := range z.Pending[za0030].Updates {
+					bts, err = z.Pending[za0030].Updates[za0031].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0029, "Updates", za0030)
+						err = msgp.WrapError(err, "Pending", za0030, "Updates", za0031)
 						return
 					}
 				}
@@ -3102,240 +3151,240 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "cv":
-			var zb0048 uint32
-			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Conversions")
 				return
 			}
-			if cap(z.Conversions) >= int(zb0048) {
-				z.Conversions = (z.Conversions)[:zb0048]
+			if cap(z.Conversions) >= int(zb0050) {
+				z.Conversions = (z.Conversions)[:zb0050]
 			} else {
-				z.Conversions = make([]Conversion, zb0048)
+				z.Conversions = make([]Conversion, zb0050)
 			}
-			for za0031 := range z.Conversions {
-				bts, err = z.Conversions[za0031].UnmarshalMsg(bts)
+			for za0032 := range z.Conversions {
+				bts, err = z.Conversions[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Conversions", za0031)
+					err = msgp.WrapError(err, "Conversions", za0032)
 					return
 				}
 			}
 		case "rn":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Running")
 				return
 			}
-			if cap(z.Running) >= int(zb0049) {
-				z.Running = (z.Running)[:zb0049]
+			if cap(z.Running) >= int(zb0051) {
+				z.Running = (z.Running)[:zb0051]
 			} else {
-				z.Running = make([]Running, zb0049)
+				z.Running = make([]Running, zb0051)
 			}
-			for za0032 := range z.Running {
-				bts, err = z.Running[za0032].UnmarshalMsg(bts)
+			for za0033 := range z.Running {
+				bts, err = z.Running[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0032)
+					err = msgp.WrapError(err, "Running", za0033)
 					return
 				}
 			}
 		case "cb":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Capped")
 				return
 			}
-			if cap(z.Capped) >= int(zb0050) {
-				z.Capped = (z.Capped)[:zb0050]
+			if cap(z.Capped) >= int(zb0052) {
+				z.Capped = (z.Capped)[:zb0052]
 			} else {
-				z.Capped = make([]string, zb0050)
+				z.Capped = make([]string, zb0052)
 			}
-			for za0033 := range z.Capped {
-				z.Capped[za0033], bts, err = msgp.ReadStringBytes(bts)
+			for za0034 := range z.Capped {
+				z.Capped[za0034], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Capped", za0033)
+					err = msgp.WrapError(err, "Capped", za0034)
 					return
 				}
 			}
 		case "rk":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0051) {
-				z.Moves = (z.Moves)[:zb0051]
+			if cap(z.Moves) >= int(zb0053) {
+				z.Moves = (z.Moves)[:zb0053]
 			} else {
-				z.Moves = make([]spaceCounter, zb0051)
+				z.Moves = make([]spaceCounter, zb0053)
 			}
-			for za0034 := range z.Moves {
-				var zb0052 uint32
-				zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0035 := range z.Moves {
+				var zb0054 uint32
+				zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0034)
+					err = msgp.WrapError(err, "Moves", za0035)
 					return
 				}
-				if zb0052 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0052}
+				if zb0054 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0054}
 					return
 				}
-				z.Moves[za0034].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0035].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0034, "Space")
+					err = msgp.WrapError(err, "Moves", za0035, "Space")
 					return
 				}
-				z.Moves[za0034].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0035].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0034, "Value")
+					err = msgp.WrapError(err, "Moves", za0035, "Value")
 					return
 				}
 			}
 		case "tn":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tenures")
 				return
 			}
-			if cap(z.Tenures) >= int(zb0053) {
-				z.Tenures = (z.Tenures)[:zb0053]
+			if cap(z.Tenures) >= int(zb0055) {
+				z.Tenures = (z.Tenures)[:zb0055]
 			} else {
-				z.Tenures = make([]command.Instant, zb0053)
+				z.Tenures = make([]command.Instant, zb0055)
 			}
-			for za0035 := range z.Tenures {
-				bts, err = z.Tenures[za0035].UnmarshalMsg(bts)
+			for za0036 := range z.Tenures {
+				bts, err = z.Tenures[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0035)
+					err = msgp.WrapError(err, "Tenures", za0036)
 					return
 				}
 			}
 		case "ps":
-			var zb0054 uint32
-			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0054) {
-				z.Pauses = (z.Pauses)[:zb0054]
+			if cap(z.Pauses) >= int(zb0056) {
+				z.Pauses = (z.Pauses)[:zb0056]
 			} else {
-				z.Pauses = make([]command.Pause, zb0054)
+				z.Pauses = make([]command.Pause, zb0056)
 			}
-			for za0036 := range z.Pauses {
-				bts, err = z.Pauses[za0036].UnmarshalMsg(bts)
+			for za0037 := range z.Pauses {
+				bts, err = z.Pauses[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0036)
+					err = msgp.WrapError(err, "Pauses", za0037)
 					return
 				}
 			}
 		case "us":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0055) {
-				z.Usage = (z.Usage)[:zb0055]
+			if cap(z.Usage) >= int(zb0057) {
+				z.Usage = (z.Usage)[:zb0057]
 			} else {
-				z.Usage = make([]usageRecord, zb0055)
+				z.Usage = make([]usageRecord, zb0057)
 			}
-			for za0037 := range z.Usage {
-				bts, err = z.Usage[za0037].UnmarshalMsg(bts)
+			for za0038 := range z.Usage {
+				bts, err = z.Usage[za0038].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0037)
+					err = msgp.WrapError(err, "Usage", za0038)
 					return
 				}
 			}
 		case "bk":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bookings")
 				return
 			}
-			if cap(z.Bookings) >= int(zb0056) {
-				z.Bookings = (z.Bookings)[:zb0056]
+			if cap(z.Bookings) >= int(zb0058) {
+				z.Bookings = (z.Bookings)[:zb0058]
 			} else {
-				z.Bookings = make([]command.Booking, zb0056)
+				z.Bookings = make([]command.Booking, zb0058)
 			}
-			for za0038 := range z.Bookings {
-				bts, err = z.Bookings[za0038].UnmarshalMsg(bts)
+			for za0039 := range z.Bookings {
+				bts, err = z.Bookings[za0039].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0038)
+					err = msgp.WrapError(err, "Bookings", za0039)
 					return
 				}
 			}
 		case "jb":
-			var zb0057 uint32
-			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0059 uint32
+			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "JobBags")
 				return
 			}
-			if cap(z.JobBags) >= int(zb0057) {
-				z.JobBags = (z.JobBags)[:zb0057]
+			if cap(z.JobBags) >= int(zb0059) {
+				z.JobBags = (z.JobBags)[:zb0059]
 			} else {
-				z.JobBags = make([]jobBagsRecord, zb0057)
+				z.JobBags = make([]jobBagsRecord, zb0059)
 			}
-			for za0039 := range z.JobBags {
-				bts, err = z.JobBags[za0039].UnmarshalMsg(bts)
+			for za0040 := range z.JobBags {
+				bts, err = z.JobBags[za0040].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0039)
+					err = msgp.WrapError(err, "JobBags", za0040)
 					return
 				}
 			}
 		case "bc":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0060 uint32
+			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bars")
 				return
 			}
-			if cap(z.Bars) >= int(zb0058) {
-				z.Bars = (z.Bars)[:zb0058]
+			if cap(z.Bars) >= int(zb0060) {
+				z.Bars = (z.Bars)[:zb0060]
 			} else {
-				z.Bars = make([]barRecord, zb0058)
+				z.Bars = make([]barRecord, zb0060)
 			}
-			for za0040 := range z.Bars {
-				var zb0059 uint32
-				zb0059, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0041 := range z.Bars {
+				var zb0061 uint32
+				zb0061, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0040)
+					err = msgp.WrapError(err, "Bars", za0041)
 					return
 				}
-				for zb0059 > 0 {
-					zb0059--
+				for zb0061 > 0 {
+					zb0061--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Bars", za0040)
+						err = msgp.WrapError(err, "Bars", za0041)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "b":
-						z.Bars[za0040].Bag, bts, err = msgp.ReadStringBytes(bts)
+						z.Bars[za0041].Bag, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0040, "Bag")
+							err = msgp.WrapError(err, "Bars", za0041, "Bag")
 							return
 						}
 					case "s":
-						z.Bars[za0040].After, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Bars[za0041].After, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0040, "After")
+							err = msgp.WrapError(err, "Bars", za0041, "After")
 							return
 						}
 					case "a":
-						z.Bars[za0040].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Bars[za0041].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0040, "Attempt")
+							err = msgp.WrapError(err, "Bars", za0041, "Attempt")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0040)
+							err = msgp.WrapError(err, "Bars", za0041)
 							return
 						}
 					}
@@ -3348,36 +3397,36 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "ka":
-			var zb0060 uint32
-			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0062 uint32
+			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Kept")
 				return
 			}
-			if cap(z.Kept) >= int(zb0060) {
-				z.Kept = (z.Kept)[:zb0060]
+			if cap(z.Kept) >= int(zb0062) {
+				z.Kept = (z.Kept)[:zb0062]
 			} else {
-				z.Kept = make([]spaceCounter, zb0060)
+				z.Kept = make([]spaceCounter, zb0062)
 			}
-			for za0041 := range z.Kept {
-				var zb0061 uint32
-				zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0042 := range z.Kept {
+				var zb0063 uint32
+				zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0041)
+					err = msgp.WrapError(err, "Kept", za0042)
 					return
 				}
-				if zb0061 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0061}
+				if zb0063 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0063}
 					return
 				}
-				z.Kept[za0041].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Kept[za0042].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0041, "Space")
+					err = msgp.WrapError(err, "Kept", za0042, "Space")
 					return
 				}
-				z.Kept[za0041].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Kept[za0042].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0041, "Value")
+					err = msgp.WrapError(err, "Kept", za0042, "Value")
 					return
 				}
 			}
@@ -3467,54 +3516,54 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0028 := range z.Taken {
 		s += z.Taken[za0028].Msgsize()
 	}
-	s += 3
+	s += 3 + msgp.ArrayHeaderSize + (len(z.Marked) * (13 + msgp.Uint64Size + msgp.Uint32Size)) + 3
 	if z.Recount == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Recount.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0029 := range z.Pending {
-		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0029].Bag) + msgp.ArrayHeaderSize
-		for za0030 := range z.Pending[za0029].Updates {
-			s += z.Pending[za0029].Updates[za0030].Msgsize()
+	for za0030 := range z.Pending {
+		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0030].Bag) + msgp.ArrayHeaderSize
+		for za0031 := range z.Pending[za0030].Updates {
+			s += z.Pending[za0030].Updates[za0031].Msgsize()
 		}
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0031 := range z.Conversions {
-		s += z.Conversions[za0031].Msgsize()
+	for za0032 := range z.Conversions {
+		s += z.Conversions[za0032].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0032 := range z.Running {
-		s += z.Running[za0032].Msgsize()
+	for za0033 := range z.Running {
+		s += z.Running[za0033].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0033 := range z.Capped {
-		s += msgp.StringPrefixSize + len(z.Capped[za0033])
+	for za0034 := range z.Capped {
+		s += msgp.StringPrefixSize + len(z.Capped[za0034])
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0035 := range z.Tenures {
-		s += z.Tenures[za0035].Msgsize()
+	for za0036 := range z.Tenures {
+		s += z.Tenures[za0036].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0036 := range z.Pauses {
-		s += z.Pauses[za0036].Msgsize()
+	for za0037 := range z.Pauses {
+		s += z.Pauses[za0037].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0037 := range z.Usage {
-		s += z.Usage[za0037].Msgsize()
+	for za0038 := range z.Usage {
+		s += z.Usage[za0038].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0038 := range z.Bookings {
-		s += z.Bookings[za0038].Msgsize()
+	for za0039 := range z.Bookings {
+		s += z.Bookings[za0039].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0039 := range z.JobBags {
-		s += z.JobBags[za0039].Msgsize()
+	for za0040 := range z.JobBags {
+		s += z.JobBags[za0040].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0040 := range z.Bars {
-		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0040].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	for za0041 := range z.Bars {
+		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0041].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize + (len(z.Kept) * (13 + msgp.Uint64Size + msgp.Uint64Size))
 	return

@@ -34,7 +34,7 @@ func takerOf(take *command.Request) slotID {
 
 func (m *Machine) holdForUndo(take *command.Request, report postedMessage) {
 	slot := takerOf(take)
-	m.groups.taken[slot] = takenRecord{slot, take.Seq, append(m.groups.taken[slot].Reports, report)}
+	m.groups.taken[slot] = takenRecord{Slot: slot, Seq: take.Seq, Reports: append(m.groups.taken[slot].Reports, report)}
 }
 
 // freeReports has the reports of a slot's last take sent at the end of this command.
@@ -64,6 +64,22 @@ func (m *Machine) reportTaken(c *command.ReportTaken) {
 	if slot := (slotID{c.Take.Client, c.Take.Slot}); m.groups.taken[slot].Seq == c.Take.Seq {
 		m.freeReports(slot)
 	}
+}
+
+func (m *Machine) markTaken(c *command.MarkTaken) {
+	m.markTake(slotID{c.Take.Client, c.Take.Slot}, c.Take.Seq)
+}
+
+func (m *Machine) markTake(slot slotID, seq uint64) {
+	if taken, ok := m.groups.taken[slot]; ok && taken.Seq == seq {
+		taken.IsMarked = true
+		m.groups.taken[slot] = taken
+	}
+}
+
+// IsNeverConfirmed reports whether one of the UnconfirmedTakes has had its MarkTaken.
+func (m *Machine) IsNeverConfirmed(take command.TakeID) bool {
+	return m.groups.taken[slotID{take.Client, take.Slot}].IsMarked
 }
 
 func (m *Machine) takenInOrder() []takenRecord {

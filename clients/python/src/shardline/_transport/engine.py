@@ -10,7 +10,6 @@ says which side won, and a take whose caller has left is undone.
 from __future__ import annotations
 
 import math
-import weakref
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -95,6 +94,9 @@ class Engine:
         self._slots: dict[int, Call[Any]] = {}
         self._free_slots: list[int] = []
         self._won = _undo.WonTakes()
+        self._awaits_deliveries = False
+        # This has the members that have reached their callers, by the number of their confirmation.
+        self._confirm_at: dict[int, float] = {}
         # The space of each slot's last answer, if that is large and its shard still keeps it.
         self._large_answers: dict[int, int] = {}
         self._seq = 0
@@ -549,22 +551,28 @@ class Engine:
             self._confirm(confirmation)
         else:
             self._won.confirmations[confirmation["slot"]] = confirmation
-            self._await_delivery(weakref.ref(call), confirmation, math.inf)
+            self._await_deliveries()
 
-    def _await_delivery(
-        self, ref: weakref.ref[Call[Any]], confirmation: Message, due: float
-    ) -> None:
+    def _await_deliveries(self) -> None:
         """Keep the engine awake, since each tick confirms the takes that nothing refers to."""
-        take = ref()
-        if take is None or self._won.confirmations.get(confirmation["slot"]) is not confirmation:
-            return
-        if not take.prize:
-            due = min(due, self.clock.now + _SURELY_DELIVERED_AFTER)
-        if self.clock.now >= due and self._won.remove(take):
-            self._confirm(confirmation)
-        else:
-            again = partial(self._await_delivery, ref, confirmation, due)
-            self.clock.after(_LOOK_IF_DELIVERED_AFTER, again)
+        if self._won.confirmations and not self._awaits_deliveries:
+            self._awaits_deliveries = True
+            thousands = len(self._won) // 1000
+            self.clock.after(_LOOK_IF_DELIVERED_AFTER * (1 + thousands), self._confirm_delivered)
+
+    def _confirm_delivered(self) -> None:
+        before, self._confirm_at = self._confirm_at, {}
+        for take in self._won.takes():
+            confirmation = self._won.confirmations.get(take.request["slot"])
+            if confirmation is None or take.prize:
+                continue
+            due = before.get(confirmation["seq"], self.clock.now + _SURELY_DELIVERED_AFTER)
+            if self.clock.now < due:
+                self._confirm_at[confirmation["seq"]] = due
+            elif self._won.remove(take):
+                self._confirm(confirmation)
+        self._awaits_deliveries = False
+        self._await_deliveries()
 
     def _confirm(self, confirmation: Message) -> None:
         undo = Call(confirmation, ignore)

@@ -33,7 +33,7 @@ from .fork import no_fork
 from .gate import Gate
 from .holdings import Fate
 from .stream import Stream
-from .undo import holds_group_back
+from .undo import has_members
 
 _READ_BYTES = 1 << 16
 _WRITE_BYTES = 1 << 18
@@ -153,12 +153,15 @@ class Link:
         That cannot go first, since an interrupt on the way out must still undo the take.
         """
         result = call.collect()
-        if call.reply and "notes" in call.reply and holds_group_back(call.request, call.reply):
+        if has_members(call):
             written = threading.Lock()
             written.acquire()
-            self._post(partial(self._announce_delivery, call.request, written.release))
+            self.announce_delivery(call, written.release)
             written.acquire(timeout=_ANNOUNCE_SECONDS)
         return result
+
+    def announce_delivery(self, take: Call[Any], on_written: Callable[[], object]) -> None:
+        self._post(partial(self._announce_delivery, take.request, on_written))
 
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
         self._post(partial(self._engine.abandon, call, on_settled))

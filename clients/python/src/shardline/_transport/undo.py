@@ -43,6 +43,11 @@ def holds_group_back(request: Message, reply: Message) -> bool:
     return any("g" in note for note in reply.get("notes", ()))
 
 
+def has_members(call: Call[Any]) -> bool:
+    reply = call.reply
+    return reply is not None and "notes" in reply and holds_group_back(call.request, reply)
+
+
 def undo_of(take: Message) -> Message:
     same = {
         key: take[key] for key in ("slot", "stamp", "space", "pattern", "attempt") if key in take
