@@ -3,7 +3,7 @@ that overlap, wait for room in a healthy part of a wide bag. A finish that adds 
 CONTROL=1 leaves out the clients' updates."""
 
 from placed import *
-import itertools, shardline
+import itertools, shardline, shardline.updates
 
 with Cluster(nodes=5, shards=8) as c:
     c.http().call("PATCH", "/v1/spaces/default", {"max_bytes": 1 << 30})
@@ -42,7 +42,7 @@ with Cluster(nodes=5, shards=8) as c:
         ),
     )
     key = max(keys)
-    grow = lambda n: shardline.connect(c.addrs[via]).set((SUM, key, int if n % 2 else 0, str), (SUM, key, 0, "x" * 40_000), timeout=50)
+    grow = lambda n: shardline.connect(c.addrs[via]).update(shardline.updates.set((SUM, key, int if n % 2 else 0, str), (SUM, key, 0, "x" * 40_000)), timeout=50)
     for n in range(0 if CONTROL else 30):
         threading.Thread(target=grow, args=(n,), daemon=True).start()
         time.sleep(0.05)

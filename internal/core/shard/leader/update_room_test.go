@@ -100,14 +100,13 @@ func TestAFinishPassesDeferredUpdatesOfAnotherBatchAndThoseKeepTheirOrder(t *tes
 
 // Each update is logged while it would not grow, behind an entry that gives it a small match.
 func TestAnUpdateNeedsRoomForAMatchThatComesAfterItIsLogged(t *testing.T) {
-	small := func(w *wideRig, shard uint32) {
-		w.at(shard, w.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("a", 5, []byte{})}}}}))
-	}
 	for name, race := range map[string]func(w *wideRig) *command.Answer{
 		"an update": func(w *wideRig) *command.Answer {
+			w.putRelative(0, 5, make([]byte, 1000))
+			finish := w.finishing(0, settingBytes(5, 1))
 			w.withholdRoom()
 			w.shards[0].slow = true
-			small(w, 0)
+			w.at(0, finish)
 			return w.at(0, w.updating(settingBytes(5, 1000)))
 		},
 		"a round": func(w *wideRig) *command.Answer {
