@@ -217,15 +217,6 @@ func (m *Machine) runTrials(c *command.Try, d *command.Decision) (outcomes []com
 	return outcomes
 }
 
-// defersTrial reports whether a client's update lacks room under a quota for now. Its home will send it again.
-func (m *Machine) defersTrial(space uint64, trial *command.Trial, d *command.Decision) bool {
-	if d.Deferred == 0 || trial.IsEffect {
-		return false
-	}
-	grows, _ := m.UpdateGrows(space, &trial.Update, d)
-	return grows
-}
-
 // tryEffect gives up a sum that overflows, since the next add looks for its parked parts at the home.
 func (m *Machine) tryEffect(space uint64, u *wire.Update) command.Outcome {
 	outcome := command.Outcome{Status: m.update(space, u, nil, refuseOverflow).Status}
