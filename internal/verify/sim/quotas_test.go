@@ -98,6 +98,11 @@ func TestAQuotaIsConfirmedOnlyOnceEveryShardEnforcesIt(t *testing.T) {
 	_, err := perform(0, nil, func(s *simulation, t *world.Task) {
 		o, _ := s.newOutage(t)
 		heal := o.begin()
+		for !o.gateway.ask(t, admin.ListMembers, nil, nil) { // The outage must spare the catalog, which every change needs.
+			heal()
+			s.mend(t)
+			heal = o.begin()
+		}
 		c := s.newClientAt(o.gateway)
 		set := func(change admin.SpaceChange, maxWait time.Duration) *call {
 			change.Name = "keyed"
