@@ -62,3 +62,11 @@ func TestASettingIsNotAskedAgainBeforeAFrozenNodeHasReadItsCancel(t *testing.T) 
 	r.pass(time.Second)
 	require.Equal(t, 1, asks)
 }
+
+// The age of a request is negative once its client has been advised to move, and some delays go by that age.
+func TestATimerWithANegativeDelayRuns(t *testing.T) {
+	r, hasRun := newRig(t, wire.LatestVersion), false
+	r.gateway.after(-time.Second, func() { hasRun = true })
+	r.pass(time.Second)
+	require.True(t, hasRun)
+}

@@ -197,6 +197,6 @@ func (g *Gateway) Tick() {
 
 // after runs f once about d has passed, and no sooner than the next tick.
 func (g *Gateway) after(d time.Duration, f func()) {
-	due := g.ticks + max(1, uint64(d/env.TickInterval))
+	due := g.ticks + uint64(max(1, d/env.TickInterval))
 	g.timers[due] = append(g.timers[due], f)
 }
