@@ -90,7 +90,13 @@ def test_errors_are_sorted_as_the_shared_table_says():
 
 @pytest.mark.parametrize("code", ["overloaded", "outcome_unknown"])
 @pytest.mark.parametrize("loop", [by_jobs, by_finish, by_work])
-def test_a_loop_repeats_every_request_whose_error_will_pass(space, proxy, behind_proxy, loop, code):
+@pytest.mark.parametrize("check", [wire.COUNT, wire.SCAN], ids=["count", "scan"])
+def test_a_loop_repeats_every_request_whose_error_will_pass(
+    space, proxy, behind_proxy, loop, code, check
+):
+    if check == wire.SCAN:  # A loop scans the bag of floats only if that is not empty.
+        space.out("job", 0.5)
+        space.claim("job", float, detached=True, lease=600)
     space.out_many([("job", 0), ("param", 1)])
     refused = {None, wire.PING}
 
@@ -102,7 +108,7 @@ def test_a_loop_repeats_every_request_whose_error_will_pass(space, proxy, behind
 
     proxy.answer = refuse_each_kind_once
     loop(behind_proxy, until_done=True, tries=1, reads=[(str, 1)])
-    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.COUNT} <= refused
+    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.COUNT, check} <= refused
     assert_done_once(space, 1)
 
 

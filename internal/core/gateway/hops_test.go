@@ -56,6 +56,27 @@ func TestAListingOfClaimsPassesEmptyShardsAllAtOnce(t *testing.T) {
 	require.LessOrEqual(t, total, 11)
 }
 
+func TestASlowListingOfNoClaimsEndsItsPageWithACursor(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	w, request := r.connect(1), wire.Request{Op: wire.OpHeld, Pattern: encode(tuple.Int)}
+	asked := map[uint32]bool{}
+	serve := func(call *leaderCall) {
+		if len(asked) == 0 {
+			r.pass(longestPage)
+		}
+		asked[call.shard] = true
+		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: new(command.Shown)})
+	}
+	for _, hasCursor := range []bool{true, false} {
+		w.send(request)
+		_, page := w.hopsToReply(serve)
+		require.Empty(t, page.Code)
+		require.Equal(t, hasCursor, len(page.Cursor) > 0)
+		request.Cursor = page.Cursor
+	}
+	require.Len(t, asked, int(r.placement.Shards))
+}
+
 // movingShards have no match. Before each of the first passes of rechecks, one of them loses its watch.
 type movingShards struct {
 	losses int

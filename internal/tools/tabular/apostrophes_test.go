@@ -35,6 +35,8 @@ func TestAConstantFirstCellDoesNotMakeNumbersText(t *testing.T) {
 	checkOutcomes(t, []outcome{
 		{file: header + rows, rows: want, Options: Options{Header: new(true)}},
 		{file: header + rows, rows: want, Options: Options{Header: new(true), NameFirst: true}},
+		{file: rows, refusal: "may be int or exported text", Options: Options{Header: new(false)}},
+		{file: rows, rows: want, Options: Options{Header: new(false), Types: []tuple.Kind{tuple.Any, tuple.Int}}},
 	})
 }
 
