@@ -2,13 +2,18 @@ package server_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
+	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -40,16 +45,33 @@ func TestALimitedTokenGetsTheAdministratorsRepliesInItsOwnSpace(t *testing.T) {
 	require.EqualValues(t, 2, second[1])
 }
 
+const secondSpace = "second"
+
 // Each token has a fresh cluster, so that both meet the same state.
 func TestALimitedTokenGetsTheAdministratorsReplyToEveryKindOfRequest(t *testing.T) {
 	t.Parallel()
 	own, shared := startSecure(t, 1), startSecure(t, 1)
 	want := tourRequests(t, own, own.token)
-	got := tourRequests(t, shared, shared.newToken("tenant", "--role", "admin", "--space", admin.DefaultSpace))
+	tenant := shared.newToken("tenant", "--role", "admin", "--space", admin.DefaultSpace, "--space", secondSpace)
+	got := tourRequests(t, shared, tenant)
 	for op := wire.OpPing; op <= wire.LastOp; op++ {
 		require.NotEmpty(t, want[op], "tourRequests must send operation %d", op)
 		require.Equal(t, want[op], got[op], "operation %d", op)
 	}
+
+	c := shared.dial(0, shared.tls).greet(hello(tenant, rand.Uint64()))
+	for i, command := range operatorsCommands {
+		reply := c.call(wire.Request{Op: wire.OpAdmin, Seq: uint64(i + 1), Name: command, Body: []byte(`{"name":"default"}`)})
+		require.EqualValues(t, errcode.Forbidden, reply.Code, command)
+		require.Empty(t, reply.Body, command)
+	}
+}
+
+// operatorsCommands are all the administrative commands that tourCommands leaves out.
+var operatorsCommands = []string{
+	admin.SetSpace, admin.SetBag, admin.ListSettings, admin.PutSetting, admin.DeleteSetting,
+	admin.ListMembers, admin.DrainNode, admin.RemoveNode, admin.VouchNode, admin.RebuildCatalog,
+	admin.InspectNode, admin.PauseNode, admin.EnterBranch, admin.BeginBackup, admin.ReadBackup, admin.KeepBackup, admin.EndBackup,
 }
 
 // tourRequests has every kind of request succeed, and returns the replies.
@@ -62,7 +84,11 @@ func tourRequests(t *testing.T, f *fixture, token string) map[wire.Op][]wire.Rep
 		r.Space, r.Seq = space, seq
 		reply := c.call(r)
 		require.Empty(t, reply.Code, reply.Message)
-		replies[r.Op] = append(replies[r.Op], withoutChance(reply))
+		plain := withoutChance(reply)
+		if r.Op == wire.OpAdmin {
+			plain.Message, plain.Body = r.Name+" "+steadyBody(t, r.Name, reply.Body), nil
+		}
+		replies[r.Op] = append(replies[r.Op], plain)
 		return reply
 	}
 	jobs, job := encoded(t, `("job", ?int)`), encoded(t, `("job", 1)`)
@@ -103,13 +129,65 @@ func tourRequests(t *testing.T, f *fixture, token string) map[wire.Op][]wire.Rep
 	ask(wire.Request{Op: wire.OpGetPiece, Value: &value})
 	ask(wire.Request{Op: wire.OpValues})
 	ask(wire.Request{Op: wire.OpDeleteValue, Value: &value})
+	tourCommands(t, ask)
 	return replies
 }
 
-// withoutChance keeps of each time, secret and cursor only whether it is there.
+// tourCommands sends every administrative command that a limited token may use.
+func tourCommands(t *testing.T, ask func(wire.Request) wire.Reply) {
+	order := func(command string, body any) []byte {
+		text, err := json.Marshal(body)
+		require.NoError(t, err)
+		return ask(wire.Request{Op: wire.OpAdmin, Name: command, Body: text}).Body
+	}
+	current := func() admin.Space {
+		return admin.Space{ID: ask(wire.Request{Op: wire.OpSpace, Name: secondSpace}).Space}
+	}
+	ask(wire.Request{Op: wire.OpAdmin, Name: admin.GetStatus})
+	ask(wire.Request{Op: wire.OpAdmin, Name: admin.ListBags})
+	order(admin.CreateSpace, admin.Space{Name: secondSpace, Keys: map[string]int{"job": 1}})
+	for _, command := range []string{admin.Pause, admin.Unpause} {
+		order(command, admin.PauseChange{Name: secondSpace, Pattern: encoded(t, `("job", ?int)`)})
+		order(admin.ListSpaces, admin.SpaceQuery{})
+	}
+	for _, command := range []string{admin.EmptySpace, admin.DropSpace} {
+		order(command, current())
+		order(admin.ListSpaces, admin.SpaceQuery{})
+	}
+}
+
+// newSpaceID matches the ID of any space but the first, which comes from the clock.
+var newSpaceID = regexp.MustCompile(`"id":\d\d+`)
+
+// steadyBody leaves out of a command's answer what differs between two clusters, or with the time.
+func steadyBody(t *testing.T, command string, body []byte) string {
+	var steady any
+	switch command {
+	case admin.GetStatus:
+		var status admin.Status
+		require.NoError(t, json.Unmarshal(body, &status))
+		steady = []any{status.Cluster != "", status.ClusterVersion, len(status.Nodes), len(status.Shards)}
+	case admin.ListBags:
+		var all admin.Bags
+		require.NoError(t, json.Unmarshal(body, &all))
+		jobs := slices.IndexFunc(all.Bags, func(b admin.Bag) bool { return slices.Equal(b.Pattern, encoded(t, `("job", ?int)`)) })
+		require.NotEqual(t, -1, jobs)
+		bag := all.Bags[jobs]
+		steady = []uint64{bag.Space, bag.Waiting + bag.Claimed, bag.Done, bag.Parked}
+	case admin.DropSpace: // The answer has no fields, and a limited token gets them as zeros.
+		steady = new(admin.Space)
+		require.NoError(t, json.Unmarshal(body, steady))
+	default:
+		return newSpaceID.ReplaceAllString(string(body), `"id":new`)
+	}
+	return fmt.Sprint(steady)
+}
+
+// withoutChance keeps of each time, secret, cursor and new space's ID only whether it is there.
 func withoutChance(reply wire.Reply) (plain wire.Reply) {
 	_ = wire.Decode(wire.Append(nil, &reply), &plain) // It was just encoded.
 	plain.Stamp, plain.WaitedMillis, plain.Cursor = min(reply.Stamp, 1), 0, make([]byte, min(len(reply.Cursor), 1))
+	plain.Space = min(reply.Space, 2)
 	for i, claim := range reply.Claims {
 		plain.Claims[i].Secret = min(claim.Secret, 1)
 	}
