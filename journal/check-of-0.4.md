@@ -26,7 +26,7 @@ One promise became weaker: a claim may now last one lease, and not six, if its s
 
 ## Method
 
-The project's second checker differed from its original only in allowing parked jobs in `wait`, and in comments. Five workloads, three faults and the upgrade were then added, as [a patch](check-of-0.4.patch).
+The project's second checker differed from its original only in allowing parked jobs in `wait`, and in comments. Five workloads, three faults and the upgrade were then added, and are now part of it.
 The recoveries lose nothing by construction: the two nodes that are given up are first cut from each other, so the third replica has every confirmed write.
 
 Clients and nodes shared four cores of a busy 32-core machine. The checker asks for six, so `-rate` was 0.3 to 0.5, and the cores were still mostly over 80% busy. Every run had `-strict` and Python.

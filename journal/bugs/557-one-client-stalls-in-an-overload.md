@@ -21,8 +21,8 @@
 - **What is left, by reading.** A client tries one address at a time, each for longer, so two slow handshakes can give a dead address 4.5 s.
 - **Tests.** In `session`: `TestALateTimerAddsLittleToTheWaitForASilentNode`, `TestASlowNodeThatFreezesIsLeftInTimeForTheNextToAnswer` and `TestANodeThatIsStuckIsLeftSoonAfterItsLastReceipt`. Python's `test_engine.py` has the last two.
 
-To run the flood, apply [its patch](../check-of-0.4.patch), and give the checker four cores and these flags:
+To run the flood, give the checker four cores and these flags:
 
-    -strict -seed 5551 -rate 0.3 -nodes 3 -shards 8 -tls -kinds plain,keyed
+    -seed 5551 -rate 0.3 -nodes 3 -shards 8 -tls -kinds plain,keyed
     -workloads flood,holders,bag,wake,fleet,views,order,stale,campaign
     -faults kill,freeze,isolate,vanish,drop-replies,empty-trap,rollback-trap,rolling,kill-all

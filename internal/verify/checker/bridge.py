@@ -40,6 +40,14 @@ def serve(q):
     named, delay = {**timed, "id": q.get("id")}, q.get("delay_ms", 0) / 1000
     schedule = {"priority": q.get("priority", 0), "delay": delay}
     match op:
+        case "out" if "then" in q:
+            return space.group(q["tuples"], q["then"], allow_parked=q.get("allow_parked", False), **schedule, **named)
+        case "watch":
+            watch = space.watch(*p, since=q.get("cursor"), **timed)
+            return {"tuples": [next(watch) for _ in range(q["max"])], "cursor": watch.cursor}
+        case "pause" | "unpause":
+            getattr(space, op)(*p, **timed)
+            return None
         case "out":
             return space.out_many(q["tuples"], **schedule, **named)
         case "in" | "inp" if "max" in q:
@@ -56,7 +64,10 @@ def serve(q):
             return {"claims": [{"claim": j.id, "tuple": j.tuple, "failures": j.failures, "priority": j.priority, "reads": j.reads} for j in jobs]}
         case "finish":
             jobs = [space.resume(c) for c in q.get("claims") or [q["claim"]]]
-            jobs[0].out_many(q.get("tuples", ()), **schedule)
+            if "then" in q:
+                jobs[0].group(q["tuples"], q["then"], allow_parked=q.get("allow_parked", False), **schedule)
+            else:
+                jobs[0].out_many(q.get("tuples", ()), **schedule)
             for u in q.get("updates", ()):
                 jobs[0].update(change(u))
             return space.finish_many(jobs, **named) if "claims" in q else jobs[0].finish(**named)
@@ -70,7 +81,7 @@ def serve(q):
             counts = space.count(*p, **timed)
             return {**counts._asdict(), "delayed": counts.delayed}
         case "wait":
-            return space.wait(*p, after=[tuple(pattern(a)) for a in q.get("after", ())], allow_parked=True, **timed)
+            return space.wait(*p, after=[tuple(pattern(a)) for a in q.get("after", ())], allow_parked=q.get("allow_parked", False), **timed)
         case "scan":
             return {"tuples": list(space.scan(*p, **timed))}
         case "parked":

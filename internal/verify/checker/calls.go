@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -134,6 +135,10 @@ type Req struct {
 	Lowest               bool
 	Claims               []string // of a finish of several
 	Reads, After         []Tup
+	Then                 Tup // makes Tuples a group
+	AllowParked          bool
+	Keep, Size           int
+	Ref                  string
 	Job                  Tup // the claimed tuple, for the record only
 }
 
@@ -146,6 +151,7 @@ type Resp struct {
 	Jobs      []Job // more about each of Tuples, for a claim, parked and held
 	N         int   // moved, removed, requeued or taken back
 	Cursor    string
+	Refs      []string
 }
 
 // Job is what is said of a claimed or parked tuple. A read that was not made is the empty tuple.
@@ -174,6 +180,7 @@ func (e *Ev) ok() bool { return e.A.Code == "" }
 
 func (e *Ev) String() string {
 	q, a := e.Q, e.A
+	q.Cursor, a.Cursor = q.Cursor[max(0, len(q.Cursor)-8):], a.Cursor[max(0, len(a.Cursor)-8):]
 	q.Tuples, a.Tuples, a.Jobs, a.Claims = head(q.Tuples), head(a.Tuples), head(a.Jobs), head(a.Claims)
 	return fmt.Sprintf("[%.4f %.4f] %s %s%s ->%s", e.T0.Seconds(), e.T1.Seconds(), e.Who, e.Tag, setFields(q), setFields(a))
 }
@@ -193,6 +200,9 @@ func (q *Req) effects() (e sl.Effects) {
 	for _, t := range q.Tuples {
 		e.Outs = append(e.Outs, sl.Tuple(t))
 	}
+	if q.Then != nil {
+		e.Groups, e.Outs = []sl.Group{{Members: e.Outs, Then: sl.Tuple(q.Then), AllowParked: q.AllowParked}}, nil
+	}
 	for _, u := range q.Upd {
 		e.Updates = append(e.Updates, u.library())
 	}
@@ -200,7 +210,7 @@ func (q *Req) effects() (e sl.Effects) {
 }
 
 func (q *Req) blocks() bool {
-	return q.Op == "in" || q.Op == "rd" || q.Op == "claim" || q.Op == "wait" || q.Op == "update" && q.Upd[0].Initial == nil
+	return q.Op == "in" || q.Op == "rd" || q.Op == "claim" || q.Op == "wait" || q.Op == "watch" || q.Op == "update" && q.Upd[0].Initial == nil
 }
 
 // Caller is a Go client that may roam, one that is pinned to a node, a Python client, or HTTP to one node.
@@ -214,7 +224,9 @@ type Caller struct {
 
 func failure(err error) (a Resp) {
 	if err != nil {
-		if a.Code, a.Msg = sl.ErrorCode(err), err.Error(); a.Code == "" {
+		if a.Code, a.Msg = sl.ErrorCode(err), err.Error(); errors.Is(err, sl.ErrParked) {
+			a.Code = "parked"
+		} else if a.Code == "" {
 			a.Code = "other"
 		}
 	}
@@ -240,6 +252,10 @@ func viaLibrary(ctx context.Context, client *sl.Client, q Req) Resp {
 	}
 	switch q.Op {
 	case "out":
+		if q.Then != nil {
+			err = c.OutGroup(ctx, q.effects().Groups[0], schedule...)
+			break
+		}
 		err = c.OutMany(ctx, q.effects().Outs, schedule...)
 	case "in":
 		if q.Max > 0 {
@@ -287,7 +303,11 @@ func viaLibrary(ctx context.Context, client *sl.Client, q Req) Resp {
 	case "count":
 		a.Counts, err = c.Count(ctx, p)
 	case "wait":
-		err = c.Wait(ctx, p, sl.After(patterns(q.After)...), sl.AllowParked())
+		opts := []sl.Option{sl.After(patterns(q.After)...)}
+		if q.AllowParked {
+			opts = append(opts, sl.AllowParked())
+		}
+		err = c.Wait(ctx, p, opts...)
 	case "requeue":
 		a.N, err = c.Requeue(ctx, p)
 	case "move":
@@ -330,7 +350,7 @@ func viaLibrary(ctx context.Context, client *sl.Client, q Req) Resp {
 	case "drop":
 		err = c.DropSpace(ctx, q.Space)
 	default:
-		panic(q.Op)
+		many, err = viaLibraryToo(ctx, c, claim, q, &a)
 	}
 	if err != nil {
 		return failure(err)
@@ -379,7 +399,8 @@ func (q Req) body() map[string]any {
 	}
 	for k, v := range map[string]any{"id": q.ID, "claim": q.Claim, "claims": q.Claims, "pattern": q.Pat, "tuples": q.Tuples, "updates": q.Upd,
 		"max": q.Max, "tries": q.Tries, "lease_ms": q.Lease.Milliseconds(), "max_age_ms": q.MaxAge.Milliseconds(), "delay_ms": q.Delay.Milliseconds(),
-		"priority": q.Priority, "to_space": q.To, "cursor": q.Cursor, "field": q.Field, "lowest": q.Lowest, "reads": q.Reads, "after": q.After} {
+		"priority": q.Priority, "to_space": q.To, "cursor": q.Cursor, "field": q.Field, "lowest": q.Lowest, "reads": q.Reads, "after": q.After,
+		"then": q.Then, "allow_parked": q.AllowParked} {
 		if !reflect.ValueOf(v).IsZero() {
 			body[k] = v
 		}
@@ -389,6 +410,9 @@ func (q Req) body() map[string]any {
 
 func (r *Run) viaHTTP(ctx context.Context, addr string, q Req) Resp {
 	body := q.body()
+	if q.Op == "wait" { // Over HTTP it counts the parked jobs, and leaves the rest to its caller.
+		delete(body, "allow_parked")
+	}
 	// Half of the calls with a deadline tell the node of it. The others hang up.
 	if deadline, has := ctx.Deadline(); has && rand.N(2) == 0 {
 		body["timeout_ms"] = max(time.Until(deadline).Milliseconds(), 1)
@@ -402,7 +426,11 @@ func (r *Run) viaHTTP(ctx context.Context, addr string, q Req) Resp {
 	if err != nil {
 		return Resp{Code: "transport", Msg: err.Error()}
 	}
-	return parseReply(text)
+	a := parseReply(text)
+	if q.Op == "wait" && a.Counts.Parked > 0 && !q.AllowParked {
+		a.Code = "parked"
+	}
+	return a
 }
 
 func parseReply(text []byte) (a Resp) {
@@ -461,6 +489,8 @@ func parseReply(text []byte) (a Resp) {
 func (r *Run) send(ctx context.Context, c *Caller, q Req) Resp {
 	q = r.noteBags(q)
 	switch r.ops.Add(1); {
+	case c == shell:
+		return r.viaShell(ctx, q)
 	case c.bridge != nil:
 		return r.viaPython(ctx, c.bridge, q)
 	case c.client == nil:
@@ -501,6 +531,13 @@ func (r *Run) callersFor(q Req) func() *Caller {
 	switch {
 	case q.Op == "move" || q.Op == "requeue" || q.Op == "take_back" || q.Op == "scan" || q.Op == "held" || q.Op == "parked":
 		return func() *Caller { return pick(r.webs) }
+	case strings.Contains(q.Space, "mix-"):
+		return func() *Caller {
+			if q.ID != "" && shellCan(q) && rand.N(12) == 0 {
+				return shell
+			}
+			return r.anyone()
+		}
 	case q.Op != "finish" || q.priority() == 0 && q.Delay == 0:
 		return r.anyone
 	case len(r.pythons) > 0 && strings.HasSuffix(q.ID, "7"):
@@ -546,7 +583,9 @@ func (r *Run) insist(q Req) *Ev {
 			patience = time.Microsecond
 		}
 		try := r.hasty(r.callersFor(q)(), q, patience)
-		if e.Who += try.Who + ","; !undecided(try.A.Code) || r.ctx.Err() != nil {
+		// In mix, a client's first call after an empty gets no_space, which says nothing of another client's try.
+		isStale := try.A.Code == "no_space" && strings.Contains(q.Space, "mix-") && q.ID != "" && q.Claim == "" && q.Claims == nil && now() < e.T0+time.Minute
+		if e.Who += try.Who + ","; !undecided(try.A.Code) && !isStale || r.ctx.Err() != nil {
 			e.A, e.T1 = try.A, try.T1
 			return e
 		}
@@ -570,7 +609,14 @@ func (r *Run) named(q Req) *Ev {
 	both.Go(func() { twin = r.insist(q) })
 	e := r.insist(q)
 	both.Wait()
-	if !sameAnswer(e, twin) && r.ctx.Err() == nil {
+	// A client's first call after an empty gets no_space, and a quota's refusal does not use a name up.
+	isPassing := func(e *Ev) bool {
+		return e.A.Code == "disk_full" || e.A.Code == "no_space" && strings.Contains(q.Space, "mix-")
+	}
+	if isPassing(e) {
+		e, twin = twin, e
+	}
+	if !sameAnswer(e, twin) && !isPassing(twin) && r.ctx.Err() == nil {
 		r.violate("one-answer-per-id", "two callers at once:\n%v\n%v", e, twin)
 	}
 	e.T0, e.T1 = min(e.T0, twin.T0), min(e.T1, twin.T1)
@@ -600,7 +646,7 @@ func (r *Run) sure(q Req) *Ev {
 		return r.plain(r.either(), q)
 	}
 	switch q.Op {
-	case "rd", "rdp", "count", "wait", "top", "renew":
+	case "rd", "rdp", "count", "wait", "top", "renew", "watch":
 		return r.insist(q)
 	case "scan", "held", "parked":
 		return r.paged(q)

@@ -13,7 +13,7 @@ import (
 )
 
 // In a wide space, the bags that a keyed space would spread by their keys are made wide. They are held to the same rules,
-// except that equal keys have no order. Each is now and then ordered to drain, and then widened again.
+// except that they have no order. Each is now and then ordered to drain, and then widened again.
 
 // wideBags is the owner of those bags.
 type wideBags struct {
