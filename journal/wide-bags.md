@@ -97,7 +97,7 @@ which has no key, and are for the waiting area. Every gateway judges that alike,
 A shard whose part is not open, or whose disk is full, logs a miss [`UNLOGGED_MISS`]. **Every gateway then makes the next attempt at the home,** which never misses. Since that choice is fixed, no client or record has to remember it.
 
 - **Unnamed.** A reply's hint names the shard for the client's next `out` of that signature. A library of release 0.3 ignores it, so its tuples go to the home.
-- **Named.** For a batch of 4 KiB or more, the gateway enters an attempt with `Advance`, and sends the tuples to that shard. That costs the home a small entry. `load` spreads in this way with no change of its own.
+- **Named.** For a batch of 4 KiB or more, the gateway enters an attempt with `Advance`, and sends the tuples to that shard. That costs the home a small entry. `load` spreads in this way with no change of its own. From version 5 the entry is a `Redirect`, which also serves groups and can follow a miss while the home is full ([1350](bugs/1350-named-outs-of-wide-bags.md)).
 
 A gateway gives each open shard 64 KiB in turn, and passes over those that do not answer. So many small `out`s still share their entries.
 

@@ -17,6 +17,7 @@ type out struct {
 	lone                   tuple.Signature
 	pending                int
 	stored, lacksGroupSeed bool
+	wasRedirected          bool
 	refusal                *command.Outcome
 }
 
@@ -30,7 +31,7 @@ func (o *out) check(p *preparer) (err error) {
 		return errcode.New(errcode.Invalid, "tuples of area %d cannot have a priority or delay", o.Area)
 	}
 	if err == nil && r.fanIns.open.ID != 0 {
-		if err = o.gatherGroups(r.fanIns.open.Shard); err != nil || o.Name != "" {
+		if err = o.gatherGroups(r.fanIns.open.Shard); err != nil {
 			return err
 		}
 	}

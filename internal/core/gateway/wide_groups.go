@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// An unnamed out of groups whose members are of one wide bag makes its attempts as in wideout.go. The attempt's
+// An out of groups whose members are of one wide bag makes its attempts as in wideout.go. The attempt's
 // shard stores the members and posts the last jobs, as a finish does. Its home is the shard of its last job.
 
 // groupAttempt numbers the hints for such outs, which follow no others. A node of version 4 sends every group to

@@ -15,7 +15,8 @@ import (
 // An out runs once because all its copies go the same way. Without an attempt that is to its bag's home, however wide the bag
 // is. With one it is to the attempt's shard, and after a logged miss there, to the home, which never misses.
 // A client gets its attempt from the hint of an earlier reply, and a named out has its own entered on the home.
-// models/wide_take.pml and wide_named.pml check this.
+// While the home is full, a named out may have another entered after a miss.
+// models/wide_take.pml, wide_named.pml and wide_redirect.pml check this.
 
 var (
 	// spreadBytes is the size from which a named out is worth the entry on the home that lets it go elsewhere.
@@ -86,15 +87,43 @@ func (o *out) startWide() {
 	switch {
 	case o.hintedAttempt() != nil:
 		o.attempt(o.Attempt.Number, o.Attempt.Shard)
-	case o.Name == "" || len(o.Tuples) < spreadBytes:
+	case !o.entersAttempts():
 		o.attempt(0, o.home())
 	default:
 		if shard, _ := o.nextShard(); shard == o.home() {
 			o.attempt(0, shard)
 		} else {
-			o.callHome(&command.Advance{Request: o.identity(), Shard: shard})
+			o.enterAfter(0, shard)
 		}
 	}
+}
+
+func (o *out) entersAttempts() bool {
+	return o.Name != "" && len(o.Tuples) >= spreadBytes && (!o.hasGroups() || o.canRedirect())
+}
+
+func (o *out) canRedirect() bool { return o.gateway.clusterVersion() >= wire.Version5 }
+
+// enterAfter asks for a name's next attempt on this shard. The last one is 0, or has missed.
+func (o *out) enterAfter(last, shard uint32) {
+	request := o.identity()
+	if request.Attempt = last; o.canRedirect() {
+		o.callHome(&command.Redirect{Request: request, Shard: shard})
+	} else {
+		o.callHome(&command.Advance{Request: request, Shard: shard})
+	}
+}
+
+// goOnAfterMiss tries one more part at most, since all may be full. The client decides whether to try further.
+func (o *out) goOnAfterMiss(number uint32) {
+	if o.entersAttempts() && o.canRedirect() && !o.wasRedirected && o.isFull(o.home()) {
+		if shard, _ := o.nextShard(); !o.isFull(shard) && shard != o.home() {
+			o.wasRedirected = true
+			o.enterAfter(number, shard)
+			return
+		}
+	}
+	o.attempt(number+1, o.home())
 }
 
 func (o *out) attempt(number, shard uint32) {
@@ -115,7 +144,7 @@ func (o *out) attempt(number, shard uint32) {
 			o.start()
 		case command.Missed:
 			o.passOver(shard)
-			o.attempt(number+1, o.home())
+			o.goOnAfterMiss(number)
 		case command.Wide:
 			o.callHome(&command.Home{Request: o.namedIdentity()})
 		default:
@@ -123,8 +152,7 @@ func (o *out) attempt(number, shard uint32) {
 			if reply.Code == string(errcode.DiskFull) {
 				o.passOver(shard)
 				reply.Hint = o.hint()
-				reply.Elsewhere = reply.Hint != nil && a.Outcome.Message == command.DiskFullOn(shard).Message &&
-					!o.stripe().isFull(reply.Hint.Shard, o.gateway.env.Now())
+				reply.Elsewhere = a.Outcome.Message == command.DiskFullOn(shard).Message && o.mayFindRoom(reply.Hint)
 			}
 			o.reply(reply)
 		}
@@ -132,6 +160,20 @@ func (o *out) attempt(number, shard uint32) {
 }
 
 func (o *out) stripe() *stripe { return o.gateway.stripes[stripeKey{o.Space, string(o.lone)}] }
+
+func (o *out) isFull(shard uint32) bool {
+	s := o.stripe()
+	return s != nil && s.isFull(shard, o.gateway.env.Now())
+}
+
+// mayFindRoom reports whether a new request for these tuples would go to a shard that is not known to be full.
+func (o *out) mayFindRoom(hint *wire.Attempt) bool {
+	if o.entersAttempts() && o.canRedirect() {
+		shard, isWide := o.nextShard()
+		return isWide && !o.isFull(shard)
+	}
+	return hint != nil && !o.isFull(hint.Shard)
+}
 
 func (o *out) passOver(shard uint32) {
 	if s := o.stripe(); s != nil {

@@ -58,7 +58,7 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Ending, mayPark: true, outlivesCaller: true}
 	case *command.Acknowledge, *command.Close:
 		return demand{cost: cost, class: Ending, outlivesCaller: true}
-	case *command.Advance:
+	case *command.Advance, *command.Redirect:
 		return demand{cost: cost, class: Plain}
 	case *command.PutPiece:
 		return demand{cost: cost, class: Bulk}

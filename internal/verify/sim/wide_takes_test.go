@@ -174,14 +174,56 @@ func TestACancelRemovesTheJobsOfLiveShardsWhileOthersAreDown(t *testing.T) {
 	})
 }
 
+func TestANamedOutPassesOverAFullHomeAndIsStoredOnce(t *testing.T) {
+	playWideScript(t, 5, []string{"member"}, func(w *wideScript) {
+		const outs, size = 12, 9000
+		full := w.servers[0].node.Cluster().View().Replicas(w.homeOf("member"))[0]
+		for _, v := range w.servers {
+			if v.id == full {
+				v.Disk.NearlyFull++
+			}
+		}
+		w.operator.must(w.task, wire.Request{Op: wire.OpCount, Pattern: anyMember}) // The gateway learns the span.
+		w.task.Sleep(5*time.Second, 5*time.Second)
+		for range outs {
+			out := wire.Request{Op: wire.OpOut, Space: w.space, Name: w.newName(), Tuples: bytes.Repeat(encode("member", 1), size)}
+			reply := w.operator.do(w.task, out)
+			for tries := 0; reply.Elsewhere && tries < 8; tries++ {
+				reply = w.operator.do(w.task, out)
+			}
+			if reply.Code != "" {
+				w.unexpected("a named out beside a full disk", reply)
+			}
+			w.newClientAt(w.servers[1]).must(w.task, out)
+		}
+		require.EqualValues(t, outs*size, w.operator.must(w.task, wire.Request{Op: wire.OpCount, Pattern: anyMember}).Count)
+	})
+}
+
 func TestGroupsSpreadOverAWideBag(t *testing.T) {
+	var hint *wire.Attempt
+	expectGroupsToSpread(t, func(w *wideScript, out wire.Request) {
+		out.Attempt = hint
+		hint = w.operator.must(w.task, out).Hint
+	})
+}
+
+func TestNamedGroupsSpreadOverAWideBagAndAreStoredOnce(t *testing.T) {
+	expectGroupsToSpread(t, func(w *wideScript, out wire.Request) {
+		out.Name = w.newName()
+		w.operator.must(w.task, out)
+		w.operator.must(w.task, out)
+	})
+}
+
+func expectGroupsToSpread(t *testing.T, write func(w *wideScript, out wire.Request)) {
 	playWideScript(t, 3, []string{"member"}, func(w *wideScript) {
 		const groups, size = 13, 9000
 		members := bytes.Repeat(encode("member", 1), size)
-		var hint *wire.Attempt
 		for i := range groups {
-			hint = w.operator.must(w.task, wire.Request{Op: wire.OpOut, Attempt: hint, Tuples: wire.Schedule{}.AppendGroup(nil, encode("last", i), members)}).Hint
+			write(w, wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{}.AppendGroup(nil, encode("last", i), members)})
 		}
+		require.EqualValues(t, groups*size, w.operator.must(w.task, wire.Request{Op: wire.OpCount, Pattern: anyMember}).Count)
 		shards := map[uint32]bool{}
 		for left := uint64(groups * size); left > 0; {
 			take := w.operator.start(wire.Request{Op: wire.OpIn, Space: w.space, Pattern: anyMember, Max: size}, forever)

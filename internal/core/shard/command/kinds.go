@@ -59,6 +59,7 @@ const (
 	KindSetCap      Kind = 37
 	KindTrim        Kind = 38
 	KindBeginTenure Kind = 39
+	KindRedirect    Kind = 29
 
 	KindMendValues  Kind = 55
 	KindBeginPut    Kind = 57
@@ -170,6 +171,7 @@ var kinds = [Kinds]struct {
 	KindArrived:     {empty[Arrived], wire.Version5},
 	KindConvert:     {empty[Convert], wire.Version5},
 	KindConverted:   {empty[Converted], wire.Version5},
+	KindRedirect:    {empty[Redirect], wire.Version5},
 	KindRenumber:    {empty[Renumber], wire.Version3},
 	KindPutOff:      {empty[PutOff], wire.Version5},
 	KindMarkTaken:   {empty[MarkTaken], wire.Version5},

@@ -4,13 +4,20 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Out Update Inquire
+//msgp:tuple Out Redirect Update Inquire
 
 // Out stores tuples.
 type Out struct {
 	Request
 	Area   wire.Area
 	Parcel Parcel
+}
+
+// Redirect is an Advance for a named out. Its home then answers Wide to the attempts up to the new one, which
+// are made elsewhere. The answer is Directed if the name has its outcome there.
+type Redirect struct {
+	Request
+	Shard uint32
 }
 
 // Update changes the oldest match of a pattern.
@@ -24,6 +31,7 @@ type Inquire struct{ Request }
 
 //revive:disable:exported
 
-func (*Out) Kind() Kind     { return KindOut }
-func (*Update) Kind() Kind  { return KindUpdate }
-func (*Inquire) Kind() Kind { return KindInquire }
+func (*Out) Kind() Kind      { return KindOut }
+func (*Redirect) Kind() Kind { return KindRedirect }
+func (*Update) Kind() Kind   { return KindUpdate }
+func (*Inquire) Kind() Kind  { return KindInquire }

@@ -53,6 +53,8 @@ func init() {
 		command.KindAdvance: {serve: l.propose, diskFull: typed(l.withholdAdvance)},
 		command.KindHome:    {serve: l.confirm, confirmed: typed(l.answerHome)},
 
+		command.KindRedirect: {serve: l.propose, diskFull: l.withholdRedirect},
+
 		// Reads and probes
 		command.KindRead:        {serve: typed(l.acceptRead), confirmed: l.serveRead},
 		command.KindBagVersions: {serve: l.confirm, confirmed: typed(l.answerVersions)},

@@ -41,6 +41,8 @@ func (l *leader) withholdAdvance(c *call, asked *command.Advance) {
 	c.DiskFull = asked.Attempt == 0 && !asked.LeavesNameOpen() && !l.admitsEmptyRecord(c)
 }
 
+func (l *leader) withholdRedirect(c *call) { c.DiskFull = !l.admitsEmptyRecord(c) }
+
 // withholdMove refuses a move, since that leaves its tuples' old copies behind, among others that stay.
 func (l *leader) withholdMove(c *call, asked *command.Take) {
 	c.DiskFull = c.DiskFull || asked.Move != nil

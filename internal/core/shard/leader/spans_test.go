@@ -109,6 +109,26 @@ func TestANameRunsEitherItsFirstAttemptOrLaterOnes(t *testing.T) {
 	require.Empty(t, r.allItems())
 }
 
+func TestARedirectBarsItsHomeFromTheAttemptsUpToItsOwn(t *testing.T) {
+	r := newRig(t, 1) // It is the home of no wide bag.
+	do := func(number uint32, c command.Command) command.Outcome {
+		return r.do(attempt(number, withName("load", r.request(c)))).Outcome
+	}
+	for number := range uint32(2) {
+		require.Equal(t, number+1, do(number, &command.Redirect{Shard: otherShard}).Attempt)
+	}
+	require.EqualValues(t, 2, do(0, &command.Redirect{Shard: otherShard}).Attempt)
+	r.restart()
+	for number := range uint32(3) {
+		require.Equal(t, command.Wide, do(number, outOf(item{"a", 1, 1})).Status)
+	}
+	for _, number := range []uint32{3, 0} {
+		require.Equal(t, command.Done, do(number, outOf(item{"a", 1, 1})).Status)
+	}
+	require.True(t, do(2, &command.Redirect{Shard: otherShard}).Directed)
+	require.Len(t, r.allItems(), 1)
+}
+
 func TestEachLeaderRepeatsItsOrdersAndUnlistsOnlyForTheLast(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.meetPeer()

@@ -50,6 +50,8 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 	case *command.Advance:
 		needs.Record(c.Space, homePrefix+c.Name)
 		return
+	case *command.Redirect:
+		needs.Record(c.Space, homePrefix+c.Name)
 	case *command.Try:
 		needs.Record(c.Space, tryKey(c))
 	case *command.Trim:

@@ -69,3 +69,19 @@ func (m *Machine) firstOutcome(r *command.Request) command.Outcome {
 	outcome.Directed = true
 	return outcome
 }
+
+// redirect leaves its bar in the name's own record, which every attempt reads. So this shard need not be the home
+// of a wide bag, as that of a group's last job may not be. models/wide_redirect.pml checks this.
+func (m *Machine) redirect(c *command.Redirect, d *command.Decision) command.Outcome {
+	if m.Dropped(c.Space) {
+		return command.SpaceDropped()
+	}
+	if status := m.named(namePrefix, &c.Request).Status; status != command.Undecided && status != command.Wide {
+		return command.Outcome{Status: command.Done, Directed: true}
+	}
+	home := m.advance(&command.Advance{Request: c.Request, Shard: c.Shard}, d)
+	if home.Status == command.Done && home.Attempt == c.Attempt+1 {
+		m.putNamed(namePrefix, &c.Request, &command.Outcome{Status: command.Wide, Attempt: home.Attempt})
+	}
+	return home
+}

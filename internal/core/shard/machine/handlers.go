@@ -65,6 +65,7 @@ func init() {
 		command.KindObey:      plain(m.obey),
 		command.KindClosePart: plain(m.closePart),
 		command.KindRespan:    plain(m.respan),
+		command.KindRedirect:  answered(m.redirect),
 
 		command.KindSetCap:    plain(m.setCap),
 		command.KindBarClaims: answered(m.barClaims),

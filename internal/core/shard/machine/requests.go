@@ -37,9 +37,9 @@ func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 		return command.SpaceDropped(), nil
 	}
 	if c.Name != "" {
-		// A miss settles only its own attempt and those before it.
+		// A miss or a Redirect settles only its own attempt and those before it.
 		named := m.named(namePrefix, c)
-		if named.Status != command.Undecided && (named.Status != command.Missed || named.Attempt >= c.Attempt) {
+		if named.Status != command.Undecided && (named.Status != command.Missed && named.Status != command.Wide || named.Attempt >= c.Attempt) {
 			return named, nil
 		}
 	}
