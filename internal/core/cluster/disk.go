@@ -28,7 +28,7 @@ type diskWatch struct {
 	lack uint64
 	// tidied is set once data that was set aside has been removed.
 	tidied bool
-	// yielded is set once the older copies have been given up for their room.
+	// yielded is set once the older copies are being given up for their room. No other is begun then.
 	yielded bool
 }
 
@@ -50,6 +50,7 @@ func (c *Cluster) watchDisk() {
 	tidy := !c.disk.tidied && c.setAsideIsSpare()
 	disks := make([]vfs.DiskUsage, len(c.disk.dirs))
 	yield := !c.disk.yielded && (c.disk.full || c.engine.ShortOfRoom() || c.host.Unstored() > 0)
+	c.disk.yielded = c.disk.yielded || yield
 	var yielded []string
 	var usageErr, tidyErr, yieldErr error
 	c.env.Go(func() {
@@ -64,7 +65,6 @@ func (c *Cluster) watchDisk() {
 		}
 	}, func() {
 		c.disk.checking, c.disk.tidied = false, c.disk.tidied || tidy
-		c.disk.yielded = c.disk.yielded || yield
 		if len(yielded) > 0 || yieldErr != nil {
 			c.log.Warn("the disk is short of room, so the copies of this node's older data are deleted", "dirs", yielded, "error", yieldErr)
 		}

@@ -18,7 +18,7 @@ type olderCopy struct {
 
 // beginOlderCopy reports whether the node must start again to make the copy. It blocks, since the node is about to stop.
 func (c *Cluster) beginOlderCopy() bool {
-	if c.older.tried || c.older.catalog == nil || !c.me.MayRepair() || c.me.GatewayOnly {
+	if c.older.tried || c.disk.yielded || c.older.catalog == nil || !c.me.MayRepair() || c.me.GatewayOnly {
 		return false
 	}
 	c.older.tried = true
