@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,8 @@ func TestAScanThroughEmptyShardsEndsItsPageInTime(t *testing.T) {
 	w.send(wire.Request{Op: wire.OpScan, Pattern: anyJob})
 	_, first := expectCall[*command.Scan](r)
 	first.answer(status(command.Done))
+	r.endTurn()
+	r.calls = slices.DeleteFunc(r.calls, func(call *leaderCall) bool { return call.command.Kind() == command.KindRead })
 	_, second := expectCall[*command.Scan](r)
 	r.pass(longestPage)
 	second.answer(status(command.Done))

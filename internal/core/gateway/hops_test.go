@@ -218,3 +218,29 @@ func TestANewLeadersWatchStandsInIfNoMatchCameBetween(t *testing.T) {
 		require.Equal(t, want, rechecks)
 	}
 }
+
+func TestAScanPassesEmptyShardsAllAtOnce(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	w, request := r.connect(1), wire.Request{Op: wire.OpScan, Pattern: encode(tuple.Int)}
+	serve := func(call *leaderCall) {
+		switch isProbe := call.command.Kind() == command.KindRead; {
+		case call.shard == 20 || call.shard == 50:
+			call.answer(found(encode(call.shard), 1))
+		case !isProbe:
+			r.gateway.after(0, func() { call.answer(status(command.Done)) }) // A page waits for its turn.
+		case call.shard != 30: // That one waits for a shipment.
+			call.answer(status(command.None))
+		}
+	}
+	var rows []byte
+	total := 0
+	for more := true; more; more = len(request.Cursor) > 0 {
+		for w.send(request); len(w.replies) == 0; total++ {
+			r.hop(serve)
+		}
+		page := w.expectReply()
+		rows, request.Cursor = append(rows, page.Tuples...), page.Cursor
+	}
+	require.Equal(t, slices.Concat(encode(20), encode(50)), rows)
+	require.LessOrEqual(t, total, 12)
+}

@@ -58,7 +58,7 @@ func TestATimeOutClosesANamedShipmentOnlyOnceItHasStalled(t *testing.T) {
 				case *command.Turn, *command.Home:
 					call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 1, Shard: 7}})
 				case *command.Ship:
-					if asked.Take.Name != "" {
+					if asked.Name != "" {
 						shipment = call
 					}
 				case *command.Close:

@@ -63,6 +63,8 @@ type scan struct {
 	readOnly
 	walk  walk
 	endBy time.Duration
+	// isEmpty has the shards ahead that have been asked for any match, and is true of those that had none.
+	isEmpty map[uint32]bool
 }
 
 func (o *scan) check(*preparer) error { return o.checkCursor(&o.walk, o.Area) }
@@ -111,9 +113,33 @@ func (o *scan) scanFrom(cursor []byte) {
 			o.answered(a, len(a.Cursor) > 0)
 		default:
 			kept := *a
-			o.walk.step(a, func(more bool) { o.answered(&kept, more) })
+			o.walk.step(a, func(more bool) {
+				if more {
+					o.passEmpty(len(cursor) == 0 && kept.Outcome.Count == 0)
+				}
+				o.answered(&kept, more)
+			})
 		}
 	})
+}
+
+// passEmpty follows a step. After a shard with nothing to read, it asks those ahead for any match, all at once. The scan
+// does not wait for that, since a probe may wait for a shipment. The last is never passed, since its answer leads to the next step.
+func (o *scan) passEmpty(wasEmpty bool) {
+	ahead := o.walk.ahead()
+	for len(ahead) > 1 && o.isEmpty[ahead[0]] {
+		ahead = ahead[1:]
+	}
+	o.walk.shard = ahead[0]
+	end := min(len(ahead)-1, o.gateway.widest(len(o.Pattern), len(ahead)))
+	if !wasEmpty || o.isEmpty != nil || end <= 1 || o.gateway.env.Now() >= o.endBy {
+		return
+	}
+	o.isEmpty = map[uint32]bool{}
+	probe := &command.Read{Query: o.query(), IfNone: command.Probe}
+	for _, shard := range ahead[1:end] {
+		o.call(shard, probe, func(a *command.Answer) { o.isEmpty[shard] = a.Outcome.Status == command.None })
+	}
 }
 
 func (o *scan) answered(a *command.Answer, more bool) {

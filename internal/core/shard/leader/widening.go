@@ -268,7 +268,7 @@ func (l *leader) reportIdleParts() {
 			emptySince[key] = l.now()
 		case l.now()-since < l.host.widthRules.idle:
 			emptySince[key] = since
-		case !l.host.links.IsStuck(part.Home):
+		case !l.host.links.IsStuck(part.Home) && l.host.links.View().Width(bag.Space, bag.Signature) != admin.Wide: // Such a bag keeps its parts.
 			l.host.links.Call(part.Home, &command.PartReport{Bag: bag, Shard: l.shard, IsIdle: true}, nil)
 		}
 	}
