@@ -14,7 +14,11 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
-const diskCheckGap = 500 * time.Millisecond
+const (
+	diskCheckGap = 500 * time.Millisecond
+	// replacedGrace is how long tables that a compaction has replaced may be all that keeps a disk from counting as full.
+	replacedGrace = 5 * time.Second
+)
 
 // diskWatch notices a filling disk early enough for takes to go on being logged.
 type diskWatch struct {
@@ -24,6 +28,8 @@ type diskWatch struct {
 	freeBytes uint64
 	checking  bool
 	nextCheck time.Duration
+	// roomAt is when the disk last had its reserve without any replaced tables.
+	roomAt time.Duration
 	// lack is how many bytes a full disk must gain before it has room again.
 	lack uint64
 	// tidied is set once data that was set aside has been removed.
@@ -53,6 +59,8 @@ func (c *Cluster) watchDisk() {
 	c.disk.yielded = c.disk.yielded || yield
 	var yielded []string
 	var usageErr, tidyErr, yieldErr error
+	var borrowed store.Borrowed
+	wasFull := c.disk.full
 	c.env.Go(func() {
 		if yield {
 			yielded, yieldErr = c.yieldOlderCopies()
@@ -63,6 +71,10 @@ func (c *Cluster) watchDisk() {
 		for i := 0; i < len(disks) && usageErr == nil; i++ {
 			disks[i], usageErr = c.folder.FS.GetDiskUsage(c.disk.dirs[i])
 		}
+		if usageErr == nil && !wasFull && disks[0].AvailBytes < store.DiskReserve(disks[0].TotalBytes) {
+			borrowed = c.engine.Borrowed()
+			disks[0], usageErr = c.folder.FS.GetDiskUsage(c.disk.dirs[0]) // The store may just have given some back.
+		}
 	}, func() {
 		c.disk.checking, c.disk.tidied = false, c.disk.tidied || tidy
 		if len(yielded) > 0 || yieldErr != nil {
@@ -72,7 +84,7 @@ func (c *Cluster) watchDisk() {
 			c.log.Warn("cannot remove data that was set aside", "error", tidyErr)
 		}
 		if usageErr == nil {
-			c.noteDiskUsage(disks)
+			c.noteDiskUsage(disks, borrowed)
 		}
 	})
 }
@@ -87,8 +99,26 @@ func (c *Cluster) setAsideIsSpare() bool {
 	return c.disk.full && c.host.CanBeRepaired() || len(c.host.Damaged()) == 0 && !slices.ContainsFunc(c.state.Groups, arriving)
 }
 
+// returningBytes is the borrowed room for which no write is refused. It is none in a deeper dip than compactions make.
+func (d *diskWatch) returningBytes(usage vfs.DiskUsage, borrowed store.Borrowed, now time.Duration) uint64 {
+	reserve := store.DiskReserve(usage.TotalBytes)
+	if usage.AvailBytes < reserve/8 {
+		return 0
+	}
+	if usage.AvailBytes+borrowed.Compacting >= reserve {
+		d.roomAt = now
+	}
+	if now-d.roomAt > replacedGrace {
+		borrowed.Replaced = 0
+	}
+	if bytes := borrowed.Compacting + borrowed.Replaced; usage.AvailBytes+bytes >= reserve {
+		return bytes
+	}
+	return 0
+}
+
 // noteDiskUsage goes by the disk that is nearest to its reserve.
-func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage) {
+func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage, borrowed store.Borrowed) {
 	c.engine.NoteDiskUsage(disks[0])
 	if c.host.RefusedRoom() { // as by a quota that the file system does not report
 		c.engine.NoteRefusedRoom()
@@ -97,6 +127,7 @@ func (c *Cluster) noteDiskUsage(disks []vfs.DiskUsage) {
 	if logs := &disks[len(disks)-1]; logs.AvailBytes > 0 {
 		logs.AvailBytes += c.host.YieldingBytes()
 	}
+	disks[0].AvailBytes += c.disk.returningBytes(disks[0], borrowed, c.awake)
 	reserves := func(u vfs.DiskUsage) float64 { return float64(u.AvailBytes) / float64(store.DiskReserve(u.TotalBytes)) }
 	usage := disks[0]
 	if logs := disks[len(disks)-1]; reserves(logs) < reserves(usage) {

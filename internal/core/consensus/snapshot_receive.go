@@ -142,6 +142,7 @@ func (h *Host) writeChunk(s *snapshotReceive) {
 	}, func() {
 		// A partial snapshot needs the old state, which may be the only copy of some tuples.
 		s.writing, s.crowded = false, crowded && !s.aborted && s.offer.index == 0
+		h.engine.NoteRoomFoundBy(s.importer)
 		h.makeRoomFor(s)
 		if err != nil {
 			h.cannotStore(s.group, err)

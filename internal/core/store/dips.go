@@ -29,3 +29,17 @@ func (e *Engine) watchDips() {
 }
 
 func (e *Engine) inDip() bool { return e.room.out() && e.dips.outTicks < dipTicks }
+
+// Borrowed is room that the store's upkeep has taken, and gives back by itself.
+type Borrowed struct {
+	// Compacting is the output of running compactions, and the tables that are about to be deleted.
+	Compacting uint64
+	// Replaced is the tables that only a view still keeps. That ends within a second, unless a long read has the view.
+	Replaced uint64
+}
+
+// Borrowed may wait for the disk, so it is called off the loop.
+func (e *Engine) Borrowed() Borrowed {
+	m := e.disk.db.Metrics()
+	return Borrowed{uint64(max(m.Compact.InProgressBytes, 0)) + m.Table.Local.ObsoleteSize, m.Table.Local.ZombieSize}
+}

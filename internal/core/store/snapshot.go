@@ -143,6 +143,8 @@ type Importer struct {
 	unchecked int
 	// own is the checkpoint that completes a partial snapshot, until the import ends.
 	own *Exporter
+	// room is what CheckRoom has found, until the engine has it.
+	room room
 }
 
 var errBadChunk = errors.New("store: a snapshot chunk is damaged or out of order")
@@ -260,7 +262,7 @@ func (im *Importer) CheckRoom() (crowded bool, err error) {
 	im.unchecked = 0
 	d := im.tables.disk
 	room := d.measureRoom()
-	if !room.short() {
+	if im.room = room; !room.short() {
 		return false, nil
 	}
 	var oldBytes uint64
@@ -272,6 +274,14 @@ func (im *Importer) CheckRoom() (crowded bool, err error) {
 		err = fmt.Errorf("a snapshot would use up the disk's reserve: %w", syscall.ENOSPC)
 	}
 	return oldBytes >= room.reserve/16, err
+}
+
+// NoteRoomFoundBy follows CheckRoom on the loop. A snapshot can use up the reserve between two calls of NoteDiskUsage.
+func (e *Engine) NoteRoomFoundBy(im *Importer) {
+	if im.room.short() && !e.room.short() {
+		e.room = im.room
+	}
+	im.room = room{}
 }
 
 // Abort deletes what was received.
