@@ -55,7 +55,7 @@ func (ps *Peers) IsDown(id NodeID) bool {
 // IsGone reports whether a node that is down has died, or has stayed away for longer than a restart takes.
 func (ps *Peers) IsGone(id NodeID) bool {
 	p := ps.byID[id]
-	return p != nil && (p.Heard != 0 && !p.Resigning || ps.node.Awake()-p.Heard > restartTime)
+	return p != nil && (p.Heard != 0 && !p.Resigning && !ps.Lately(p) || ps.node.Awake()-p.Heard > restartTime)
 }
 
 // BeatNow sends heartbeats without waiting for a Tick.
