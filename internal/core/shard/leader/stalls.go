@@ -96,6 +96,7 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 			}
 		}
 	}
+	holdsAll := len(stalled) > 0 // The effects of merged requests go to the same shards.
 	for _, sender := range l.senders.active {
 		if l.stalledBytes(sender) > 0 && l.machine.ReportsTo(sender.shard, settle) {
 			stalled = append(stalled, sender.shard)
@@ -105,10 +106,14 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 		stalled = append(stalled, l.shard)
 	}
 	if len(stalled) == 0 || !l.host.stalledOutboxesAreFull() {
-		stalled = l.crowdedHomes(settle)
+		stalled, holdsAll = l.crowdedHomes(settle), false
 	}
 	if len(stalled) == 0 {
 		l.proposeEffects(c)
+		return
+	}
+	if !holdsAll && len(settle.Requests) > 1 { // The gateway sends them again one by one.
+		c.answer(command.Outcome{Status: command.Undecided})
 		return
 	}
 	standby := &command.Standby{Request: command.Request{Space: c.Space}, Claims: slices.Clone(settle.Claims), Shards: stalled}

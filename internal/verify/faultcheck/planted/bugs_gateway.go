@@ -19,6 +19,10 @@ var gatewayBugs = []Bug{
 		faults: "slow-links", flags: []string{"--workloads=relay"}, breaks: falseNone,
 	},
 	{
+		Name: "late-cancel-makes-its-attempt", edits: []edit{{gatewayDir + "latecancel.go", "r.Seq <= answered[r.Slot]", "false"}},
+		test: goTest{simulation, "TestNoCopyOfARefusedClaimRuns", "ran after its refusal"},
+	},
+	{
 		Name: "new-attempt-after-time-out",
 		edits: []edit{{"internal/core/gateway/opentake.go", "\tt.callWrite(attempt.Shard, asked, ", `
 			t.after(300*time.Millisecond, func() {

@@ -25,6 +25,14 @@ var outageBugs = []Bug{
 		Name: "waiting-finishes-fill-the-window", edits: untoldStalls,
 		test: goTest{scenarios, "TestFinishesThatWaitForOneShardHoldUpNoOther", "have held up a healthy shard"},
 	},
+	{
+		Name: "merged-finishes-stand-by-together", edits: []edit{{"internal/core/shard/leader/stalls.go", "len(settle.Requests) > 1", "false"}},
+		test: goTest{simulation, "TestAFinishDoesNotWaitForTheLastJobOfAnother", "a finish waits for another's last job"},
+	},
+	{
+		Name: "full-disk-refuses-reports", edits: []edit{{"internal/core/shard/machine/roomless.go", "case c.First > next:", "case true:"}},
+		test: goTest{simulation, "TestGroupsEndOnFullDisks", "a full disk holds back a last job"},
+	},
 	{Name: "loop-sent-to-a-dead-shard-simulated", edits: blindTours, test: goTest{simulation, besideAnOutage, "a loop was sent to a shard that is down"}},
 	{Name: "waiting-finishes-fill-the-window-simulated", edits: untoldStalls, test: goTest{simulation, besideAnOutage, "writes that wait for a shard that is down count as backlog"}},
 }
