@@ -344,6 +344,16 @@ def test_a_terminal_gets_a_progress_bar(script):
     assert b"50/50" in b"".join(shown)
 
 
+def test_the_bar_counts_a_job_once_although_its_two_counts_are_out_of_step(capsys):
+    from shardline._work.bar import Bar
+
+    bar = Bar()
+    for left, finished in (50, 0), (15, 27), (0, 50):
+        bar.show({"waiting": left, "finished": finished})
+    bar.close()
+    assert " 50/50 " in capsys.readouterr().err
+
+
 def test_a_process_that_one_job_has_broken_is_replaced(space):
     def dock(job):
         nonlocal is_broken

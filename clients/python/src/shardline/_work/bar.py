@@ -25,16 +25,17 @@ class Bar:
         # A new terminal may say that it has no size, and would then be shown nothing.
         columns, rows = shutil.get_terminal_size()
         self._bar = _Tqdm(unit="job", ncols=(columns or 80) - 1, nrows=rows or 24, miniters=0)
-        self._left = self._finished_here = 0
+        self._left = self._fall = 0
 
     def show(self, event: Message) -> None:
         left, finished_here = (
             event.get("waiting", 0) + event.get("claimed", 0),
             event.get("finished", 0),
         )
+        self._fall += max(self._left - left, 0)
+        self._left = left
         # While jobs are being added, the fall in their number says too little.
-        ended = max(self._left - left, finished_here - self._finished_here)
-        self._left, self._finished_here = left, finished_here
+        ended = max(self._fall, finished_here) - self._bar.n
         self._bar.total = self._bar.n + ended + left
         self._bar.set_postfix(
             here=str(finished_here), parked=str(event.get("parked", 0)), refresh=False
