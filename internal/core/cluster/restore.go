@@ -138,6 +138,7 @@ func restoredCatalog(cluster uint64, seed Seed, members consensus.Membership) *c
 		state.Groups[shard].Settled = catalog.Configuration{Index: members.Index, Replicas: []catalog.Replica{self}}
 	}
 	state.Replicas, state.Spaces = seed.Catalog.Replicas, nil
+	state.Uncounted = seed.Catalog.ClusterVersion == wire.Version4 // Groups came with that version.
 	state.ResumeSpaceIDs(seed.Catalog.LastSpace, seed.Taken)
 	for _, space := range seed.Catalog.Spaces {
 		state.Spaces = append(state.Spaces, catalog.Space(space))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
@@ -42,4 +43,13 @@ func (v *View) SettingsToBackUp() []admin.Setting {
 		slices.SortFunc(settings, func(a, b admin.Setting) int { return cmp.Compare(a.Key, b.Key) })
 	}
 	return settings
+}
+
+// RecountBase rises whenever the shards must count their groups again. A restore's is below that of any recovery.
+func (v *View) RecountBase() uint64 {
+	base := catalog.Base(v.Version)
+	if base == 0 && v.state.Uncounted {
+		return 1
+	}
+	return base
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -55,13 +54,13 @@ func (l *leader) markTakenApplied(c *call, r result) {
 	c.answer(r.outcome)
 }
 
-// recountGroups logs Recount once for each generation of the catalog, and then for each step. A shard that has lost writes does so before it serves a call.
+// recountGroups logs Recount once for each RecountBase, and then for each step. A shard that has lost writes does so before it serves a call.
 func (l *leader) recountGroups() {
 	view := l.host.links.View()
 	if view == nil || view.ClusterVersion < wire.Version5 {
 		return
 	}
-	if base := catalog.Base(view.Version); base > max(l.fanIns.recounted, l.machine.Recounted()) {
+	if base := view.RecountBase(); base > max(l.fanIns.recounted, l.machine.Recounted()) {
 		l.fanIns.recounted = base
 		l.reachVersion(view.ClusterVersion)
 		l.proposeOwn(&command.Recount{Base: base, Shards: view.Shards})

@@ -1655,8 +1655,8 @@ func (z *Space) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -1686,9 +1686,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Bags == nil {
+	if z.Uncounted == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Bags == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1813,6 +1817,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.SpaceLead)
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Uncounted"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Uncounted)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Bags"
 			o = append(o, 0xa4, 0x42, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
@@ -2107,6 +2116,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SpaceLead")
 				return
 			}
+		case "Uncounted":
+			z.Uncounted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uncounted")
+				return
+			}
 		case "Bags":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2160,7 +2175,7 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Settings {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Settings[za0005].Key) + 6 + msgp.StringPrefixSize + len(z.Settings[za0005].Value)
 	}
-	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Bases) * (msgp.Uint64Size)) + 10 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Bases) * (msgp.Uint64Size)) + 10 + msgp.Uint64Size + 10 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0011 := range z.Bags {
 		s += z.Bags[za0011].Msgsize()
 	}

@@ -140,6 +140,8 @@ type State struct {
 	Bases []uint64 `msg:",omitempty"`
 	// SpaceLead is how far the space IDs of the backup that this cluster was restored from were ahead of the clock.
 	SpaceLead uint64 `msg:",omitempty"`
+	// Uncounted says that the backup which this cluster was restored from has version 4, whose recoveries left groups as they were.
+	Uncounted bool `msg:",omitempty"`
 	// Bags has the listed ones in the order of their listings. It needs version 4.
 	Bags []Bag `msg:",omitempty"`
 }
