@@ -54,12 +54,18 @@ func TestAPauseStopsOnlyNewClaims(t *testing.T) {
 
 func TestAnOpenClaimPassesOverAPausedBag(t *testing.T) {
 	s := newSpace(t, nil)
-	open := sl.Pattern{"job", sl.Any}
+	open := sl.Pattern{sl.Any, sl.Any}
 	s.requirePaused(s.Pause, anyJob, `("job", ?int)`)
 	require.NoError(t, s.EmptySpace(s.ctx, s.name))
 	require.NoError(t, s.Out(s.ctx, job(1), sl.WithPriority(9)))
-	s.out("job", 0.5) // on the same shard
-	require.Equal(t, sl.Tuple{"job", 0.5}, s.claim(open).Tuple)
+	s.out("job", 0.5) // The pause covers it.
+	const otherBags = 100
+	for bag := range otherBags { // Some are on the paused bag's shard.
+		s.out(bag, 1)
+	}
+	for range otherBags {
+		require.NotEqual(t, "job", s.claim(open).Tuple[0])
+	}
 	s.requireNoClaim(open)
 }
 
