@@ -23,7 +23,7 @@ func TestGroupsOfAnOlderBackupAreCountedAgain(t *testing.T) {
 	shardOf := func(name string) uint32 {
 		bag, err := client.Bag(ctx, shardline.Pattern{name})
 		require.NoError(t, err)
-		return uint32(bag.Shards[0])
+		return bag.Shards[0]
 	}
 	last, job := "last", shardline.Pattern{"job"}
 	for shardOf(last) == shardOf("job") {
