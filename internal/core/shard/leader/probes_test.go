@@ -121,3 +121,17 @@ func TestAWatchTellsWhetherAMatchMayHaveComeSinceAnEarlierOne(t *testing.T) {
 	require.False(t, standsIn(func() { comeAndGo(); r.checkpoint(); r.restart() }))
 	require.False(t, standsIn(func() { comeAndGo(); r.checkpoint(); r.restart(); others(1) }))
 }
+
+func TestAWatchSaysHowFarItWasDryWhenItsLeaderGoes(t *testing.T) {
+	r := newRig(t, 1)
+	watch := &command.Watch{Query: queryOf(encode("a", 1))}
+	old := r.do(watch)
+	r.do(r.request(outOfOne("a", 2)))
+	r.replica.Follow()
+	r.links.Flush()
+	next := old.NextEntry
+	r.replica.Lead(2)
+	from := r.do(watch).DryFrom
+	require.NotZero(t, from)
+	require.LessOrEqual(t, from, next)
+}

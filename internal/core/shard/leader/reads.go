@@ -224,6 +224,19 @@ func (l *leader) tellDry(c *call) {
 	c.reply(&answer)
 }
 
+// tellDryToTheEnd has the watches that stand at the end of a term say Dry once more. The next leader, whose
+// replica may be new, then has to answer only for the entries after that.
+func (l *leader) tellDryToTheEnd() {
+	for place := l.waiters.all.Front(); place != nil && len(l.waiters.watches) > 0; place = place.Next() {
+		g := place.Value.(*group)
+		for reader := g.readers.Front(); reader != nil && len(g.undecided) == 0; reader = reader.Next() { // A search may yet answer them.
+			if c := reader.Value.(*call); c.watch != 0 && !c.isForJobs {
+				c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch, DryFrom: 1, NextEntry: l.machine.NextEntry()})
+			}
+		}
+	}
+}
+
 // The watches of a pattern take their token from its mark, and any of them can then confirm the others. A delayed
 // tuple answers only those of waits, so their token differs from the mark's in waitTokenBit.
 const waitTokenBit = 2

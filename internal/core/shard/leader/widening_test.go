@@ -141,3 +141,13 @@ func TestAVeryBusyBagWidensSooner(t *testing.T) {
 		require.Len(t, p.parts(command.Open), parts)
 	}
 }
+
+func TestThePartsOfABagThatIsToStayWideDoNotAskToBeDrained(t *testing.T) {
+	p := newPolicyRig(t)
+	p.choose(admin.Wide)
+	p.pass(time.Second)
+	before, _ := p.host.Load(p.home)
+	p.pass(70 * time.Second)
+	after, _ := p.host.Load(p.home)
+	require.Equal(t, before, after)
+}

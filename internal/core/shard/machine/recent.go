@@ -69,5 +69,8 @@ func (m *Machine) DryEntries(space uint64, area wire.Area, p *tuple.Pattern) (fr
 			from = bag.entry + 1
 		}
 	}
-	return from, r.applied + 1
+	return from, m.NextEntry()
 }
+
+// NextEntry is not after the first entry that has yet to be applied in full.
+func (m *Machine) NextEntry() uint64 { return m.recent.applied + 1 }
