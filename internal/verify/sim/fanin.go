@@ -61,7 +61,7 @@ func (f *fanIn) write(t *world.Task, count int) bool {
 	if f.Chance(0.3) {
 		request.Name = f.newName()
 	} else if request.Op == wire.OpOut && f.isWide() && f.keepsMembers() {
-		request.Attempt = &wire.Attempt{Number: 2, Shard: uint32(f.Rand.IntN(int(f.shape.shards)))} // A hint may be of any age.
+		request.Attempt = &wire.Attempt{Number: 2, Shard: uint32(f.Rand.IntN(f.shape.shards))} // A hint may be of any age.
 	}
 	reply := f.c.insist(t, request)
 	if reply.Code != "" && reply.Code != string(errcode.Version) {

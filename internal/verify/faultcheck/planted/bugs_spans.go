@@ -43,7 +43,7 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "closed-part-stores-an-out",
-		edits: []edit{{machineDir + "parts.go", "c.Parcel.Runs[0].Tuples)].Order == command.Open", "c.Parcel.Runs[0].Tuples)].Epoch != 0"}},
+		edits: []edit{{machineDir + "parts.go", "c.Parcel.SpreadRun().Tuples)].Order == command.Open", "c.Parcel.Runs[0].Tuples)].Epoch != 0"}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
