@@ -12,4 +12,19 @@ Both causes were rules that are right for one bag, applied to 64 parts at once.
 
 The tests are `TestAnIndexIsNotWrittenIfItsRoomHasGoneByItsTurn` and `TestTheSweepOfAWideBagFreesEachPartAsItGoes`. The first version of the second passed without its fix, because it took too few tuples to cause a sweep.
 
-**Left.** One early compaction still wants more room than it may have, so the store stops it, warns of "no space left on device", and tries again. Meanwhile new tuples are refused for about two seconds. That happened in all three runs with both fixes, and not in one run of release 0.3, whose bag was narrow. Probably one table of small changes spans many parts. That was not traced.
+## The third cause
+
+- **Found by.** The tester who reran the earlier cases on release 0.4.
+- **How it showed.** A compaction still wanted more room than it may have. Free space fell from 332 to 63 MiB, the store warned of "no space left on device", and new tuples were refused for 2.6 s.
+- **Cause.** Only a checkpoint's tables were kept narrow. Pebble merged them again, and lets a table lie over ten of 16 MiB. A trace showed tables of 4 to 45 KB that each had about 160 MiB rewritten, and two compactions could run at once.
+- **Fix.** With less than 1 GiB free, the keys are divided into strips of a sixteenth of the reserve (`store/strips.go`). The tables of checkpoints and of compactions both end with their strips. A short disk runs one compaction at a time.
+- **Not chosen.** Ending tables with their shards does nothing for a narrow bag, and makes a thousand tiny files of one small checkpoint. Bounding only sweeps leaves Pebble's own compactions.
+- **Cost.** Each write to such a disk lists the store's tables.
+- **Test.** `TestNoTableOfAFillingDiskLiesOverAllPartsOfAWideBag` and `TestCompactionsOnAShortDiskRunAloneAndEndTablesWithTheirStrips`.
+
+These are single traced runs on three cores of a busy machine. There the run without the fix did not reach the store's guard, but took longer than the 170 s that the case allows.
+
+| | Largest compaction | Least free during the `cancel` | The `cancel`'s time |
+|---|--:|--:|--:|
+| Without strips | 163 MiB | 162 MiB | 238 s |
+| With strips | about 40 MiB | 255 MiB | 131 s |

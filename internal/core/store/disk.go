@@ -59,6 +59,7 @@ type disk struct {
 	tables  atomic.Uint64 // numbers staged tables
 	// keptFromCompactions is free space that they leave alone; see dips.go.
 	keptFromCompactions atomic.Uint64
+	strips              atomic.Pointer[strips]
 
 	mu   sync.Mutex
 	open map[io.Closer]struct{} // what close must close first
@@ -73,6 +74,7 @@ const deletionRate = 64 << 20
 
 func newDisk(fs vfs.FS, dir string, t tuning, log *slog.Logger) *disk {
 	d := &disk{fs: fs, dir: dir, staging: fs.PathJoin(dir, "staging"), log: log, open: map[io.Closer]struct{}{}}
+	d.strips.Store(new(strips))
 	d.options = d.pebbleOptions(t)
 	return d
 }
@@ -132,7 +134,7 @@ func (d *disk) pebbleOptions(t tuning) *pebble.Options {
 		MaxOpenFiles:               t.openTables,
 		TargetByteDeletionRate:     deletionRate,
 		LBaseMaxBytes:              32 << 20,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, t.compactions },
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, d.strips.Load().compactions(t.compactions) },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
 			BackgroundError: func(err error) {
@@ -156,6 +158,7 @@ func (d *disk) pebbleOptions(t tuning) *pebble.Options {
 	// An excised table keeps its whole file for as long as any key of it lives.
 	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
 	compressAllButBlocks(o)
+	d.endTablesWithStrips(o)
 	o.EnsureDefaults()
 	return o
 }
