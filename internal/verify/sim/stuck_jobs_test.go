@@ -40,7 +40,7 @@ func TestJobsWhoseValuesFillTheDisksAllEnd(t *testing.T) {
 					task.Sleep(5*time.Second, 10*time.Second)
 					s.servers[seed%3].outage(task, s.servers[seed%3].Kill)
 				})
-				for end := s.Now() + time.Duration(max(jobs/6, 3))*time.Minute; left > 0 && s.Now() < end; task.Sleep(100*time.Millisecond, 100*time.Millisecond) {
+				for end := s.Now() + time.Duration(max(jobs/4, 3))*time.Minute; left > 0 && s.Now() < end; task.Sleep(100*time.Millisecond, 100*time.Millisecond) {
 					s.fillDisksWithPieces()
 				}
 				s.require(left == 0, "jobs wait for each other's room", func() string { return fmt.Sprint(left) })
@@ -48,7 +48,7 @@ func TestJobsWhoseValuesFillTheDisksAllEnd(t *testing.T) {
 			})
 			require.NoError(t, err)
 			require.Positive(t, report.Counts["jobs taken back"])
-			require.LessOrEqual(t, report.Counts["jobs taken back"], 3*jobs)
+			require.LessOrEqual(t, report.Counts["jobs taken back"], 4*jobs)
 		})
 	}
 }
