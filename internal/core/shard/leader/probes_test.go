@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -114,9 +115,10 @@ func TestAWatchTellsWhetherAMatchMayHaveComeSinceAnEarlierOne(t *testing.T) {
 		from := watch().DryFrom
 		return from != 0 && from <= next
 	}
-	require.True(t, standsIn(func() { others(100); r.restart() }))
+	require.True(t, standsIn(func() { others(50); r.restart() }))
+	require.True(t, standsIn(func() { r.do(r.request(outOfOne("a", 2))) }))
+	require.False(t, standsIn(func() { r.do(r.request(delayedOut(time.Hour, 50, bytes.Repeat(pattern, 50)))) }), "such a run is not kept")
 	require.False(t, standsIn(comeAndGo))
-	require.False(t, standsIn(comeAndGo), "its bag is listed already")
 	require.False(t, standsIn(func() { comeAndGo(); others(300) }))
 	require.False(t, standsIn(func() { comeAndGo(); r.checkpoint(); r.restart() }))
 	require.False(t, standsIn(func() { comeAndGo(); r.checkpoint(); r.restart(); others(1) }))
@@ -126,7 +128,7 @@ func TestAWatchSaysHowFarItWasDryWhenItsLeaderGoes(t *testing.T) {
 	r := newRig(t, 1)
 	watch := &command.Watch{Query: queryOf(encode("a", 1))}
 	old := r.do(watch)
-	r.do(r.request(outOfOne("a", 2)))
+	r.do(r.request(delayedOut(time.Hour, 50, bytes.Repeat(encode("a", 2), 50))))
 	r.replica.Follow()
 	r.links.Flush()
 	next := old.NextEntry

@@ -282,7 +282,7 @@ func (m *Machine) inserted(bag store.BagKey, first uint64, count int, batch []by
 	if len(m.marks) > 0 {
 		m.eraseMarks(bag, batch)
 	}
-	m.recent.note(bag)
+	m.recent.note(bag, batch)
 	m.Views.Inserted(bag, first)
 	m.rankInserted(bag, first, batch)
 	if m.OnInsert != nil {

@@ -9,22 +9,37 @@ import (
 // Every replica remembers which bags have lately got tuples. So a new leader can mostly tell, with no mark in the log,
 // that no match has come since the old one said so. This is not part of the state, and no outcome in the log depends on it.
 
-// A replica remembers recentBags keys of up to recentKeyBytes, and lists none twice among any distinctBags in a row.
-const recentBags, recentKeyBytes, distinctBags = 128, 128, 8
+// A replica remembers the bags of recentRuns inserts, if their keys have up to recentKeyBytes, and their tuples if those fit in recentTupleBytes.
+const recentRuns, recentKeyBytes, recentTupleBytes = 64, 128, 55
 
 type recentInserts struct {
 	// entry is the index of the one that is being applied, or else of the last. applied is never the former.
 	entry, applied uint64
 	// knownFrom is the entry from which on no insert has been forgotten.
 	knownFrom uint64
-	bags      []recentBag
+	runs      []recentRun
 	// count is how many have ever been listed.
 	count int
 }
 
-type recentBag struct {
-	key   store.BagKey
+type recentRun struct {
+	bag   store.BagKey
 	entry uint64
+	// size is that of tuples, or 0 if they did not fit.
+	size   uint8
+	tuples [recentTupleBytes]byte
+}
+
+func (r *recentRun) mayMatch(space uint64, area wire.Area, p *tuple.Pattern) bool {
+	if k := r.bag; k.Space() != space || k.Area() != area.Whole() && k.Area() != wire.Delayed || !p.Admits(k.Signature()) {
+		return false
+	}
+	for rest := tuple.Rows(r.tuples[:r.size]); len(rest) > 0; _, rest = tuple.Cut(rest) {
+		if p.Matches(rest) {
+			return true
+		}
+	}
+	return r.size == 0
 }
 
 // BeginEntry says that the entry with this index is about to be applied.
@@ -37,23 +52,19 @@ func (m *Machine) BeginEntry(index uint64) {
 // EndEntry says that it has been.
 func (m *Machine) EndEntry() { m.recent.applied = m.recent.entry }
 
-func (r *recentInserts) note(bag store.BagKey) {
+func (r *recentInserts) note(bag store.BagKey, batch []byte) {
 	if len(bag) > recentKeyBytes {
 		r.knownFrom = r.entry + 1
 		return
 	}
-	for n := r.count - 1; n >= max(r.count-distinctBags, 0); n-- {
-		if listed := &r.bags[n%recentBags]; listed.key == bag {
-			listed.entry = r.entry
-			return
-		}
+	if r.count < recentRuns {
+		r.runs = append(r.runs, recentRun{})
 	}
-	if r.count < recentBags {
-		r.bags = append(r.bags, recentBag{})
-	}
-	oldest := &r.bags[r.count%recentBags]
+	oldest := &r.runs[r.count%recentRuns]
 	r.knownFrom, r.count = max(r.knownFrom, oldest.entry+1), r.count+1
-	*oldest = recentBag{bag, r.entry}
+	if oldest.bag, oldest.entry, oldest.size = bag, r.entry, 0; len(batch) <= recentTupleBytes {
+		oldest.size = uint8(copy(oldest.tuples[:], batch))
+	}
 }
 
 // DryEntries returns entries of the log that have stored no match, not even a delayed one. They are those from `from`
@@ -64,9 +75,9 @@ func (m *Machine) DryEntries(space uint64, area wire.Area, p *tuple.Pattern) (fr
 		return 0, 0
 	}
 	from = r.knownFrom
-	for _, bag := range r.bags {
-		if k := bag.key; bag.entry >= from && k.Space() == space && (k.Area() == area.Whole() || k.Area() == wire.Delayed) && p.Admits(k.Signature()) {
-			from = bag.entry + 1
+	for i := range r.runs {
+		if run := &r.runs[i]; run.entry >= from && run.mayMatch(space, area, p) {
+			from = run.entry + 1
 		}
 	}
 	return from, m.NextEntry()
