@@ -33,3 +33,19 @@ In an experiment, all three nodes were twice frozen for 42 s, and `trip` went on
 Those takes returned exactly 139, and the whole record had none lost. So the old rule did report false losses. The first run's cluster is gone, but its last takes had returned tuples in the same way.
 
 `trip` now calls a tuple lost only after a take has found nothing, and otherwise fails as `check-completed`.
+
+## Runs of the stricter second checker
+
+All had three cores of a busy machine, where the checker asks for nine. None found a loss or a wrong answer.
+
+| Run | Outcome |
+|---|---|
+| `-short -workloads files,workers`, before the new rules | Passed, with 11 faults |
+| `ordered` and `model` | Passed. Both new rules failed in a control whose bag stayed wide, and whose Go waits allowed parked jobs. |
+| The fourth cluster's workloads at half rate, with ten faults, beside builds and tests | **Failed** `live` 84 times, all in drops of spaces, which took up to 8.3 s. Drops run one at a time, and about six ended a second. The forged cap of `mix` was missed, so any violation now counts as catching it. |
+| The same with three faults, and without that other work | Passed, with drops of up to 3.5 s |
+| `-short -rate 0.3`, partly beside a build | **Failed** `live` 630 times, with stalls of up to 12.2 s, and `check-completed` and `repairs-itself` three times each. `status` then showed every node up and every shard led, so the checker's limit of 1 s for a status is the likely cause of the last. All 92 forgeries were caught. |
+| Its second cluster with `-kinds wide -faults failovers,add-remove` | Passed, with stalls of up to 1.9 s |
+| The nine workloads that run only when named, with two or three faults, and `-flood 500` | Passed |
+
+The long form, the faults `disk-*` and `recover-*`, and the upgrade were not run.
