@@ -11,7 +11,8 @@ from pathlib import Path
 from harness.cluster import INT, Cluster, verdict
 
 SCRIPT = r"""trap : TERM; sleep 0.06 & wait $!; printf 'docked\t%s\t%s\n' $2 $?"""
-FLAGS = ["--jobs=8", *(["--signal-grace=5s"] if os.environ.get("CONTROL") else [])]
+# Without --ahead, such short scripts are seldom running when the signal comes.
+FLAGS = ["--jobs=8", "--ahead=8", *(["--signal-grace=5s"] if os.environ.get("CONTROL") else [])]
 
 
 def stop_scripts(worker):
