@@ -43,7 +43,7 @@ This is open as bug 89. Two processes with one request ID must not take on two s
 no such place could exist, and the second and fourth promises would conflict.
 
 A tester who wrote none of it showed that this is only one reading. The fourth promise lets "a node on the minority side" wait, and at most one side has most of the nodes. Attempts that were recorded
-on a majority of all nodes would meet the promise so read. That is a new protocol, with a write to over 350 of 700 machines for each such take. So the bug stays open for its cost. It has not been built or measured.
+on a majority of all nodes would meet the promise so read. That is a new protocol, with a write to over 350 of 700 machines for each such take. So the bug stays open for its cost. [An attempt](open/89-named-open-takes-wait.md) with a majority of the shards was built, measured and not kept.
 
 ## Forgetting clients
 

@@ -18,3 +18,9 @@ All that a named take needs of its home is agreement on each attempt: which shar
 The second also limits 1009. Attempt 0 runs at the home without being entered anywhere, so a bag that widens must first hand over the names that its home knows. Entering attempt 0 with the witnesses instead would add a commit to every named take, and make a narrow bag's takes depend on other nodes.
 
 The steps would be to let placement give some shards five replicas, to have `homeShard` choose among those in new spaces, and then to build the hand-over.
+
+## An election among the shards, built and not kept
+
+[89](89-named-open-takes-wait.md) has the design, its patch and the limits of any design. All 12 claims of this bug's case got a job. But a name that had taken `("member", -1)` while its bag was narrow took `("member", 0)` too, when it was retried beside the dead home. A wait is better than that.
+
+The case's IDs are new, but only the home knows that. The least hand-over would be one bit, which a bag's parts get when it widens, and which says that no named take ever ran in it. That could pass the case. It would leave the bug in every bag whose workers began before it widened, and would put an election into each named claim of a wide bag.
