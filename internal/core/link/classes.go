@@ -58,7 +58,9 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Ending, mayPark: true, outlivesCaller: true}
 	case *command.Acknowledge, *command.Close:
 		return demand{cost: cost, class: Ending, outlivesCaller: true}
-	case *command.Advance, *command.Redirect:
+	case *command.Advance: // Its take has had a turn to read its record, and its reservation would run out.
+		return demand{cost: cost, class: Ending}
+	case *command.Redirect:
 		return demand{cost: cost, class: Plain}
 	case *command.PutPiece:
 		return demand{cost: cost, class: Bulk}
@@ -80,7 +82,9 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Ending, mayPark: true}
 	case *command.Update, *command.Read, *command.Home:
 		return demand{cost: cost, class: Plain, mayPark: true}
-	case *command.Ship, *command.Requeue:
+	case *command.Ship:
+		return demandOfTake(&c.Take)
+	case *command.Requeue:
 		return demand{cost: cost, class: Bulk, mayPark: true}
 	default:
 		return demand{}

@@ -273,3 +273,11 @@ func TestACancelGoesBeforeNewCalls(t *testing.T) {
 func TestARenewalGoesBeforeNewCalls(t *testing.T) {
 	require.False(t, newFullNetwork(t).a.send(&command.Renew{}).HeldBack())
 }
+
+func TestCallsWithAReservationGoBeforeNewOnes(t *testing.T) {
+	n := newFullNetwork(t)
+	n.a.out("load", usualWindow*bytesPerCost)
+	require.False(t, n.a.send(&command.Advance{}).HeldBack())
+	require.False(t, n.a.send(&command.Ship{Take: command.Take{Move: &command.Move{}, Token: 1}}).HeldBack())
+	require.True(t, n.a.send(&command.Ship{Take: command.Take{Move: &command.Move{}}}).HeldBack())
+}
