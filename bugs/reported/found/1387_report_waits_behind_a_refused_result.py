@@ -8,7 +8,9 @@ disk = Path(tempfile.mkdtemp(dir=os.environ.get("STRESS_DIR")))
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=500m,mode=700", "small", disk], check=True)
 with Cluster(nodes=5, shards=16, dirs={0: disk / "node"}) as c:
     h, (nodes, _) = c.http(1), layout(c)
-    sound, full = (next(s for s, held in enumerate(nodes) if (0 in held) == on_it) for on_it in (False, True))
+    sound, full = (
+        next(s for s, held in enumerate(nodes) if (0 in held) == on_it) for on_it in (False, True)
+    )
     member, other = (name_on(c, {sound}, name, INT) for name in ("job", "other"))
     last, result = (name_on(c, {full}, name, INT) for name in ("last", "result"))
     h.must("out", tuples=[[member, 0]], then=[last, 0])

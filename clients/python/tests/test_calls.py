@@ -432,7 +432,8 @@ def test_only_a_call_that_resets_its_generator_may_share_it(space):
             self.restart(1)
 
         def restart(self, seed):
-            self.rng.seed(seed)
+            if seed:
+                self.rng.seed(seed)
             return self.advance()
 
         def advance(self, _=None):
@@ -440,8 +441,10 @@ def test_only_a_call_that_resets_its_generator_may_share_it(space):
 
     with space.executor(processes=1) as executor:
         assert list(executor.map(Walk().restart, [1, 2, 3])) == [*map(Walk().restart, [1, 2, 3])]
-        with pytest.raises(shardline.Invalid, match="random generator"):
-            list(executor.map(Walk().advance, [1, 2]))
+        assert len(list(executor.map(Walk().restart, [5, 0]))) == 2
+        for draw in Walk().advance, Walk().restart:
+            with pytest.raises(shardline.Invalid, match="random generator"):
+                list(executor.map(draw, [0, 0]))
 
 
 def test_a_patch_arrives_from_a_base_class_or_inside_a_wrapper(with_library):
@@ -466,6 +469,18 @@ def test_a_librarys_disabled_warnings_refuse_no_call(with_library):
         assert call(lambda: lab.warnings.filters[0][0]) == "ignore"
     """
     with_library(library, script)
+
+
+def test_a_hook_that_logs_warnings_refuses_no_call(with_library):
+    script = """
+        import warnings
+        class App:
+            log = open("log", "w")
+            def show(self, *args, **_): print(args, file=self.log)
+        warnings.showwarning = App().show
+        call(lambda: warnings.warn("odd"))
+    """
+    with_library("", script)
 
 
 def test_a_patch_between_two_calls_arrives(with_library):

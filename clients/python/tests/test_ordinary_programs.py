@@ -217,7 +217,10 @@ def test_a_writer_is_freed_before_its_file_is_closed_wherever_it_is_kept(run, pl
 def test_the_settings_of_a_cached_loader_last_for_the_calls_that_use_it(run, tmp_path, monkeypatch):
     (packages := tmp_path / "site-packages").mkdir()
     monkeypatch.setenv("PYTHONPATH", str(packages))
-    (packages / "other.py").write_text("")
+    (packages / "other.py").write_text("import os\nload_dotenv = os.environ.setdefault\n")
+    (tmp_path / "own.py").write_text(
+        "import os\ndef keep(n): return os.environ.setdefault('N', n)\n"
+    )
     (packages / "lab.py").write_text(
         "import decimal, functools, os\n"
         "@functools.cache\n"
@@ -243,6 +246,12 @@ def test_the_settings_of_a_cached_loader_last_for_the_calls_that_use_it(run, tmp
             for function in [lambda: look(load()), lambda: look(lab.load(), other), late] * 2:
                 assert ask(function) == (5, "nm")
             assert list(executor.map(own, [7, 0])) == [7, 5]
+            def keep(n):
+                import own
+                return other and own.keep(n)
+            for function in keep, lambda n: other.load_dotenv("N", n):
+                assert list(executor.map(function, "ab")) == ["a", "b"]
+            ask(lambda: look(load()))
             decimal.getcontext().prec = 9
             assert ask(lambda: look(load())) == (9, "nm")
     """)
@@ -272,7 +281,28 @@ def test_map_sends_a_module_that_its_generator_has_imported(with_executor, tmp_p
             plugin.SCALE = 7
             yield plugin.scale
         assert list(executor.map(lambda task: task(), tasks())) == [7]
+        seen = []
+        def items():
+            seen.append(__import__("colorsys").ONE_THIRD)
+            yield
+        assert list(executor.map(lambda _: len(seen), items())) == [0]
     """)
+
+
+def test_a_finalizer_that_writes_a_compressed_file_can_use_libraries(run):
+    script = """
+        import gzip, numpy
+        class Writer:
+            def __init__(self): self.file = gzip.open("out.gz", "wt")
+            def __del__(self): numpy.savetxt(self.file, [1, 2])
+        def setup():
+            global writer
+            writer = Writer()
+        space.out("job", 1)
+        space.work(lambda job: None, "job", int, setup=setup, processes=1, until_done=True)
+        print(len(gzip.open("out.gz").readlines()))
+    """
+    assert run(script) == "2\n"
 
 
 def test_map_sends_a_set_or_a_class_as_it_was_yielded(with_executor):

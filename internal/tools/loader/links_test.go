@@ -15,6 +15,7 @@ func TestAPatternDoesNotPassOverABrokenLinkToAFolder(t *testing.T) {
 	for _, pattern := range []string{"*/*/*.smi", "{a,b}/in/*.smi", "{a/in,b/in}/x.smi", "**/*.smi"} {
 		require.ErrorContains(t, new(listing).addMatches(root+"/"+pattern), "/b is a link to nothing", pattern)
 	}
+	require.NoError(t, os.Symlink("gone", root+"/a.log"))
 	var found listing
 	require.NoError(t, found.addMatches(root+"/{a,c}*/in/*.smi"))
 	require.Equal(t, []string{root + "/a/in/x.smi"}, found.files)

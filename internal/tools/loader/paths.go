@@ -93,7 +93,7 @@ func (l *listing) addMatches(pattern string) error {
 	return nil
 }
 
-// linkCheckingFS fails a search at a broken link, since that may lead to a folder which is not mounted.
+// linkCheckingFS fails a search at a broken link that is named like a folder, since that may not be mounted.
 type linkCheckingFS struct {
 	fs.FS
 	base string
@@ -104,7 +104,7 @@ func (f linkCheckingFS) Stat(name string) (fs.FileInfo, error) {
 	if !errors.Is(err, fs.ErrNotExist) || name == "." {
 		return info, err
 	}
-	if _, linkErr := fs.Lstat(f.FS, name); linkErr == nil {
+	if _, linkErr := fs.Lstat(f.FS, name); linkErr == nil && filepath.Ext(name) == "" {
 		return nil, fmt.Errorf("%s is a link to nothing; mount its target, or remove it", filepath.Join(f.base, name))
 	}
 	_, above := f.Stat(filepath.Dir(name))

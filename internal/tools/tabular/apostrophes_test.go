@@ -46,6 +46,7 @@ func TestQuotedNumbersThatMayBeExportedTextNeedTheirTypes(t *testing.T) {
 		return Options{Header: new(false), Types: []tuple.Kind{tuple.Any, kind}}
 	}
 	checkOutcomes(t, []outcome{
+		{file: `"'@hit","1"` + "\n", refusal: "may be int or exported text", Options: Options{Header: new(false)}},
 		{file: file, refusal: "may be int or exported text", Options: Options{Header: new(false)}},
 		{file: file, rows: `("@hit", "1")("@hit", "2")`, Options: typed(tuple.String)},
 		{file: file, rows: `("@hit", 1)("@hit", 2)`, Options: typed(tuple.Int)},

@@ -163,6 +163,9 @@ func (s *survey) add(row []cell, line int) error {
 	if first := cellAt(row, s.tallies[0].index); !s.hasRows {
 		s.label = string(first.text)
 		d, isDelimited := s.rows.(*delimitedRows)
+		if filter, isFiltered := s.rows.(*noteFilter); isFiltered {
+			d, isDelimited = filter.rowReader.(*delimitedRows)
+		}
 		s.unquoted = s.options.NameFirst && !isPlain(first.text) && (!isDelimited || !d.quotesAll)
 		s.guardedLabel = first.guarded && isDelimited && d.quotesSome && !d.quotesAll
 		s.mayBeExport = first.guarded && isDelimited && d.header == nil

@@ -6,11 +6,14 @@ that its call drew from, and the program accepts each mark from one call.
 
 from __future__ import annotations
 
+import dis
 import os
 import pickle
 import sys
 from collections.abc import Callable
-from types import FrameType, ModuleType
+from functools import lru_cache
+from itertools import count
+from types import CodeType, FrameType, ModuleType
 from typing import Any, NamedTuple
 
 from . import refusals
@@ -21,6 +24,8 @@ _SHARED = (
 )
 _RESETS = "seed", "manual_seed", "setstate", "set_state"
 _REMEMBERED, _REMEMBERED_MARKS = 1024, 1 << 16
+# A call that has not drawn after so many steps is left untraced, and taken to reset its generators.
+_MOST_STEPS = 20_000
 
 
 class Sent(NamedTuple):
@@ -61,20 +66,34 @@ def watch(_: ModuleType, value: tuple[list[Sent], set[str]]) -> Callable[[], Non
     """
     _watched[:], resetters = [(each, pickle.dumps(each.generator)) for each in value[0]], value[1]
 
-    def note_call(frame: FrameType, event: str, _: object) -> None:
+    steps = count()
+
+    def trace(frame: FrameType, event: str, _: object) -> Any:
         code = frame.f_code
-        is_candidate = event == "call" and code.co_name in resetters
-        if is_candidate and may_reset(names := set(code.co_names), names):
-            stop()
+        if next(steps) > _MOST_STEPS or (event == "opcode" and frame.f_lasti in _resets_in(code)):
+            sys.settrace(None)
+            _watched[:] = [each for each in _watched if pickle.dumps(each[0].generator) != each[1]]
+        frame.f_trace_opcodes = code.co_name in resetters
+        return trace if frame.f_trace_opcodes else None
 
     def stop() -> None:
         _watched.clear()
-        if sys.getprofile() is note_call:
-            sys.setprofile(None)
+        if resetters:
+            sys.settrace(before)
 
-    if resetters and any(each.is_repeat for each in value[0]):
-        sys.setprofile(note_call)
+    before = sys.gettrace()
+    if resetters:
+        sys._getframe().f_trace_opcodes = True  # Python 3.12 reports none without this.
+        sys.settrace(trace)
     return stop
+
+
+@lru_cache
+def _resets_in(code: CodeType) -> set[int]:
+    """Return the offsets at which the code reaches for a way to reset a generator."""
+    moves = {"bit_generator"} & set(code.co_names)
+    named = [each for each in dis.get_instructions(code) if each.opcode in dis.hasname]
+    return {each.offset for each in named if may_reset({each.argval}, {each.argval, *moves})}
 
 
 def _drawn() -> list[Sent]:

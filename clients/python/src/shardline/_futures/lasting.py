@@ -6,19 +6,21 @@ calls that use the same packages. What a call's own code has set does not, since
 
 from __future__ import annotations
 
+import linecache
 import sys
 from collections.abc import Iterable, Mapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from .._work.by_value import rebuild, settings
+from .._work.by_value.bytecode import words_in
 from .._work.by_value.modules import Modules
 from .._work.job import NeedsNewChild
 
 Values = Mapping[Any, object]
 """Known settings by their keys, and environment variables by their names, which are bytes."""
 
-_OF_THE_ENVIRONMENT = {"environ", "environb"}
+_OF_THE_ENVIRONMENT = {"environ", "environb", "load_dotenv"}
 _CARRIERS = {"shardline", "cloudpickle", rebuild.ANY_PACKAGE}
 
 
@@ -45,6 +47,10 @@ def uses_of(reader: rebuild.Reader, modules: Modules) -> Uses:
             found.add(str(each.__module__))
         elif kind is str and each in sys.modules:  # Pickle names the module of any other object.
             found.add(each)
+    if rebuild.ANY_PACKAGE in found:  # The call may have imported modules of the program.
+        for namespace in Modules((), copies_only_main=False).own.values():
+            if namespace.get("__cached__"):
+                names.update(words_in(linecache.getlines(namespace["__file__"])))
     packages = {name.partition(".")[0] for name in found} - sys.stdlib_module_names
     return Uses(names, frozenset(_installed(packages - settings.KNOWN_LIBRARIES, modules)))
 

@@ -296,8 +296,9 @@ class Copy:
         is_later says that the program's code may have run since the function was copied.
         """
         with pickler.lock:
-            if is_later and not self._program.is_current():
-                self._copy_program(self._packer.program())
+            program = self._packer.program() if is_later else self._program
+            if program.modules.own.keys() != self._program.modules.own.keys():
+                self._copy_program(program)
             first, entangled = self._first, self._header[1]
             # joblib has a task's arguments inside its function.
             held = [] if caller.acted_for.get() else first.generators.values()

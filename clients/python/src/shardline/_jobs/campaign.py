@@ -303,10 +303,9 @@ class Campaign:
 
         Up to `running` of them may not have ended. The program may begin those only after its
         loop, as `Pool.map` does, so this waits only a while to see whether they leave further jobs.
-        It never uses up their maximum age.
         """
         options, counts = self.options, (yield from self.count())
-        deadline = time.monotonic() + (0 if options.patience else _OWN_JOBS_SECONDS)
+        deadline = time.monotonic() + min(_OWN_JOBS_SECONDS, options.patience or math.inf)
         while counts and not counts.waiting + counts.delayed and 0 < counts.claimed <= running:
             if time.monotonic() >= deadline:
                 if not options.after or (yield from self._has_run_out(options.after)):

@@ -60,6 +60,18 @@ def close_compressed(pid: int) -> None:
     vars(holder)["closer"] = _Closer([*texts, *members, *archives_first], others)
     sys.modules[_HOLDER] = vars(sys)[_HOLDER] = holder
     sys.modules.update({name: sys.modules.pop(name) for name in others})
+    _free_program()
+
+
+def _free_program() -> None:
+    """Let its finalizers run while the libraries are whole, and can still import."""
+    from .by_value import rebuild
+    from .by_value.modules import Modules
+
+    for name in list(Modules((), copies_only_main=False).own):
+        sys.modules.pop(name, None)
+    rebuild.forget()
+    gc.collect()
 
 
 class _Closer:

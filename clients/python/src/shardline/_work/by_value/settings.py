@@ -66,6 +66,8 @@ _WRAPPERS: dict[type, str] = {
     **dict.fromkeys((partial, partialmethod), "func"),
     property: "fget",
 }
+# The object behind such a hook mostly holds a log, which cannot be copied.
+_MESSAGE_HOOKS = "showwarning", "formatwarning", "excepthook"
 _SCALARS = {int, float, complex, bool, str, bytes, type(None)}
 _LOCALE_CATEGORIES = "LC_CTYPE", "LC_COLLATE", "LC_TIME", "LC_MONETARY", "LC_MESSAGES", "LC_NUMERIC"
 _MISSING = object()
@@ -123,7 +125,7 @@ def variables(modules: Modules, mentioned: set[str], *, public: bool = True) -> 
     mock = getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ())
 
     def is_programs(name: str, value: Any, owner: str) -> bool:
-        while type(value) in _WRAPPERS:
+        while type(value) in _WRAPPERS and name not in _MESSAGE_HOOKS:
             value = getattr(value, _WRAPPERS[type(value)])
         if type(value) is FunctionType:
             return id(value.__globals__) in own or is_autospec(value)
