@@ -56,17 +56,19 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1183 | Loss | Fixed, and tried by a tester |
 | 1184 | Loss | Fixed, and tried by a tester; if no survivor knows that the cap was lifted, `recover` can only list it |
 | 1188 | Loss | Fixed, and tried by a tester |
-| 1191 | Loss | [Open](1191-silent-tcp-balancer.md) |
+| 1191 | Loss | [Open](1191-silent-tcp-balancer.md); given up, with a proof |
 | 1195 | Loss | Fixed, and tried by a tester |
 | 1212 | Loss | Fixed, and tried by a tester |
-| 1215 | Loss | Fixed; awaits a tester |
+| 1215 | Loss | Fixed, and tried by a tester |
 | 1220 | Loss | Fixed, and tried by a tester |
 | 1260 | Loss | Fixed, and tried by a tester |
-| 1292 | Loss | [Open](1292-writer-in-a-class.md) |
-| 1296 | Loss | Fixed; awaits a tester |
+| 1292 | Loss | Fixed, and tried by a tester |
+| 1296 | Loss | Fixed, and tried by a tester |
+| 1310 | Loss | Fixed; awaits a tester |
+| 1375 | Loss | Fixed; awaits a tester |
 | 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md); given up, with a proof |
 | 457 | Wrong answer | [Open](457-stage-that-02-finished.md); given up, with a proof |
-| 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md) |
+| 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md); the rest is given up, after an attempt |
 | 901 | Wrong answer | Fixed, and tried by a tester |
 | 902 | Wrong answer | Fixed, and tried by a tester |
 | 903 | Wrong answer | Fixed, and tried by a tester |
@@ -141,35 +143,49 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1158 | Wrong answer | Fixed, and tried by a tester |
 | 1159 | Wrong answer | Fixed, and tried by a tester |
 | 1160 | Wrong answer | Fixed, and tried by a tester |
-| 1161 | Wrong answer | [Open](1161-late-undo-of-a-member.md) |
+| 1161 | Wrong answer | [Open](1161-late-undo-of-a-member.md); given up, with a proof |
 | 1173 | Wrong answer | Fixed, and tried by a tester |
 | 1174 | Wrong answer | Fixed, and tried by a tester |
 | 1177 | Wrong answer | Fixed, and tried by a tester |
 | 1186 | Wrong answer | Fixed, and tried by a tester |
 | 1190 | Wrong answer | Fixed, and tried by a tester |
-| 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md); a fix was undone, since it failed empty batches |
+| 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md); given up, after an attempt and with a proof |
 | 1193 | Wrong answer | Fixed, and tried by a tester |
 | 1194 | Wrong answer | Fixed, and tried by a tester; each call gets a seed derived from the program's, so its finder's case, which asks for the plain call's number, fails |
 | 1231 | Wrong answer | Fixed, and tried by a tester |
 | 1233 | Wrong answer | Fixed, and tried by a tester |
-| 1234 | Wrong answer | [Open](1234-settings-do-not-follow-sums-to-floats.md) |
-| 1236 | Wrong answer | [Open](1236-move-stops-claims-under-a-quota.md) |
+| 1234 | Wrong answer | Fixed; awaits a tester |
+| 1236 | Wrong answer | Fixed; awaits a tester |
 | 1238 | Wrong answer | Fixed, and tried by a tester |
 | 1241 | Wrong answer | Fixed, and tried by a tester |
-| 1243 | Wrong answer | [Open](1243-export-of-text-loads-as-ints-under-as.md) |
+| 1243 | Wrong answer | Fixed, and tried by a tester; `load` now refuses the ambiguous file, so the original case, which forbids a refusal, fails |
 | 1250 | Wrong answer | Fixed, and tried by a tester |
 | 1251 | Wrong answer | Fixed, and tried by a tester |
-| 1252 | Wrong answer | [Open](1252-cached-loaders-settings.md) |
+| 1252 | Wrong answer | Fixed, and tried by a tester |
 | 1256 | Wrong answer | Fixed, and tried by a tester |
 | 1257 | Wrong answer | Fixed, and tried by a tester |
 | 1258 | Wrong answer | Fixed, and tried by a tester |
 | 1261 | Wrong answer | Fixed, and tried by a tester |
 | 1265 | Wrong answer | Fixed, and tried by a tester |
 | 1266 | Wrong answer | Fixed, and tried by a tester |
-| 1280 | Wrong answer | Fixed; awaits a tester |
-| 1290 | Wrong answer | [Open](1290-abandoned-python-setting-undoes-later-ones.md) |
+| 1280 | Wrong answer | Fixed, and tried by a tester |
+| 1290 | Wrong answer | Fixed; awaits a tester |
 | 1291 | Wrong answer | Fixed, and tried by a tester |
 | 1294 | Wrong answer | Fixed, and tried by a tester |
+| 1360 | Wrong answer | Fixed, and tried by a tester |
+| 1361 | Wrong answer | Fixed, and tried by a tester |
+| 1364 | Wrong answer | Fixed, and tried by a tester |
+| 1365 | Wrong answer | Fixed, and tried by a tester |
+| 1366 | Wrong answer | Fixed, and tried by a tester |
+| 1369 | Wrong answer | Fixed, and tried by a tester |
+| 1370 | Wrong answer | Fixed, and tried by a tester |
+| 1371 | Wrong answer | Fixed, and tried by a tester |
+| 1374 | Wrong answer | Fixed, and tried by a tester |
+| 1376 | Wrong answer | Fixed; awaits a tester |
+| 1377 | Wrong answer | Fixed; awaits a tester |
+| 1379 | Wrong answer | Fixed; awaits a tester |
+| 1380 | Wrong answer | Fixed; awaits a tester |
+| 1381 | Wrong answer | Fixed; awaits a tester |
 | 460 | Security | Fixed, and tried by a tester; `export` now refuses such text, so the original case, which forbids a refusal, fails |
 | 760 | Security | Fixed, and tried by a tester |
 | 990 | Security | Fixed, and tried by a tester |
@@ -182,10 +198,12 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1110 | Security | Fixed, and tried by a tester; answers of up to 4 KiB stay uncounted |
 | 1168 | Security | Fixed, and tried by a tester |
 | 1235 | Security | Fixed, and tried by a tester |
-| 1282 | Security | [Open](1282-large-update-passes-a-quota-beside-a-finish.md) |
-| 1293 | Security | Fixed; awaits a tester |
-| 88 | Hang | Open |
-| 89 | Hang | Open |
+| 1282 | Security | Fixed; awaits a tester |
+| 1293 | Security | Fixed, and tried by a tester |
+| 1340 | Security | Fixed; awaits a tester |
+| 1341 | Security | Fixed; awaits a tester |
+| 88 | Hang | [Open](88-dead-node-and-power-cut.md) |
+| 89 | Hang | [Open](89-named-open-takes-wait.md) |
 | 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
 | 641 | Hang | [Open](641-wide-updates-stall.md) |
 | 956 | Hang | Fixed, and tried by a tester |
@@ -198,7 +216,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 982 | Hang | Fixed, and tried by a tester |
 | 983 | Hang | Fixed, and tried by a tester |
 | 999 | Hang | Fixed, and tried by a tester |
-| 1001 | Hang | [Open](1001-jobs-with-values-deadlock.md) |
+| 1001 | Hang | Fixed; awaits a tester |
 | 1002 | Hang | Fixed, and tried by a tester |
 | 1003 | Hang | Fixed, and tried by a tester |
 | 1004 | Hang | Fixed, and tried by a tester |
@@ -210,12 +228,12 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1010 | Hang | Fixed, and tried by a tester |
 | 1011 | Hang | Fixed, and tried by a tester |
 | 1014 | Hang | Fixed, and tried by a tester |
-| 1015 | Hang | Open |
+| 1015 | Hang | Fixed; awaits a tester |
 | 1016 | Hang | Fixed, and tried by a tester |
 | 1017 | Hang | Fixed, and tried by a tester |
 | 1018 | Hang | Fixed, and tried by a tester |
 | 1022 | Hang | Fixed, and tried by a tester |
-| 1023 | Hang | Fixed; awaits a tester |
+| 1023 | Hang | Fixed, and tried by a tester |
 | 1024 | Hang | Fixed, and tried by a tester |
 | 1025 | Hang | Fixed, and tried by a tester |
 | 1026 | Hang | Fixed, and tried by a tester |
@@ -229,33 +247,48 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1132 | Hang | Fixed, and tried by a tester |
 | 1148 | Hang | Fixed, and tried by a tester |
 | 1155 | Hang | Fixed, and tried by a tester |
-| 1162 | Hang | Fixed; awaits a tester |
+| 1162 | Hang | Fixed, and tried by a tester |
 | 1179 | Hang | Fixed, and tried by a tester |
 | 1187 | Hang | Fixed, and tried by a tester |
-| 1196 | Hang | [Open](1196-recovered-copy-stops-the-original.md) |
-| 1197 | Hang | Open |
+| 1196 | Hang | Fixed; awaits a tester |
+| 1197 | Hang | Fixed; awaits a tester |
 | 1200 | Hang | Fixed, and tried by a tester |
 | 1201 | Hang | Fixed, and tried by a tester |
 | 1202 | Hang | Fixed, and tried by a tester |
-| 1213 | Hang | Open |
-| 1232 | Hang | [Open](1232-cancel-beside-a-dead-shard.md) |
-| 1237 | Hang | [Open](1237-received-member-holds-its-group.md) |
-| 1239 | Hang | [Open](1239-old-takers-group-waits-a-minute.md) |
-| 1263 | Hang | [Open](1263-recount-of-many-groups-stalls-nodes.md) |
+| 1213 | Hang | [Open](1213-script-waits-for-its-witness.md) |
+| 1232 | Hang | Fixed; awaits a tester |
+| 1237 | Hang | Fixed; awaits a tester |
+| 1239 | Hang | Fixed; awaits a tester |
+| 1263 | Hang | Fixed; awaits a tester |
 | 1264 | Hang | Fixed, and tried by a tester |
 | 1267 | Hang | Fixed, and tried by a tester |
-| 1281 | Hang | [Open](1281-update-that-waits-for-room-holds-up-finishes.md) |
-| 823 | Other | Open |
+| 1281 | Hang | Fixed; awaits a tester |
+| 1300 | Hang | Fixed; awaits a tester |
+| 1301 | Hang | Fixed; awaits a tester |
+| 1302 | Hang | Fixed; awaits a tester |
+| 1303 | Hang | Fixed; awaits a tester |
+| 1304 | Hang | Fixed; awaits a tester |
+| 1305 | Hang | Fixed; awaits a tester |
+| 1306 | Hang | Fixed; awaits a tester |
+| 1307 | Hang | Fixed; awaits a tester |
+| 1342 | Hang | Fixed; awaits a tester |
+| 1382 | Hang | Fixed; awaits a tester |
+| 1383 | Hang | Fixed; awaits a tester |
+| 1384 | Hang | Fixed; awaits a tester |
+| 1385 | Hang | Fixed; awaits a tester |
+| 1386 | Hang | Fixed; awaits a tester |
+| 1387 | Hang | [Open](1387-report-waits-behind-a-refused-result.md) |
+| 823 | Other | Fixed; awaits a tester |
 | 963 | Other | Fixed, and tried by a tester |
 | 964 | Other | Fixed, and tried by a tester |
 | 984 | Other | Fixed, and tried by a tester |
 | 985 | Other | Fixed, and tried by a tester |
 | 997 | Other | Fixed, and tried by a tester |
 | 998 | Other | Fixed, and tried by a tester |
-| 1012 | Other | [Open](1012-wide-outs-on-a-full-disk.md) |
+| 1012 | Other | Fixed; awaits a tester |
 | 1013 | Other | Fixed, and tried by a tester |
 | 1019 | Other | Fixed, and tried by a tester |
-| 1020 | Other | Open |
+| 1020 | Other | Fixed; awaits a tester |
 | 1021 | Other | Fixed, and tried by a tester |
 | 1036 | Other | Fixed, and tried by a tester |
 | 1037 | Other | Fixed, and tried by a tester |
@@ -280,11 +313,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1166 | Other | Fixed, and tried by a tester |
 | 1169 | Other | Fixed, and tried by a tester |
 | 1178 | Other | Fixed, and tried by a tester |
-| 1185 | Other | Open |
+| 1185 | Other | Fixed; awaits a tester |
 | 1189 | Other | Fixed, and tried by a tester |
 | 1210 | Other | Fixed, and tried by a tester |
 | 1211 | Other | Fixed, and tried by a tester |
-| 1214 | Other | Fixed; awaits a tester |
+| 1214 | Other | Fixed, and tried by a tester |
 | 1216 | Other | Open |
 | 1230 | Other | Fixed, and tried by a tester |
 | 1240 | Other | Fixed, and tried by a tester |
@@ -293,8 +326,17 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1254 | Other | Fixed, and tried by a tester |
 | 1255 | Other | Fixed, and tried by a tester |
 | 1262 | Other | Fixed, and tried by a tester; spaces that are older than the recovery are still refused |
-| 1270 | Other | Open |
+| 1270 | Other | Fixed; awaits a tester |
 | 1295 | Other | Fixed, and tried by a tester |
+| 1330 | Other | Fixed; awaits a tester |
+| 1350 | Other | Fixed; awaits a tester |
+| 1362 | Other | Fixed, and tried by a tester |
+| 1363 | Other | Fixed, and tried by a tester |
+| 1367 | Other | Fixed, and tried by a tester |
+| 1368 | Other | Fixed, and tried by a tester |
+| 1372 | Other | Fixed, and tried by a tester |
+| 1373 | Other | Fixed, and tried by a tester |
+| 1378 | Other | Fixed; awaits a tester |
 
 ## Promises that changed
 
