@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -19,11 +20,25 @@ func (t *openTake) takesEitherArea() bool {
 
 func (t *openTake) changeAreaAfter(turn time.Duration) {
 	t.after(turn, func() {
-		if t.needs(t.gateway.links.IsStuck) {
+		if !t.keepsArea && t.needs(t.gateway.links.IsStuck) {
 			t.changeArea()
 			turn = min(2*turn, longestAreaTurn)
 		}
 		t.changeAreaAfter(turn)
+	})
+}
+
+// offerUnlessMembers leaves the waiting matches alone if the shard may have members of groups. Removing
+// those would start their last jobs, which the cancel may have to remove from the silent shard.
+func (t *openTake) offerUnlessMembers(next wire.Attempt) {
+	t.keepsArea = true
+	t.call(next.Shard, &command.Describe{Bag: command.Bag{Space: t.Space}}, func(a *command.Answer) {
+		if t.keepsArea = a.Outcome.Status != command.Done || a.Shown.Description.HasNotes; t.keepsArea {
+			t.gateway.decline(next)
+			t.changeArea()
+		} else {
+			t.sendOffer(next)
+		}
 	})
 }
 

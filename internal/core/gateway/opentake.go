@@ -76,8 +76,8 @@ type openTake struct {
 	hasProbedEarly, sawNone bool
 	// hasHeardWide is set if its bag is wide, which the gateway may have yet to learn.
 	hasHeardWide bool
-	// isInOtherArea is set while a take with OrWaiting looks for waiting matches.
-	isInOtherArea bool
+	// isInOtherArea is set while a take with OrWaiting looks for waiting matches. keepsArea stops its turns.
+	isInOtherArea, keepsArea bool
 	// stock is set for an unnamed claim. Any other take may have urgency, until it has looked there.
 	stock, urgency *stockTable
 	// askingUrgent is its Reserve at the shard that urgency has named.
@@ -273,6 +273,14 @@ func (t *openTake) offer(shard uint32, reservation uint64) {
 		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Shard: shard}, &next)
 		return
 	}
+	if t.isInOtherArea {
+		t.offerUnlessMembers(next)
+		return
+	}
+	t.sendOffer(next)
+}
+
+func (t *openTake) sendOffer(next wire.Attempt) {
 	t.state, t.next = offered, next
 	t.client.send(t.Request.Request, &wire.Reply{Offer: &next})
 }

@@ -200,6 +200,18 @@ func TestANamedOutPassesOverAFullHomeAndIsStoredOnce(t *testing.T) {
 	})
 }
 
+func TestACancelLeavesMembersWhileItCannotRemoveTheirLastJob(t *testing.T) {
+	playWideScript(t, 5, someNames(1), func(w *wideScript) {
+		for shard := range uint32(12) {
+			group := wire.Schedule{}.AppendGroup(nil, encode("bag0", -1), encode("bag0", 1))
+			w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: group, Attempt: &wire.Attempt{Number: 2, Shard: shard}})
+		}
+		cancel := wire.Request{Op: wire.OpInp, Space: w.space, Area: wire.Delayed, OrWaiting: true, Pattern: encode(tuple.String, tuple.Int)}
+		call := w.stopHomeOf("bag0").start(cancel, forever)
+		require.False(t, w.task.Await(10*time.Second, func() bool { return !call.open() }))
+	})
+}
+
 func TestGroupsSpreadOverAWideBag(t *testing.T) {
 	var hint *wire.Attempt
 	expectGroupsToSpread(t, func(w *wideScript, out wire.Request) {

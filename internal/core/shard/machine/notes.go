@@ -78,6 +78,9 @@ func (m *Machine) dropNotes(space uint64) {
 	}
 }
 
+// HasNotesIn reports whether any stored job of a space has a note.
+func (m *Machine) HasNotesIn(space uint64) bool { return m.ledger.noted.bySpace[space] != nil }
+
 // mayHaveNote reports false only if no tuple of the span has one.
 func (m *Machine) mayHaveNote(bag store.BagKey, span command.Span) bool {
 	return m.hasUnindexedNotes(bag) || m.notes.hasAny(bag, span)
