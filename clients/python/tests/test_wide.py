@@ -1,4 +1,6 @@
-from shardline._requests import operations
+import msgpack
+
+from shardline._requests import operations, schedule
 from shardline._transport import wire
 from shardline._transport.wide import WideBags
 
@@ -34,3 +36,19 @@ def test_an_out_follows_its_bags_hint_until_that_goes_unanswered():
     wide.hear(followed, {"hint": hint})
     wide.hear(send(62, "job", 4), {})
     assert "attempt" not in send(62, "job", 5)
+
+
+def test_a_group_follows_only_the_hint_for_its_members():
+    wide, hint = WideBags(), (2, 5, 9)
+
+    def send(name):
+        tuples = schedule.group(msgpack.packb(("done", 1)), msgpack.packb((name, 1)), 0, 0, False)
+        request = {"op": wire.OUT, "space": 1, "tuples": tuples}
+        wide.prepare(request, 0)
+        return request
+
+    wide.hear(send("dock"), {"hint": hint})
+    narrow = send("plot")
+    assert "attempt" not in narrow
+    wide.hear(narrow, {})
+    assert send("dock")["attempt"] == hint

@@ -26,6 +26,8 @@ type wideBags struct {
 type outBag struct {
 	space     uint64
 	signature string
+	// members is the signature of a group's first member.
+	members string
 }
 
 type outHint struct {
@@ -84,16 +86,29 @@ func (s *Session) triesElsewhere(c *call, reply *wire.Reply) bool {
 	return true
 }
 
-// bagOfOut returns the bag of an out's first tuple. The node refuses a batch that has none.
+// bagOfOut returns the bag of an out's first tuple, and that of its first member if it begins with a group.
 func bagOfOut(r *wire.Request) outBag {
-	batch := r.Tuples
-	if wire.StartsWithSchedule(batch) {
-		_, batch, _ = wire.CutSchedule(batch)
+	schedule, batch := cutAnySchedule(r.Tuples)
+	bag := outBag{space: r.Space, signature: firstSignature(batch)}
+	if schedule.IsLastJob() {
+		_, batch, _ = tuple.Read(batch, nil) // The node refuses a malformed batch.
+		_, batch = cutAnySchedule(batch)
+		bag.members = firstSignature(batch)
 	}
-	var bag outBag
+	return bag
+}
+
+func cutAnySchedule(batch []byte) (schedule wire.Schedule, rest []byte) {
+	if wire.StartsWithSchedule(batch) {
+		schedule, batch, _ = wire.CutSchedule(batch) // The node refuses a malformed one.
+	}
+	return schedule, batch
+}
+
+func firstSignature(batch []byte) (signature string) {
 	_ = tuple.Each(batch, func(fields []tuple.Field) bool { // The batch may begin with a column block.
-		bag = outBag{r.Space, string(tuple.AppendSignature(nil, fields))}
+		signature = string(tuple.AppendSignature(nil, fields))
 		return false
 	})
-	return bag
+	return signature
 }

@@ -107,3 +107,20 @@ func TestAnOutPassesOverFullShardsAsNewRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestAGroupFollowsOnlyTheHintForItsMembers(t *testing.T) {
+	var w wideBags
+	group := func(name string) *wire.Request {
+		last, _ := tuple.Append(nil, "done", 1) // These are valid fields.
+		member, _ := tuple.Append(nil, name, 1)
+		r := &wire.Request{Op: wire.OpOut, Space: 1, Tuples: wire.Schedule{}.AppendGroup(nil, last, member)}
+		w.prepare(r, 1)
+		return r
+	}
+	hint := &wire.Attempt{Number: 2, Shard: 5}
+	w.hear(group("dock"), &wire.Reply{Hint: hint})
+	narrow := group("plot")
+	require.Nil(t, narrow.Attempt)
+	w.hear(narrow, &wire.Reply{})
+	require.Equal(t, hint, group("dock").Attempt)
+}

@@ -3,7 +3,10 @@ package gateway
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -21,7 +24,15 @@ func (o *out) hintedAttempt() *wire.Attempt {
 	if o.Name != "" || o.Attempt == nil || o.hasGroups() != (o.Attempt.Number == groupAttempt) {
 		return nil
 	}
+	if o.hasGroups() && *o.Attempt != *GroupHint(o.Attempt.Shard, o.lone) {
+		return nil
+	}
 	return o.Attempt
+}
+
+// GroupHint ties a hint to the members' bag. A library of release 0.4 offers it for every group with a like last job.
+func GroupHint(shard uint32, members tuple.Signature) *wire.Attempt {
+	return &wire.Attempt{Number: groupAttempt, Shard: shard, Reservation: xxhash.Sum64(members)}
 }
 
 // bagsHome is the home of the out's lone signature.

@@ -204,7 +204,7 @@ func (o *out) hint() *wire.Attempt {
 	case !isWide:
 		return nil
 	case o.hasGroups():
-		return &wire.Attempt{Number: groupAttempt, Shard: shard}
+		return GroupHint(shard, o.lone)
 	default:
 		return &wire.Attempt{Number: 1, Shard: shard}
 	}

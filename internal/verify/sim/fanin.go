@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -61,7 +62,11 @@ func (f *fanIn) write(t *world.Task, count int) bool {
 	if f.Chance(0.3) {
 		request.Name = f.newName()
 	} else if request.Op == wire.OpOut && f.isWide() && f.keepsMembers() {
-		request.Attempt = &wire.Attempt{Number: 2, Shard: uint32(f.Rand.IntN(f.shape.shards))} // A hint may be of any age.
+		var signature tuple.Signature
+		if len(members) > 0 {
+			signature = tuple.AppendSignature(nil, tuple.Fields(members, nil))
+		}
+		request.Attempt = gateway.GroupHint(uint32(f.Rand.IntN(f.shape.shards)), signature) // A hint may be of any age.
 	}
 	reply := f.c.insist(t, request)
 	if reply.Code != "" && reply.Code != string(errcode.Version) {

@@ -12,7 +12,6 @@ from .fields import decode_all
 
 # The schedule of plain tuples, which ends another's effect.
 PLAIN = b"\x80"
-_UNTIL_GROUP_ENDS = 2**53 - 1
 _DAY_SECONDS = 86400
 
 
@@ -44,7 +43,7 @@ def group(last: bytes, members: bytes, priority: int, delay: float, allow_parked
         member=True,
         allow_parked=bool(allow_parked),
     )
-    return _pack(priority=priority, delay_ms=_UNTIL_GROUP_ENDS) + last + of_members + members
+    return _pack(priority=priority, delay_ms=wire.UNTIL_GROUP_ENDS) + last + of_members + members
 
 
 def _pack(**keys: int) -> bytes:

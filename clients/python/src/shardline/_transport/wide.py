@@ -49,8 +49,16 @@ class WideBags:
 
 
 def _bag_of(out: Message) -> tuple[object, ...]:
-    """Return the space, first field and types of an out's first tuple."""
+    """Return the space and bag of an out's first tuple, and that of a group's first member."""
     items = msgpack.Unpacker(use_list=False, read_size=1024)
     items.feed(out["tuples"])
-    first = next((item for item in items if isinstance(item, tuple)), ())
-    return out["space"], *first[:1], *map(type, first)
+    bags: list[object] = [out["space"]]
+    is_last_job = False
+    for item in items:
+        if isinstance(item, dict):
+            is_last_job = item.get("delay_ms") == wire.UNTIL_GROUP_ENDS
+        elif isinstance(item, tuple):
+            bags.append((*item[:1], *map(type, item)))
+            if not is_last_job:
+                break
+    return tuple(bags)
