@@ -84,7 +84,7 @@ These now repair each other, whatever the third has (`store/mend.go`, `consensus
 Tuples never change or return, so of any two checkpoints, the earlier has all that the later has among the numbers that both have given out. A bag's record says how many are live. If the other store has just as many in the holes as are missing, they are the same ones.
 So a replica copies its own checkpoint out of the store that it set aside, asks one peer for the holes, checks the count, and installs the result as a snapshot. Its own log goes on from there.
 
-`TestAMendedCheckpointIsExactOrRefused` compares random histories at unequal indexes, and `TestStoresThatAreDamagedInDifferentPlacesRepairEachOther` runs a cluster. No Spin model was written, since no rule of voting or installing changes.
+`TestAMendedCheckpointIsExactOrRefused` compares random histories at unequal indexes, and `TestStoresThatAreDamagedInDifferentPlacesRepairEachOther` runs a cluster. `models/mend.pml` checks the argument by counting. No rule of voting or installing changes.
 On real nodes, with the third dead and one bit flipped in each of the others, none of 2,571 tuples could be read before, and all can now.
 
 | It still needs the third store if | Why |

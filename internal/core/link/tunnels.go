@@ -10,6 +10,7 @@ import (
 // Two leaders may be out of each other's reach through any one relay, while a gateway between them reaches both. That can carry
 // an outbox, but not the rounds of a wide bag's updates. So a leader also tries relays that it reaches only through its
 // neighbour. Its batches for such a relay are wrapped in others, and what the relay forwards to it comes back the same way.
+// models/tunnels.pml checks this.
 
 // isTunnel marks a batch whose body is another. It needs cluster version 5.
 const isTunnel = isMemo | isEcho

@@ -10,7 +10,7 @@ import (
 // is damaged elsewhere. A tuple has one number everywhere, never changes, and once removed never returns. So among the
 // numbers that both have given out, the earlier checkpoint's live tuples include all of the later one's. If the other has just as
 // many in a bag's holes as the bag's record says are missing, they are therefore the same tuples.
-// That needs all the holes of a bag to be filled from one checkpoint.
+// That needs all the holes of a bag to be filled from one checkpoint. models/mend.pml checks this.
 
 var errOtherTuples = errors.New("store: the other replica's checkpoint has other tuples in the damaged blocks")
 

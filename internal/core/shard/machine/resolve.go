@@ -277,7 +277,7 @@ func (m *Machine) putOff(c *command.PutOff) {
 }
 
 // requeueDeferred moves updates that wait for room to the end of their queue, as if they had been cancelled and sent again,
-// so that later batches get their turn. Their clients' later updates go with them, and so keep their order.
+// so that later batches get their turn. Their clients' later updates go with them, and so keep their order. See models/put_off.pml.
 func (m *Machine) requeueDeferred(bag store.BagKey, isDeferred map[*Pending]bool) command.Outcome {
 	if len(isDeferred) == 0 || m.Version() < wire.Version5 {
 		return command.Outcome{Status: command.Done}

@@ -16,6 +16,7 @@ import (
 // an undo, the taker's receipt and its next request all bring about. An undo first reports that its members have come back.
 //
 // A taker may also die, so the leader has the report sent once it has long heard nothing of it. A later undo still counts, unless the last job has appeared.
+// models/taken_members.pml checks this.
 
 // noteTaker is for a take that hands its tuples to its caller.
 func (m *Machine) noteTaker(c *command.Take) {
