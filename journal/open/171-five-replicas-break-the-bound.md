@@ -132,12 +132,34 @@ Eight cores carried only 200 to 750 of the check's 1,000 jobs a second, and a ho
 | The short form, on eight | All | Not measured | Passed, with 3.2 s |
 | The case | All | 1 | **Failed** after 19 s: an `out` of six jobs, after `two-disks`. That was not traced. |
 
-**What is left is mostly HTTP requests of many hops.** The check gives each try 2 s, and a try keeps nothing of the last. So once a hop takes long enough, such a request never ends.
-
-| Request | Hops in a row | Left to try |
-|---|---|---|
-| A named open `move` to another space | About nine: its turn, the name's record, the last attempt, a reservation, the record again, and a shipment | A time-out closes the shipment, often just before it would end. Close it only if its target has stalled. |
-| A `wait` | Four: its stages' pasts, a probe's two rounds, and counts | Since [1192](1192-library-wait-on-a-wrong-pattern.md), the check's keyed waits each make 11 counts of all shards, and used to make two. Send them as one call to each shard. |
-| A scan with few matches | One for each shard | Pass the empty shards as `held` does. |
+What was left then was mostly HTTP requests of many hops. The check gives each try 2 s, and a try keeps nothing of the last. So once a hop takes long enough, such a request never ends.
 
 With 128 MiB, collecting garbage also takes 20 to 30% of a node's time. The unexplained failures of the short form and of `recover` fit all this, but their seeds were not run again.
+
+## Tracing each slow request
+
+Each node printed the calls and rounds of every request that took over 0.9 s, its counts of calls, and its collections. That found eight causes, which are fixed:
+[1300](../bugs/1300-copies-wait-for-the-collector-in-vain.md), [1301](../bugs/1301-waits-watch-and-count-all-shards-again.md), [1302](../bugs/1302-retried-named-moves-never-end.md), [1303](../bugs/1303-new-leader-repeats-a-probes-rounds.md),
+[1304](../bugs/1304-open-inp-starves-behind-blocked-takers.md), [1305](../bugs/1305-scan-asks-empty-shards-in-turn.md), [1306](../bugs/1306-idle-parts-report-in-vain.md) and [1307](../bugs/1307-reservations-run-out-in-a-window.md). They were not timed apart.
+
+These are single runs on eight cores. The traced ones had `--max-stall 60s`, so as to go on. None reported a wrong answer, but the traced ones were stopped before their audits.
+
+| Run | Fixes | Stolen, % | Result |
+|---|---|--:|---|
+| Traced, seed 990577041, 300 s | None | 38 to 47 | Stalls of up to 18 s |
+| The same, 250 s | Most | 41 | Stalls of up to 12 s |
+| The short form | All but 1307 | 30 | **Failed** in three of four clusters within 45 s, mostly on moves between spaces, of up to 7.5 s |
+| Default, seed 990577041 | All | 0 to 1 | **Failed** after 378 s, on a move to another priority in `overload`. That seed had failed after 162 s on 32 cores. |
+
+**What is left:**
+
+| Request | What is known | Left to try |
+|---|---|---|
+| That move to another priority | Its first batch took 3.0 s, and the next over 5 s, while an `out` took 0.1 s. It did not recur in a traced run of `drop-replies` and `overload`. A guess is the turn of an earlier move, which a late copy renews for 3 s. | Trace the answers to Turn. A repeat whose outcome is recorded needs no turn. |
+| A write just under a quota | It often takes 3 to 4 s, and a move took 6.3 s with no time stolen. By reading, the room of a group or a move counts twice for about 1.5 s after its arrival (`handOverRoom`). Each write that then gets in may start that again, and shards do not take turns. | Hand the room over as soon as its receiver has booked it. |
+| A move between spaces | A batch has four commits in a row, and holds one shard's tuples of one priority. Five tuples can so need 35 hops in the check's 6.25 s. | Move from several shards at once. |
+| An HTTP `inp` or `wait` while many leaders move | Each of its two rounds waits for some handover, which takes about four hops. Many shards are handed over twice. One handover in 13 was given up after 0.5 s. | Hand over once, and only to a replica that has applied the last change of members. |
+| Outs of over 2 KiB with small thresholds | They count as loads, and a window lets one through for each commit. The check sends 32 at once. | |
+| A `top` of the deep bag | It took up to 8.5 s with 40% stolen. | |
+
+**A wrong guess** was that idle loops on the cores would bring back the stolen time. They halved it, and the stalls stayed.

@@ -48,3 +48,9 @@ Open takes in the plain space were nearly as slow. One node's profile had about 
 After [1201](../bugs/1201-new-leader-makes-probes-log-everywhere.md), the case passed once, when the virtual machine had all its time. With 10 to 20% stolen, its command had 484 stalls of up to 14.8 s, in plain and keyed spaces too. A third run was cut short. So the bug stays open.
 
 The failed run also reported 62 tuples of `trip` as lost. That workload stops collecting after 40 s, and in each of those rounds its last `inp` had still returned tuples. So the record shows no loss. [An experiment](../checks-of-changed-tests.md#the-62-tuples-of-trip) repeated such a report, and found every tuple.
+
+## After 1300 to 1307
+
+The case failed its one run with three stalls of 5.2 to 5.4 s: a drop after an outage, and an `inp` and a finish of the wide bag. The stolen time fell from about 30% to 1% around then.
+Those fixes do little for this bug, since the probes of wide bags do not keep their watches, and nothing on the list above was tried.
+That run also broke `no-failed-request` twice: an `out` got `outcome_unknown` while its space was being dropped. That was not looked into.
