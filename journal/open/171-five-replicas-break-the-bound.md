@@ -150,16 +150,18 @@ These are single runs on eight cores. The traced ones had `--max-stall 60s`, so 
 | The same, 250 s | Most | 41 | Stalls of up to 12 s |
 | The short form | All but 1307 | 30 | **Failed** in three of four clusters within 45 s, mostly on moves between spaces, of up to 7.5 s |
 | Default, seed 990577041 | All | 0 to 1 | **Failed** after 378 s, on a move to another priority in `overload`. That seed had failed after 162 s on 32 cores. |
+| The short form, seed 397990057 | All | 2 | **Failed** with small thresholds, on a `top` of a capped wide bag in `slow-disk`. The other three clusters passed. |
+| Default, seed 4175407460 | All | About 0 | **Failed** after 153 s, on an update just under a quota |
 
 **What is left:**
 
 | Request | What is known | Left to try |
 |---|---|---|
 | That move to another priority | Its first batch took 3.0 s, and the next over 5 s, while an `out` took 0.1 s. It did not recur in a traced run of `drop-replies` and `overload`. A guess is the turn of an earlier move, which a late copy renews for 3 s. | Trace the answers to Turn. A repeat whose outcome is recorded needs no turn. |
-| A write just under a quota | It often takes 3 to 4 s, and a move took 6.3 s with no time stolen. By reading, the room of a group or a move counts twice for about 1.5 s after its arrival (`handOverRoom`). Each write that then gets in may start that again, and shards do not take turns. | Hand the room over as soon as its receiver has booked it. |
+| A write just under a quota | It was the most frequent stall once no time was stolen. It often takes 3 to 4 s, and a move took 6.3 s. By reading, the room of a group or a move counts twice for about 1.5 s after its arrival (`handOverRoom`). Each write that then gets in may start that again, and shards do not take turns. | Hand the room over as soon as its receiver has booked it. |
 | A move between spaces | A batch has four commits in a row, and holds one shard's tuples of one priority. Five tuples can so need 35 hops in the check's 6.25 s. | Move from several shards at once. |
 | An HTTP `inp` or `wait` while many leaders move | Each of its two rounds waits for some handover, which takes about four hops. Many shards are handed over twice. One handover in 13 was given up after 0.5 s. | Hand over once, and only to a replica that has applied the last change of members. |
 | Outs of over 2 KiB with small thresholds | They count as loads, and a window lets one through for each commit. The check sends 32 at once. | |
-| A `top` of the deep bag | It took up to 8.5 s with 40% stolen. | |
+| A `top` of the deep bag, or of the capped one | The first took up to 8.5 s with 40% stolen. Neither was traced at its leader. | |
 
 **A wrong guess** was that idle loops on the cores would bring back the stolen time. They halved it, and the stalls stayed.
