@@ -19,11 +19,20 @@ Commit cc760b8f, which weighs every finish and entry, was timed in the same way.
 
 The medians differ by +4% and -1%, and the host again outweighs that. The quietest pair of the first row is 7% lower. Both comparisons together took about 6 core-hours.
 
+Commit 46608a10 was timed on a quieter host, after one warm-up of each. Every run verified its results.
+
+| Flags | 5b892d3d, a second | 46608a10, a second |
+|---|--:|--:|
+| The first row's | 1,116,000, 1,001,000, 1,094,000 | 694,000, 783,000, 782,000 |
+| The second row's | 153,000, 142,000, 145,000 | 154,000, 144,000, 147,000 |
+
+Loops of empty jobs are 29% slower, and no run overlaps. Nobody has looked for the fix that costs this. All three comparisons took about 9 core-hours.
+
 These costs come from single runs on busy cores, and have not been timed in that way:
 
 | Work | Cost |
 |---|---|
-| Scripts of `shardline work` in eight slots, without `--ahead` | [7 instant ones a second, against 400](late-stops.md#who-waits), and 5.8 of 250 ms against 21 |
+| Scripts of `shardline work` in eight slots, without `--ahead` | [72 to 109 instant ones a second](announced-results.md), against 400, and [7 while a node is down](late-stops.md#who-waits) |
 | The same with `--ahead` | 130 instant ones a second, and 20 of 250 ms |
 | Python futures that do nothing | [About half the rate](copying-calls.md) |
 | A finish with 64 updates of a wide bag | Four to eight times as long, since they now run in order |

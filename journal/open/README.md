@@ -1,6 +1,6 @@
 # The state of every bug
 
-The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Version 5 is not released, and may still change. Some testers only reran a bug's case. The fixes of 1211, 1256, 1258, 1291 and 1294 were amended after their last tester. A fixed bug's file names any limit that is left.
+The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Version 5 is not released, and may still change. Some testers only reran a bug's case. The fixes of 1243, 1362 and 1371 were amended after their last tester. A fixed bug's file names any limit that is left.
 
 | Bug | Kind | State |
 |--:|---|---|
@@ -354,13 +354,16 @@ The changelog has each upgrade step.
 | 945 | Workers of futures must be upgraded with their programs, and calls refuse more of what they cannot copy. |
 | 1178 | A backup's pause may last one round trip, if that is over half a second. |
 | 941, 1156 | The manual says less than it did: any background process that keeps the output open fails its job, and `1.234` beside `7` is a fraction. |
-| 926 | A script's slot waits a second after each job, unless its worker has `--ahead`. |
+| 926 | A request that could miss a script's held result [waits up to 4 s](../announced-results.md) for it. While a node is down, a script's slot waits a second after each job. |
 | 1211 | Python's `jobs` ends at its limit without an error if only its program's own jobs are left after 10 s. |
 | 460 | `export` refuses a text that could run as a formula behind a separator. |
 | 457 | A worker or `wait` that cannot tell whether there was a job exits with 6. |
 | 1001 | A node may take back jobs whose unfinished values keep its disk full. |
 | 1110 | Large answers of named claims and updates count towards the bound on kept answers. |
 | 1161 | A taker that dies amid its take of a member delays the last job by up to a minute. |
+| 1234 | A pause, `--ordered` and the command `watch` cover ints and floats together. |
+| 1243, 1371 | `load` asks for the types of quoted numbers that may be an export's, and refuses a pattern that meets a broken link to a folder. |
+| 1310 | A node that starts beside a rehearsal which it has never met stops. |
 | 1233 | Setting a quota is confirmed only once every shard has it. |
 
 ## Checks that failed
@@ -371,8 +374,11 @@ All of these ran beside other work. Unless a row names its cores, there were abo
 |---|---|
 | The fault check with default settings, on eight cores of its own | All five runs broke `live` within three minutes, which is [bug 171](171-five-replicas-break-the-bound.md#counting-hops). |
 | `TestShortForm` on three to eight cores | It broke `live` in four runs. Its fourth cluster alone, on two cores, did in one run of six, and in two of six at 515e6a67. |
-| The second checker, in the runs of bug 641 | One stalled run reported 62 lost tuples. By reading, `trip` had stopped collecting them, which nobody else has verified. `check-completed` failed too, as did `no-failed-request` under the fix of 1192 that was undone. |
-| The original cases of 992 and 1023 | They time out since the fix of 926. They succeed with more time or with `--ahead`. |
+| The second checker, in the runs of bug 641 | One stalled run reported 62 lost tuples. `trip` had stopped collecting them. An experiment repeated that with 139 tuples, which were all still there. `check-completed` failed too, as did `no-failed-request` under the fix of 1192 that was undone. |
+| The second checker with `-short`, on three busy cores | It broke `live` 630 times, and `check-completed` and `repairs-itself` three times each. A lighter run passed. Its test of itself missed a forged cap of `mix`, and was loosened without a second reader. |
+| The second checker, in the case of 641 | `no-failed-request` failed twice, on an `out` that got `outcome_unknown` while its space was dropped. |
+| `test_active_learning_is_exact_despite_kills` | It timed out once inside OpenBLAS, at a load of 100. The tests now give that one thread. |
+| `TestOneLargeTupleReachesACrowdOfHTTPCallersWithNoHangUp` | Its node once never became ready, at a load of 90. |
 | `large_parquet_export_is_unreadable` | It timed out once, and passed when it was run again. |
 | `TestFinishedWorkIsKept` | It failed once, probably from bug 1212. |
 | `TestShortForm`, seed 3783812850 | It broke `live` before any fault. That may be bug 171, and is not explained. So did seed 822257824 before the fixes of the servers, with a move after `recover`. |
@@ -384,15 +390,13 @@ All of these ran beside other work. Unless a row names its cores, there were abo
 ## Still to do
 
 - The fault check for 30 minutes, 2,000 seeds, all planted bugs, a million slots, and a record of requests after the last fix.
-- Spin models of barring claims before a cap, converting sums, the relay of stuck rounds, left-out nodes and mending values. Those protocols changed without one.
+- Spin models of left-out nodes and of mending values. Six other models were written after their code.
 - About 30 new tests were never seen to fail without their fixes, among them those of 900, 905, 912, 914, 917 to 920, 925, 929, 938, 940, 992 to 995 and 1002 to 1004. Their bugs' cases did fail before.
-- The attempts that are left for 93, 242 and 88. None has been begun.
-- Spin models of a taken member's hold, its notice of delivery, a drain's undo and the requeue of deferred updates.
-- The tests of 1011, 1017, 1109, 1163, 1191, 1230, 1231, 1250 and 1263 were not seen to fail either.
-- One table of what every kind of request is charged, and the administrative commands in the test of limited tokens.
-- The testers' workloads in the second checker.
-- Timing open probes, counts, moves, column loads and large caps.
-- A reading of the code against the source of raft and Pebble.
+- Announced results in the simulation's campaigns.
+- The tests of 1011, 1017, 1109, 1163, 1191, 1230, 1231, 1250 and 1263 were not seen to fail either, nor some of those of 93, 242, 926, 1015, 1020, 1196, 1197 and 1237.
+- One table of what every kind of request is charged.
+- Timing open probes, counts, moves, loads into wide bags, column loads and large caps.
+- The parts of Pebble that [the reading](../reading-raft-and-pebble.md) left out.
 
 ## Leads without a case
 
@@ -403,7 +407,10 @@ These come from reading, or were seen once.
 - The command `wait` and the worker loops can deny a past after thousands of other bags, or of removals in another space.
 - A file without numbers that has grown or been renamed may double its rows after a recovery lost its record.
 - Nothing renews the hold of a connected drain that stalls for over a minute.
-- `largeTables` in `store/purge.go` ignores Pebble's error. The scrubber once said nothing of a deleted table for 50 s.
+- `jobs(keep_going=True)` succeeds if its space is emptied under a held job, while `work` fails.
+- Three of 19 repairs from two damaged stores waited for the third node, and no log said why.
+- A cluster that 0.4 both recovered and restored, and that is then upgraded in place, may keep bug 1386.
+- The scrubber once said nothing of a deleted table for 50 s.
 - A frozen worker once vanished from the dashboard, and a client of a full node once had its connection reset.
 - Signal handlers in native code hide a preemption from a call. `map` misses a changed attribute of an enum's member.
 - With 500 quotas, idle nodes used three times the memory of 0.4.

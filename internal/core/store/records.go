@@ -141,7 +141,7 @@ func (s *Shard) RecordsFrom(space uint64, prefix, from string, visit func(key st
 			more = visit(key, slices.Clone(value))
 		}
 	}
-	if sp.recordsStored {
+	if sp.recordsStored && !s.Failed() { // Each read of a damaged block takes seconds.
 		v := s.engine.view.clone()
 		defer v.close()
 		s.engine.fail(v.scan(s.home.recordKey(space, from), prefixEnd(s.home.recordKey(space, prefix)), func(diskKey, value []byte) bool {

@@ -51,3 +51,16 @@ func TestATableThatHasGoneWhileInUseIsDamage(t *testing.T) {
 	new(scrubber).step(r.engine.disk, 0)
 	require.ErrorIs(t, r.engine.disk.err(), ErrDamaged)
 }
+
+// Pebble takes seconds to search a damaged block for its bad bit, at every read.
+func TestADamagedStoreReadsNoMoreRecords(t *testing.T) {
+	r := memoryRig(t, 1<<20)
+	r.shard.Put(1, "a", []byte("b"))
+	r.checkpoint()
+	visits := 0
+	for range 2 {
+		r.shard.Records(1, "a", func(string, []byte) { visits++ })
+		r.engine.fail(damaged("a block"))
+	}
+	require.Equal(t, 1, visits)
+}
