@@ -135,7 +135,15 @@ func (o *out) attempt(number, shard uint32) {
 	if o.standByForMembers(shard, &c.Parcel) {
 		return
 	}
-	c.Attempt = number
+	if c.Attempt = number; o.asksForRoom(shard) {
+		o.sendIfRoom(shard, c)
+	} else {
+		o.sendAttempt(shard, number, c, shard)
+	}
+}
+
+// sendAttempt makes or closes an attempt. If that is turned away, the blamed shard is taken for full.
+func (o *out) sendAttempt(shard, number uint32, c command.Command, blamed uint32) {
 	o.callWrite(shard, c, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Done:
@@ -143,16 +151,17 @@ func (o *out) attempt(number, shard uint32) {
 		case command.Undecided: // See answered.
 			o.start()
 		case command.Missed:
-			o.passOver(shard)
+			o.passOver(blamed)
 			o.goOnAfterMiss(number)
 		case command.Wide:
 			o.callHome(&command.Home{Request: o.namedIdentity()})
 		default:
 			reply := o.replyFor(shard, &a.Outcome, &wire.Reply{})
 			if reply.Code == string(errcode.DiskFull) {
-				o.passOver(shard)
+				o.passOver(blamed)
 				reply.Hint = o.hint()
-				reply.Elsewhere = a.Outcome.Message == command.DiskFullOn(shard).Message && o.mayFindRoom(reply.Hint)
+				lacksDisk := blamed != shard || a.Outcome.Message == command.DiskFullOn(shard).Message
+				reply.Elsewhere = lacksDisk && !o.parcels[0].HasLastJobOn(blamed) && o.mayFindRoom(reply.Hint)
 			}
 			o.reply(reply)
 		}
@@ -161,9 +170,10 @@ func (o *out) attempt(number, shard uint32) {
 
 func (o *out) stripe() *stripe { return o.gateway.stripes[stripeKey{o.Space, string(o.lone)}] }
 
+// isFull reports whether an attempt on this shard would lack room. A group's home posts the members to that of their bag.
 func (o *out) isFull(shard uint32) bool {
-	s := o.stripe()
-	return s != nil && s.isFull(shard, o.gateway.env.Now())
+	s, now := o.stripe(), o.gateway.env.Now()
+	return s != nil && (s.isFull(shard, now) || shard == o.home() && s.isFull(o.bagsHome(), now))
 }
 
 // mayFindRoom reports whether a new request for these tuples would go to a shard that is not known to be full.
@@ -233,9 +243,9 @@ func (o *out) nextShard() (shard uint32, isWide bool) {
 	if isOpen && s.bytes >= stripeBytes {
 		at, s.bytes = at+1, 0
 	}
-	now := g.env.Now()
+	isHomeFull := o.isFull(o.home())
 	for range open {
-		if s.shard = open[at%len(open)]; !g.links.IsStuck(s.shard) && (!s.isFull(o.home(), now) || !s.isFull(s.shard, now)) {
+		if s.shard = open[at%len(open)]; !g.links.IsStuck(s.shard) && (!isHomeFull || !o.isFull(s.shard)) {
 			break
 		}
 		at++

@@ -31,6 +31,11 @@ func (p *Parcel) OtherHomes(own uint32) (shards []uint32) {
 	return shards
 }
 
+// HasLastJobOn reports whether this shard keeps the last job of any of the parcel's groups.
+func (p *Parcel) HasLastJobOn(shard uint32) bool {
+	return slices.ContainsFunc(p.Runs, func(run Run) bool { return run.FanIn.ID != 0 && run.FanIn.Shard == shard })
+}
+
 // SpreadRun returns a run of the one bag that an out with an attempt is for. That is any but a last job's.
 func (p *Parcel) SpreadRun() *Run {
 	return &p.Runs[max(0, slices.IndexFunc(p.Runs, func(run Run) bool { return !run.Schedule.IsLastJob() }))]

@@ -31,7 +31,8 @@ type Advance struct {
 // LeavesNameOpen reports whether c ends its request's copies, and not the name.
 func (c *Advance) LeavesNameOpen() bool { return c.Ending == Cancelled || c.Ending == Refused }
 
-// Home reads a named open take's record on its home shard.
+// Home reads a named open take's record on its home shard. From version 5, one without a space or name asks only
+// whether the shard has room, and is refused if it has none.
 type Home struct{ Request }
 
 //revive:disable:exported

@@ -26,7 +26,14 @@ func (l *leader) serveDecline(c *call, asked *command.Decline) {
 
 // answerHome waits for the batch of a move that has run as attempt 0.
 func (l *leader) answerHome(c *call, asked *command.Home) {
-	l.answerRetry(c, l.machine.Home(&asked.Request))
+	switch {
+	case asked.Name != "" || asked.Space != 0:
+		l.answerRetry(c, l.machine.Home(&asked.Request))
+	case l.host.diskFull(l.shard):
+		c.answer(command.DiskFullOn(l.shard))
+	default:
+		c.answer(command.Outcome{Status: command.Done})
+	}
 }
 
 // serveHurry does for an open take that does not wait what serveUndecided does for a directed one.

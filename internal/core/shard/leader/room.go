@@ -12,9 +12,12 @@ import (
 // fullDiskErrorBytes is what a full disk keeps of a failed job's error, which a parked job stores.
 const fullDiskErrorBytes = 64
 
-// withholdOut has an attempt on a part miss, since another shard may have room.
+// withholdOut has an attempt on a part miss, since another shard may have room. For groups, the home
+// of the members' bag is a part like any other, unless it has a last job.
 func (l *leader) withholdOut(c *call, asked *command.Out) {
-	if asked.Attempt > 0 && asked.Parcel.Shard != l.shard {
+	p := &asked.Parcel
+	hasOnlyMembers := len(p.Runs) > 0 && p.Runs[0].FanIn.ID != 0 && !p.HasLastJobOn(l.shard)
+	if asked.Attempt > 0 && (p.Shard != l.shard || hasOnlyMembers) {
 		c.become(&command.Close{Request: asked.Request, Ending: command.Missed})
 	} else {
 		l.refuseForRoom(c)
