@@ -2,12 +2,14 @@
 
 import asyncio
 import sys
+import threading
 import time
 
 import pytest
 
 import shardline
 from shardline import aio
+from shardline._transport.engine import Engine
 
 MEMBERS = [("part", 7, n) for n in range(3)]
 
@@ -113,3 +115,28 @@ def test_many_asyncio_takes_of_members_end_at_once(shardline_cluster, space):
 
     assert len(set(asyncio.run(asyncio.wait_for(main(), 90)))) == count
     assert space.read("last", int, timeout=30) == ("last", 1)
+
+
+def test_an_asyncio_take_gives_no_member_back_after_the_last_job(
+    shardline_cluster, space, monkeypatch
+):
+    space.group([("member", 1)], then=("last", 1))
+    announced, announce = threading.Event(), Engine.announce_delivery
+
+    def note_and_announce(engine, take):
+        announced.set()
+        announce(engine, take)
+
+    monkeypatch.setattr(Engine, "announce_delivery", note_and_announce)
+
+    async def main():
+        async with await aio.connect(shardline_cluster.addresses, space=space.name) as taker:
+            take = asyncio.create_task(taker.take("member", int))
+            while not announced.wait(0.1) and not take.done():
+                await asyncio.sleep(0)
+            space.read("last", int, timeout=30)  # The event loop is busy meanwhile.
+            take.cancel()
+            await asyncio.wait([take])
+
+    asyncio.run(main())
+    assert space.try_read("member", int) is None

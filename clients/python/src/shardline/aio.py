@@ -40,7 +40,6 @@ from ._transport import wire
 from ._transport.call import Call, Steps, ignore, seconds
 from ._transport.dial import Addresses, Path, find_space, find_target
 from ._transport.lifecycle import Client
-from ._transport.undo import has_members
 from ._values import new_transfer
 from ._values.refs import ValueInfo
 from .updates import Update
@@ -585,11 +584,8 @@ class Space:
             link.submit(call)
             await ended
             if call.reply is not None:
-                if has_members(call):
-                    written, on_written = _signal()
-                    link.announce_delivery(call, on_written)
-                    await written
-                return call.collect()
+                # No other task may run between a notice of delivery and the return.
+                return link.collect(call)
         except GeneratorExit:  # the coroutine is being destroyed, and may not wait
             link.abandon(call, ignore)
             raise

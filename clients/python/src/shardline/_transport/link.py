@@ -156,12 +156,9 @@ class Link:
         if has_members(call):
             written = threading.Lock()
             written.acquire()
-            self.announce_delivery(call, written.release)
+            self._post(partial(self._announce_delivery, call.request, written.release))
             written.acquire(timeout=_ANNOUNCE_SECONDS)
         return result
-
-    def announce_delivery(self, take: Call[Any], on_written: Callable[[], object]) -> None:
-        self._post(partial(self._announce_delivery, take.request, on_written))
 
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
         self._post(partial(self._engine.abandon, call, on_settled))
