@@ -25,6 +25,9 @@ type pauseRun struct {
 
 var pausedBag = encode("a", tuple.Int)
 
+// pausedFamily are the patterns by which that bag is paused, in turn.
+var pausedFamily = [][]byte{encode("a", tuple.Float), pausedBag}
+
 // RunPauses is Run for a bag that is paused and unpaused.
 func RunPauses(seed uint64, log io.Writer) (Report, error) {
 	return perform(seed, log, func(s *simulation, t *world.Task) { (&pauseRun{simulation: s}).play(t) })
@@ -79,7 +82,7 @@ func (p *pauseRun) toggle(t *world.Task, c *client) {
 
 // change is sure that no earlier command can still arrive, since it never gives one up.
 func (p *pauseRun) change(t *world.Task, c *client, command string) {
-	body, _ := json.Marshal(admin.PauseChange{Name: "paused", Pattern: pausedBag}) // plain data
+	body, _ := json.Marshal(admin.PauseChange{Name: "paused", Pattern: pausedFamily[p.pause%2]}) // plain data
 	if reply := c.do(t, wire.Request{Op: wire.OpAdmin, Name: command, Body: body}); reply.Code != "" {
 		p.unexpected(command, reply)
 	}
