@@ -62,10 +62,19 @@ func (o *catalogCommand) ask(command string, body []byte, done func([]byte, erro
 	o.afterSync(func() { o.afterReadingCancels(max(o.began, o.sentAt), send) })
 }
 
-// afterReadingCancels puts next off if this node may have been frozen since then, with a cancel yet to be read.
+// After a gap of more than longestAwakeGap, a node may have been frozen. It then gets readingTime for what has come meanwhile.
+const longestAwakeGap, readingTime = 500 * time.Millisecond, 200 * time.Millisecond
+
+func (g *Gateway) awakeSince() time.Duration {
+	if now := g.env.Now(); now-g.tickedAt > longestAwakeGap {
+		return now
+	}
+	return g.wokeAt
+}
+
+// afterReadingCancels puts next off if this node may have been frozen since then or just before, with a cancel yet to be read.
 func (r *Request) afterReadingCancels(since time.Duration, next func()) {
-	const longestAwakeGap, readingTime = 500 * time.Millisecond, 200 * time.Millisecond
-	if now := r.gateway.env.Now(); now-since > longestAwakeGap {
+	if now := r.gateway.env.Now(); now-since > longestAwakeGap || now-r.gateway.awakeSince() < readingTime {
 		r.after(readingTime, func() { r.afterReadingCancels(now+readingTime, next) })
 	} else {
 		next()

@@ -70,3 +70,23 @@ func TestATimerWithANegativeDelayRuns(t *testing.T) {
 	r.pass(time.Second)
 	require.True(t, hasRun)
 }
+
+func TestASettingThatIsReadAfterAFreezeWaitsForItsCancel(t *testing.T) {
+	for _, hasTicked := range []bool{false, true} {
+		r, asks := newRig(t, wire.LatestVersion), 0
+		r.catalog = func(string) error { asks++; return nil }
+		w, unpause := r.connect(1), wire.Request{Op: wire.OpAdmin, Name: admin.Unpause, Body: []byte(`{"name":"default"}`)}
+		r.pass(time.Second)
+		if r.now += time.Second; hasTicked {
+			r.gateway.Tick()
+		}
+		w.send(unpause)
+		require.Zero(t, asks)
+		w.cancel()
+		w.expectReply()
+		r.pass(time.Second)
+		require.Zero(t, asks)
+		w.send(unpause)
+		require.Equal(t, 1, asks, "a node that has been awake asks at once")
+	}
+}
