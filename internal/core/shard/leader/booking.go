@@ -81,6 +81,10 @@ func (l *leader) bookIfDue() {
 				if held := max(0, q.least(0)-max(0, underWay.Bytes-underWay.Silent)); !all.isEarly || held >= q.heldElsewhere {
 					q.heldElsewhere, q.heldAt = held, q.confirmedAt
 				}
+				// Before version 5, a new leader of shard 0 says that it is early by a partial total.
+				if isEarly := all.isEarly || total.IsPartial && all.view.ClusterVersion < wire.Version5; !isEarly || l.refusesClaims(q) {
+					l.resumeClaims(q)
+				}
 				l.endWaits(q)
 				l.handOverRoom(q)
 				l.bookIfChanged(q.space)

@@ -62,3 +62,56 @@ func TestAnEarlierReleaseCountsMovedTuplesOnce(t *testing.T) {
 	}
 	require.InDelta(t, len(job), booked[target], 200)
 }
+
+func TestANewLeaderHoldsClaimsUntilItKnowsTheSize(t *testing.T) {
+	for _, elected := range [][]uint32{{1}, {0, 1}} {
+		w := newWideRig(t, 1, 2)
+		w.at(1, w.request(outOf(item{"job", 0, 0})))
+		w.limit(space, wire.Version5)
+		w.tick()
+		large := &command.Booking{Shard: 2, Term: 1, Sizes: command.Sizes{{Space: space, Bytes: 20_000}}}
+		w.at(0, large)
+		w.pass(400 * time.Millisecond)
+		for _, shard := range elected {
+			w.elect(shard, true)
+		}
+		claim := w.at(1, w.request(&command.Take{Pattern: anyJobTuple, Lease: new(wire.Lease)}))
+		w.at(0, large)
+		w.pass(600 * time.Millisecond)
+		require.Equal(t, command.Refused, claim.Outcome.Status, "elected: %v", elected)
+	}
+}
+
+func TestANewLeaderGrantsClaimsWhileShardZeroIsDown(t *testing.T) {
+	w := newWideRig(t, 1, 2)
+	w.at(1, w.request(outOf(item{"job", 0, 0})))
+	w.at(1, w.request(outOf(item{"job", 0, 1})))
+	w.limit(space, wire.Version5)
+	w.pass(400 * time.Millisecond)
+	w.shards[0].replica.Follow()
+	w.elect(1, true)
+	claim := w.at(1, w.request(&command.Take{Pattern: anyJobTuple, Lease: new(wire.Lease)}))
+	require.Equal(t, command.Done, w.at(1, w.request(&command.Take{Pattern: anyJobTuple})).Outcome.Status, "a take never waits")
+	w.pass(2100 * time.Millisecond)
+	require.Equal(t, command.Done, claim.Outcome.Status)
+}
+
+func TestAWriteThatFitsPassesOneThatAwaitsItsRefusal(t *testing.T) {
+	w := newWideRig(t, 1, 2)
+	w.limit(space, wire.Version5)
+	w.tick()
+	half := &command.Booking{Shard: 2, Term: 1, Sizes: command.Sizes{{Space: space, Bytes: 5000}}}
+	w.at(0, half)
+	w.pass(400 * time.Millisecond)
+	out := func(bytes int) *command.Answer {
+		run := command.Run{Count: 1, Tuples: encode("a", make([]byte, bytes))}
+		return w.at(1, w.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
+	}
+	large := out(8000)
+	require.Equal(t, command.Done, out(5).Outcome.Status)
+	require.Equal(t, command.Undecided, large.Outcome.Status)
+	w.pass(100 * time.Millisecond)
+	w.at(0, half)
+	w.pass(400 * time.Millisecond)
+	require.Equal(t, command.Refused, large.Outcome.Status)
+}

@@ -47,6 +47,9 @@ type quota struct {
 	// heldElsewhere is what claims go by. It is what the shards that were heard since heldAt have stored.
 	heldElsewhere int64
 	heldAt        time.Duration
+	// isUnsized is set from followedAt until heldElsewhere is first known, or until that has taken too long. No job starts meanwhile.
+	isUnsized  bool
+	followedAt time.Duration
 	// confirmedAt is a time since which all shards that have booked room have been heard, other than the silent ones.
 	confirmedAt time.Duration
 	// lastWanted is what it held or had writes for at the last booking.
@@ -188,8 +191,15 @@ func (c *call) returnRoom() {
 }
 
 // endWaits admits or refuses the writes that the last booking was for, in order, as far as its answer allows.
+// Those that fit pass those that can be neither admitted nor refused, but the steps of a longer write never pass each other.
 func (l *leader) endWaits(q *quota) {
-	arrived := l.arrivedBytes(q)
+	var passed []waitingWrite
+	defer func() {
+		if len(passed) > 0 {
+			q.waiting, q.covered = append(passed, q.waiting...), q.covered+len(passed)
+		}
+	}()
+	arrived, hasPassedStep := l.arrivedBytes(q), false
 	for ; q.covered > 0; q.covered-- {
 		w, own := q.waiting[0], l.ownSize(q)
 		certain := own - arrived
@@ -198,6 +208,8 @@ func (l *leader) endWaits(q *quota) {
 		}
 		switch {
 		case w.call.endsIfWithdrawn():
+		case hasPassedStep && w.call.isStep():
+			passed = append(passed, w)
 		case l.keepsTooMuch(q):
 			l.refuseWrite(w.call, l.refusalForKept(q))
 		case q.mayBook(own, w.bytes) && w.bytes <= q.forWrites:
@@ -206,13 +218,18 @@ func (l *leader) endWaits(q *quota) {
 			l.serveWithRoom(w.call)
 		case !q.fits(certain, w.bytes):
 			l.refuseWrite(w.call, q.refusal(certain, "these tuples do not fit"))
-		default:
-			l.quotas.isDue = l.quotas.isDue || q.mayBook(own, w.bytes)
+		case q.mayBook(own, w.bytes):
+			l.quotas.isDue = true
 			return
+		default:
+			passed, hasPassedStep = append(passed, w), hasPassedStep || w.call.isStep()
 		}
 		q.waiting = dropFirst(q.waiting)
 	}
 }
+
+// isStep reports whether a write may be one of a series, such as a piece of a value.
+func (c *call) isStep() bool { return c.holdsRoomOnly || c.Kind != command.KindOut && c.Kind != command.KindUpdate }
 
 func (l *leader) serveWithRoom(c *call) {
 	if !c.holdsRoomOnly {
@@ -265,6 +282,7 @@ func (l *leader) withholdForQuota(c *call) {
 		refusal = l.refusalForKept(q)
 	case claims && l.refusesClaims(q):
 		refusal = q.refusal(l.recentSize(q), "no further job starts")
+	case claims && c.Kind == command.KindSettle && q != nil && q.isUnsized:
 	default:
 		return
 	}
@@ -286,10 +304,27 @@ func (l *leader) refusesClaims(q *quota) bool {
 // recentSize has only what was heard lately, since another shard's outage must not keep a job from its worker.
 func (l *leader) recentSize(q *quota) int64 {
 	own := l.machine.SizeOf(q.space).Bytes
-	if l.now()-q.heldAt > 2*bookingSilence*l.quotas.view.TimeoutScale() {
+	if l.isTooOldForClaims(q.heldAt) {
 		return own
 	}
 	return own + q.heldElsewhere
+}
+
+func (l *leader) isTooOldForClaims(at time.Duration) bool {
+	return l.now()-at > 2*bookingSilence*l.quotas.view.TimeoutScale()
+}
+
+// lacksSizeFor reports whether a claim must wait for this leader to hear what the other shards hold.
+func (l *leader) lacksSizeFor(c *call) bool {
+	q := l.quotas.bySpace[c.Space]
+	return q != nil && q.isUnsized && (c.Kind == command.KindReserveJob || c.lease != nil && c.Kind != command.KindSettle)
+}
+
+func (l *leader) resumeClaims(q *quota) {
+	if q.isUnsized {
+		q.isUnsized = false
+		l.serveEarlyCalls()
+	}
 }
 
 // noteSizes follows each call that is applied while some space has a quota.
@@ -324,6 +359,7 @@ func (l *leader) followQuotas() {
 		q := before[space.ID]
 		if q == nil {
 			q = &quota{space: space.ID, name: space.Name, elsewhere: command.Total{IsPartial: true}, standIns: map[uint64]*standIn{}}
+			q.isUnsized, q.followedAt = view.Shards > 1, l.now()
 		}
 		if booksPosted(view) && (before[space.ID] == nil || !bookedPosted) {
 			l.inheritPosted(q)
@@ -347,6 +383,9 @@ func (l *leader) tickQuotas() {
 		for _, space := range all.view.SpacesWithQuotas() {
 			l.tickStandIns(all.bySpace[space.ID])
 			l.tickWaiting(all.bySpace[space.ID])
+			if q := all.bySpace[space.ID]; l.isTooOldForClaims(q.followedAt) {
+				l.resumeClaims(q)
+			}
 		}
 	}
 	l.bookIfDue()

@@ -13,7 +13,7 @@ import (
 type settings struct {
 	// view is the catalog that has been followed.
 	view *topology.View
-	// early are the calls that wait for a later one, in order of arrival.
+	// early are the calls that wait for a later one, or for the size of a space with a quota, in order of arrival.
 	early []*call
 }
 
@@ -22,11 +22,16 @@ func (l *leader) followSettings() {
 	if view == s.view {
 		return
 	}
-	early := s.early
-	s.view, s.early = view, nil
+	s.view = view
 	l.followCaps(view)
 	l.followPauses()
 	l.followQuotas()
+	l.serveEarlyCalls()
+}
+
+func (l *leader) serveEarlyCalls() {
+	early := l.settings.early
+	l.settings.early = nil
 	for _, c := range early {
 		if !c.endsIfWithdrawn() {
 			l.serveCall(c)
