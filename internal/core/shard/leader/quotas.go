@@ -229,7 +229,9 @@ func (l *leader) endWaits(q *quota) {
 }
 
 // isStep reports whether a write may be one of a series, such as a piece of a value.
-func (c *call) isStep() bool { return c.holdsRoomOnly || c.Kind != command.KindOut && c.Kind != command.KindUpdate }
+func (c *call) isStep() bool {
+	return c.holdsRoomOnly || c.Kind != command.KindOut && c.Kind != command.KindUpdate
+}
 
 func (l *leader) serveWithRoom(c *call) {
 	if !c.holdsRoomOnly {
