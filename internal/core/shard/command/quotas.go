@@ -102,6 +102,7 @@ type Size struct {
 	Bytes     int64
 	IsPartial bool
 	// Ahead is the part of a booking that no write has asked for yet.
+	// From cluster version 5, it is negative in the answer to a Measure if the shard has booked too little.
 	Ahead int64
 }
 

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -32,6 +33,8 @@ type booker struct {
 	// silent are the shards that the last answer listed.
 	silent  []uint32
 	isEarly bool
+	// asking are the unanswered calls of askReceiver, by shard.
+	asking map[uint32]*link.Call
 }
 
 func (l *leader) aheadBytes(q *quota) int64 {
@@ -168,6 +171,9 @@ func (l *leader) bookInMemory(sizes command.Sizes, done func([]command.Total)) *
 
 func (l *leader) stopBooking() {
 	l.withdrawAll(l.quotas.finding)
+	for _, shard := range slices.Sorted(maps.Keys(l.quotas.asking)) {
+		l.host.links.Withdraw(l.quotas.asking[shard], nil)
+	}
 	if l.quotas.booking != nil {
 		l.host.links.Withdraw(l.quotas.booking, nil)
 	}

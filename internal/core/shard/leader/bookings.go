@@ -96,7 +96,13 @@ func (l *leader) answerMeasure(c *call, asked *command.Measure) {
 		c.answer(command.Outcome{Status: command.Missed})
 		return
 	}
-	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, l.sizes())})
+	sizes := l.sizes()
+	for i, size := range sizes {
+		if q := l.quotas.bySpace[size.Space]; q != nil && booksPosted(l.quotas.view) {
+			sizes[i].Ahead = -l.unbookedBytes(q)
+		}
+	}
+	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, sizes)})
 }
 
 // countOldTuples has one leader take a step at counting the tuples from before cluster version 4.

@@ -383,6 +383,7 @@ func (l *leader) tickQuotas() {
 	if len(all.bySpace) > 0 {
 		all.isDue = all.isDue || l.now()-all.bookedAt >= bookEvery*all.view.TimeoutScale()
 		for _, space := range all.view.SpacesWithQuotas() {
+			l.askReceivers(all.bySpace[space.ID])
 			l.tickStandIns(all.bySpace[space.ID])
 			l.tickWaiting(all.bySpace[space.ID])
 			if q := all.bySpace[space.ID]; l.isTooOldForClaims(q.followedAt) {
