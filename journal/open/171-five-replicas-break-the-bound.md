@@ -158,7 +158,7 @@ These are single runs on eight cores. The traced ones had `--max-stall 60s`, so 
 | Request | What is known | Left to try |
 |---|---|---|
 | That move to another priority | Its first batch took 3.0 s, and the next over 5 s, while an `out` took 0.1 s. It did not recur in a traced run of `drop-replies` and `overload`. A guess is the turn of an earlier move, which a late copy renews for 3 s. | Trace the answers to Turn. A repeat whose outcome is recorded needs no turn. |
-| A write just under a quota | It was the most frequent stall once no time was stolen. It often takes 3 to 4 s, and a move took 6.3 s. By reading, the room of a group or a move counts twice for about 1.5 s after its arrival (`handOverRoom`). Each write that then gets in may start that again, and shards do not take turns. | Hand the room over as soon as its receiver has booked it. |
+| A write just under a quota | It was the most frequent stall once no time was stolen. It often takes 3 to 4 s, and a move took 6.3 s. [1308](../bugs/1308-room-counts-twice-near-a-quota.md) is fixed since. By reading, an unbroken stream of groups or moves that are taken as fast can still hold up a write that fits only if those under way count once. | Run the check again. Let shards take turns. |
 | A move between spaces | A batch has four commits in a row, and holds one shard's tuples of one priority. Five tuples can so need 35 hops in the check's 6.25 s. | Move from several shards at once. |
 | An HTTP `inp` or `wait` while many leaders move | Each of its two rounds waits for some handover, which takes about four hops. Many shards are handed over twice. One handover in 13 was given up after 0.5 s. | Hand over once, and only to a replica that has applied the last change of members. |
 | Outs of over 2 KiB with small thresholds | They count as loads, and a window lets one through for each commit. The check sends 32 at once. | |

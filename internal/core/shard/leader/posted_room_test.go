@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -31,6 +32,16 @@ func TestMembersAreBookedOnceDuringAnUpgrade(t *testing.T) {
 	require.InDelta(t, memberBytes, booked[0].Bytes-booked[0].Ahead, 100)
 }
 
+// newLimitedRig has two shards, which have booked an empty space.
+func newLimitedRig(t *testing.T) *wideRig {
+	w := newWideRig(t, 1, 2)
+	w.limit(space, wire.Version5)
+	w.tick()
+	w.at(0, &command.Booking{Shard: 2, Term: 1, Sizes: command.Sizes{{Space: space}}})
+	w.pass(500 * time.Millisecond)
+	return w
+}
+
 // groupOf has one member, whose home is shard 1.
 func groupOf(id uint64, memberBytes int) *command.Out {
 	members := command.Run{Count: 1, Tuples: encode("m", make([]byte, memberBytes)), Schedule: wire.Schedule{Member: true}, FanIn: command.FanIn{ID: id, Home: 1}}
@@ -39,11 +50,7 @@ func groupOf(id uint64, memberBytes int) *command.Out {
 
 // While members count twice, only half of the room that is left can be given out.
 func TestGroupsThatFillAQuotaAreAllDecidedSoon(t *testing.T) {
-	w := newWideRig(t, 1, 2)
-	w.limit(space, wire.Version5)
-	w.tick()
-	w.at(0, &command.Booking{Shard: 2, Term: 1, Sizes: command.Sizes{{Space: space}}})
-	w.pass(500 * time.Millisecond)
+	w := newLimitedRig(t)
 	began, stored := w.now, uint64(0)
 	for ; ; stored++ {
 		answer := w.start(0, w.request(groupOf(stored+1, 500)))
@@ -57,4 +64,36 @@ func TestGroupsThatFillAQuotaAreAllDecidedSoon(t *testing.T) {
 		}
 	}
 	require.EqualValues(t, 20, stored)
+}
+
+func TestGroupsThatPassThroughASpaceDoNotStarveALargeWrite(t *testing.T) {
+	w := newLimitedRig(t)
+	var large *command.Answer
+	for id := range uint64(40) {
+		if id == 10 {
+			large = w.start(1, w.request(&command.Out{Parcel: command.Parcel{Shard: 1, Runs: []command.Run{{Count: 1, Tuples: encode("large", make([]byte, 9000))}}}}))
+		}
+		w.start(0, w.request(groupOf(id+1, 500)))
+		w.pass(100 * time.Millisecond)
+		w.at(1, w.request(&command.Take{Pattern: encode("m", tuple.Bytes), IfNone: command.Probe}))
+	}
+	require.Equal(t, command.Done, large.Outcome.Status)
+}
+
+func TestAShardSaysWhetherItHasBookedWhatItHolds(t *testing.T) {
+	w := newLimitedRig(t)
+	lacks := func() int64 {
+		var sizes command.Sizes
+		require.NoError(t, wire.Decode(w.at(1, new(command.Measure)).Body, &sizes))
+		return -sizes[0].Ahead
+	}
+	w.shards[1].frozen = true
+	w.start(0, w.request(groupOf(1, 5000)))
+	w.pass(100 * time.Millisecond)
+	w.shards[0].slow, w.shards[1].frozen = true, false
+	w.pass(100 * time.Millisecond)
+	require.InDelta(t, 5000, lacks(), 100)
+	w.shards[0].slow = false
+	w.pass(100 * time.Millisecond)
+	require.Zero(t, lacks())
 }
