@@ -125,4 +125,4 @@ Which of the two to give up is a choice. The five promises speak of crashes, and
 |---|---|
 | Trust a rebooted disk, always or by a setting | Confirmed writes are lost in silence if that disk is an old one. Not built. |
 | A witness outside the shard | It needs more than three nodes, and a new protocol. Not built. |
-| A seal that B leaves at C when it is stopped | [Built](open/88-dead-node-and-power-cut.md). It misses crashes. Unless B knows that it will reboot, a plain restart then needs C, or the seal goes stale unseen. |
+| A seal that B leaves at C when it is stopped | [Built and taken out](open/88-dead-node-and-power-cut.md). It misses crashes. Unless B knows that it will reboot, a plain restart then needs C, or the seal goes stale unseen. |

@@ -10,7 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const loadSampleGap = time.Second
@@ -288,16 +287,6 @@ func (c *Cluster) Resign() (done bool) {
 	c.copy.urgent = c.copy.urgent || !c.replicas.stopping
 	c.replicas.stopping = true
 	return c.resign()
-}
-
-// Seal is the last step of a planned stop, and lets the node return from a reboot although another
-// is dead. It is called each tick until it is done.
-func (c *Cluster) Seal() (done bool) {
-	if c.state == nil || c.err != nil || c.state.ClusterVersion < wire.Version5 {
-		return true
-	}
-	c.peers.BeatNow() // Peers must not take this stop for a death.
-	return c.host.Seal(c.peers.IsGone, func(id NodeID) bool { return c.mayTakeOver(uint64(id)) })
 }
 
 // resign is Resign for a node that may stay, as a slow one does.

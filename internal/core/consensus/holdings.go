@@ -76,7 +76,7 @@ func (h *Host) Holdings() (holdings []Holding) {
 func (h *Host) RemovedReplicas() map[uint32]uint64 {
 	removed := map[uint32]uint64{}
 	for _, group := range h.log.Groups() {
-		if state, _ := h.log.State(group); state.Removed && group < firstSealRecord {
+		if state, _ := h.log.State(group); state.Removed && group < firstAncestorRecord {
 			removed[group] = state.Replica
 		}
 	}

@@ -47,7 +47,6 @@ type Host struct {
 	storeBusy map[uint32]bool
 	unvouched int
 	starts    starts
-	seals     seals
 	shunned   map[NodeID]shunning
 	// lost holds the groups whose replica waits for a snapshot because its log is damaged.
 	lost map[uint32]bool

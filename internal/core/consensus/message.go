@@ -54,12 +54,6 @@ const (
 	// msgWant and msgSupply are remnants.go's. token pairs them. A supply names its checkpoint in index and logTerm, and flag refuses.
 	msgWant
 	msgSupply
-	// msgSeal and msgUnseal have a seal's start in term and its sequence in index; see seals.go. msgUnseal also has
-	// the index of the sender's membership in commit. The flag of its reply says that the seal is honoured.
-	msgSeal
-	msgSealed
-	msgUnseal
-	msgUnsealed
 )
 
 // The tokens of a heartbeat's response; see message.

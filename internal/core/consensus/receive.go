@@ -49,18 +49,6 @@ func (h *Host) receive(from NodeID, m *message) {
 	case msgStarts:
 		h.receiveStarts(m)
 		return
-	case msgSeal:
-		h.receiveSeal(from, m)
-		return
-	case msgSealed:
-		h.receiveSealed(from)
-		return
-	case msgUnseal:
-		h.receiveUnseal(from, m)
-		return
-	case msgUnsealed:
-		h.receiveUnsealed(from, m)
-		return
 	case msgChunk:
 		h.receiveChunk(from, m)
 		return

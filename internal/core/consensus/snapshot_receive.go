@@ -227,7 +227,6 @@ func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
 	}
 	h.stats.SnapshotsReceived++
 	delete(h.unstored, s.group)
-	h.dropSeal(s.group)
 	h.adopt(r)
 	if old != nil && old.stateless() && r.continueWith(old.log) {
 		r.stable = max(r.stable, old.stable)

@@ -154,7 +154,6 @@ func (h *Host) LearnStart(node NodeID, start Start) {
 	case node == h.config.Self:
 		h.supersede(start)
 	default:
-		h.endSealAtSecondStart(node)
 		h.recordStart(node, start, trusted)
 		for _, r := range h.inOrder() {
 			r.discount(node)

@@ -68,8 +68,6 @@ type vouching struct {
 	ticks       int
 	// disputed is set if the answers were enough, but showed a dispute.
 	disputed bool
-	// honouredBy are the keepers that have honoured its seal; see seals.go.
-	honouredBy []NodeID
 }
 
 // Unvouched counts the replicas that hold back because the disk may be older. It
@@ -163,7 +161,7 @@ func (v *vouching) ask() {
 	for _, membership := range v.memberships {
 		members = append(members, membership.Members...)
 	}
-	asked := append(v.askKeepers(), 0, r.id)
+	asked := []uint64{0, r.id}
 	for _, m := range members {
 		// A node that is asked for a replica deletes any earlier one, so the ID must be committed.
 		committed := !m.Learner || m.ID <= v.memberships[0].Index

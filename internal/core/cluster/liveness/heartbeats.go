@@ -21,8 +21,6 @@ const (
 	// addressLoyalty is how long an address must be silent before its node is believed
 	// to have moved. It keeps a copy of a running node's folder from taking that node's place.
 	addressLoyalty = time.Second
-	// restartTime is how long a node that stopped in order is expected back.
-	restartTime = time.Minute
 	// StrangerMemory is how long a node that is no member is remembered.
 	StrangerMemory = 30 * time.Second
 )
@@ -50,19 +48,6 @@ func (ps *Peers) Neighbour() NodeID {
 func (ps *Peers) IsDown(id NodeID) bool {
 	p := ps.byID[id]
 	return p != nil && (p.Watched && p.Down || !p.Watched && p.Closed)
-}
-
-// IsGone reports whether a node that is down has died, or has stayed away for longer than a restart takes.
-func (ps *Peers) IsGone(id NodeID) bool {
-	p := ps.byID[id]
-	return p != nil && (p.Heard != 0 && !p.Resigning && !ps.Lately(p) || ps.node.Awake()-p.Heard > restartTime)
-}
-
-// BeatNow sends heartbeats without waiting for a Tick.
-func (ps *Peers) BeatNow() {
-	for _, p := range ps.watched {
-		ps.sendHeartbeat(p, false)
-	}
 }
 
 // Adopt takes a new catalog, with its addresses.
