@@ -26,7 +26,7 @@ const (
 	lapseAfter = wire.AnnouncementLife - 250*time.Millisecond
 )
 
-var errLapsed = errors.New("the cluster is slow to store its slot's last result, which it could have missed")
+var errLapsed = Excuse(errors.New("the cluster is slow to store its slot's last result, which it could have missed"))
 
 // announcement is a result that every node has been told of.
 type announcement struct {
@@ -126,6 +126,6 @@ func whileAnnounced(handle Handler) Handler {
 		if err == nil {
 			results.Release()
 		}
-		return nil, Excuse(errLapsed)
+		return nil, errLapsed
 	}
 }

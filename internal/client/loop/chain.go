@@ -47,7 +47,7 @@ func (l *loop) serve(index int) {
 		results, err := l.callHandler(c.job, c.slot, l.Handle)
 		switch {
 		case l.Limit == 0:
-		case errors.Is(err, ErrNotStarted):
+		case errors.Is(err, ErrNotStarted), errors.Is(err, errLapsed):
 			l.countTowardsLimit(0, 1)
 		default:
 			l.countTowardsLimit(1, 0)
