@@ -79,7 +79,7 @@ func (c *Client) question(space string, request *wire.Request) []byte {
 			patterns = append(patterns, values)
 		}
 	}
-	add(request.Pattern)
+	add(request.Sought())
 	for _, stage := range request.After {
 		add(stage)
 	}

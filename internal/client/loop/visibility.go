@@ -52,10 +52,7 @@ func (set *pipelineSet) add(p *pipeline) (remove func()) {
 
 // AwaitLoops waits until no loop hides from request what it could match.
 func (s *Space) AwaitLoops(ctx context.Context, request *wire.Request) error {
-	pattern := request.Pattern
-	if request.Op == wire.OpUpdate {
-		pattern = request.Updates[0].Pattern
-	}
+	pattern := request.Sought()
 	if pattern == nil {
 		return nil
 	}

@@ -66,10 +66,7 @@ func (c *Client) awaitsAnnounced(r *Request) bool {
 		return false
 	}
 	c.mayAwaitAnnounced = c.gateway.cluster.Expected("", nil, c.connectedAt, true)
-	pattern := r.Pattern
-	if r.Op == wire.OpUpdate && len(r.Updates) > 0 {
-		pattern = r.Updates[0].Pattern
-	}
+	pattern := r.Sought()
 	space, isKnown := c.gateway.cluster.View().SpaceByID(r.Space)
 	if _, err := tuple.ParsePattern(pattern); err != nil || !isKnown {
 		return false

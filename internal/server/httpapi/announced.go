@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -19,9 +20,11 @@ type Expects func(space string, pattern []byte) (outs, updates []<-chan struct{}
 // awaitAnnounced waits before a request. It returns the results that it has passed over because the request has
 // matches enough. They matter after all if others take those first.
 func (x *exchange) awaitAnnounced(request *wire.Request, timeout time.Duration) (passedOver []<-chan struct{}) {
-	pattern := request.Pattern
-	if request.Op == wire.OpUpdate {
-		pattern = request.Updates[0].Pattern
+	pattern := request.Sought()
+	if request.Op == wire.OpTop { // It may rank both kinds of number.
+		if parsed, err := tuple.ParsePattern(pattern); err == nil {
+			pattern = parsed.Opened(parsed.NumberWildcards() | 1<<request.Field)
+		}
 	}
 	isLaterPage := len(request.Cursor) > 0 && request.Op != wire.OpWatch
 	if pattern == nil || isLaterPage || request.Area == wire.Parked || !request.Op.Finds() {

@@ -15,7 +15,7 @@ import (
 func TestAnnouncedResults(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"a slot does not idle": slotGoesOnDuringGrace,
-		"a lapse":              jobGoesBackAfterALapse,
+		"a lapse":              jobGoesBackAfterALapse("--until-done"),
 
 		"rdp":     nextJobFinds("rdp", `"pattern": ["result", 7]`, `["result",7]`),
 		"inp":     nextJobFinds("inp", anyResult+`, "max": 5`, `["result",7]`),
@@ -24,6 +24,10 @@ func TestAnnouncedResults(t *testing.T) {
 		"scan":    nextJobFinds("scan", anyResult, `["result",7]`),
 		"top":     nextJobFinds("top", anyResult+`, "max": 1, "field": 1`, `["result",7]`),
 		"of many": nextJobFinds("count", `"pattern": ["many", 2000]`, `"waiting":1`),
+
+		"top of floats":          nextJobPrints(`shardline top '("result", ?float)'`, `("result", 7)`),
+		"top of floats, no gate": nextJobPrints(noGate+`shardline top '("result", ?float)'`, `("result", 7)`),
+		"a lapse within a limit": jobGoesBackAfterALapse("--limit=2"),
 	})
 }
 
@@ -72,15 +76,28 @@ func slotGoesOnDuringGrace(s *shell) {
 }
 
 // jobGoesBackAfterALapse suspends a worker until the nodes have stopped waiting for its result.
-func jobGoesBackAfterALapse(s *shell) {
-	s.add("first", "second")
-	worker := s.start("work", jobs, "--until-done", "--tries", "1", "--lease", "10m", "--", s.script(twoJobs))
-	s.awaitFile("waiting")
-	worker.signal(syscall.SIGSTOP)
-	isMissed := strings.Contains(s.post(s.cluster.Addrs()[0], "count", anyResult), `"waiting":0`)
-	s.write("go", "")
-	require.Contains(s, worker.signal(syscall.SIGCONT).exits(0), "2 jobs finished, 0 failed")
-	if isMissed { // On a very busy machine, the signal comes after the grace.
-		require.Equal(s, "\n\n", s.read("waiting"))
+func jobGoesBackAfterALapse(until string) func(*shell) {
+	return func(s *shell) {
+		s.add("first", "second")
+		worker := s.start("work", jobs, until, "--tries", "1", "--lease", "10m", "--", s.script(twoJobs))
+		s.awaitFile("waiting")
+		worker.signal(syscall.SIGSTOP)
+		isMissed := strings.Contains(s.post(s.cluster.Addrs()[0], "count", anyResult), `"waiting":0`)
+		s.write("go", "")
+		require.Contains(s, worker.signal(syscall.SIGCONT).exits(0), "2 jobs finished, 0 failed")
+		if isMissed { // On a very busy machine, the signal comes after the grace.
+			require.Equal(s, "\n\n", s.read("waiting"))
+		}
+	}
+}
+
+const noGate = "unset SHARDLINE_GATE; "
+
+// nextJobPrints has a slot's second job run a command.
+func nextJobPrints(command, want string) func(*shell) {
+	return func(s *shell) {
+		s.add("first", "second")
+		s.ok("work", jobs, "--until-done", "--", s.script(`[ $3 = second ] && { (`+command+`) > seen; exit 0; }; echo "('result', 7)"`))
+		require.Contains(s, s.read("seen"), want)
 	}
 }

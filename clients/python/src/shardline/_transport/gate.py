@@ -22,6 +22,7 @@ VARIABLE = "SHARDLINE_GATE"
 # Even a call that may not wait gives earlier results this long, which outlasts a signal's grace.
 _LEAST_SECONDS = 2.0
 _MOST_SECONDS = 366 * 86400.0
+_ANY_FIELD = [0]
 
 
 class Gate:
@@ -49,6 +50,9 @@ class Gate:
             question["patterns"] = list(
                 map(msgpack.unpackb, (*patterns, *request.get("after", ())))
             )
+            if numbers := request.get("numbers"):  # These fields take ints and floats alike.
+                first = question["patterns"][0]
+                first[:] = [_ANY_FIELD if numbers >> i & 1 else f for i, f in enumerate(first)]
         timeout = _MOST_SECONDS if call.timeout is None else call.timeout
         try:
             self._ask(question, min(max(timeout, _LEAST_SECONDS), _MOST_SECONDS))
