@@ -27,7 +27,7 @@ type Announcement struct {
 	IsOver bool `msg:"over,omitempty"`
 }
 
-// Finds reports whether op's answer depends on the tuples that are there. That of a wait does not, since a job is claimed until its results are stored.
+// Finds reports whether op's answer depends on the tuples that are there. It leaves out a wait, which has a pattern for each stage.
 func (op Op) Finds() bool {
 	switch op {
 	case OpRd, OpRdp, OpIn, OpInp, OpClaim, OpUpdate, OpCount, OpScan, OpTop, OpWatch, OpMove:

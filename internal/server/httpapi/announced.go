@@ -20,6 +20,15 @@ type Expects func(space string, pattern []byte) (outs, updates []<-chan struct{}
 // awaitAnnounced waits before a request. It returns the results that it has passed over because the request has
 // matches enough. They matter after all if others take those first.
 func (x *exchange) awaitAnnounced(request *wire.Request, timeout time.Duration) (passedOver []<-chan struct{}) {
+	if request.Op == wire.OpWait { // A result may be a job of any stage.
+		var results []<-chan struct{}
+		for _, stage := range append(slices.Clip(request.After), request.Pattern) {
+			outs, updates := x.handler.Expects(x.r.PathValue("space"), stage)
+			results = slices.Concat(results, outs, updates)
+		}
+		x.awaitStored(results)
+		return nil
+	}
 	pattern := request.Sought()
 	if request.Op == wire.OpTop { // It may rank both kinds of number.
 		if parsed, err := tuple.ParsePattern(pattern); err == nil {

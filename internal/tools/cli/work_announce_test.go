@@ -23,6 +23,7 @@ func TestAnnouncedResults(t *testing.T) {
 		"count":   nextJobFinds("count", anyResult, `"waiting":2`),
 		"scan":    nextJobFinds("scan", anyResult, `["result",7]`),
 		"top":     nextJobFinds("top", anyResult+`, "max": 1, "field": 1`, `["result",7]`),
+		"wait":    waitFindsAnnouncedJob,
 		"of many": nextJobFinds("count", `"pattern": ["many", 2000]`, `"waiting":1`),
 
 		"top of floats":          nextJobPrints(`shardline top '("result", ?float)'`, `("result", 7)`),
@@ -46,7 +47,9 @@ func (s *shell) post(addr, operation, members string) string {
 	defer reply.Body.Close()
 	body, err := io.ReadAll(reply.Body)
 	require.NoError(s, err)
-	require.Equal(s, http.StatusOK, reply.StatusCode, string(body))
+	if operation != "wait" { // That one may time out.
+		require.Equal(s, http.StatusOK, reply.StatusCode, string(body))
+	}
 	return strings.ReplaceAll(string(body), " ", "")
 }
 
@@ -99,5 +102,15 @@ func nextJobPrints(command, want string) func(*shell) {
 		s.add("first", "second")
 		s.ok("work", jobs, "--until-done", "--", s.script(`[ $3 = second ] && { (`+command+`) > seen; exit 0; }; echo "('result', 7)"`))
 		require.Contains(s, s.read("seen"), want)
+	}
+}
+
+// waitFindsAnnouncedJob waits for a stage whose only job is the slot's last result, which nobody runs.
+func waitFindsAnnouncedJob(s *shell) {
+	s.add("first", "second")
+	s.start("work", jobs, "--", s.script(twoJobs))
+	s.awaitFile("waiting")
+	if !strings.Contains(s.post(s.cluster.Addrs()[0], "wait", anyResult+`, "timeout_ms": 1000`), `"timeout"`) {
+		s.until(func() bool { return len(s.read("waiting")) > 1 })
 	}
 }
