@@ -432,7 +432,8 @@ def test_only_a_call_that_resets_its_generator_may_share_it(space):
             self.restart(1)
 
         def restart(self, seed):
-            if seed:
+            self.seed = seed
+            if self.seed:
                 self.rng.seed(seed)
             return self.advance()
 
@@ -479,6 +480,11 @@ def test_a_hook_that_logs_warnings_refuses_no_call(with_library):
             def show(self, *args, **_): print(args, file=self.log)
         warnings.showwarning = App().show
         call(lambda: warnings.warn("odd"))
+        import functools
+        def fail(kind, *_): raise kind
+        for hook in [functools.partial(fail, KeyError)]: vars(warnings).update(showwarning=hook)
+        def warn(): warnings.warn("odder")
+        with pytest.raises(KeyError): call(warn)
     """
     with_library("", script)
 

@@ -218,6 +218,7 @@ def test_the_settings_of_a_cached_loader_last_for_the_calls_that_use_it(run, tmp
     (packages := tmp_path / "site-packages").mkdir()
     monkeypatch.setenv("PYTHONPATH", str(packages))
     (packages / "other.py").write_text("import os\nload_dotenv = os.environ.setdefault\n")
+    (tmp_path / "reader.py").write_text("import os\ndef unit(): return os.environ.get('UNIT')\n")
     (tmp_path / "own.py").write_text(
         "import os\ndef keep(n): return os.environ.setdefault('N', n)\n"
     )
@@ -251,7 +252,11 @@ def test_the_settings_of_a_cached_loader_last_for_the_calls_that_use_it(run, tmp
                 return other and own.keep(n)
             for function in keep, lambda n: other.load_dotenv("N", n):
                 assert list(executor.map(function, "ab")) == ["a", "b"]
-            ask(lambda: look(load()))
+            ask(lambda: look(other))
+            def read():
+                import reader
+                return load() or reader.unit()
+            assert [ask(read), ask(read)] == ["nm", "nm"]
             decimal.getcontext().prec = 9
             assert ask(lambda: look(load())) == (9, "nm")
     """)
@@ -286,6 +291,11 @@ def test_map_sends_a_module_that_its_generator_has_imported(with_executor, tmp_p
             seen.append(__import__("colorsys").ONE_THIRD)
             yield
         assert list(executor.map(lambda _: len(seen), items())) == [0]
+        def limits():
+            __import__("numpy").seterr(over="log")
+            yield
+        def look(_): return __import__("numpy").geterr()["over"]
+        assert list(executor.map(look, limits())) == ["log"]
     """)
 
 

@@ -234,6 +234,8 @@ func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
 		}
 	})
 	first := answerNext[*command.Home](r, command.Refuse(errcode.New(errcode.IDMismatch, "other arguments")))
+	r.endTurn()
+	r.calls = slices.DeleteFunc(r.calls, func(call *leaderCall) bool { return call.command.Kind() == command.KindWatch })
 	second, _ := expectCall[*command.Home](r)
 	require.NotEqual(t, first.Digest, second.Digest)
 }

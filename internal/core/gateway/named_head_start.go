@@ -4,7 +4,11 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 )
+
+// A probe of up to fewShards is too quick to need a head start.
+var fewShards = threshold.Of(8, 1)
 
 // A named take may be tried again and again, each time at another gateway and with the same time-out. If a try kept
 // nothing of the last, then one that needs more hops than fit into that time would never end. So it has few hops

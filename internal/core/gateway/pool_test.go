@@ -111,6 +111,5 @@ func TestAWaitAsksOnlyTheShardThatLastHadWork(t *testing.T) {
 	require.Positive(t, countDry())
 	require.Zero(t, countDry())
 	shards[3].hasMatch, shards[2].hasMatch = false, true
-	shards[2].watch.Answer(&command.Answer{Outcome: doneOutcome})
-	require.Less(t, countDry(), uint64(len(shards)-fanWidth), "the shards that have said Dry are not asked again")
+	require.EqualValues(t, len(shards)-1, countDry(), "the search goes on round all the shards")
 }

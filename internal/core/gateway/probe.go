@@ -31,8 +31,6 @@ const (
 type probeQueue struct {
 	running int
 	next    *sharedProbe
-	// standing may be nil. See standing.go.
-	standing *sharedProbe
 	// workAt is the index of the shard on which a probe for work last found some, if foundWork is set.
 	workAt    int
 	foundWork bool
@@ -77,8 +75,6 @@ type sharedProbe struct {
 	none      *command.Outcome
 	// lacks has what each shard has said in round two of a probe for work.
 	lacks []wire.Lack
-	// pauses counts them. See standing.go.
-	pauses int
 	// aside waits for a match on any shard while a home is silent.
 	aside probeSeat
 	// It starts only once it has a place.
@@ -113,7 +109,7 @@ func (s *probeSeat) leave() {
 	switch {
 	case p.left > 0:
 	case p.started:
-		p.conclude(nil)
+		p.finish(nil)
 	case p.place.list != nil:
 		p.resume()
 	}
@@ -126,10 +122,6 @@ func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, do
 	if queue == nil {
 		queue = &probeQueue{}
 		g.probes[scope.key] = queue
-	}
-	if p := queue.standing; p != nil && p.mayBeJoined() {
-		p.join(seat, done)
-		return
 	}
 	p := queue.next
 	if p == nil {
@@ -261,7 +253,6 @@ func (p *sharedProbe) startRounds() {
 		p.lacks = slices.Repeat([]wire.Lack{wire.LacksParked | wire.LacksOtherNumbers}, len(shards))
 	}
 	p.unchecked, p.none = 0, nil
-	p.standIfWorthIt()
 	p.rounds.Start()
 	if (p.key.mode == probeOnce || p.key.mode == probeNone) && len(p.stages[0].span.Homes()) > 0 {
 		p.watchHomes(p.rounds)
@@ -305,9 +296,6 @@ func (p *sharedProbe) stopRounds() {
 		p.follower.Stop()
 	}
 	p.rounds, p.follower = nil, nil
-	if p.queue.standing == p {
-		p.queue.standing = nil
-	}
 	p.aside.leave()
 }
 
@@ -318,10 +306,6 @@ func (p *sharedProbe) pace(round probe.Round, count int, ask func(int)) probe.Pa
 	case round == probe.Confirming:
 		p.queue.foundWork = false
 		return g.fanOutWide(0, count, ask)
-	case round == probe.Resuming && (count <= fewShards || !p.queue.foundWork):
-		return g.fanOutWide(patternBytes, count, ask)
-	case round == probe.Resuming:
-		return g.fanOutFrom(0, patternBytes, count, ask)
 	case p.queue.foundWork:
 		return g.fanOutFrom(p.queue.workAt%count, patternBytes, count, ask)
 	case p.key.mode == probeWork:
@@ -367,7 +351,7 @@ func (p *sharedProbe) answered(index int, a *command.Answer) {
 	case a.Outcome.Status == command.None && p.unchecked > 0:
 		p.none = new(a.Outcome)
 	default:
-		p.conclude(&a.Outcome)
+		p.finish(&a.Outcome)
 	}
 }
 

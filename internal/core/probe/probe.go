@@ -12,9 +12,6 @@
 // While leaders keep moving, that might happen in every try.
 // So then round one logs a mark with each watch, which any leader can confirm.
 //
-// Round one may be of any age, since the instant is just before round two. So an owner that asks again and again
-// can pause a probe at a match, and then ask only the shards whose watches have ended.
-//
 // The shards of a wide bag are the right ones only if none has joined its span from when they
 // were chosen until its home's last answer. That is for the owner to check. models/wide_span.pml checks that.
 package probe
@@ -37,11 +34,10 @@ type Unrest struct{ until time.Duration }
 // Round is one of a probe's two passes.
 type Round uint8
 
-// Round one leaves the watches, and round two confirms them. After a pause, round one is Resuming.
+// Round one leaves the watches, and round two confirms them.
 const (
 	Watching Round = iota
 	Confirming
-	Resuming
 )
 
 // Pacer asks the shards of one round a few at a time.
@@ -74,9 +70,7 @@ type Probe struct {
 	Heard func(index int, a *command.Answer)
 	// Pace, if set, must call ask once with each number below count, unless it is stopped. Otherwise all shards are asked at once.
 	Pace func(round Round, count int, ask func(int)) Pacer
-	// PausesAtMatch has a match pause the probe instead of stopping it. It needs several shards, and no Own.
-	PausesAtMatch bool
-	// Done is called once for each Start or Resume, and after it, unless the probe is stopped or paused first. The answer is a match,
+	// Done is called once, unless the probe is stopped first, and never before Start returns. The answer is a match,
 	// a refusal, None or Missed. It is from the shard at index.
 	Done func(index int, a *command.Answer)
 
@@ -90,7 +84,6 @@ type Probe struct {
 	pending int
 	// hasFailed is set once a round two has, since the last Start.
 	hasFailed bool
-	isPaused  bool
 }
 
 // chain is the watches that one call has had at a shard's leaders.
@@ -109,7 +102,7 @@ func (p *Probe) Start() {
 	p.Stop()
 	p.tokens, p.watches = make([]uint64, len(p.Shards)), make([]*link.Call, len(p.Shards))
 	p.chains = make([]chain, len(p.Shards))
-	p.pending, p.hasFailed, p.isPaused = len(p.Shards), false, false
+	p.pending, p.hasFailed = len(p.Shards), false
 	p.askAll(Watching, len(p.Shards), func(i int) { p.watch(i, marked && i >= p.Own) })
 }
 
@@ -123,42 +116,6 @@ func (p *Probe) needsMarks() bool {
 	}
 	return !p.UntilMatch && len(p.Shards) > 1 && unsettled
 }
-
-// Pause keeps the watches, but asks and reports nothing more until Resume. It may be repeated.
-func (p *Probe) Pause() {
-	p.stopPacer()
-	for _, call := range p.rechecks {
-		p.Links.Withdraw(call, nil)
-	}
-	for i := range p.chains {
-		p.chains[i].onNext = nil
-	}
-	p.rechecks, p.hasFailed, p.isPaused = nil, false, true
-}
-
-// Resume goes on after a pause, beginning with the shard at an index. A match that it finds may have gone before this call.
-func (p *Probe) Resume(first int) {
-	var unwatched []int
-	p.pending, p.isPaused = 0, false
-	for offset := range p.Shards {
-		i := (first + offset) % len(p.Shards)
-		if p.watches[i] == nil || !p.watches[i].Waiting() {
-			p.tokens[i], unwatched = 0, append(unwatched, i)
-		}
-		if p.tokens[i] == 0 {
-			p.pending++
-		}
-	}
-	switch marked := p.needsMarks(); {
-	case len(unwatched) > 0:
-		p.askAll(Resuming, len(unwatched), func(n int) { p.watch(unwatched[n], marked) })
-	case p.pending == 0:
-		p.confirm()
-	}
-}
-
-// IsPaused reports whether the probe waits for Resume.
-func (p *Probe) IsPaused() bool { return p.isPaused }
 
 func (p *Probe) watch(i int, marked bool) {
 	watch := p.Watch(i)
@@ -200,9 +157,7 @@ func (p *Probe) IsDryAt(index int) bool { return p.tokens[index] != 0 }
 
 func (p *Probe) watched(i int, a *command.Answer) {
 	if a.Outcome.Status != command.Dry {
-		if !p.isPaused {
-			p.end(i, a)
-		}
+		p.end(i, a)
 		return
 	}
 	// A watch says Dry again to each new leader. Round two carries the tokens that
@@ -215,7 +170,7 @@ func (p *Probe) watched(i int, a *command.Answer) {
 		before.onNext()
 		return
 	}
-	if !isFirst || p.isPaused || p.isStoppedBy(i, a) {
+	if !isFirst || p.isStoppedBy(i, a) {
 		return
 	}
 	p.advance()
@@ -331,10 +286,6 @@ func (p *Probe) isStoppedBy(i int, a *command.Answer) bool {
 }
 
 func (p *Probe) end(i int, a *command.Answer) {
-	if p.PausesAtMatch && a.Outcome.Status == command.Done {
-		p.Pause()
-	} else {
-		p.Stop()
-	}
+	p.Stop()
 	p.Done(i, a)
 }

@@ -16,6 +16,7 @@ from itertools import count
 from types import CodeType, FrameType, ModuleType
 from typing import Any, NamedTuple
 
+from .._work.by_value.bytecode import loads_method
 from . import refusals
 
 _SHARED = (
@@ -93,7 +94,11 @@ def _resets_in(code: CodeType) -> set[int]:
     """Return the offsets at which the code reaches for a way to reset a generator."""
     moves = {"bit_generator"} & set(code.co_names)
     named = [each for each in dis.get_instructions(code) if each.opcode in dis.hasname]
-    return {each.offset for each in named if may_reset({each.argval}, {each.argval, *moves})}
+    return {
+        each.offset
+        for each in named
+        if may_reset({each.argval} if loads_method(each) else set(), {each.argval, *moves})
+    }
 
 
 def _drawn() -> list[Sent]:

@@ -7,6 +7,7 @@ calls that use the same packages. What a call's own code has set does not, since
 from __future__ import annotations
 
 import linecache
+import re
 import sys
 from collections.abc import Iterable, Mapping
 from types import CodeType, FunctionType, ModuleType
@@ -21,6 +22,7 @@ Values = Mapping[Any, object]
 """Known settings by their keys, and environment variables by their names, which are bytes."""
 
 _OF_THE_ENVIRONMENT = {"environ", "environb", "load_dotenv"}
+_READ_OF_ENVIRONMENT = re.compile(r"environ(\.get\b|\[[^][]*\](?!\s*\+?=[^=]))")
 _CARRIERS = {"shardline", "cloudpickle", rebuild.ANY_PACKAGE}
 
 
@@ -50,7 +52,8 @@ def uses_of(reader: rebuild.Reader, modules: Modules) -> Uses:
     if rebuild.ANY_PACKAGE in found:  # The call may have imported modules of the program.
         for namespace in Modules((), copies_only_main=False).own.values():
             if namespace.get("__cached__"):
-                names.update(words_in(linecache.getlines(namespace["__file__"])))
+                source = "".join(linecache.getlines(namespace["__file__"]))
+                names.update(words_in([_READ_OF_ENVIRONMENT.sub("", source)]))
     packages = {name.partition(".")[0] for name in found} - sys.stdlib_module_names
     return Uses(names, frozenset(_installed(packages - settings.KNOWN_LIBRARIES, modules)))
 

@@ -299,6 +299,9 @@ class Copy:
             program = self._packer.program() if is_later else self._program
             if program.modules.own.keys() != self._program.modules.own.keys():
                 self._copy_program(program)
+            elif program is not self._program:  # A library that is new has settings too.
+                self._program, self._header = program, program.header()
+                self._parts = [_part(self._header[0]), *self._parts[1:]]
             first, entangled = self._first, self._header[1]
             # joblib has a task's arguments inside its function.
             held = [] if caller.acted_for.get() else first.generators.values()

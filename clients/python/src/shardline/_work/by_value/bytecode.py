@@ -41,14 +41,18 @@ def uses_of(code: CodeType) -> Uses:
         for index, step in enumerate(steps):
             if "GLOBAL" in step.opname or step.opname == "LOAD_NAME":
                 uses.variables[step.argval] = None
-            elif step.opname == "LOAD_METHOD" or (
-                step.opname == "LOAD_ATTR" and "NULL|self" in step.argrepr
-            ):
+            elif loads_method(step):
                 uses.methods.add(step.argval)
             elif step.opname == "IMPORT_NAME":
                 level, attributes = (each.argval for each in steps[index - 2 : index])
                 uses.imports.append(("." * level + step.argval, attributes or ()))
     return uses
+
+
+def loads_method(step: dis.Instruction) -> bool:
+    return step.opname == "LOAD_METHOD" or (
+        step.opname == "LOAD_ATTR" and "NULL|self" in step.argrepr
+    )
 
 
 def words_in(values: Iterable[object]) -> list[str]:

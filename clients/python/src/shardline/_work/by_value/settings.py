@@ -125,7 +125,9 @@ def variables(modules: Modules, mentioned: set[str], *, public: bool = True) -> 
     mock = getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ())
 
     def is_programs(name: str, value: Any, owner: str) -> bool:
-        while type(value) in _WRAPPERS and name not in _MESSAGE_HOOKS:
+        if type(value) is MethodType and name in _MESSAGE_HOOKS:
+            return False
+        while type(value) in _WRAPPERS:
             value = getattr(value, _WRAPPERS[type(value)])
         if type(value) is FunctionType:
             return id(value.__globals__) in own or is_autospec(value)

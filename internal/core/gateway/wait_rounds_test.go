@@ -38,15 +38,6 @@ func (s *watchedShards) serve(call *leaderCall) {
 	}
 }
 
-func (s *watchedShards) moveMatch(to uint32) {
-	s.matchAt = to
-	for _, call := range s.watches {
-		if call.shard == to && call.command.(*command.Watch).Area == wire.Waiting {
-			call.answer(status(command.Done))
-		}
-	}
-}
-
 // hop serves the calls that are under way.
 func (r *rig) hop(serve func(*leaderCall)) {
 	r.endTurn()
@@ -58,39 +49,18 @@ func (r *rig) hop(serve func(*leaderCall)) {
 	r.pass(slowHop)
 }
 
-func TestThoseWhoLookAgainKeepTheWatchesThatAreDry(t *testing.T) {
-	const looks = 20
+// Only a new watch waits for the moves that have been announced.
+func TestAWaitReliesOnNoWatchThatIsOlderThanItself(t *testing.T) {
 	defer func(usual int) { fanWidth = usual }(fanWidth)
 	fanWidth *= 2 // A wait also watches for loads.
-	for _, op := range []wire.Op{wire.OpWait, wire.OpInp} {
-		r, shards := newRig(t, wire.LatestVersion), &watchedShards{}
-		var workers []*worker
-		for look := range uint32(looks) {
-			workers = append(workers, r.connect(uint64(1+look)))
-			workers[look].send(wire.Request{Op: op, Pattern: encode(tuple.Int)})
-			r.hop(shards.serve)
-			shards.moveMatch(look)
-			workers[0].expectNoReply()
-		}
-		require.Less(t, len(shards.watches), 70+3*looks)
-		shards.matchAt = noShard
-		hops, reply := workers[0].hopsToReply(shards.serve)
-		require.Empty(t, reply.Code)
-		require.LessOrEqual(t, hops, 3, "a pause, the last shard and round two")
-		require.Empty(t, workers[looks-1].expectReply().Code)
-	}
-}
-
-func TestAProbeThatNobodyJoinsAgainEnds(t *testing.T) {
 	r, shards := newRig(t, wire.LatestVersion), &watchedShards{}
-	w := r.connect(1)
-	w.send(wire.Request{Op: wire.OpWait, Pattern: encode(tuple.Int)})
+	early, late := r.connect(1), r.connect(2)
+	early.send(wire.Request{Op: wire.OpWait, Pattern: encode(tuple.Int)})
 	r.hop(shards.serve)
-	w.cancel()
-	r.pass(3 * workMemory)
-	require.Empty(t, r.gateway.probes)
-	require.Zero(t, r.gateway.places.used)
-	require.True(t, shards.watches[len(shards.watches)-1].withdrawn)
+	shards.matchAt, shards.watches = noShard, nil
+	late.send(wire.Request{Op: wire.OpWait, Pattern: encode(tuple.Int)})
+	late.hopsToReply(shards.serve)
+	require.GreaterOrEqual(t, len(shards.watches), noShard)
 }
 
 func TestAWaitDoesNotJoinARoundTwoThatHasBegun(t *testing.T) {
