@@ -64,8 +64,9 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1260 | Loss | Fixed, and tried by a tester |
 | 1292 | Loss | Fixed, and tried by a tester |
 | 1296 | Loss | Fixed, and tried by a tester |
-| 1310 | Loss | Fixed; awaits a tester |
-| 1375 | Loss | Fixed; awaits a tester |
+| 1310 | Loss | Fixed, and tried by a tester |
+| 1375 | Loss | Fixed, and tried by a tester |
+| 1440 | Loss | Fixed; awaits a tester |
 | 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md); given up, with a proof |
 | 457 | Wrong answer | [Open](457-stage-that-02-finished.md); given up, with a proof |
 | 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md); the rest is given up, after an attempt |
@@ -154,8 +155,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1194 | Wrong answer | Fixed, and tried by a tester; each call gets a seed derived from the program's, so its finder's case, which asks for the plain call's number, fails |
 | 1231 | Wrong answer | Fixed, and tried by a tester |
 | 1233 | Wrong answer | Fixed, and tried by a tester |
-| 1234 | Wrong answer | Fixed; awaits a tester |
-| 1236 | Wrong answer | Fixed; awaits a tester |
+| 1234 | Wrong answer | Fixed, and tried by a tester |
+| 1236 | Wrong answer | Fixed, and tried by a tester |
 | 1238 | Wrong answer | Fixed, and tried by a tester |
 | 1241 | Wrong answer | Fixed, and tried by a tester |
 | 1243 | Wrong answer | Fixed, and tried by a tester; `load` now refuses the ambiguous file, so the original case, which forbids a refusal, fails |
@@ -169,7 +170,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1265 | Wrong answer | Fixed, and tried by a tester |
 | 1266 | Wrong answer | Fixed, and tried by a tester |
 | 1280 | Wrong answer | Fixed, and tried by a tester |
-| 1290 | Wrong answer | Fixed; awaits a tester |
+| 1290 | Wrong answer | Fixed, and tried by a tester |
 | 1291 | Wrong answer | Fixed, and tried by a tester |
 | 1294 | Wrong answer | Fixed, and tried by a tester |
 | 1360 | Wrong answer | Fixed, and tried by a tester |
@@ -181,11 +182,23 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1370 | Wrong answer | Fixed, and tried by a tester |
 | 1371 | Wrong answer | Fixed, and tried by a tester |
 | 1374 | Wrong answer | Fixed, and tried by a tester |
-| 1376 | Wrong answer | Fixed; awaits a tester |
-| 1377 | Wrong answer | Fixed; awaits a tester |
-| 1379 | Wrong answer | Fixed; awaits a tester |
-| 1380 | Wrong answer | Fixed; awaits a tester |
-| 1381 | Wrong answer | Fixed; awaits a tester |
+| 1376 | Wrong answer | Fixed, and tried by a tester |
+| 1377 | Wrong answer | Fixed, and tried by a tester |
+| 1379 | Wrong answer | Fixed, and tried by a tester |
+| 1380 | Wrong answer | Fixed, and tried by a tester |
+| 1381 | Wrong answer | Fixed, and tried by a tester |
+| 1420 | Wrong answer | Fixed, and tried by a tester |
+| 1430 | Wrong answer | Fixed; awaits a tester |
+| 1431 | Wrong answer | Fixed; awaits a tester |
+| 1434 | Wrong answer | Fixed; awaits a tester; it goes by time, so a freeze of under half a second is missed |
+| 1450 | Wrong answer | Fixed; awaits a tester |
+| 1451 | Wrong answer | Fixed; awaits a tester |
+| 1454 | Wrong answer | Fixed; awaits a tester |
+| 1455 | Wrong answer | Open |
+| 1456 | Wrong answer | Open |
+| 1470 | Wrong answer | Fixed; awaits a tester |
+| 1471 | Wrong answer | Fixed; awaits a tester |
+| 1472 | Wrong answer | [Open](1472-late-draws-repeat.md) |
 | 460 | Security | Fixed, and tried by a tester; `export` now refuses such text, so the original case, which forbids a refusal, fails |
 | 760 | Security | Fixed, and tried by a tester |
 | 990 | Security | Fixed, and tried by a tester |
@@ -198,11 +211,11 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1110 | Security | Fixed, and tried by a tester; answers of up to 4 KiB stay uncounted |
 | 1168 | Security | Fixed, and tried by a tester |
 | 1235 | Security | Fixed, and tried by a tester |
-| 1282 | Security | Fixed; awaits a tester |
+| 1282 | Security | Fixed, and tried by a tester |
 | 1293 | Security | Fixed, and tried by a tester |
-| 1340 | Security | Fixed; awaits a tester |
-| 1341 | Security | Fixed; awaits a tester |
-| 88 | Hang | [Open](88-dead-node-and-power-cut.md) |
+| 1340 | Security | Fixed, and tried by a tester |
+| 1341 | Security | Fixed, and tried by a tester |
+| 88 | Hang | [Open](88-dead-node-and-power-cut.md); a fix was undone, since it lost data |
 | 89 | Hang | [Open](89-named-open-takes-wait.md) |
 | 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
 | 641 | Hang | [Open](641-wide-updates-stall.md) |
@@ -216,7 +229,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 982 | Hang | Fixed, and tried by a tester |
 | 983 | Hang | Fixed, and tried by a tester |
 | 999 | Hang | Fixed, and tried by a tester |
-| 1001 | Hang | Fixed; awaits a tester |
+| 1001 | Hang | Fixed, and tried by a tester |
 | 1002 | Hang | Fixed, and tried by a tester |
 | 1003 | Hang | Fixed, and tried by a tester |
 | 1004 | Hang | Fixed, and tried by a tester |
@@ -228,7 +241,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1010 | Hang | Fixed, and tried by a tester |
 | 1011 | Hang | Fixed, and tried by a tester |
 | 1014 | Hang | Fixed, and tried by a tester |
-| 1015 | Hang | Fixed; awaits a tester |
+| 1015 | Hang | Fixed, and tried by a tester; links of 1 Mbit/s behind queues of 1.6 s still stalled once |
 | 1016 | Hang | Fixed, and tried by a tester |
 | 1017 | Hang | Fixed, and tried by a tester |
 | 1018 | Hang | Fixed, and tried by a tester |
@@ -250,45 +263,52 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1162 | Hang | Fixed, and tried by a tester |
 | 1179 | Hang | Fixed, and tried by a tester |
 | 1187 | Hang | Fixed, and tried by a tester |
-| 1196 | Hang | Fixed; awaits a tester |
-| 1197 | Hang | Fixed; awaits a tester |
+| 1196 | Hang | Fixed, and tried by a tester |
+| 1197 | Hang | Fixed, and tried by a tester |
 | 1200 | Hang | Fixed, and tried by a tester |
 | 1201 | Hang | Fixed, and tried by a tester |
 | 1202 | Hang | Fixed, and tried by a tester |
 | 1213 | Hang | [Open](1213-script-waits-for-its-witness.md) |
-| 1232 | Hang | Fixed; awaits a tester |
-| 1237 | Hang | Fixed; awaits a tester |
-| 1239 | Hang | Fixed; awaits a tester |
-| 1263 | Hang | Fixed; awaits a tester |
+| 1232 | Hang | Fixed, and tried by a tester |
+| 1237 | Hang | Fixed, and tried by a tester |
+| 1239 | Hang | Fixed, and tried by a tester |
+| 1263 | Hang | Fixed, and tried by a tester |
 | 1264 | Hang | Fixed, and tried by a tester |
 | 1267 | Hang | Fixed, and tried by a tester |
-| 1281 | Hang | Fixed; awaits a tester |
+| 1281 | Hang | Fixed, and tried by a tester |
 | 1300 | Hang | Fixed; awaits a tester |
-| 1301 | Hang | Fixed; awaits a tester |
-| 1302 | Hang | Fixed; awaits a tester |
-| 1303 | Hang | Fixed; awaits a tester |
+| 1301 | Hang | Fixed, and tried by a tester |
+| 1302 | Hang | Fixed, and tried by a tester |
+| 1303 | Hang | Fixed, and tried by a tester |
 | 1304 | Hang | Fixed; awaits a tester |
-| 1305 | Hang | Fixed; awaits a tester |
+| 1305 | Hang | Fixed, and tried by a tester |
 | 1306 | Hang | Fixed; awaits a tester |
 | 1307 | Hang | Fixed; awaits a tester |
-| 1342 | Hang | Fixed; awaits a tester |
-| 1382 | Hang | Fixed; awaits a tester |
-| 1383 | Hang | Fixed; awaits a tester |
-| 1384 | Hang | Fixed; awaits a tester |
-| 1385 | Hang | Fixed; awaits a tester |
-| 1386 | Hang | Fixed; awaits a tester |
+| 1308 | Hang | Fixed; awaits a tester |
+| 1342 | Hang | Fixed, and tried by a tester |
+| 1382 | Hang | Fixed, and tried by a tester |
+| 1383 | Hang | Fixed, and tried by a tester |
+| 1384 | Hang | Fixed, and tried by a tester |
+| 1385 | Hang | Fixed, and tried by a tester |
+| 1386 | Hang | Fixed, and tried by a tester |
 | 1387 | Hang | [Open](1387-report-waits-behind-a-refused-result.md) |
-| 823 | Other | Fixed; awaits a tester |
+| 1421 | Hang | Fixed; awaits a tester |
+| 1422 | Hang | Fixed; awaits a tester |
+| 1423 | Hang | Fixed; awaits a tester |
+| 1424 | Hang | [Open](1424-cancel-of-noted-jobs.md) |
+| 1441 | Hang | Fixed; awaits a tester |
+| 1460 | Hang | Fixed, and tried by a tester |
+| 823 | Other | Fixed; awaits a tester; its case passes, but the fixer never saw the compaction's error itself |
 | 963 | Other | Fixed, and tried by a tester |
 | 964 | Other | Fixed, and tried by a tester |
 | 984 | Other | Fixed, and tried by a tester |
 | 985 | Other | Fixed, and tried by a tester |
 | 997 | Other | Fixed, and tried by a tester |
 | 998 | Other | Fixed, and tried by a tester |
-| 1012 | Other | Fixed; awaits a tester |
+| 1012 | Other | Fixed, and tried by a tester |
 | 1013 | Other | Fixed, and tried by a tester |
 | 1019 | Other | Fixed, and tried by a tester |
-| 1020 | Other | Fixed; awaits a tester |
+| 1020 | Other | Fixed, and tried by a tester |
 | 1021 | Other | Fixed, and tried by a tester |
 | 1036 | Other | Fixed, and tried by a tester |
 | 1037 | Other | Fixed, and tried by a tester |
@@ -313,7 +333,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1166 | Other | Fixed, and tried by a tester |
 | 1169 | Other | Fixed, and tried by a tester |
 | 1178 | Other | Fixed, and tried by a tester |
-| 1185 | Other | Fixed; awaits a tester |
+| 1185 | Other | Fixed, and tried by a tester |
 | 1189 | Other | Fixed, and tried by a tester |
 | 1210 | Other | Fixed, and tried by a tester |
 | 1211 | Other | Fixed, and tried by a tester |
@@ -326,17 +346,21 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1254 | Other | Fixed, and tried by a tester |
 | 1255 | Other | Fixed, and tried by a tester |
 | 1262 | Other | Fixed, and tried by a tester; spaces that are older than the recovery are still refused |
-| 1270 | Other | Fixed; awaits a tester |
+| 1270 | Other | Fixed, and tried by a tester |
 | 1295 | Other | Fixed, and tried by a tester |
-| 1330 | Other | Fixed; awaits a tester |
-| 1350 | Other | Fixed; awaits a tester |
+| 1330 | Other | Fixed, and tried by a tester |
+| 1350 | Other | Fixed, and tried by a tester |
 | 1362 | Other | Fixed, and tried by a tester |
 | 1363 | Other | Fixed, and tried by a tester |
 | 1367 | Other | Fixed, and tried by a tester |
 | 1368 | Other | Fixed, and tried by a tester |
 | 1372 | Other | Fixed, and tried by a tester |
 | 1373 | Other | Fixed, and tried by a tester |
-| 1378 | Other | Fixed; awaits a tester |
+| 1378 | Other | Fixed, and tried by a tester |
+| 1432 | Other | Fixed; awaits a tester |
+| 1433 | Other | Fixed; awaits a tester |
+| 1452 | Other | Open |
+| 1453 | Other | Open |
 
 ## Promises that changed
 
@@ -373,9 +397,12 @@ All of these ran beside other work. Unless a row names its cores, there were abo
 | Check | Outcome |
 |---|---|
 | The fault check with default settings, on eight cores of its own | All five runs broke `live` within three minutes, which is [bug 171](171-five-replicas-break-the-bound.md#counting-hops). |
+| The same on 32 idle cores, at dfb909b4 | It broke `live` after 162 s. |
+| The same on eight cores, after the fixes of 1300 to 1307 | Both runs broke `live`, after 153 and 378 s. It has not run since 1308, or since a part of 1301 was undone. |
+| `TestShortForm` after those fixes | Its cluster with small thresholds broke `live` once on quiet cores, and three clusters did while the host took 30% of them. |
 | `TestShortForm` on three to eight cores | It broke `live` in four runs. Its fourth cluster alone, on two cores, did in one run of six, and in two of six at 515e6a67. |
 | The second checker, in the runs of bug 641 | One stalled run reported 62 lost tuples. `trip` had stopped collecting them. An experiment repeated that with 139 tuples, which were all still there. `check-completed` failed too, as did `no-failed-request` under the fix of 1192 that was undone. |
-| The second checker with `-short`, on three busy cores | It broke `live` 630 times, and `check-completed` and `repairs-itself` three times each. A lighter run passed. Its test of itself missed a forged cap of `mix`, and was loosened without a second reader. |
+| The second checker with `-short`, on three busy cores | It broke `live` 630 times, and `check-completed` and `repairs-itself` three times each. A lighter run passed. Its test of itself missed a forged cap of `mix`, and now accepts any broken promise for it. |
 | The second checker, in the case of 641 | `no-failed-request` failed twice, on an `out` that got `outcome_unknown` while its space was dropped. |
 | `test_active_learning_is_exact_despite_kills` | It timed out once inside OpenBLAS, at a load of 100. The tests now give that one thread. |
 | `TestOneLargeTupleReachesACrowdOfHTTPCallersWithNoHangUp` | Its node once never became ready, at a load of 90. |
@@ -408,6 +435,7 @@ These come from reading, or were seen once.
 - A file without numbers that has grown or been renamed may double its rows after a recovery lost its record.
 - Nothing renews the hold of a connected drain that stalls for over a minute.
 - `jobs(keep_going=True)` succeeds if its space is emptied under a held job, while `work` fails.
+- A `wait` of a library in a container ignores announced results.
 - Three of 19 repairs from two damaged stores waited for the third node, and no log said why.
 - A cluster that 0.4 both recovered and restored, and that is then upgraded in place, may keep bug 1386.
 - The scrubber once said nothing of a deleted table for 50 s.
