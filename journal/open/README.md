@@ -188,15 +188,15 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1380 | Wrong answer | Fixed, and tried by a tester |
 | 1381 | Wrong answer | Fixed, and tried by a tester |
 | 1420 | Wrong answer | Fixed, and tried by a tester |
-| 1430 | Wrong answer | Fixed; awaits a tester |
-| 1431 | Wrong answer | Fixed; awaits a tester |
-| 1434 | Wrong answer | Fixed; awaits a tester; it goes by time, so a freeze of under half a second is missed |
-| 1450 | Wrong answer | Fixed; awaits a tester |
-| 1451 | Wrong answer | Fixed; awaits a tester |
-| 1454 | Wrong answer | Fixed; awaits a tester |
+| 1430 | Wrong answer | Fixed, and tried by a tester |
+| 1431 | Wrong answer | Fixed, and tried by a tester |
+| 1434 | Wrong answer | Fixed, and tried by a tester; it goes by time, so a freeze of under half a second is missed |
+| 1450 | Wrong answer | Fixed, and tried by a tester |
+| 1451 | Wrong answer | Fixed, and tried by a tester |
+| 1454 | Wrong answer | Fixed, and tried by a tester |
 | 1455 | Wrong answer | Open |
 | 1456 | Wrong answer | Open |
-| 1470 | Wrong answer | Fixed; awaits a tester |
+| 1470 | Wrong answer | Fixed, and tried by a tester |
 | 1471 | Wrong answer | Fixed; awaits a tester |
 | 1472 | Wrong answer | [Open](1472-late-draws-repeat.md) |
 | 460 | Security | Fixed, and tried by a tester; `export` now refuses such text, so the original case, which forbids a refusal, fails |
@@ -284,7 +284,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1305 | Hang | Fixed, and tried by a tester |
 | 1306 | Hang | Fixed; awaits a tester |
 | 1307 | Hang | Fixed; awaits a tester |
-| 1308 | Hang | Fixed; awaits a tester |
+| 1308 | Hang | Fixed, and tried by a tester |
 | 1342 | Hang | Fixed, and tried by a tester |
 | 1382 | Hang | Fixed, and tried by a tester |
 | 1383 | Hang | Fixed, and tried by a tester |
@@ -292,9 +292,9 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1385 | Hang | Fixed, and tried by a tester |
 | 1386 | Hang | Fixed, and tried by a tester |
 | 1387 | Hang | [Open](1387-report-waits-behind-a-refused-result.md) |
-| 1421 | Hang | Fixed; awaits a tester |
-| 1422 | Hang | Fixed; awaits a tester |
-| 1423 | Hang | Fixed; awaits a tester |
+| 1421 | Hang | Fixed, and tried by a tester |
+| 1422 | Hang | Fixed, and tried by a tester |
+| 1423 | Hang | Fixed, and tried by a tester |
 | 1424 | Hang | [Open](1424-cancel-of-noted-jobs.md) |
 | 1441 | Hang | Fixed; awaits a tester |
 | 1460 | Hang | Fixed, and tried by a tester |
@@ -357,8 +357,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1372 | Other | Fixed, and tried by a tester |
 | 1373 | Other | Fixed, and tried by a tester |
 | 1378 | Other | Fixed, and tried by a tester |
-| 1432 | Other | Fixed; awaits a tester |
-| 1433 | Other | Fixed; awaits a tester |
+| 1432 | Other | Fixed, and tried by a tester |
+| 1433 | Other | Fixed, and tried by a tester |
 | 1452 | Other | Open |
 | 1453 | Other | Open |
 
