@@ -182,10 +182,6 @@ func (p *sharedProbe) start() {
 
 // suspend has the members wait for the queue's next probe, which may be this one again.
 func (p *sharedProbe) suspend() {
-	if p.left == 0 {
-		p.finish(nil)
-		return
-	}
 	p.stopRounds()
 	p.queue.running--
 	places, next := &p.gateway.places, p.queue.next
@@ -203,7 +199,7 @@ func (p *sharedProbe) suspend() {
 }
 
 func (p *sharedProbe) tenancy() tenancy {
-	t := tenancy{idle: p.left == 0, popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds != nil && p.rounds.IsDry()}
+	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.rounds != nil && p.rounds.IsDry()}
 	t.restless = p.gateway.places.queuedBytes > 0 && p.asksAny(p.gateway.links.IsStuck)
 	return t
 }
@@ -301,8 +297,8 @@ func (p *sharedProbe) stopRounds() {
 
 // pace begins with the shard that last had work, since a wait asks again and again while there is some.
 // A wait that knows of none may be over, and that has to be found out within the time-out of one request.
-func (p *sharedProbe) pace(round probe.Round, count int, ask func(int)) probe.Pacer {
-	switch g, patternBytes := p.gateway, len(p.key.pattern); {
+func (p *sharedProbe) pace(round probe.Round, ask func(index int)) probe.Pacer {
+	switch g, patternBytes, count := p.gateway, len(p.key.pattern), len(p.rounds.Shards); {
 	case round == probe.Confirming:
 		p.queue.foundWork = false
 		return g.fanOutWide(0, count, ask)

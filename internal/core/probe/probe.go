@@ -68,8 +68,8 @@ type Probe struct {
 	ConfirmOwn func(tokens []uint64) bool
 	// Heard, if set, sees each answer that has no match. It may stop the probe.
 	Heard func(index int, a *command.Answer)
-	// Pace, if set, must call ask once with each number below count, unless it is stopped. Otherwise all shards are asked at once.
-	Pace func(round Round, count int, ask func(int)) Pacer
+	// Pace, if set, must call ask once with each index of Shards, unless it is stopped. Otherwise all shards are asked at once.
+	Pace func(round Round, ask func(index int)) Pacer
 	// Done is called once, unless the probe is stopped first, and never before Start returns. The answer is a match,
 	// a refusal, None or Missed. It is from the shard at index.
 	Done func(index int, a *command.Answer)
@@ -98,15 +98,6 @@ type chain struct {
 
 // Start begins round one.
 func (p *Probe) Start() {
-	marked := p.needsMarks()
-	p.Stop()
-	p.tokens, p.watches = make([]uint64, len(p.Shards)), make([]*link.Call, len(p.Shards))
-	p.chains = make([]chain, len(p.Shards))
-	p.pending, p.hasFailed = len(p.Shards), false
-	p.askAll(Watching, len(p.Shards), func(i int) { p.watch(i, marked && i >= p.Own) })
-}
-
-func (p *Probe) needsMarks() bool {
 	unsettled := p.hasFailed
 	if u, now := p.Unrest, p.Links.Now(); u != nil {
 		if p.hasFailed {
@@ -114,7 +105,12 @@ func (p *Probe) needsMarks() bool {
 		}
 		unsettled = now < u.until
 	}
-	return !p.UntilMatch && len(p.Shards) > 1 && unsettled
+	marked := !p.UntilMatch && len(p.Shards) > 1 && unsettled
+	p.Stop()
+	p.tokens, p.watches = make([]uint64, len(p.Shards)), make([]*link.Call, len(p.Shards))
+	p.chains = make([]chain, len(p.Shards))
+	p.pending, p.hasFailed = len(p.Shards), false
+	p.askAll(Watching, func(i int) { p.watch(i, marked && i >= p.Own) })
 }
 
 func (p *Probe) watch(i int, marked bool) {
@@ -132,7 +128,9 @@ func (p *Probe) watch(i int, marked bool) {
 
 // Stop withdraws the probe's calls. It may be repeated.
 func (p *Probe) Stop() {
-	p.stopPacer()
+	if p.pacer != nil {
+		p.pacer.Stop()
+	}
 	for _, calls := range [...][]*link.Call{p.watches, p.rechecks} {
 		for _, call := range calls {
 			if call != nil {
@@ -141,12 +139,6 @@ func (p *Probe) Stop() {
 		}
 	}
 	p.watches, p.rechecks = nil, nil
-}
-
-func (p *Probe) stopPacer() {
-	if p.pacer != nil {
-		p.pacer.Stop()
-	}
 }
 
 // IsDry reports whether every shard has said in round one that it has no match.
@@ -220,7 +212,7 @@ func (p *Probe) confirm() {
 	for i := range p.chains {
 		p.chains[i].isBroken = false
 	}
-	p.askAll(Confirming, len(p.Shards), func(i int) {
+	p.askAll(Confirming, func(i int) {
 		if i >= p.Own {
 			p.recheck(i, tokens, rechecked)
 		}
@@ -258,12 +250,12 @@ func (p *Probe) watchAgain(i int) {
 	p.watch(i, true)
 }
 
-func (p *Probe) askAll(round Round, count int, ask func(int)) {
+func (p *Probe) askAll(round Round, ask func(index int)) {
 	if p.Pace != nil {
-		p.pacer = p.Pace(round, count, ask)
+		p.pacer = p.Pace(round, ask)
 		return
 	}
-	for i := range count {
+	for i := range p.Shards {
 		ask(i)
 	}
 }
