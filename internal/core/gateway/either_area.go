@@ -32,8 +32,8 @@ func (t *openTake) changeAreaAfter(turn time.Duration) {
 // those would start their last jobs, which the cancel may have to remove from the silent shard.
 func (t *openTake) offerUnlessMembers(next wire.Attempt) {
 	t.keepsArea = true
-	t.call(next.Shard, &command.Describe{Bag: command.Bag{Space: t.Space}}, func(a *command.Answer) {
-		if t.keepsArea = a.Outcome.Status != command.Done || a.Shown.Description.HasNotes; t.keepsArea {
+	t.call(next.Shard, &command.FindNotes{Space: t.Space}, func(a *command.Answer) {
+		if t.keepsArea = a.Outcome.Status != command.None; t.keepsArea {
 			t.gateway.decline(next)
 			t.changeArea()
 		} else {

@@ -43,7 +43,7 @@ func (o *out) sendIfRoom(shard uint32, attempt *command.Out) {
 		}
 	}
 	for _, other := range others {
-		o.call(other, &command.Home{}, func(a *command.Answer) { check.hear(other, a) })
+		o.call(other, &command.CheckRoom{}, func(a *command.Answer) { check.hear(other, a) })
 	}
 }
 

@@ -62,7 +62,7 @@ func (r *groupRig) writeBeside(name string, full ...uint32) (reply wire.Reply, h
 			if a.Outcome.Status = c.Ending; c.Ending == command.TargetFull {
 				a.Outcome = command.Refuse(errcode.New(errcode.DiskFull, "the target is full"))
 			}
-		case *command.Home:
+		case *command.CheckRoom:
 			if slices.Contains(full, call.shard) {
 				a.Outcome = command.DiskFullOn(call.shard)
 			}
@@ -95,7 +95,7 @@ func TestNoPartStoresMembersWhileTheirLastJobsShardIsFull(t *testing.T) {
 func TestNoPartStoresMembersWhileTheirLastJobsShardIsSilent(t *testing.T) {
 	r := newGroupRig(t)
 	r.sendGroup(encode("job", 1), "")
-	_, call := expectCall[*command.Home](r.rig)
+	_, call := expectCall[*command.CheckRoom](r.rig)
 	require.Equal(t, r.shardOf(r.last), call.shard)
 	r.pass(1500 * time.Millisecond)
 	require.Empty(t, r.play(nil)[command.KindOut])
@@ -106,7 +106,7 @@ func TestNoPartStoresMembersWhileTheirLastJobsShardIsSilent(t *testing.T) {
 func TestARepeatedGroupIsAnsweredWhileItsBagsHomeIsSilent(t *testing.T) {
 	r := newGroupRig(t)
 	r.sendGroup(encode("job", 1), "named")
-	_, call := expectCall[*command.Home](r.rig)
+	_, call := expectCall[*command.CheckRoom](r.rig)
 	require.Equal(t, r.home, call.shard)
 	r.pass(1500 * time.Millisecond)
 	r.play(nil)

@@ -160,8 +160,7 @@ func (o *out) sendAttempt(shard, number uint32, c command.Command, blamed uint32
 			if reply.Code == string(errcode.DiskFull) {
 				o.passOver(blamed)
 				reply.Hint = o.hint()
-				lacksDisk := blamed != shard || a.Outcome.Message == command.DiskFullOn(shard).Message
-				reply.Elsewhere = lacksDisk && !o.parcels[0].HasLastJobOn(blamed) && o.mayFindRoom(reply.Hint)
+				reply.Elsewhere = !a.Outcome.IsForQuota && !o.parcels[0].HasLastJobOn(blamed) && o.mayFindRoom(reply.Hint)
 			}
 			o.reply(reply)
 		}

@@ -103,3 +103,20 @@ func TestARefusedOutIsSentToAShardWithRoom(t *testing.T) {
 	}
 	require.LessOrEqual(t, refusals, 3, "one for each full shard")
 }
+
+func TestOnlyAFullDiskSendsAnOutElsewhere(t *testing.T) {
+	for _, isForQuota := range []bool{false, true} {
+		r := newSpanRig(t).list()
+		r.respan(r.part(1), r.part(2), r.part(3))
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpRdp, Pattern: anyJob}) // The gateway learns the span.
+		r.play(nil)
+		w.expectReply()
+		w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1)})
+		r.play(func(_ *leaderCall, a *command.Answer) {
+			a.Outcome = command.DiskFullOn(r.home)
+			a.Outcome.Message, a.Outcome.IsForQuota = "in any words", isForQuota
+		})
+		require.Equal(t, !isForQuota, w.expectReply().Elsewhere)
+	}
+}

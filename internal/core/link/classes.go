@@ -80,7 +80,7 @@ func demandOf(c command.Command, bytes int) demand {
 		return demandOfTake(c)
 	case *command.Renew: // Its lease is running.
 		return demand{cost: cost, class: Ending, mayPark: true}
-	case *command.Update, *command.Read, *command.Home:
+	case *command.Update, *command.Read, *command.Home, *command.CheckRoom:
 		return demand{cost: cost, class: Plain, mayPark: true}
 	case *command.Ship:
 		return demandOfTake(&c.Take)

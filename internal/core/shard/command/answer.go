@@ -46,6 +46,8 @@ type Outcome struct {
 	Status Status `msg:"s,omitempty"`
 	// Changed, in a refusal, says that the claim was taken back. A leader adds that, and it is not recorded.
 	Changed bool `msg:"c,omitempty"`
+	// IsForQuota tells a quota's refusal from a full disk's, which has the same Code. A leader adds that, and it is not recorded.
+	IsForQuota bool `msg:"q,omitempty"`
 	// Directed marks an answer to Home or Advance that is the outcome of attempt 0, and not an attempt in force. It is not recorded.
 	Directed bool `msg:"d,omitempty"`
 	// IsCopy marks the record of a named claim or update, whose tuples were not taken for good. It needs version 5.

@@ -668,8 +668,8 @@ func (z BagVersion) Msgsize() (s int) {
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -679,65 +679,69 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Directed == false {
+	if z.IsForQuota == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.IsCopy == false {
+	if z.Directed == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Priority == 0 {
+	if z.IsCopy == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.MixedBytes == 0 {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Count == 0 {
+	if z.MixedBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Tuples == nil {
+	if z.Count == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Secret == 0 {
+	if z.Tuples == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Notes == nil {
+	if z.Secret == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Code == "" {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Message == "" {
+	if z.Code == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Receipts == nil {
+	if z.Message == "" {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Attempt == 0 {
+	if z.Receipts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Shard == 0 {
+	if z.Attempt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.LostGroups == nil {
+	if z.Shard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.ParkedGroups == nil {
+	if z.LostGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.ParkedGroups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -755,41 +759,46 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Changed)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "q"
+			o = append(o, 0xa1, 0x71)
+			o = msgp.AppendBool(o, z.IsForQuota)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "d"
 			o = append(o, 0xa1, 0x64)
 			o = msgp.AppendBool(o, z.Directed)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "y"
 			o = append(o, 0xa1, 0x79)
 			o = msgp.AppendBool(o, z.IsCopy)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendUint8(o, z.Priority)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			o = msgp.AppendUint32(o, z.MixedBytes)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendUint64(o, z.Count)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "t"
 			o = append(o, 0xa1, 0x74)
 			o = msgp.AppendBytes(o, z.Tuples)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendUint64(o, z.Secret)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "o"
 			o = append(o, 0xa1, 0x6f)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
@@ -801,17 +810,17 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendString(o, z.Code)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendString(o, z.Message)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
@@ -822,17 +831,17 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Receipts[za0002].Position)
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendUint32(o, z.Attempt)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			o = msgp.AppendUint32(o, z.Shard)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "lost"
 			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LostGroups)))
@@ -840,7 +849,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.LostGroups[za0003])
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "parked"
 			o = append(o, 0xa6, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -884,6 +893,12 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Changed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changed")
+				return
+			}
+		case "q":
+			z.IsForQuota, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsForQuota")
 				return
 			}
 		case "d":
@@ -1057,7 +1072,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 3 + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint8Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuples) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
+	s = 3 + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint8Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuples) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Notes {
 		s += z.Notes[za0001].Msgsize()
 	}

@@ -46,8 +46,6 @@ type Description struct {
 	Tuples uint64 `msg:"t,omitempty"`
 	// HasJobs says that some of the bag's tuples have been claimed.
 	HasJobs bool `msg:"j,omitempty"`
-	// HasNotes alone answers a Describe without a signature, from version 5 on. It is about the whole space.
-	HasNotes bool `msg:"n,omitempty"`
 }
 
 //revive:disable:exported

@@ -162,8 +162,8 @@ func (z *Describe) Msgsize() (s int) {
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.Tuples == 0 {
 		zb0001Len--
@@ -172,10 +172,6 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.HasJobs == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
-	}
-	if z.HasNotes == false {
-		zb0001Len--
-		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -198,11 +194,6 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "j"
 			o = append(o, 0xa1, 0x6a)
 			o = msgp.AppendBool(o, z.HasJobs)
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "n"
-			o = append(o, 0xa1, 0x6e)
-			o = msgp.AppendBool(o, z.HasNotes)
 		}
 	}
 	return
@@ -244,12 +235,6 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasJobs")
 				return
 			}
-		case "n":
-			z.HasNotes, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HasNotes")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -264,7 +249,7 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Description) Msgsize() (s int) {
-	s = 1 + 2 + z.Cap.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize
+	s = 1 + 2 + z.Cap.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize
 	return
 }
 

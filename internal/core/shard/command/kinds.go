@@ -100,6 +100,8 @@ const (
 	KindArrivals    Kind = 91
 	KindTurn        Kind = 92
 	KindRequeue     Kind = 93
+	KindCheckRoom   Kind = 94
+	KindFindNotes   Kind = 95
 	KindReaders     Kind = 96
 	KindScanColumns Kind = 97
 	KindStandby     Kind = 100
@@ -206,6 +208,8 @@ var kinds = [Kinds]struct {
 	KindWatchJobs:   {empty[WatchJobs], wire.Version5},
 	KindKeepTaken:   {empty[KeepTaken], wire.Version5},
 	KindHurry:       {empty[Hurry], wire.Version5},
+	KindCheckRoom:   {empty[CheckRoom], wire.Version5},
+	KindFindNotes:   {empty[FindNotes], wire.Version5},
 	KindStarved:     {empty[Starved], wire.Version4},
 	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindSupply:      {empty[Supply], wire.Version4},

@@ -3,7 +3,7 @@ package command
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 //msgp:replace Status with:uint8
-//msgp:tuple Reserve Queue Hurry Decline Advance Home
+//msgp:tuple Reserve Queue Hurry Decline Advance Home FindNotes
 
 // Reserve waits for a free match and answers with its reservation's token. It sends Dry when
 // it starts to wait.
@@ -31,15 +31,21 @@ type Advance struct {
 // LeavesNameOpen reports whether c ends its request's copies, and not the name.
 func (c *Advance) LeavesNameOpen() bool { return c.Ending == Cancelled || c.Ending == Refused }
 
-// Home reads a named open take's record on its home shard. From version 5, one without a space or name asks only
-// whether the shard has room, and is refused if it has none.
+// Home reads a named open take's record on its home shard.
 type Home struct{ Request }
+
+// FindNotes is Done if any stored job of the space has a note, as each member of a group has. Otherwise it gets None.
+// It needs cluster version 5.
+type FindNotes struct{ Space uint64 }
+
+func (c *FindNotes) space() uint64 { return c.Space }
 
 //revive:disable:exported
 
-func (*Reserve) Kind() Kind { return KindReserve }
-func (*Queue) Kind() Kind   { return KindQueue }
-func (*Hurry) Kind() Kind   { return KindHurry }
-func (*Decline) Kind() Kind { return KindDecline }
-func (*Advance) Kind() Kind { return KindAdvance }
-func (*Home) Kind() Kind    { return KindHome }
+func (*Reserve) Kind() Kind   { return KindReserve }
+func (*Queue) Kind() Kind     { return KindQueue }
+func (*Hurry) Kind() Kind     { return KindHurry }
+func (*Decline) Kind() Kind   { return KindDecline }
+func (*Advance) Kind() Kind   { return KindAdvance }
+func (*Home) Kind() Kind      { return KindHome }
+func (*FindNotes) Kind() Kind { return KindFindNotes }

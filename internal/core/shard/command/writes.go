@@ -4,7 +4,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Out Redirect Update Inquire
+//msgp:tuple CheckRoom Out Redirect Update Inquire
 
 // Out stores tuples.
 type Out struct {
@@ -29,9 +29,13 @@ type Update struct {
 // Inquire asks whether a request ran before its space was dropped. The answer is None if it did not.
 type Inquire struct{ Request }
 
+// CheckRoom is Done, unless a disk of the shard is full. It needs cluster version 5, and is not logged.
+type CheckRoom struct{}
+
 //revive:disable:exported
 
-func (*Out) Kind() Kind      { return KindOut }
-func (*Redirect) Kind() Kind { return KindRedirect }
-func (*Update) Kind() Kind   { return KindUpdate }
-func (*Inquire) Kind() Kind  { return KindInquire }
+func (*CheckRoom) Kind() Kind { return KindCheckRoom }
+func (*Out) Kind() Kind       { return KindOut }
+func (*Redirect) Kind() Kind  { return KindRedirect }
+func (*Update) Kind() Kind    { return KindUpdate }
+func (*Inquire) Kind() Kind   { return KindInquire }

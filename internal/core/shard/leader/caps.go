@@ -87,9 +87,7 @@ func (l *leader) answersSetCap(c *call) bool {
 }
 
 func (l *leader) describeBag(c *call, asked *command.Describe) {
-	description := &command.Description{HasNotes: l.machine.HasNotesIn(asked.Space)}
-	if bag := keyOf(asked.Bag); len(asked.Signature) > 0 {
-		description = &command.Description{Cap: l.machine.Cap(bag), Tuples: l.machine.Size(bag), HasJobs: l.machine.HasJobs(bag)}
-	}
+	bag := keyOf(asked.Bag)
+	description := &command.Description{Cap: l.machine.Cap(bag), Tuples: l.machine.Size(bag), HasJobs: l.machine.HasJobs(bag)}
 	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{Description: description}})
 }

@@ -9,10 +9,10 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
-func TestAHomeWithoutANameSaysWhetherThereIsRoom(t *testing.T) {
+func TestCheckRoomSaysWhetherThereIsRoom(t *testing.T) {
 	r := newRig(t, 1)
 	ask := func() (outcome command.Outcome) {
-		r.links.Call(0, &command.Home{}, func(a *command.Answer) { outcome = a.Outcome })
+		r.links.Call(0, &command.CheckRoom{}, func(a *command.Answer) { outcome = a.Outcome })
 		r.settle()
 		return outcome
 	}

@@ -53,7 +53,9 @@ func init() {
 		command.KindAdvance: {serve: l.propose, diskFull: typed(l.withholdAdvance)},
 		command.KindHome:    {serve: l.confirm, confirmed: typed(l.answerHome)},
 
-		command.KindRedirect: {serve: l.propose, diskFull: l.withholdRedirect},
+		command.KindCheckRoom: {serve: l.confirm, confirmed: l.checkRoom},
+		command.KindFindNotes: {serve: l.confirm, confirmed: l.findNotes},
+		command.KindRedirect:  {serve: l.propose, diskFull: l.withholdRedirect},
 
 		// Reads and probes
 		command.KindRead:        {serve: typed(l.acceptRead), confirmed: l.serveRead},

@@ -26,13 +26,14 @@ func (l *leader) serveDecline(c *call, asked *command.Decline) {
 
 // answerHome waits for the batch of a move that has run as attempt 0.
 func (l *leader) answerHome(c *call, asked *command.Home) {
-	switch {
-	case asked.Name != "" || asked.Space != 0:
-		l.answerRetry(c, l.machine.Home(&asked.Request))
-	case l.host.diskFull(l.shard):
-		c.answer(command.DiskFullOn(l.shard))
-	default:
+	l.answerRetry(c, l.machine.Home(&asked.Request))
+}
+
+func (l *leader) findNotes(c *call) {
+	if l.machine.HasNotesIn(c.Space) {
 		c.answer(command.Outcome{Status: command.Done})
+	} else {
+		c.answer(command.Outcome{Status: command.None})
 	}
 }
 

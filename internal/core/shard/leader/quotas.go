@@ -339,7 +339,7 @@ func (l *leader) noteSizes(c *call, outcome *command.Outcome) {
 	}
 	c.returnRoom()
 	if c.refusal != "" && outcome.Code == string(errcode.DiskFull) {
-		outcome.Message = c.refusal
+		outcome.Message, outcome.IsForQuota = c.refusal, true
 	}
 	if delivery, isDelivery := c.Command.(*command.Deliver); isDelivery {
 		for i := range delivery.Messages {

@@ -12,6 +12,14 @@ import (
 // fullDiskErrorBytes is what a full disk keeps of a failed job's error, which a parked job stores.
 const fullDiskErrorBytes = 64
 
+func (l *leader) checkRoom(c *call) {
+	if l.host.diskFull(l.shard) {
+		c.answer(command.DiskFullOn(l.shard))
+	} else {
+		c.answer(command.Outcome{Status: command.Done})
+	}
+}
+
 // withholdOut has an attempt on a part miss, since another shard may have room. For groups, the home
 // of the members' bag is a part like any other, unless it has a last job.
 func (l *leader) withholdOut(c *call, asked *command.Out) {

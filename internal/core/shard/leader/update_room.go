@@ -82,7 +82,7 @@ func (l *leader) refuseGrowingTrials(c *call, try *command.Try, refusal string) 
 func (c *call) explainRefusals(outcomes []command.Outcome) {
 	for i := range outcomes {
 		if c.refusal != "" && outcomes[i].Code == string(errcode.DiskFull) {
-			outcomes[i].Message = c.refusal
+			outcomes[i].Message, outcomes[i].IsForQuota = c.refusal, true
 		}
 	}
 }
