@@ -52,7 +52,7 @@ spec:
                 matchLabels: {app: shardline}
       containers:
         - name: shardline
-          image: shardline:0.4.0
+          image: shardline:0.5.0
           env:
             - name: POD
               valueFrom:

@@ -16,7 +16,7 @@ import (
 )
 
 // version is the release's number, which clients/python/pyproject.toml states too.
-const version = "0.4.0"
+const version = "0.5.0"
 
 // The exit codes. docs/reference/cli.md lists them.
 const (
