@@ -448,6 +448,59 @@ def test_only_a_call_that_resets_its_generator_may_share_it(space):
                 list(executor.map(draw, [0, 0]))
 
 
+def set_pcg(rng, seed):
+    rng.bit_generator.state = numpy.random.PCG64(seed).state
+
+
+@pytest.mark.parametrize(
+    ("make", "reset"),
+    [
+        (random.Random, lambda rng, seed: rng.seed(seed)),
+        (numpy.random.RandomState, lambda rng, seed: rng.seed(seed=seed)),
+        (numpy.random.default_rng, lambda rng, seed: rng.bit_generator.advance(seed)),
+        (numpy.random.default_rng, set_pcg),
+    ],
+)
+def test_a_reset_counts_however_late_and_only_for_its_own_generator(space, make, reset):
+    def draw(rng, steps, other, seed):
+        for _ in range(steps):
+            pass
+        if seed:
+            reset(other or rng, seed)
+        return rng.random(), type(rng)
+
+    with space.executor(processes=1) as executor:
+        late = functools.partial(draw, make(1), 30_000, None)
+        assert list(executor.map(late, [1, 1, 2])) == [draw(make(1), 0, None, n) for n in (1, 1, 2)]
+        for function, seed in (late, 0), (functools.partial(draw, make(1), 0, make(2)), 3):
+            with pytest.raises(shardline.Invalid, match="random generator"):
+                list(executor.map(function, [seed, seed]))
+
+
+def test_a_generator_of_a_local_class_is_watched(space):
+    class Dice(random.Random):
+        def roll(self, seed):
+            return (seed and self.seed(seed)) or self.random()
+
+    with space.executor(processes=1) as executor:
+        assert list(executor.map(Dice().roll, [1, 2])) == [*map(Dice().roll, [1, 2])]
+        with pytest.raises(shardline.Invalid, match="random generator"):
+            list(executor.map(Dice().roll, [0, 0]))
+
+
+def test_a_generator_of_pytorch_is_watched(space):
+    torch = pytest.importorskip("torch")
+
+    def draw(rng, seed):
+        return torch.rand(1, generator=rng.manual_seed(seed) if seed else rng).item()
+
+    shared = functools.partial(draw, torch.Generator())
+    with space.executor(processes=1) as executor:
+        assert list(executor.map(shared, [1, 2])) == [*map(shared, [1, 2])]
+        futures = [executor.submit(shared, 0) for _ in range(10)]
+        assert [type(each.exception()) for each in futures].count(shardline.Invalid) == 9
+
+
 def test_a_patch_arrives_from_a_base_class_or_inside_a_wrapper(with_library):
     library = "class Base:\n    def unit(self): return 1\nclass Scale(Base): pass\n"
     script = """

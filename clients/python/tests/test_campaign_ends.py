@@ -164,3 +164,17 @@ def test_a_wait_fails_only_if_its_space_is_emptied_meanwhile(space, behind_proxy
     with pytest.raises(shardline.NoSpace):
         space.wait("job", int, timeout=20)
     space.out("job", 3)
+
+
+@pytest.mark.parametrize("error", [None, ValueError, shardline.Overloaded])
+def test_a_loop_that_keeps_going_fails_if_an_emptying_takes_its_job(space, error):
+    def loop():
+        for job in space.jobs("job", int, until_done=True, keep_going=True):
+            with job:
+                space.empty_space(space.name)
+                if error:
+                    raise error("in the job")
+
+    space.out("job", 1)
+    with pytest.raises(shardline.NoSpace):
+        loop()

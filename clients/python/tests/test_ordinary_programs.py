@@ -278,6 +278,27 @@ def test_map_sends_the_variables_that_its_items_read_as_they_were_yielded(with_e
     """)
 
 
+def test_map_sends_an_enums_member_as_it_was_yielded(with_executor):
+    with_executor("""
+        import enum
+        class Solvent(enum.Enum): WATER = 1
+        class Level(enum.IntEnum): LOW = 1
+        class Grid(enum.Enum): FINE = [0]
+        def read(item):
+            assert Solvent and Level and Grid
+            member = next(iter(item)) if isinstance(item, type) else item
+            return member.ph, member.seen[0]
+        def sweep(member, item):
+            for member.ph, member.seen[0] in steps:
+                yield item
+        steps = [(1, 1), (2, 1), (2, 2), (3, 3)]
+        for member in Solvent.WATER, Level.LOW, Grid.FINE:
+            member.seen = [0]
+            for item in member, type(member):
+                assert (found := list(executor.map(read, sweep(member, item)))) == steps, found
+    """)
+
+
 def test_map_sends_a_module_that_its_generator_has_imported(with_executor, tmp_path):
     (tmp_path / "plugin.py").write_text("SCALE = 1\ndef scale(): return SCALE\n")
     with_executor("""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import enum
 import gc
 import hashlib
 import pickle
@@ -78,9 +79,11 @@ def _fingerprint(
     elif type(value) is ModuleType:
         value = list(vars(value))
     elif isinstance(value, type):
+        members = value.__members__.values() if issubclass(value, enum.Enum) else ()
         # Descriptors and Python's own attributes cannot be pickled.
         value = (
             value.__bases__,
+            [list(vars(each).items()) for each in members],
             {
                 name: id(each)
                 if name.startswith(("__", "_abc_")) or hasattr(type(each), "__get__")

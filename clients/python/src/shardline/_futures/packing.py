@@ -94,12 +94,6 @@ class _Pickler(pickler.Pickler):
     def variables(self) -> dict[tuple[int, str], int]:
         return variables_among(self.changeable)
 
-    @cached_property
-    def resetters(self) -> set[str]:
-        """The names of the copied functions that may reset a random generator."""
-        found = [each for each in self.uses if generators.may_reset(each.methods, each.names)]
-        return {name for each in found for name in each.functions}
-
     def dump_arguments(self, first: _Pickler, arguments: object) -> None:
         self.follow(first)
         self.is_constant, self._functions_own = False, first.changeable
@@ -306,7 +300,7 @@ class Copy:
             # joblib has a task's arguments inside its function.
             held = [] if caller.acted_for.get() else first.generators.values()
             if sent := list(map(generators.note_sent, held)):
-                entangled = [*entangled, ("builtins", generators.watch, (sent, first.resetters))]
+                entangled = [*entangled, ("builtins", generators.watch, sent)]
             arguments = args, keys, self._program.next_seeds(self._packer.series)
             given = (*args, *keys.values())
             is_plain = _PLAIN.issuperset(map(type, given)) and not any(map(first.has_token, given))

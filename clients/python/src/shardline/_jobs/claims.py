@@ -28,6 +28,7 @@ from ..errors import (
     ClaimLost,
     Closed,
     Invalid,
+    NoSpace,
     NoValue,
     OutcomeUnknown,
     Refused,
@@ -300,6 +301,8 @@ class BaseJob(Results):
     _client: Client | None = None
     # The latest request that asked whether another process has ended the job.
     _inquiry: Call[None] | None = None
+    # Why the job could not be given back, if that is because its space was emptied or dropped.
+    _no_space: NoSpace | None = None
 
     def __init__(
         self,
@@ -498,6 +501,8 @@ class BaseJob(Results):
             yield call
         except WAITS as error:
             warn(f"job {self.tuple!r:.200} stays claimed until it can be handed back: {error}")
+        except NoSpace as error:
+            self._no_space = error
         except ShardlineError:
             pass
         self._leave_loop()
@@ -536,6 +541,8 @@ class BaseJob(Results):
         finally:
             if not self._ended:
                 self._leave_loop()
+        if goes_on and self._no_space and self._loop and self._loop.options.until_done:
+            raise self._no_space
         if goes_on and is_trouble:
             warn(f"job {self.tuple!r:.200} goes back at no cost: {error}")
             yield LONGEST_PAUSE
@@ -555,10 +562,14 @@ class BaseJob(Results):
             yield from self._hand_back()
             return
         way = _Way.CAUGHT if goes_on else _Way.RAISED
-        with suppress(Refused, OutcomeUnknown, Timeout, Unavailable):
+        try:
             yield from self._fail_or_pass_over(
                 blame.describe(error), None, timeout, way, is_last_try=isinstance(error, TooLarge)
             )
+        except NoSpace as refusal:
+            self._no_space = refusal
+        except (Refused, OutcomeUnknown, Timeout, Unavailable):
+            pass
 
     def _is_lost(self) -> Steps[bool]:
         call = self._renew()

@@ -20,8 +20,6 @@ class Uses(NamedTuple):
     functions: set[str]
     """Its own name, and those of the functions inside it."""
     lines: set[int]
-    methods: set[str]
-    """The attributes that it calls."""
 
     @property
     def last_line(self) -> int:
@@ -29,7 +27,7 @@ class Uses(NamedTuple):
 
 
 def uses_of(code: CodeType) -> Uses:
-    uses, unread = Uses({}, set(), [], [], set(), set(), set()), [code]
+    uses, unread = Uses({}, set(), [], [], set(), set()), [code]
     while unread:
         code = unread.pop()
         unread += [each for each in code.co_consts if isinstance(each, CodeType)]
@@ -41,18 +39,10 @@ def uses_of(code: CodeType) -> Uses:
         for index, step in enumerate(steps):
             if "GLOBAL" in step.opname or step.opname == "LOAD_NAME":
                 uses.variables[step.argval] = None
-            elif loads_method(step):
-                uses.methods.add(step.argval)
             elif step.opname == "IMPORT_NAME":
                 level, attributes = (each.argval for each in steps[index - 2 : index])
                 uses.imports.append(("." * level + step.argval, attributes or ()))
     return uses
-
-
-def loads_method(step: dis.Instruction) -> bool:
-    return step.opname == "LOAD_METHOD" or (
-        step.opname == "LOAD_ATTR" and "NULL|self" in step.argrepr
-    )
 
 
 def words_in(values: Iterable[object]) -> list[str]:

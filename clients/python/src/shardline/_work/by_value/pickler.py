@@ -34,7 +34,7 @@ import cloudpickle
 from ..._libraries import if_imported
 from ...errors import Invalid
 from . import exceptions, rebuild, sets, settings, unsent
-from .bytecode import Uses, uses_of, words_in
+from .bytecode import uses_of, words_in
 from .caches import entries_of
 from .changes import Changes
 from .modules import Modules, Namespace
@@ -201,7 +201,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # Every name in the copied code, and the packages of libraries that it has or imports.
         self.names: set[str] = set()
         self._packages: set[str] = set()
-        self.uses: list[Uses] = []
         # The packages that the copied code imports, and that the program has not.
         self.late: set[str] = set()
         # The copied functions' lines in a notebook's cells, for tracebacks.
@@ -219,14 +218,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.memo: Any = first.memo
         for name in "_recipes", "_classes", "_namespaces", "_sent", "_sources", "_natives":
             setattr(self, name, getattr(first, name).copy())
-        for name in (
-            "functions",
-            "copied",
-            "names",
-            "_packages",
-            "library_classes",
-            "uses",
-        ):
+        for name in "functions", "copied", "names", "_packages", "library_classes":
             setattr(self, name, getattr(first, name).copy())
         self.objects.follow(first.objects)
 
@@ -420,7 +412,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         uses = uses_of(code)
         self.functions |= uses.functions
         self.names |= uses.names
-        self.uses.append(uses)
         if not os.path.exists(file := code.co_filename):
             self._sources[file] = self._sources.get(file, {}) | self.lines_of(code, uses.last_line)
         names = _names(namespace) if _REFLECTION & uses.variables.keys() else uses.variables
