@@ -15,7 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
-// version is the release's number, which clients/python/pyproject.toml states too.
+// version is the release's number, which the Python library states too.
 const version = "0.5.0"
 
 // The exit codes. docs/reference/cli.md lists them.
