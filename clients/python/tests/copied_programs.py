@@ -303,6 +303,99 @@ SAME = {
         logging.getLogger("dock").addHandler(logging.StreamHandler(log := io.StringIO()))
         compute = lambda n: logging.getLogger("dock").warning("odd valence") or log.getvalue()
     """,
+    "instances that their own class names": """
+        import collections.abc, dataclasses, re, typing
+        def digits(n): return n % 100
+        @dataclasses.dataclass(frozen=True)
+        class Atom:
+            number: int
+            def radius(self): return RADII.get(self, 0)
+            @property
+            def mass(self): return MASSES.get(self, 0)
+        RADII, MASSES = {Atom(3): 1.8}, {Atom(3): 7}
+        Atom.METALS = (frozenset({Atom(3), Atom(4)}), {Atom(3): 1})
+        class Bond:
+            def length(self): return LENGTHS.get(self, 0)
+            def __init__(self, name): self.name = name
+            def __eq__(self, other): return self is SINGLE or self.key() == other.key()
+            def __hash__(self): return digits(len(self.key()))
+            def key(self): return self.WORD.match(self.name)[0]
+            def __getstate__(self): return {"name": self.name[::-1]}
+            def __setstate__(self, state): self.name = state["name"][::-1]
+            WORD = re.compile("[a-z]+")
+        SINGLE, LENGTHS = Bond("single"), {Bond("double"): 1.3}
+        class Cell(typing.NamedTuple):
+            x: int
+            y: int
+            def cost(self): return COSTS[self]
+        COSTS = {Cell(1, 2): 5}
+        @dataclasses.dataclass(frozen=True)
+        class Only:
+            made = None
+            def __new__(cls):
+                cls.made = cls.made or object.__new__(cls)
+                return cls.made
+        Only()
+        class Pocket(collections.abc.Sized):
+            def __len__(self): return int(self is not EMPTY)
+        EMPTY = Pocket()
+        def compute(n):
+            atom = Atom(n).radius(), Atom(n).mass, [Atom(n) in each for each in Atom.METALS]
+            bond = Bond("double").length(), SINGLE.name, [k for k in vars(Bond) if k[0] != "_"]
+            return atom, bond, Cell(1, 2).cost(), Only.made is Only(), len(Pocket())
+    """,
+    "the order of attributes": """
+        class Features: weight, logp, charge = 1, 2, 3
+        def compute(n): return [name for name in vars(Features) if name[0] != "_"]
+    """,
+    "an attribute that repeats a base's": """
+        class Base: strict = True
+        class Fast(Base): strict = False
+        class Careful(Base): strict = True
+        class Mine(Careful, Fast): pass
+        def compute(n): return Mine.strict
+    """,
+    "the order of subclasses": """
+        class Step: pass
+        class Cheap: pass
+        class Skip(Cheap): pass
+        class Add(Step, Cheap): pass
+        class Double(Step): pass
+        class Guess(Cheap): pass
+        def compute(n): return Guess, Double, Step.__subclasses__(), Cheap.__subclasses__()
+    """,
+    "weak registries": """
+        import gc, weakref
+        class Site: pass
+        sites = Site(), Site(), Site()
+        every = weakref.WeakSet(sites[:1])
+        named = weakref.WeakValueDictionary(a=sites[1])
+        weights = weakref.WeakKeyDictionary({sites[2]: 1})
+        def compute(n):
+            gc.collect()
+            return len(every), len(named), len(weights)
+    """,
+    "the program's own kinds of dict": """
+        import collections
+        class Config(dict):
+            def __init__(self): self.__dict__ = self
+        class Recent(collections.OrderedDict):
+            def __init__(self, most=1): self.most = most
+            def __setitem__(self, key, value):
+                super().__setitem__(key, [value])
+                if len(self) > self.most: self.popitem(last=False)
+        config, empty, recent = Config(), Config(), Recent(5)
+        config.rate = recent[0] = recent[1] = 9
+        def compute(n):
+            config["rate"] = empty["rate"] = n
+            return config.rate, empty.rate, recent, recent.most
+    """,
+    "a flag's combined members": """
+        import enum
+        class Role(enum.Flag): NONE, DONOR, ACCEPTOR, BOTH, EITHER = 0, 1, 2, 3, 3
+        class Mask(enum.IntFlag): LOW, HIGH = 3, 12
+        def compute(n): return Role(0), Role(n), Role["EITHER"], Role.BOTH, list(Role), Mask.HIGH
+    """,
 }
 # Each has the words that the refusal must contain, and the script.
 REFUSED = {

@@ -278,6 +278,21 @@ def test_map_sends_the_variables_that_its_items_read_as_they_were_yielded(with_e
     """)
 
 
+def test_a_call_that_cannot_be_rebuilt_runs_no_finalizer(with_executor):
+    with_executor("""
+        import gc, os
+        class Scratch:
+            def __del__(self, remove=os.remove): remove("scratch")
+        class Broken:
+            def __reduce__(self): return int, ("no number",)
+        open("scratch", "w").close()
+        held = Scratch(), Broken()
+        assert executor.submit(lambda: held).exception()
+        executor.submit(gc.collect).result()
+        assert os.path.exists("scratch")
+    """)
+
+
 def test_map_sends_an_enums_member_as_it_was_yielded(with_executor):
     with_executor("""
         import enum

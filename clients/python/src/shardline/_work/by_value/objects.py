@@ -66,6 +66,13 @@ def is_buffer(value: Any) -> bool:
     return False
 
 
+def weakly_held(value: Any) -> list[object]:
+    """Return what a weak collection has, which perhaps nothing else keeps alive in a child."""
+    if issubclass(type(value), weakref.WeakValueDictionary):
+        return list(value.values())
+    return list(value) if issubclass(type(value), (*_WEAK_MAPS, weakref.WeakSet)) else []
+
+
 class Objects:
     def __init__(self, describe: Callable[[object, str], str], shared: dict[int, object]) -> None:
         """describe makes a whole message of an object and the text of its `Unsendable`.

@@ -22,6 +22,7 @@ import sys
 import threading
 import traceback
 import typing
+from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from importlib import import_module
@@ -33,12 +34,20 @@ import cloudpickle
 
 from ..._libraries import if_imported
 from ...errors import Invalid
-from . import exceptions, rebuild, sets, settings, unsent
+from . import classes, exceptions, rebuild, sets, settings, unsent
 from .bytecode import uses_of, words_in
 from .caches import entries_of
 from .changes import Changes
 from .modules import Modules, Namespace
-from .objects import Objects, Reduced, Unsendable, cannot_copy, is_buffer, whole_molecules
+from .objects import (
+    Objects,
+    Reduced,
+    Unsendable,
+    cannot_copy,
+    is_buffer,
+    weakly_held,
+    whole_molecules,
+)
 
 _MODULE_FACTS = "__name__", "__package__", "__path__", "__file__"
 _NOT_VARIABLES = {*_MODULE_FACTS, "__builtins__", "__loader__", "__spec__", "__warningregistry__"}
@@ -173,6 +182,12 @@ class Enclosed(NamedTuple):
     value: object
 
 
+class _Filled(NamedTuple):
+    """Marks the place in a pickle from which on a class has its methods."""
+
+    kind: type
+
+
 class _Native(NamedTuple):
     """An uncopied object that native code could turn down without touching it."""
 
@@ -194,6 +209,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # What is sent once the objects that it belongs to are whole.
         self._later: list[object] = []
         self._classes: list[type] = []
+        # The subclasses of each of those, if the copied code may list them.
+        self._siblings: list[list[type]] = []
+        # The attributes of the classes that are being copied, and those that were set early.
+        self._unfilled: dict[int, dict[str, object]] = {}
+        self._set_early: dict[int, list[str]] = {}
         self.library_classes: list[type] = []
         # The names of the copied functions, and the IDs of the copied objects of other kinds.
         self.functions: set[str] = set()
@@ -218,7 +238,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.memo: Any = first.memo
         for name in "_recipes", "_classes", "_namespaces", "_sent", "_sources", "_natives":
             setattr(self, name, getattr(first, name).copy())
-        for name in "functions", "copied", "names", "_packages", "library_classes":
+        for name in "functions", "copied", "names", "_packages", "library_classes", "_siblings":
             setattr(self, name, getattr(first, name).copy())
         self.objects.follow(first.objects)
 
@@ -250,7 +270,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _take_later(self) -> list[object]:
         later, self._later = self._later, []
         while "__subclasses__" in self.names and self._classes:
-            later += type.__subclasses__(self._classes.pop())
+            self._siblings.append(type.__subclasses__(self._classes.pop()))
+            if not self._classes:
+                later.append(_Call(rebuild.order_subclasses, tuple(self._siblings)))
         return later
 
     def persistent_id(self, value: Any) -> Recipe | None:
@@ -275,6 +297,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is Enclosed:
             cell, name, held = value
             return self._within(Variable({}, name, held), setattr, cell, "cell_contents", held)
+        if kind is _Filled:
+            self._unfilled.pop(id(value.kind), None)
+            return rebuild.nothing, ()
         if kind is FunctionType:
             return self._reduce_function(value)
         if kind is CodeType:
@@ -285,6 +310,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_class(value)
         if issubclass(kind, ModuleType):
             return self._reduce_module(value)
+        if self._unfilled and (steps := self._fill_early(kind)):
+            return operator.getitem, ([steps, value], 1)
+        if held := weakly_held(value):
+            self._later.append(held)
         try:
             return self.reduce_special(value) or self._reduce_object(value)
         except Unsendable as trouble:
@@ -453,7 +482,15 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 alias: (member.name, dict(vars(member)))
                 for alias, member in kind.__members__.items()
             }
+            # cloudpickle takes a flag's empty and combined members for plain attributes.
+            values = {each.name: each.value for each in kind.__members__.values()}
+            arguments = *arguments[:3], values, *arguments[4:]
+            state = {name: each for name, each in state[0].items() if name not in values}, state[1]
             state, fill = (fill, state, members), rebuild.fill_enum
+        else:
+            state = classes.in_order(kind, state[0]), state[1]
+            self._unfilled[id(kind)], self._set_early[id(kind)] = state[0], []
+            state, fill = (fill, state, self._set_early[id(kind)]), rebuild.fill_in_order
         hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
         hooks += [(meta, name) for meta in type(kind).__mro__ for name in ("__new__", "__init__")]
         hooks = [(owner, name) for owner, name in hooks if owner.__module__ in own]
@@ -462,8 +499,27 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             annotations = inspect.get_annotations(kind)
         # Pickle finds a class through its module, as when a job passes an instance to a pool.
         names = kind.__qualname__, *words_in(annotations.values())
-        state = state, fill, annotations, self._variables(own[kind.__module__], names)
+        variables = self._variables(own[kind.__module__], names)
+        state = state, fill, annotations, (variables, _Filled(kind))
         return rebuild.empty_class, (make, arguments, hooks), state, None, None, rebuild.fill_class
+
+    def _fill_early(self, kind: type) -> list[object]:
+        """Return the steps that prepare a class for an instance which the class itself leads to.
+
+        A step may lead to another instance, which then takes all the steps first. That ends,
+        since pickle enters each method only once, and the other attributes follow the mark.
+        """
+        unfilled = [base for base in kind.__mro__ if id(base) in self._unfilled]
+        if not unfilled or not any(map(classes.has_hooks, filter(self._is_own, kind.__mro__))):
+            return []
+        methods: list[object] = []
+        others: list[object] = []
+        for base in unfilled:
+            for name, each in classes.for_hooks(self._unfilled[id(base)]).items():
+                self._set_early[id(base)].append(name)
+                step = _Call(setattr, (base, name, each))
+                (methods if classes.is_method(each) else others).append(step)
+        return [*methods, *map(_Filled, unfilled), *others]
 
     # All other objects.
 
@@ -492,7 +548,27 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.finalized.append(value)
         if _is_marker(reduced):
             return self._reduce_librarys(value) or reduced
+        if issubclass(kind, dict) and self._is_own(kind) and not reducer:
+            return self._reduce_dict(value, *reduced) or reduced
         return reduced
+
+    def _reduce_dict(
+        self, value: Any, make: object, arguments: object, state: object = None, *_: object
+    ) -> Reduced | None:
+        """Pickle would put the items through the program's code again, and part with `__dict__`."""
+        kind = type(value)
+        base: Any = OrderedDict if issubclass(kind, OrderedDict) else dict
+        added = {name for each in kind.__mro__ if each not in base.__mro__ for name in vars(each)}
+        if added & {*_PICKLING, "__setstate__"}:
+            return None
+        if kind.__dictoffset__ and object.__getattribute__(value, "__dict__") is value:
+            attributes = Recipe((object.__setattr__, (value, "__dict__", value)))
+        elif "__setitem__" in added:
+            attributes = Recipe((operator.getitem, ([value], 0), state))
+        else:
+            return None
+        items = _Call(rebuild.set_items, (value, base, list(base.items(value))))
+        return make, arguments, (items, attributes), None, None, rebuild.nothing
 
     def _note_native(self, value: object, trouble: str) -> None:
         namespace, _, held = self._path[-1] if self._path else Variable({}, "", None)

@@ -10,8 +10,10 @@ import sys
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
+from graphlib import TopologicalSorter
 from importlib import import_module
 from importlib.util import spec_from_file_location
+from itertools import pairwise
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any
 
@@ -42,6 +44,13 @@ class Reader(pickle.Unpickler):
     def persistent_load(self, value: Any) -> object:
         """The pickler has put a recipe in the place of an ID."""
         return value
+
+    def load(self) -> Any:
+        try:
+            return super().load()
+        except BaseException:
+            _keep([each for each in self.memo.copy().values() if hasattr(type(each), "__del__")])
+            raise
 
     def finish(self) -> None:
         self.settings += self.load()
@@ -79,15 +88,19 @@ def forget() -> None:
 
 def complete(imports: list[str], sources: dict[str, Any], finalized: list[object]) -> None:
     """Provide what the copies rely on."""
-    global has_kept_for_good
+    _keep(finalized)
     for name in imports:
         with suppress(ImportError):  # The function meets this itself, if it gets that far.
             import_module(name)
     linecache.cache.update(sources)
+
+
+def _keep(finalized: list[object]) -> None:
+    """Never free these copies, since a finalizer might delete what the program still uses."""
+    global has_kept_for_good
     if finalized:
         import ctypes
 
-        # These copies are never freed, since a finalizer might delete what the program still uses.
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(finalized))
         has_kept_for_good = True
 
@@ -189,6 +202,32 @@ def fill_class(target: type, state: tuple[Any, ...]) -> None:
     fill(target, class_state)
     if annotations:  # From Python 3.14 on, cloudpickle leaves them out.
         type.__setattr__(target, "__annotations__", annotations)
+
+
+def fill_in_order(target: type, state: tuple[Any, ...]) -> None:
+    """Attributes that were set early would keep their places."""
+    fill, class_state, early = state
+    for name in set(early):
+        if not name.startswith("__"):
+            with suppress(AttributeError):
+                delattr(target, name)
+    fill(target, class_state)
+
+
+def order_subclasses(*siblings: list[type]) -> object:
+    """A class whose bases are set again becomes the last subclass of each."""
+    order: TopologicalSorter[type] = TopologicalSorter()
+    for listed in siblings:
+        for earlier, later in pairwise(each for each in listed if issubclass(type(each), type)):
+            order.add(later, earlier)
+    for kind in order.static_order():
+        vars(type)["__bases__"].__set__(kind, kind.__bases__)
+    return siblings  # The reader keeps them alive.
+
+
+def set_items(target: object, base: Any, items: list[tuple[object, object]]) -> None:
+    for key, value in items:
+        base.__setitem__(target, key, value)
 
 
 def fill_enum(target: Any, state: tuple[Any, ...]) -> None:
