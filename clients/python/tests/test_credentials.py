@@ -209,6 +209,8 @@ def test_no_call_or_outcome_holds_a_token(secured):
         "len, bTOKEN",
         "len, bytearray(bTOKEN)",
         "len, bytes(100_000) + bTOKEN",
+        "len, __import__('numpy').array([bTOKEN])",
+        "len, __import__('numpy').array([bTOKEN] * 10_000)",
     ],
 )
 def test_a_call_is_refused_however_it_holds_the_token(secured, call):

@@ -17,15 +17,10 @@ from .._work.by_value.pickler import Variable
 _uses_of = lru_cache(maxsize=4096)(uses_of)
 
 
-def variables_among(objects: dict[int, object]) -> dict[tuple[int, str], int]:
-    """Return the key of each variable, by the ID of its namespace and its name."""
-    return {(id(v.namespace), v.name): key for key, v in objects.items() if type(v) is Variable}
-
-
 class Fingerprints:
-    def __init__(self, objects: dict[int, object]) -> None:
+    def __init__(self, objects: dict[int, object], variables: dict[tuple[int, str], int]) -> None:
         """Note the present state of these objects, whose keys are their IDs."""
-        self._objects, self._variables = objects, variables_among(objects)
+        self._objects, self._variables = objects, variables
         self._before = {key: _fingerprint(each, objects) for key, each in objects.items()}
 
     def have_changed(self, keys: Iterable[int]) -> bool:

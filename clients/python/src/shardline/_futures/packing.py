@@ -28,7 +28,7 @@ from .._work.by_value.modules import Modules, Namespace
 from .._work.by_value.objects import Reduced, Unsendable
 from .._work.by_value.settings import Setting
 from . import caller, generators, refusals, unpacking
-from .fingerprints import Fingerprints, variables_among
+from .fingerprints import Fingerprints
 from .program import Program
 from .tuples import INLINE_BYTES
 
@@ -92,7 +92,9 @@ class _Pickler(pickler.Pickler):
 
     @cached_property
     def variables(self) -> dict[tuple[int, str], int]:
-        return variables_among(self.changeable)
+        """The key of each variable among those, by the ID of its namespace and its name."""
+        found = self.changeable.items()
+        return {(id(v.namespace), v.name): key for key, v in found if type(v) is pickler.Variable}
 
     def dump_arguments(self, first: _Pickler, arguments: object) -> None:
         self.follow(first)
@@ -105,8 +107,6 @@ class _Pickler(pickler.Pickler):
         self.finish(carried)
         with self._file:
             parts = self._file.getvalue(), *self._buffers
-        if any(map(self.has_token, parts)):
-            raise refusals.error(f"the call holds something that {_TOKEN}")
         return list(map(_part, parts))
 
     def is_current(self) -> bool:
@@ -142,6 +142,8 @@ class _Pickler(pickler.Pickler):
             self.shared_with_function.add(id(value))
         if kind is bytes or kind is pickle.PickleBuffer:
             buffer = value if kind is bytes else value.raw()
+            if kind is not bytes and self.has_token(buffer):  # An array would take no placeholder.
+                raise refusals.error(f"the call holds something that {_TOKEN}")
             if len(buffer) > INLINE_BYTES:
                 self._buffers.append(buffer)
                 return len(self._buffers), kind is not bytes and not buffer.readonly
@@ -318,7 +320,9 @@ class Copy:
                 if not self._must_share(dumper) and (is_new or not self._is_stale(shared)):
                     if is_new and shared:
                         with pickler.copying():
-                            self._fingerprints = Fingerprints(self._first.changeable)
+                            self._fingerprints = Fingerprints(
+                                self._first.changeable, self._first.variables
+                            )
                     return self._parts, packed
                 self._copy_function()
                 is_new = True

@@ -87,9 +87,8 @@ class Surroundings:
     def _as_written(self, environment: lasting.Values) -> lasting.Values:
         return {**environment, **{key: now for key, (_, now) in self._written.items()}}
 
-    def end(self) -> None:
-        """Stop the call's alarm, and note what they have set, other than by their import."""
-        signal.setitimer(signal.ITIMER_REAL, 0)
+    def _note_lasting(self) -> None:
+        """Note what the call's installed packages have set, other than by their import."""
         if not self._call:
             return
         (reader, environment), self._call = self._call, None
@@ -159,8 +158,12 @@ class Surroundings:
         known = {key: settings.KNOWN[key] for key in list(self._written) if key not in _OF_MESSAGES}
         return {key: each.read(sys.modules[each.module]) for key, each in known.items()}
 
-    def restore(self) -> None:
+    def restore(self, undo: list[settings.Undo]) -> None:
         """Settings stay until the next call, which mostly wants the same."""
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        self._note_lasting()
+        while undo:
+            undo.pop()()
         self._wanted = {}
         self._forget_modules()
         randomness.unseed()

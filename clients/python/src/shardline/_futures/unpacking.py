@@ -173,10 +173,7 @@ class Stage:
     def clear(self) -> None:
         """Remove the call. If some of it stays, this process makes way for a new one."""
         try:
-            self._surroundings.end()
-            while self._undo:
-                self._undo.pop()()
-            self._surroundings.restore()
+            self._surroundings.restore(self._undo)
         except Exception:
             WorkJob._is_childs_last = True
         self._seeds, self.classes = {}, {}
