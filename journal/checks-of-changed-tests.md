@@ -49,3 +49,19 @@ All had three cores of a busy machine, where the checker asks for nine. None fou
 | The nine workloads that run only when named, with two or three faults, and `-flood 500` | Passed |
 
 The long form, the faults `disk-*` and `recover-*`, and the upgrade were not run.
+
+## Later edits
+
+A tester who wrote none of these read them, and ran only what a row says.
+
+| Edit | Verdict |
+|---|---|
+| `TestANamedOpenMoveTriesTheDigestOfTheLastRelease` ignores `Watch` calls | As strict about the digests. Run without the filter, it fails on a `Watch` with the usual thresholds, and passes with small ones. Since an earlier edit it no longer forbids calls after the second `Home`. |
+| The hint in `sim/fanin.go` names the members' bag | Right, and as strict. The gateway would ignore the old form. |
+| `work_announce_test.go` | Stricter. It only gained scenes, and only the new `wait` may get a status other than 200. |
+| The case of 1281 | Right, and stricter: 1 s in place of 10, and thirty clients in place of one. It does not check that their updates were sent. |
+| The case of 93 | Stricter. It also restores the kept copy. A run showed the bug, and its control passed. |
+| `groupRig.deliver` confirms only what has arrived | Right, and as strict. A real sender does the same. |
+| `trip` collects until a take finds nothing | Right, and as strict about losses. A round that is not collected still fails. |
+| Any violation but `check-completed` catches the forged cap of `mix` | Sound, since only a record without violations is forged. It does not show which rule caught it. |
+| The forged early `wait` of `model` skips answers of `parked` | As strict. Two new forgeries cover those. |
