@@ -6,4 +6,4 @@
 - **Fix.** A restore marks the catalog if the backup has version 4, and the shards then count their groups once. Such a backup does not say whether it follows a recovery.
 - **Test.** `TestGroupsOfAnOlderBackupAreCountedAgain`.
 - **Cost.** A recount at the first start of such a restore.
-- **Not chosen.** A recount at every upgrade would also cover a cluster that 0.4 both recovered and restored, and that is upgraded in place with such members left. It would hold back last jobs at every upgrade with open groups. That chain was only read, and not run.
+- **Not chosen.** A recount at every upgrade would also cover a cluster that 0.4 both recovered and restored, and that is upgraded in place with such members left. It would hold back last jobs at every upgrade with open groups. That chain is [bug 1542](1542-wait-hangs-after-an-upgrade-in-place.md).

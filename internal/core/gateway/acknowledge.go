@@ -35,6 +35,7 @@ func (o *acknowledge) findLastAttempt() {
 func (o *acknowledge) tell(shard, attempt uint32) {
 	take := o.namedIdentity()
 	take.Attempt = attempt
+	delete(o.client.drained, take.TakeID())
 	var asked command.Command = &command.Acknowledge{Request: take}
 	if o.Op == wire.OpUndo {
 		asked = &command.Undo{Request: take}
@@ -79,6 +80,9 @@ type haul struct {
 
 func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
 	tookMembers := outcome.Secret == 0 && r.askedArea == wire.Waiting && wire.HasMember(outcome.Notes)
+	if tookMembers && wire.DrainOf(r.Name) != "" && r.client.confirms && r.gateway.clusterVersion() >= wire.Version5 {
+		r.client.holdForDrain(shard, new(r.namedIdentity()).TakeID())
+	}
 	if len(outcome.Tuples) < largeHaulBytes && !tookMembers || r.Name != "" {
 		return
 	}

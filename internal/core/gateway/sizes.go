@@ -47,11 +47,13 @@ func (o *spaceSet) start() {
 		_ = json.Unmarshal(body, &spaces[0]) // this node has encoded it
 		var asked admin.SpaceChange
 		_ = json.Unmarshal(o.Body, &asked) // the catalog has accepted it
-		timeout := easingTimeout
-		if asked.MaxBytes != nil && *asked.MaxBytes > 0 {
-			timeout = 0 // A silent shard may be cut off, and still take writes.
+		measure, done := &command.Measure{Catalog: o.gateway.cluster.View().Version}, func() { o.replyJSON(spaces[0]) }
+		if asked.MaxBytes == nil || *asked.MaxBytes <= 0 {
+			o.measure(spaces, measure, easingTimeout, done)
+			return
 		}
-		o.measure(spaces, &command.Measure{Catalog: o.gateway.cluster.View().Version}, timeout, func() { o.replyJSON(spaces[0]) })
+		// A silent shard may be cut off, and still take writes. The logged pauses have the catalog's version, which binds later leaders.
+		o.logPauses(spaces[0].ID, func() { o.measure(spaces, measure, 0, done) })
 	})
 }
 

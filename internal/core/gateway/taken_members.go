@@ -67,8 +67,7 @@ func (c *Client) checkConfirmations() {
 			c.awaitConfirmations()
 		case g.clusterVersion() < wire.Version5:
 		case h.awaitsTaker:
-			sign := g.links.Call(h.shard, &command.KeepTaken{Take: take}, nil)
-			g.after(confirmationWait, func() { g.links.Withdraw(sign, nil) })
+			g.keepTaken(h.shard, take)
 			h.since = g.env.Now()
 			c.awaitConfirmations()
 		default:
@@ -77,4 +76,25 @@ func (c *Client) checkConfirmations() {
 		}
 		c.hauls[slot] = h
 	}
+}
+
+func (g *Gateway) keepTaken(shard uint32, take command.TakeID) {
+	sign := g.links.Call(shard, &command.KeepTaken{Take: take}, nil)
+	g.after(confirmationWait, func() { g.links.Withdraw(sign, nil) })
+}
+
+// holdForDrain keeps the hold of a drain's take, which outlasts its slot, until it is acknowledged or undone.
+func (c *Client) holdForDrain(shard uint32, take command.TakeID) {
+	if c.drained == nil {
+		c.drained = map[command.TakeID]bool{}
+	}
+	c.drained[take] = true
+	c.gateway.after(confirmationWait, func() {
+		if c.drained[take] && c.isOpen() {
+			c.gateway.keepTaken(shard, take)
+			c.holdForDrain(shard, take)
+		} else {
+			delete(c.drained, take)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strconv"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -12,9 +13,14 @@ import (
 // recoveriesKey is the setting in which a backup passes its cluster's recoveries on.
 const recoveriesKey = "recoveries"
 
+// unharmedKey is the setting with the ID from which spaces are younger than those.
+const unharmedKey = "recoveries/unharmed"
+
 // RecoveriesOf returns those that may have lost writes of a space.
 func (v *View) RecoveriesOf(space uint64) admin.Recoveries {
-	if v.state.FollowsRebuild(space) {
+	value, _ := v.Setting(unharmedKey)
+	unharmed, err := strconv.ParseUint(value, 10, 64)
+	if v.state.FollowsRebuild(space) || err == nil && space >= unharmed && len(v.state.Bases) == 0 {
 		return nil
 	}
 	return v.recoveries()
@@ -36,10 +42,16 @@ func (v *View) recoveries() admin.Recoveries {
 
 // SettingsToBackUp adds the recoveries to Settings, since a restored cluster's groups start anew.
 func (v *View) SettingsToBackUp() []admin.Setting {
-	settings := slices.DeleteFunc(v.Settings(), func(s admin.Setting) bool { return s.Key == recoveriesKey })
+	settings := slices.DeleteFunc(v.Settings(), func(s admin.Setting) bool { return s.Key == recoveriesKey || s.Key == unharmedKey })
 	if all := v.recoveries(); all.Last() != 0 {
 		value, _ := json.Marshal(all) // plain data
-		settings = append(settings, admin.Setting{Key: recoveriesKey, Value: string(value)})
+		unharmed := v.state.LastSpace + 1
+		for _, space := range v.state.Spaces {
+			if space.ID < unharmed && v.RecoveriesOf(space.ID) == nil {
+				unharmed = space.ID
+			}
+		}
+		settings = append(settings, admin.Setting{Key: recoveriesKey, Value: string(value)}, admin.Setting{Key: unharmedKey, Value: strconv.FormatUint(unharmed, 10)})
 		slices.SortFunc(settings, func(a, b admin.Setting) int { return cmp.Compare(a.Key, b.Key) })
 	}
 	return settings

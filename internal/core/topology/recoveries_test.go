@@ -45,3 +45,22 @@ func TestARecoveryConcernsOnlyTheSpacesBeforeIt(t *testing.T) {
 		require.Empty(t, NewView(state).RecoveriesOf(newSpace()))
 	}
 }
+
+func TestARestoreBlamesNoSpaceOnARecoveryBeforeIt(t *testing.T) {
+	state, now := twoShards(), time.Date(2027, time.June, 1, 0, 0, 0, 0, time.UTC)
+	state = state.Rebuilt(state.NextGeneration(now, 0), []uint64{1}, []uint64{1}, wire.Version4)
+	later := state.Dated(catalog.Change{Kind: catalog.CreateSpace}, now).LeastID
+	state.Bases, state.LastSpace, state.Spaces = []uint64{0, 7}, later, append(state.Spaces, catalog.Space{ID: later, Name: "later"})
+	for range 2 {
+		restored := twoShards()
+		restored.Spaces, restored.LastSpace = state.Spaces, state.LastSpace
+		for _, setting := range NewView(state).SettingsToBackUp() {
+			restored.Settings = append(restored.Settings, catalog.Setting(setting))
+		}
+		state = restored
+		require.NotEmpty(t, NewView(state).RecoveriesOf(1))
+		require.Empty(t, NewView(state).RecoveriesOf(later))
+	}
+	state.Bases = []uint64{9, 0}
+	require.NotEmpty(t, NewView(state).RecoveriesOf(later))
+}

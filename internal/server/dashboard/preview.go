@@ -133,6 +133,7 @@ func (q query) advice(ctx context.Context) (string, error) {
 			Space   string          `json:"space"`
 			Pattern json.RawMessage `json:"pattern"`
 			Oldest  json.RawMessage `json:"oldest"`
+			Longest json.RawMessage `json:"longest"`
 		}
 	}
 	err := q.call(ctx, http.MethodGet, "/v1/bags", nil, &reply)

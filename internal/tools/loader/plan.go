@@ -39,7 +39,7 @@ type plan struct {
 	DelayMillis uint64 `json:"delay_ms,omitempty"`
 	// Recovery is the number of the cluster's last one before the rows were sent.
 	Recovery uint64 `json:"recovery,omitempty"`
-	// Resent is set if the plan is older than that recovery.
+	// Resent is set if its rows were first sent before that recovery.
 	Resent bool `json:"resent,omitempty"`
 
 	// turn is a new plan's place among those of its name. Of concurrent plans with one turn, only one is recorded.

@@ -1,6 +1,8 @@
 package loader
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -88,7 +90,7 @@ var errMayBeLoaded = errors.New("a recovery may have lost the record of an earli
 	"leave out the files that were loaded before the recovery, and load the others with --again")
 
 // checkLostRecord refuses new plans whose rows may have been sent under plans that a recovery has lost.
-// A plan that was made since the recovery has passed this check, or its user has overridden it.
+// A plan that brought the bag new rows since the recovery has passed this check, or its user has overridden it.
 func (l *load) checkLostRecord(ctx context.Context, fresh []*plan) error {
 	if l.Again || len(fresh) == 0 || l.recoveries.Last() == 0 {
 		return nil
@@ -98,17 +100,31 @@ func (l *load) checkLostRecord(ctx context.Context, fresh []*plan) error {
 	if err != nil || record.recovery == 0 {
 		return err
 	}
-	isLater := func(p *plan) bool { return p.Recovery >= record.recovery && !p.Resent && !slices.Contains(fresh, p) }
+	bag := l.shape.pattern(l.name)
+	isLater := func(p *plan) bool {
+		return bytes.Equal(p.Pattern, bag) && p.Recovery >= record.recovery && !p.Resent && !slices.Contains(fresh, p)
+	}
 	if slices.ContainsFunc(l.ledger.sorted, isLater) {
 		return nil
 	}
-	// Without numbers, the same file makes the same batches, and one shard knows those that it has had.
-	if err := l.findExposure(ctx); err != nil || !l.Number && l.exposure.isOnOneShard {
-		return err
-	}
-	rows, err := l.space.Call(ctx, wire.Request{Op: wire.OpCount, Pattern: l.shape.pattern(l.name)})
+	rows, err := l.space.Call(ctx, wire.Request{Op: wire.OpCount, Pattern: bag})
 	if err != nil || rows.Count+rows.Claimed+rows.Parked == 0 && rows.Past == wire.PastNone {
 		return err
 	}
-	return errMayBeLoaded
+	if err := l.findExposure(ctx); err != nil || l.Number || !l.exposure.isOnOneShard {
+		return cmp.Or(err, errMayBeLoaded)
+	}
+	return l.checkRepeats(ctx, bag, fresh)
+}
+
+// checkRepeats accepts plans whose first batches the bag's shard has had. Such a plan is the lost one, so no row of it is stored twice.
+func (l *load) checkRepeats(ctx context.Context, bag []byte, fresh []*plan) error {
+	for _, p := range fresh {
+		// An acknowledgement fails if its name is that of an out, and leaves an unused name open.
+		_, err := l.space.Call(ctx, wire.Request{Op: wire.OpAcknowledge, Pattern: bag, Name: p.batchName(p.From)})
+		if p.Resent = errors.Is(err, &errcode.Error{Code: errcode.IDMismatch}); !p.Resent {
+			return cmp.Or(err, errMayBeLoaded)
+		}
+	}
+	return nil
 }

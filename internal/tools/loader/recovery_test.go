@@ -120,3 +120,24 @@ func TestALostRecordDoublesNoRowOfAWideBag(t *testing.T) {
 	require.ErrorIs(t, load("wide"), errMayBeLoaded)
 	require.NoError(t, load("narrow"))
 }
+
+func TestALostRecordDoublesNoRowOfAGrownOrRenamedFile(t *testing.T) {
+	l, recovered := startLosing(t, wire.Loading)
+	load := func(name, file, text string) error {
+		_, err := Load(t.Context(), l.space, []string{l.save(file, text)}, Options{As: name})
+		return err
+	}
+	require.NoError(t, load("job", "a.csv", "smiles\nCCO\n"))
+	require.NoError(t, load("job", "b.csv", "smiles\nCCN\n"))
+	recovered()
+	for range 2 { // A load that is safe says nothing of the next one.
+		require.ErrorIs(t, load("job", "b.csv", "smiles\nCCN\nCCC\n"), errMayBeLoaded)
+		require.ErrorIs(t, load("job", "renamed.csv", "smiles\nCCN\n"), errMayBeLoaded)
+		require.NoError(t, load("job", "a.csv", "smiles\nCCO\n"))
+		require.NoError(t, load("other", "c.csv", "smiles\nCCS\n"))
+	}
+	jobs, _ := tuple.Append(nil, "job", tuple.String)
+	rows, err := l.space.Call(t.Context(), wire.Request{Op: wire.OpCount, Pattern: jobs})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, rows.Count)
+}

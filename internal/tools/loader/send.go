@@ -101,6 +101,10 @@ func (s *sender) await(ctx context.Context, left int) error {
 	return s.ledger.record(ctx, s.space, done...)
 }
 
+func (p *plan) batchName(firstRow uint64) string {
+	return fmt.Sprintf("%s%s/%d", wire.LoadBatch, p.ID, firstRow)
+}
+
 // cutBatches reads the file again for the rows of its parts, which follow one another to its end.
 // A batch leaves only once its rows have proved to be those that were compared, since no later
 // load would know of others.
@@ -123,8 +127,7 @@ func (l *load) cutBatches(ctx context.Context, f *file, proven chan<- wire.Reque
 				parts = parts[1:]
 			}
 			if seen.rows == part.Rows || len(batch) >= batchBytes {
-				name := fmt.Sprintf("%s%s/%d", wire.LoadBatch, part.ID, first)
-				unproven = append(unproven, wire.Request{Op: wire.OpOut, Name: name, Tuples: part.schedule().Before(slices.Clone(batch))})
+				unproven = append(unproven, wire.Request{Op: wire.OpOut, Name: part.batchName(first), Tuples: part.schedule().Before(slices.Clone(batch))})
 				batch, first = batch[:0], seen.rows
 			}
 			if !endsStretch && seen.rows < f.schema.Rows {

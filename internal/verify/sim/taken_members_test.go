@@ -51,3 +51,29 @@ func TestHowLongATakenMemberHoldsItsGroup(t *testing.T) {
 		expectAfter(15*time.Second, 1, "a client that never confirms holds its group after its node has died")
 	})
 }
+
+func TestADrainHoldsItsMembersGroupsWhileItIsConnected(t *testing.T) {
+	t.Parallel()
+	playScript(t, 3, func(s *simulation, task *world.Task, c *client) {
+		drain := s.startClient(&client{confirms: true})
+		expectAfter := func(wait time.Duration, lastJobs uint64, problem string) {
+			task.Sleep(wait, wait)
+			s.require(c.must(task, wire.Request{Op: wire.OpInp, Pattern: anyLastJob}).Count == lastJobs, problem, s.openCalls)
+		}
+		stall := func(number uint64) wire.Request {
+			c.must(task, wire.Request{Op: wire.OpOut, Tuples: new(wire.Schedule).AppendGroup(nil, encode("last", 1), encode("member", 1))})
+			take := wire.Request{Op: wire.OpInp, Pattern: anyMember, Name: wire.DrainName("slow", number)}
+			drain.must(task, take)
+			expectAfter(90*time.Second, 0, "a group went on without a slow drain")
+			return take
+		}
+		take := stall(0)
+		take.Op = wire.OpAcknowledge
+		drain.must(task, take)
+		expectAfter(time.Second, 1, "an acknowledged take holds its group")
+
+		stall(1)
+		drain.cutLink(time.Hour)
+		expectAfter(85*time.Second, 1, "a drain that has vanished holds its group")
+	})
+}

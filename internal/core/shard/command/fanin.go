@@ -1,7 +1,10 @@
 package command
 
 import (
+	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -74,6 +77,14 @@ type ReportTaken struct{ Take TakeID }
 
 // MarkTaken says that a take's members are being handed to a taker that will never confirm it.
 type MarkTaken struct{ Take TakeID }
+
+// TakeID gives a drain's take a slot that no client has, and all its copies the same one.
+func (r *Request) TakeID() TakeID {
+	if r.Name != "" {
+		return TakeID{Client: xxhash.Sum64String(r.Name) + r.Space, Slot: math.MaxUint32}
+	}
+	return TakeID{Client: r.Client, Slot: r.Slot, Seq: r.Seq}
+}
 
 // KeepTaken tells a leader that a taker is still connected, and has yet to confirm or undo its take.
 type KeepTaken struct{ Take TakeID }

@@ -60,7 +60,11 @@ func (l *leader) recountGroups() {
 	if view == nil || view.ClusterVersion < wire.Version5 {
 		return
 	}
-	if base := view.RecountBase(); base > max(l.fanIns.recounted, l.machine.Recounted()) {
+	base := view.RecountBase()
+	if base == 0 && l.machine.Respanned() != 0 { // A catalog that release 0.4 restored knows nothing of that recovery.
+		base = 1
+	}
+	if base > max(l.fanIns.recounted, l.machine.Recounted()) {
 		l.fanIns.recounted = base
 		l.reachVersion(view.ClusterVersion)
 		l.proposeOwn(&command.Recount{Base: base, Shards: view.Shards})

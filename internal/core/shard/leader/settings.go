@@ -9,10 +9,13 @@ import (
 
 // A leader serves a space only with its quota, caps and pauses. An emptied space has those from its start, under an ID
 // that a caller may learn before this node does. So a call that depends on them waits until this node knows the ID.
+// A new leader's catalog may also lack a confirmed quota, so such calls wait for the version that the shard has logged for their space.
 
 type settings struct {
 	// view is the catalog that has been followed.
 	view *topology.View
+	// needed has the logged versions that were ahead of this node's catalog when it began to lead, by space.
+	needed map[uint64]uint64
 	// early are the calls that wait for a later one, or for the size of a space with a quota, in order of arrival.
 	early []*call
 }
@@ -39,18 +42,31 @@ func (l *leader) serveEarlyCalls() {
 	}
 }
 
+func (l *leader) inheritSettings() {
+	l.settings.needed = map[uint64]uint64{}
+	for _, pause := range l.machine.Pauses() {
+		if view := l.host.links.View(); view != nil && pause.Cluster == view.ClusterID && pause.Catalog > view.Version {
+			l.settings.needed[pause.Space] = pause.Catalog
+		}
+	}
+}
+
+func (s *settings) areOldFor(space uint64) bool {
+	return s.view.Precedes(space) || len(s.needed) > 0 && s.view.Version < s.needed[space]
+}
+
 func (l *leader) lacksSettingsFor(c *call) bool {
-	view := l.settings.view
+	s := &l.settings
 	switch c.Kind {
 	case command.KindOut, command.KindUpdate, command.KindTry, command.KindBeginPut, command.KindPutPiece, command.KindReserveJob:
-		return view.Precedes(c.Space)
+		return s.areOldFor(c.Space)
 	case command.KindDrop:
 		return l.host.AllowsDrop != nil && !l.host.AllowsDrop(c.Command.(*command.Drop).Space)
 	case command.KindShip:
 		target, _ := c.growth()
-		return view.Precedes(target)
+		return s.areOldFor(target)
 	default:
-		return c.lease != nil && view.Precedes(c.Space)
+		return c.lease != nil && s.areOldFor(c.Space)
 	}
 }
 

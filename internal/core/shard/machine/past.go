@@ -32,6 +32,11 @@ func (m *Machine) Past(space uint64, pattern *tuple.Pattern) (past uint8, search
 		}
 		return past, 0
 	}
+	for shape := range m.jobBags.marks { // These also stand for the bags that have no tally.
+		if shape.space == space && pattern.Bound|pattern.Ranged == 0 && pattern.AdmitsShape([]byte(shape.shape)) {
+			past = wire.PastSome
+		}
+	}
 	for _, tallies := range [...]map[store.BagKey]uint64{finished, removed} {
 		for bag := range tallies {
 			if past != wire.PastSome && bag.Space() == space && pattern.Admits(bag.Signature()) {
@@ -39,5 +44,5 @@ func (m *Machine) Past(space uint64, pattern *tuple.Pattern) (past uint8, search
 			}
 		}
 	}
-	return past, len(finished) + len(removed)
+	return past, len(m.jobBags.marks) + len(finished) + len(removed)
 }

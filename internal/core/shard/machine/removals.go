@@ -47,10 +47,25 @@ func (m *Machine) addRemoved(tally store.BagKey, count uint64) {
 	if len(tally) > talliedKeyBytes {
 		return
 	}
-	m.ledger.removed[tally] += count
-	if len(m.ledger.removed) > talliedRemovals {
-		maps.DeleteFunc(m.ledger.removed, func(bag store.BagKey, _ uint64) bool {
-			return m.ledger.finished[bag.Plain()] == 0
-		})
+	if m.ledger.removed[tally] += count; m.ledger.removed[tally] == count || m.Version() < wire.Version5 {
+		m.boundRemovals()
+	}
+}
+
+// boundRemovals keeps the tallies of bags with finished jobs. Before version 5, it forgets all others, and leaves no sign of that.
+func (m *Machine) boundRemovals() {
+	if len(m.ledger.removed) <= talliedRemovals {
+		return
+	}
+	hasJobs := func(bag store.BagKey, _ uint64) bool { return m.ledger.finished[bag.Plain()] > 0 }
+	if m.Version() < wire.Version5 {
+		maps.DeleteFunc(m.ledger.removed, func(bag store.BagKey, count uint64) bool { return !hasJobs(bag, count) })
+		return
+	}
+	others := maps.Clone(m.ledger.removed)
+	maps.DeleteFunc(others, hasJobs)
+	for _, bag := range leastOfCrowded(others, func(count uint64) uint64 { return count }) {
+		delete(m.ledger.removed, bag)
+		m.ledger.untallied[bag.Space()] = true
 	}
 }

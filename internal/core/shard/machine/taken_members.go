@@ -3,10 +3,7 @@ package machine
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -25,17 +22,14 @@ func (m *Machine) noteTaker(c *command.Take) {
 	}
 }
 
-// takerOf gives a drain's take a slot that no client has. Its acknowledgement ends the wait.
 func takerOf(take *command.Request) slotID {
-	if take.Name != "" {
-		return slotID{xxhash.Sum64String(take.Name) + take.Space, math.MaxUint32}
-	}
-	return slotOf(take)
+	id := take.TakeID()
+	return slotID{id.Client, id.Slot}
 }
 
 func (m *Machine) holdForUndo(take *command.Request, report postedMessage) {
 	slot := takerOf(take)
-	m.groups.taken[slot] = takenRecord{Slot: slot, Seq: take.Seq, Reports: append(m.groups.taken[slot].Reports, report)}
+	m.groups.taken[slot] = takenRecord{Slot: slot, Seq: take.TakeID().Seq, Reports: append(m.groups.taken[slot].Reports, report)}
 }
 
 // freeReports has the reports of a slot's last take sent at the end of this command.
