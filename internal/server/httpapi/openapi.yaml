@@ -333,7 +333,6 @@ paths:
                 field: {type: integer, minimum: 1, maximum: 63, description: "The int or float field to rank by, counted from 0. The default is the last."}
                 lowest: {type: boolean, description: Lower is better.}
                 confirm: {type: boolean, description: Lets keep delete tuples that are stored already.}
-                id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:

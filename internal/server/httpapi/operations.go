@@ -56,7 +56,7 @@ var operations = map[string]operation{
 	"cancel":      {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples)}, printer.replyCancelled},
 	"wait":        {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyWaited},
 	"bag":         {wire.OpBag, readers{readPattern, ignoreID}, printer.replyBody},
-	"set_bag":     {wire.OpSetBag, readers{readPattern, readBagSettings, ignoreID}, printer.replyBody},
+	"set_bag":     {wire.OpSetBag, readers{readPattern, readBagSettings}, printer.replyBody},
 }
 
 func operationNames() string { return strings.Join(slices.Sorted(maps.Keys(operations)), ", ") }

@@ -56,6 +56,7 @@ func exerciseBags(a *api) {
 	a.ok("out", `{"tuples":[["spread",1],["spread",2]]}`)
 	a.refused("POST", inDefault+"set_bag", `{`+spread+`,"keep":1}`, 400, "invalid", "would delete")
 	a.refused("POST", inDefault+"set_bag", `{`+spread+`,"keep":0}`, 400, "invalid", "keep")
+	a.refused("POST", inDefault+"set_bag", `{`+spread+`,"keep":1,"confirm":true,"id":"once"}`, 400, "invalid", `"id"`)
 	capped := decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"keep":1,"field":1,"lowest":true,"confirm":true}`))
 	require.Equal(a.t, admin.Cap{Keep: 1, Field: 1, Lowest: true}, capped.Cap)
 	require.Zero(a.t, decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"keep":"all"}`)).Cap)
