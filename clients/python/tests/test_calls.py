@@ -501,6 +501,18 @@ def test_a_generator_of_pytorch_is_watched(space):
         assert [type(each.exception()) for each in futures].count(shardline.Invalid) == 9
 
 
+def test_a_loaders_variable_lasts_although_the_call_uses_the_environment(with_library):
+    library = "import functools, os\nload = functools.cache(lambda: os.environ.update(UNIT='nm'))\n"
+    script = """
+        import lab
+        def measure(n):
+            lab.load()
+            return os.environ.get("UNIT"), os.environ.setdefault("N", n)
+        assert [call(lambda: measure(n)) for n in "ab"] == [("nm", "a"), ("nm", "b")]
+    """
+    with_library(library, script)
+
+
 def test_a_patch_arrives_from_a_base_class_or_inside_a_wrapper(with_library):
     library = "class Base:\n    def unit(self): return 1\nclass Scale(Base): pass\n"
     script = """

@@ -7,6 +7,7 @@ import os
 import pickle
 import queue
 import threading
+import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures import TimeoutError as FutureTimeout
 from contextlib import suppress
@@ -478,6 +479,32 @@ def test_a_loop_at_its_limit_leaves_its_jobs_their_maximum_age(space):
     space.out("job", 1)
     for job in list(space.jobs("job", int, limit=1, until_done=True, max_age=8)):
         job.finish()
+
+
+def test_a_loop_at_its_limit_does_not_age_jobs_that_have_not_begun(space):
+    space.out("job", 1)
+    began = time.monotonic()
+    (job,) = space.jobs("job", int, limit=1, until_done=True, max_age=60, lease=30)
+    job.finish()
+    assert time.monotonic() - began < 9
+
+
+def test_a_loop_at_its_limit_awaits_its_threads_whatever_the_maximum_age(space):
+    def dock(job):
+        with job:
+            begun.set()
+            time.sleep(3)
+            job.out("job", 2)
+
+    space.out("job", 1)
+    begun = threading.Event()
+    jobs = iter(space.jobs("job", int, limit=1, until_done=True, max_age=10))
+    with ThreadPoolExecutor() as pool:
+        docked = pool.submit(dock, next(jobs))
+        begun.wait()
+        with pytest.raises(shardline.Unfinished):
+            next(jobs)
+    docked.result()
 
 
 def test_a_loop_that_has_passed_jobs_on_fails_at_its_limit_if_others_are_left(space):

@@ -168,3 +168,13 @@ def test_cancellations_are_counted_with_the_job_across_processes(space, spawn):
     assert parked == 1
     (job,) = space.parked("job", int)
     assert asyncio.CancelledError.__name__ in job.error
+
+
+def test_a_time_of_whole_milliseconds_is_not_rounded_up(space):
+    space.out("job", 1)
+    for lease in 16.0995, 16.1:
+        job = space.claim("job", int, lease=lease, id="claim")
+    for delay in 4.0295, 4.03:
+        space.resume(job.id).release(delay=delay, id="release")
+    with pytest.raises(shardline.IDMismatch):
+        space.resume(job.id).release(delay=4.031, id="release")

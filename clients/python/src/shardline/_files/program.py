@@ -23,7 +23,7 @@ from .. import errors
 from .._requests.fields import decode_pattern, encode_pattern
 from .._requests.ranges import Range
 from .._transport import lifecycle
-from .._transport.call import seconds
+from .._transport.call import millis, seconds
 from .._transport.lifecycle import Client
 from .streams import SUCCESS_LINE, Streams
 
@@ -84,7 +84,7 @@ def environment(client: Client, space: str) -> Iterator[dict[str, str]]:
 
 def duration(seconds: float) -> str:
     """Return a flag's value. The program takes 0 to mean for ever."""
-    return f"{math.ceil(min(seconds, _LONGEST_SECONDS) * 1000) or 1}ms"
+    return f"{millis(min(seconds, _LONGEST_SECONDS)) or 1}ms"
 
 
 class Command:

@@ -7,8 +7,9 @@ calls that use the same packages. What a call's own code has set does not, since
 from __future__ import annotations
 
 import linecache
-import re
+import os
 import sys
+import traceback
 from collections.abc import Iterable, Mapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -21,8 +22,6 @@ from .._work.job import NeedsNewChild
 Values = Mapping[Any, object]
 """Known settings by their keys, and environment variables by their names, which are bytes."""
 
-_OF_THE_ENVIRONMENT = {"environ", "environb", "load_dotenv"}
-_READ_OF_ENVIRONMENT = re.compile(r"environ(\.get\b|\[[^][]*\](?!\s*\+?=[^=]))")
 _CARRIERS = {"shardline", "cloudpickle", rebuild.ANY_PACKAGE}
 
 
@@ -53,7 +52,7 @@ def uses_of(reader: rebuild.Reader, modules: Modules) -> Uses:
         for namespace in Modules((), copies_only_main=False).own.values():
             if namespace.get("__cached__"):
                 source = "".join(linecache.getlines(namespace["__file__"]))
-                names.update(words_in([_READ_OF_ENVIRONMENT.sub("", source)]))
+                names.update(words_in([source]))
     packages = {name.partition(".")[0] for name in found} - sys.stdlib_module_names
     return Uses(names, frozenset(_installed(packages - settings.KNOWN_LIBRARIES, modules)))
 
@@ -63,12 +62,29 @@ def _installed(packages: set[str], modules: Modules) -> Iterable[str]:
     return [name for name in loaded if not modules.is_own(name, sys.modules[name])]
 
 
+def watch_environment(modules: Modules) -> set[bytes]:
+    """Return a set that gets the name of each environment variable that a call's own code sets."""
+    written: set[bytes] = set()
+    putenv = os.putenv
+
+    def noting(name: Any, value: Any, /) -> None:
+        putenv(name, value)
+        frames = traceback.walk_stack(sys._getframe(1))
+        packages = (str(each.f_globals.get("__name__")).partition(".")[0] for each, _ in frames)
+        writer = next((each for each in packages if each not in sys.stdlib_module_names), "")
+        if not _installed({writer}, modules):
+            written.add(os.fsencode(name))
+
+    os.putenv = noting
+    return written
+
+
 class Lasting(dict[frozenset[str], dict[Any, tuple[object, object]]]):
     """For the packages of a call, what each setting was before that call and after it."""
 
     def note(self, uses: Uses, before: Values, changed: Values) -> None:
         for key, value in changed.items():
-            setters = _OF_THE_ENVIRONMENT if type(key) is bytes else settings.setters_of(key)
+            setters = {"load_dotenv"} if type(key) is bytes else settings.setters_of(key)
             if uses.packages and not uses.names & setters:
                 kept = self.setdefault(uses.packages, {})
                 kept[key] = kept[key][0] if key in kept else before.get(key), value

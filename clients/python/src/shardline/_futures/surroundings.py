@@ -48,6 +48,7 @@ class Surroundings:
         self._set_by_import: dict[str, Wanted] = {}
         self._importing: list[str] = []
         self._lasting = lasting.Lasting()
+        self._set_by_call = lasting.watch_environment(self._modules)
         # The present call's reader, and the environment with which it began.
         self._call: tuple[rebuild.Reader, dict[bytes, bytes]] | None = None
         for name in {each.module for each in settings.KNOWN.values()}:
@@ -82,6 +83,7 @@ class Surroundings:
                 else:
                     self._wanted = {**self._wanted, key: constant(value)}
             self._write(settings.of_libraries())
+        self._set_by_call.clear()
         self._call = reader, _environment()
 
     def _as_written(self, environment: lasting.Values) -> lasting.Values:
@@ -101,7 +103,8 @@ class Surroundings:
             and not any(settings.are_equal((key, now), each) for each in imported)
         }
         if (after := _environment()) != environment:
-            changed.update(after.items() - environment.items() - self._environment.items())
+            new = after.items() - environment.items() - self._environment.items()
+            changed.update(each for each in new if each[0] not in self._set_by_call)
         if changed:
             self._lasting.note(lasting.uses_of(reader, self._modules), before, changed)
 

@@ -298,16 +298,16 @@ class Campaign:
             warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
         return counts
 
-    def check_end_at_limit(self, running: int) -> Steps[None]:
+    def check_end_at_limit(self, running: int, patience: Callable[[], float]) -> Steps[None]:
         """Raise unless the loop's limit of jobs were the campaign's last.
 
         Up to `running` of them may not have ended. The program may begin those only after its
         loop, as `Pool.map` does, so this waits only a while to see whether they leave further jobs.
         """
         options, counts = self.options, (yield from self.count())
-        deadline = time.monotonic() + min(_OWN_JOBS_SECONDS, options.patience or math.inf)
+        began = time.monotonic()
         while counts and not counts.waiting + counts.delayed and 0 < counts.claimed <= running:
-            if time.monotonic() >= deadline:
+            if time.monotonic() - began >= min(_OWN_JOBS_SECONDS, patience()):
                 if not options.after or (yield from self._has_run_out(options.after)):
                     return
                 break

@@ -11,7 +11,7 @@ from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
 
 from .._transport import wire
-from .._transport.call import Call, Steps, ignore, seconds
+from .._transport.call import Call, Steps, ignore, millis, seconds
 from .._transport.wire import Message
 from ..errors import Invalid, InvalidField, TooLarge, VersionMismatch
 from ..updates import Update
@@ -523,7 +523,7 @@ def positive(what: str, value: int, most: int) -> int:
 def _millis(what: str, duration: float) -> int:
     if not 0 < seconds(what, duration) < 1e12:
         raise Invalid(f"{what} must be a finite number of seconds above 0, not {duration!r}")
-    return math.ceil(duration * 1000)
+    return millis(duration)
 
 
 def _one(reply: Message) -> Tuple:

@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import math
 import operator
 
 from .._transport import wire
-from .._transport.call import seconds
+from .._transport.call import millis, seconds
 from ..errors import Invalid
 from .fields import decode_all
 
@@ -24,7 +23,7 @@ def check_priority(priority: int) -> int:
 def delay_millis(delay: float) -> int:
     if seconds("delay", delay) > wire.MAX_DELAY_DAYS * _DAY_SECONDS:
         raise Invalid(f"delay may be at most {wire.MAX_DELAY_DAYS} days, not {delay!r} seconds")
-    return math.ceil(delay * 1000)
+    return millis(delay)
 
 
 def encode(priority: int, delay: float) -> bytes:

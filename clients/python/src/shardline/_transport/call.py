@@ -119,3 +119,8 @@ def seconds(name: str, value: float) -> float:
     except TypeError:
         pass
     raise Invalid(f"{name} must be a number of seconds, at least 0, not {value!r}")
+
+
+def millis(duration: float) -> int:
+    """Round seconds up, but not for a float's own error, as in 4.03 * 1000."""
+    return math.ceil(round(duration * 1000, 3) or duration)
