@@ -52,7 +52,14 @@ func (s *moveSteps) askTurn(shard uint32, turn *command.Turn, handler link.Handl
 	if g.links.IsStuck(shard) {
 		return false
 	}
-	g.call(shard, turn, handler)
+	askedAt := g.env.Now()
+	g.call(shard, turn, func(a *command.Answer) {
+		// The move may have ended while the shard was stuck, which has then missed that.
+		if g.env.Now()-askedAt >= turnTimeout && s.request().ended && g.turns[s.turnKey] == nil {
+			s.endTurnAt(shard)
+		}
+		handler(a)
+	})
 	return true
 }
 
@@ -199,11 +206,24 @@ func (s *moveSteps) stepBack() {
 	r.after(turnPoll+time.Duration(r.gateway.env.Random()%uint64(4*turnPoll)), s.awaitTurn)
 }
 
+// endTurn also tells the shards that the move has passed over for their silence, since it may have lined up there too.
 func (s *moveSteps) endTurn() {
-	end := s.turn().Bare()
-	end.Ends = true
+	shards := s.ownShards()
+	for shard := uint32(command.TurnShard); shard <= s.turnShard; shard++ {
+		if !slices.Contains(shards, shard) {
+			shards = append(shards, shard)
+		}
+	}
+	s.endTurnAt(shards...)
 	delete(s.request().gateway.turns, s.turnKey)
-	for _, shard := range append(s.ownShards(), s.turnShard) {
-		s.askTurn(shard, end, nil)
+}
+
+func (s *moveSteps) endTurnAt(shards ...uint32) {
+	g, end := s.request().gateway, s.turn().Bare()
+	end.Ends = true
+	for _, shard := range shards {
+		if !g.links.IsStuck(shard) {
+			g.call(shard, end, nil)
+		}
 	}
 }
