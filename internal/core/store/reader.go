@@ -17,6 +17,8 @@ type Reader struct {
 	// memory again, the next call reads them itself, so that a small cache starves nobody.
 	bag     BagKey
 	fetched uint64
+	// lower is what was read together with the last bag.
+	lower *lowerBags
 	// walked is the bags that were last read ahead.
 	walked walk
 	// places is what remains of the last look into an index on disk.
@@ -97,10 +99,14 @@ func (r *Reader) Span(s *Shard, k BagKey, from uint64, maxCount, maxBytes int) (
 }
 
 func (r *Reader) hasBag(s *Shard, k BagKey) bool {
-	if !s.mayBeCold(k) || r.bag == k || r.walked.has(k) {
+	lower := r.lower
+	if lower != nil && k.Priority() == 0 {
+		r.lower = nil
+	}
+	if !s.mayBeCold(k) || r.bag == k || r.walked.has(k) || lower.handOver(s, k) {
 		return true
 	}
-	r.await(s.engine, k, 0, s.engine.readValue(s.home.bagKey(k)))
+	r.awaitBag(s, k)
 	return false
 }
 
