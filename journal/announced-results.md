@@ -5,14 +5,14 @@ The first fix had the slot idle for that second. Eight slots then did 7 instant 
 
 ## The design
 
-Before its slot goes on, the worker sends patterns that cover the result to its node, which passes them to all members. Once all have answered, each holds up the HTTP requests that could match, until the worker withdraws the announcement.
+Before its slot goes on, the worker sends patterns that cover the job and its result to its node, which passes them to all members. Once all have answered, each holds up the HTTP requests that could match, until the worker withdraws the announcement.
 Nothing is logged, and every failure falls back on idling. `models/announcements.pml` checks it.
 
 - A node cannot tell a job from a stranger, so it waits four seconds at most. Otherwise a collector's scan would wait for a finish that waits for the collector to free a disk.
 - So the worker stops the job beside a result that takes longer, and hands it back. That job has run for under four seconds. Half a second after a result is due, its slot starts no more jobs, so short ones are never stopped.
 - A library in a container cannot reach the gate either. Its connection is younger than the announcement, so other requests wait only for those that are older than their connections.
-- A restart forgets announcements. An empty file in the data folder tells the next process to wait them out.
-- A take that has matches enough does not wait. Otherwise a collector would make one request a second.
+- A restart forgets announcements. A file in the data folder has their spaces, names and types, and the next process waits those out.
+- A take that has matches enough does not wait. Otherwise a collector would make one request a second. A library's `inp` or `rdp` of one tuple runs as a blocking one while a match is announced.
 
 ## Numbers
 
@@ -31,6 +31,7 @@ So the witness is now the larger cost. The others are a second's wait for strang
 | Option | Outcome |
 |---|---|
 | Store at once where nothing shows a signal | Argued only. There is [no such proof](late-stops.md#looking-for-evidence): a witness misses a signal to one process, and a zombie's masks miss its children's handlers. It brings back [386](bugs/386-quick-script-stopped-by-its-id.md). |
+| Hold a result for less time | Argued only. It shortens the waits, and stores more stopped jobs as done: 0.25 s was the grace of release 0.3. |
 | A provisional finish, for which requests wait at the shards | Argued only. It would not need every node. But it needs a commit on each result's shard, and holds up every library's reads too. |
 | Store first in persistent children and the libraries' loops | Measured with `ahead=0` and three Python processes. Empty jobs fell from 5,700 a second to 150, and jobs of 10 ms from 237 to 88. It was rejected. |
 | Announce their results too | Argued only. Any such design needs a round trip between two jobs, and here messages to every node for each. |

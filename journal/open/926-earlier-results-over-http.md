@@ -6,3 +6,5 @@
 - **Fixed for scripts that ask no gate.** Their results are [announced to the nodes](../announced-results.md), which `TestAnnouncedResults` shows. That entry has the costs, and all that was tried.
 - **Open.** Persistent children and the libraries' loops announce nothing, and need an `ahead` of 0 to read their results over HTTP.
   A node that joins just after an announcement does not know of it either.
+- **Why.** Announcing needs a round trip between two jobs, and storing first, which has one too, took those loops from 5,700 jobs a second to 150.
+  A new node could expect anything for four seconds, but that is [1453](../bugs/1453-restart-holds-up-other-spaces.md) at every join.

@@ -62,15 +62,18 @@ func (s *announcements) unstored() []announcement {
 	return slices.Clone(s.open)
 }
 
-// announce returns once the slot's next job would find a deferred result however it reads, or the loop is stopping.
-func (l *loop) announce(slot *Slot, claim *claimed.Job, d *deferral, run jobRun) {
+// announce returns once the slot's next job would find the effects of a deferred ending however it reads, or the loop is stopping.
+func (l *loop) announce(slot *Slot, claim *claimed.Job, d *deferral, effects claimed.Effects, run jobRun) {
+	if l.announced == nil {
+		return
+	}
 	tell := func(a *wire.Announcement) bool {
 		ctx, cancel := context.WithTimeout(l.ending, announcedGrace)
 		defer cancel()
 		reply, err := l.space.Session.Call(ctx, &wire.Request{Op: wire.OpAnnounce, Space: claim.Terms.Space, Body: wire.Append(nil, a)})
 		return err == nil && reply.Changed
 	}
-	a, fits := outline(d.effects)
+	a, fits := outline(d.encodedJob(), effects)
 	if fits && l.space.Session.ClusterVersion() >= wire.Version5 && l.outlasts(run, l.SignalGrace-announcedGrace) {
 		a.ID = rand.Uint64()
 		sentAt, isKnownToAll := clock(), make(chan bool, 1)

@@ -79,9 +79,7 @@ func (l *loop) finishAfterGrace(own *ending) (*claimed.Job, health.Verdict, erro
 			l.ahead.update(func(time.Duration) { l.ahead.planner.Succeeded(run.took, claim.Size+effects.Size()) })
 			slot.awaitRoom()
 		}
-		if l.announced != nil {
-			l.announce(slot, claim, d, run)
-		}
+		l.announce(slot, claim, d, d.effects, run)
 		return nil, health.Verdict{}, nil
 	}
 	if !l.outlastsGrace(run) {
@@ -96,8 +94,9 @@ func (l *loop) failAfterGrace(claim *claimed.Job, run jobRun, cause error, delay
 		return l.fail(claim, cause, delay)
 	}
 	fail := func() error { return l.fail(claim, cause, max(delay-l.SignalGrace, 0)) }
-	switch {
-	case l.deferInBackground(run.deferring, claim, &deferral{job: claim.Tuple}, run, fail):
+	switch d := (&deferral{job: claim.Tuple}); {
+	case l.deferInBackground(run.deferring, claim, d, run, fail):
+		l.announce(run.deferring, claim, d, claimed.Effects{Tuples: d.encodedJob()}, run) // The job goes back, or is parked.
 		return nil
 	case l.outlastsGrace(run):
 		return fail()
@@ -181,8 +180,12 @@ func (d *deferral) writes(pattern *tuple.Pattern) bool {
 
 // hides reports whether a call with this pattern could tell that the ending is not stored yet.
 func (d *deferral) hides(pattern *tuple.Pattern) bool {
-	job, _ := tuple.Append(nil, d.job...) // it came from the cluster
-	return pattern.Matches(job) || d.writes(pattern)
+	return pattern.Matches(d.encodedJob()) || d.writes(pattern)
+}
+
+func (d *deferral) encodedJob() []byte {
+	job, _ := tuple.Append(nil, d.job...) // It came from the cluster.
+	return job
 }
 
 // AwaitVisible is for a call that a job of this slot makes on a connection of its own. It waits until the worker hides nothing

@@ -12,18 +12,18 @@ import (
 // outlinedBytes is the longest value that an outline keeps.
 const outlinedBytes = 64
 
-// outline returns patterns that cover all that a finish writes, and reports whether they fit in an announcement.
+// outline returns patterns that cover a job and all that its ending writes, and reports whether they fit in an announcement.
 // They are as exact as there is room for, so that few requests wait in vain.
-func outline(effects claimed.Effects) (wire.Announcement, bool) {
-	if a, fits := outlineWith(effects, false); fits {
+func outline(job []byte, effects claimed.Effects) (wire.Announcement, bool) {
+	if a, fits := outlineWith(job, effects, false); fits {
 		return a, true
 	}
-	return outlineWith(effects, true)
+	return outlineWith(job, effects, true)
 }
 
-func outlineWith(effects claimed.Effects, onlyHeads bool) (a wire.Announcement, fits bool) {
-	hasRoom := func() bool { return len(a.Outs)+len(a.Updates) <= wire.AnnouncementBytes }
-	known := map[string]bool{}
+func outlineWith(job []byte, effects claimed.Effects, onlyHeads bool) (a wire.Announcement, fits bool) {
+	hasRoom := func() bool { return a.Size() <= wire.AnnouncementBytes }
+	known := map[*[]byte]map[string]bool{&a.Outs: {}, &a.Updates: {}, &a.Job: {}}
 	add := func(patterns *[]byte, fields []tuple.Field) {
 		pattern := msgp.AppendArrayHeader(nil, uint32(len(fields)))
 		for i, field := range fields {
@@ -32,16 +32,21 @@ func outlineWith(effects claimed.Effects, onlyHeads bool) (a wire.Announcement, 
 			}
 			pattern = field.Append(pattern)
 		}
-		if !known[string(pattern)] {
-			known[string(pattern)], *patterns = true, append(*patterns, pattern...)
+		if !known[patterns][string(pattern)] {
+			known[patterns][string(pattern)], *patterns = true, append(*patterns, pattern...)
 		}
 	}
+	add(&a.Job, tuple.Fields(job, nil))
+	outs := &a.Outs
 	for rest := effects.Tuples; len(rest) > 0 && hasRoom(); rest, _ = msgp.Skip(rest) { // The handler has encoded them.
 		if !wire.StartsWithSchedule(rest) {
-			add(&a.Outs, tuple.Fields(rest, nil))
+			add(outs, tuple.Fields(rest, nil))
+		} else if schedule, _, _ := wire.CutSchedule(rest); schedule.Priority > 0 {
+			outs = &a.Updates // They go ahead of the matches that a request would find now.
+		} else {
+			outs = &a.Outs
 		}
 	}
-	clear(known)
 	for _, u := range effects.Updates {
 		add(&a.Updates, rule.Footprint(&u))
 		for _, written := range [][]byte{u.Operand, u.Initial} {

@@ -13,20 +13,20 @@ func (c *Cluster) Announced() *announced.Service { return c.announced }
 // announcingNode is the Cluster as an announced.Node.
 type announcingNode struct{ *Cluster }
 
-func (n announcingNode) Members() (members []NodeID) {
+func (n announcingNode) Members() (members []NodeID, isAnyDown bool) {
 	if n.state == nil || n.View().ClusterVersion < wire.Version5 || n.outOfTouch() {
-		return nil
+		return nil, false
 	}
 	for _, member := range n.state.Members {
 		switch id := NodeID(member.ID); {
 		case member.State == catalog.Replaced:
 		case n.peers.IsDown(id):
-			return nil
+			isAnyDown = true
 		default:
 			members = append(members, id)
 		}
 	}
-	return members
+	return members, isAnyDown
 }
 
 func (n announcingNode) SendPost(to NodeID, m *announced.Post) { n.post(to, envelope.Announcement, m) }
@@ -35,4 +35,4 @@ func (n announcingNode) SendReceipt(to NodeID, m *announced.Receipt) {
 	n.post(to, envelope.Announced, m)
 }
 
-func (n announcingNode) Mark(isMarked bool) error { return n.folder.MarkExpecting(isMarked) }
+func (n announcingNode) Mark(content []byte) error { return n.folder.MarkExpecting(content) }

@@ -99,7 +99,7 @@ func open(e env.Env, config Config, app App, f *folder.Folder, damage error) (*C
 	c.asks.lastID, c.surveyor.lastID = e.Random()>>2, e.Random()>>2
 	c.recoverer.c = c
 	c.backups = backup.New(e, backupNode{c})
-	c.announced = announced.New(e, announcingNode{c}, c.boot, f.IsExpecting())
+	c.announced = announced.New(e, announcingNode{c}, c.boot, f.Expecting())
 	c.loader = &identity.Loader{
 		Env: e, Folder: f, Log: c.log, MemoryDir: config.MemoryDir, PlaceOf: config.PlaceOf, Hardware: config.Hardware,
 		Replicas: config.Replicas, Supports: c.supports(),

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"github.com/tinylib/msgp/msgp"
+	"slices"
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -18,19 +18,20 @@ type announce struct {
 
 func (o *announce) check(p *preparer) error {
 	a := &o.announcement
-	if wire.Decode(o.Body, a) != nil || len(a.Outs)+len(a.Updates) > wire.AnnouncementBytes {
+	if wire.Decode(o.Body, a) != nil || a.Size() > wire.AnnouncementBytes {
 		return errcode.New(errcode.Invalid, "the body must be an announcement with at most %d bytes of patterns", wire.AnnouncementBytes)
 	}
-	for _, patterns := range [][]byte{a.Outs, a.Updates} {
-		for len(patterns) > 0 {
-			rest, err := msgp.Skip(patterns)
-			if err == nil {
-				_, err = tuple.ParsePattern(patterns[:len(patterns)-len(rest)])
-			}
-			if err != nil {
-				return errcode.New(errcode.Invalid, "an announcement has a malformed pattern: %v", err)
-			}
-			patterns = rest
+	if err := a.Check(); err != nil {
+		return err
+	}
+	outs := a.Outs
+	for a.Outs = nil; len(outs) > 0; {
+		var out []byte
+		out, outs = tuple.Cut(outs)
+		if bag, isKnown := tuple.MustParsePattern(out).Signature(); isKnown && p.view.Cap(o.Space, bag).Keep <= 0 {
+			a.Outs = append(a.Outs, out...)
+		} else { // In a bag with a cap, it may take another's place.
+			a.Updates = append(a.Updates, out...)
 		}
 	}
 	space, _ := p.view.SpaceByID(o.Space)
@@ -60,17 +61,88 @@ func (o *afterAnnounced) start() {
 	}
 }
 
-// awaitsAnnounced reports whether a result that was announced before the client connected could change a request's answer.
-func (c *Client) awaitsAnnounced(r *Request) bool {
-	if !c.mayAwaitAnnounced || r.Cancel || !r.Op.Finds() || r.Op == wire.OpClaim {
-		return false
+func (c *Client) noteAnnounced() {
+	_, c.mayAwaitAnnounced = c.gateway.cluster.Expected("", nil, false, c.connectedAt)
+}
+
+// announcedFor reports whether results that were announced before the client connected could add to a request's matches, or change them.
+func (c *Client) announcedFor(r *Request) (adds, changes bool) {
+	isOnValues := r.Op == wire.OpGetPiece || r.Op == wire.OpValues
+	if !c.mayAwaitAnnounced || r.Cancel || r.Op == wire.OpClaim || !r.Op.Finds() && r.Op != wire.OpWait && !isOnValues {
+		return false, false
 	}
-	c.mayAwaitAnnounced = c.gateway.cluster.Expected("", nil, c.connectedAt, true)
-	pattern := r.Sought()
+	c.noteAnnounced()
 	space, isKnown := c.gateway.cluster.View().SpaceByID(r.Space)
-	if _, err := tuple.ParsePattern(pattern); err != nil || !isKnown {
+	if !isKnown {
+		return false, false
+	}
+	if isOnValues { // Any result may bring some.
+		_, adds = c.gateway.cluster.Expected(space.Name, nil, false, c.connectedAt)
+		return adds, false
+	}
+	patterns := [][]byte{r.Sought()}
+	if r.Op == wire.OpWait {
+		patterns = slices.Concat(patterns, r.After)
+	}
+	for _, pattern := range patterns {
+		if _, err := tuple.ParsePattern(pattern); err == nil {
+			hasOuts, hasUpdates := c.gateway.cluster.Expected(space.Name, pattern, r.Op.SeesClaims(), c.connectedAt)
+			adds, changes = adds || hasOuts, changes || hasUpdates
+		}
+	}
+	return adds, changes
+}
+
+// awaitsAnnounced reports whether a request must not start yet.
+func (c *Client) awaitsAnnounced(r *Request) bool {
+	adds, changes := c.announcedFor(r)
+	return changes || adds && !r.wantsOne()
+}
+
+// wantsOne reports whether further matches make no difference to a request that has one.
+func (r *Request) wantsOne() bool {
+	switch r.Op {
+	case wire.OpIn, wire.OpInp, wire.OpRd, wire.OpRdp, wire.OpGetPiece:
+		return r.Max <= 1 && r.askedArea == wire.Waiting
+	default:
 		return false
 	}
-	isWoken := (r.Op == wire.OpIn || r.Op == wire.OpRd) && r.Max <= 1
-	return c.gateway.cluster.Expected(space.Name, pattern, c.connectedAt, !isWoken)
+}
+
+// blockIfAnnounced has such a request wait for a match, in place of saying "none", for as long as one is announced.
+func (r *Request) blockIfAnnounced() {
+	if !r.client.mayAwaitAnnounced || !r.wantsOne() || r.Op == wire.OpIn || r.Op == wire.OpRd {
+		return
+	}
+	var again func()
+	switch o := r.operation.(type) {
+	case *directedRead:
+		again = func() { r.runAs(new(directedRead)) }
+	case *openRead:
+		again = func() { r.runAs(new(openRead)) }
+	case *directedTake: // Its shard takes this for a copy, and so repeats what the first may just have won.
+		again = func() { r.runAs(&directedTake{isRecorded: o.isRecorded}) }
+	case *openTake:
+		again = func() {
+			if o.state == listening {
+				o.stopListening()
+				o.listen()
+			}
+		}
+	case *valueRequest:
+		again = func() { r.runAs(&valueRequest{shard: o.shard, command: o.command}) }
+	default:
+		return
+	}
+	var look func()
+	look = func() {
+		adds, changes := r.client.announcedFor(r)
+		wasBlocking := r.isBlocking
+		if r.isBlocking = adds || changes; r.isBlocking {
+			r.after(env.TickInterval, look)
+		} else if wasBlocking && !r.Cancel {
+			again()
+		}
+	}
+	look()
 }

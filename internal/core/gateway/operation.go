@@ -130,6 +130,8 @@ type Request struct {
 	ended   bool
 	// isFirstCopy is set while no shard can know of the request but through these calls. See firstcopy.go.
 	isFirstCopy bool
+	// isBlocking is set while a request that would not wait for a match does, since one is announced. See announce.go.
+	isBlocking bool
 	// isDelivered is set for the repeat of a take whose caller has got the tuples meanwhile.
 	isDelivered bool
 	// charge is what it counts for in the account of requests, and weight in that of costly calls.
@@ -197,7 +199,7 @@ func (r *Request) batch(asked uint32) uint32 {
 
 // probes reports whether the request ends when there is no match.
 func (r *Request) probes() bool {
-	return r.Op == wire.OpInp || r.Op == wire.OpRdp || r.Op == wire.OpRequeue || r.Op == wire.OpMove
+	return (r.Op == wire.OpInp || r.Op == wire.OpRdp) && !r.isBlocking || r.Op == wire.OpRequeue || r.Op == wire.OpMove
 }
 
 // lease is the terms of the claims that the request makes. Only a settle can work ahead.

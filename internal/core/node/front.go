@@ -104,8 +104,8 @@ func (f *front) Announce(space string, a wire.Announcement, done func(bool)) {
 	})
 }
 
-func (f *front) Expected(space string, pattern []byte, by time.Duration, withOuts bool) bool {
-	return f.cluster.Announced().Board.Expected(space, pattern, by, withOuts)
+func (f *front) Expected(space string, pattern []byte, seesClaims bool, by time.Duration) (hasOuts, hasUpdates bool) {
+	return f.cluster.Announced().Board.Expected(space, pattern, seesClaims, by)
 }
 
 // frontEnv gives the front a source of chance of its own.

@@ -3,6 +3,9 @@ package wire
 import (
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -23,14 +26,39 @@ type Announcement struct {
 	// Outs are patterns, one after another, that cover the tuples to be added. Updates cover those to be changed.
 	Outs    []byte `msg:"outs,omitempty"`
 	Updates []byte `msg:"updates,omitempty"`
+	// Job is a pattern that covers the job whose claim is to end.
+	Job []byte `msg:"job,omitempty"`
 	// IsOver withdraws the announcement with this ID.
 	IsOver bool `msg:"over,omitempty"`
 }
 
+// Size is that of all its patterns.
+func (a *Announcement) Size() int { return len(a.Outs) + len(a.Updates) + len(a.Job) }
+
+// Check refuses malformed patterns.
+func (a *Announcement) Check() error {
+	for _, patterns := range [][]byte{a.Outs, a.Updates, a.Job} {
+		for len(patterns) > 0 {
+			rest, err := msgp.Skip(patterns)
+			if err == nil {
+				_, err = tuple.ParsePattern(patterns[:len(patterns)-len(rest)])
+			}
+			if err != nil {
+				return errcode.New(errcode.Invalid, "an announcement has a malformed pattern: %v", err)
+			}
+			patterns = rest
+		}
+	}
+	return nil
+}
+
+// SeesClaims reports whether op's answer has the jobs that are claimed.
+func (op Op) SeesClaims() bool { return op == OpCount || op == OpHeld }
+
 // Finds reports whether op's answer depends on the tuples that are there. It leaves out a wait, which has a pattern for each stage.
 func (op Op) Finds() bool {
 	switch op {
-	case OpRd, OpRdp, OpIn, OpInp, OpClaim, OpUpdate, OpCount, OpScan, OpTop, OpWatch, OpMove:
+	case OpRd, OpRdp, OpIn, OpInp, OpClaim, OpUpdate, OpCount, OpScan, OpTop, OpWatch, OpMove, OpHeld, OpRequeue:
 		return true
 	default:
 		return false

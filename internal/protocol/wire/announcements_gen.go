@@ -10,8 +10,8 @@ import (
 func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Outs == nil {
 		zb0001Len--
@@ -21,9 +21,13 @@ func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.IsOver == false {
+	if z.Job == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.IsOver == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -44,6 +48,11 @@ func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Updates)
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "job"
+			o = append(o, 0xa3, 0x6a, 0x6f, 0x62)
+			o = msgp.AppendBytes(o, z.Job)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "over"
 			o = append(o, 0xa4, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendBool(o, z.IsOver)
@@ -88,6 +97,12 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Updates")
 				return
 			}
+		case "job":
+			z.Job, bts, err = msgp.ReadBytesBytes(bts, z.Job)
+			if err != nil {
+				err = msgp.WrapError(err, "Job")
+				return
+			}
 		case "over":
 			z.IsOver, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -108,6 +123,6 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Announcement) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Outs) + 8 + msgp.BytesPrefixSize + len(z.Updates) + 5 + msgp.BoolSize
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Outs) + 8 + msgp.BytesPrefixSize + len(z.Updates) + 4 + msgp.BytesPrefixSize + len(z.Job) + 5 + msgp.BoolSize
 	return
 }

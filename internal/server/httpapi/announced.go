@@ -15,7 +15,8 @@ import (
 
 // Expects returns a channel for each announced result that could add a match of a pattern in a space, and for each that could
 // change one. They are closed once the results are stored. A nil pattern stands for all, and so does an empty name.
-type Expects func(space string, pattern []byte) (outs, updates []<-chan struct{})
+// With seesClaims, the end of a match's claim is a change.
+type Expects func(space string, pattern []byte, seesClaims bool) (outs, updates []<-chan struct{})
 
 // awaitAnnounced waits before a request. It returns the results that it has passed over because the request has
 // matches enough. They matter after all if others take those first.
@@ -23,7 +24,7 @@ func (x *exchange) awaitAnnounced(request *wire.Request, timeout time.Duration) 
 	if request.Op == wire.OpWait { // A result may be a job of any stage.
 		var results []<-chan struct{}
 		for _, stage := range append(slices.Clip(request.After), request.Pattern) {
-			outs, updates := x.handler.Expects(x.r.PathValue("space"), stage)
+			outs, updates := x.handler.Expects(x.r.PathValue("space"), stage, false)
 			results = slices.Concat(results, outs, updates)
 		}
 		x.awaitStored(results)
@@ -36,10 +37,10 @@ func (x *exchange) awaitAnnounced(request *wire.Request, timeout time.Duration) 
 		}
 	}
 	isLaterPage := len(request.Cursor) > 0 && request.Op != wire.OpWatch
-	if pattern == nil || isLaterPage || request.Area == wire.Parked || !request.Op.Finds() {
+	if pattern == nil || isLaterPage || !request.Op.Finds() {
 		return nil
 	}
-	outs, updates := x.handler.Expects(x.r.PathValue("space"), pattern)
+	outs, updates := x.handler.Expects(x.r.PathValue("space"), pattern, request.Op.SeesClaims())
 	if request.Op == wire.OpClaim { // Any job will do.
 		outs, updates = append(outs, updates...), nil
 	}
@@ -74,7 +75,7 @@ func (x *exchange) hasMatches(pattern []byte, wanted uint32) bool {
 
 // expectsValues returns all the results that are announced in a space, since any may bring large values.
 func (x *exchange) expectsValues(space string) []<-chan struct{} {
-	outs, updates := x.handler.Expects(space, nil)
+	outs, updates := x.handler.Expects(space, nil, false)
 	return append(outs, updates...)
 }
 

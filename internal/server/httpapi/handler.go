@@ -57,7 +57,7 @@ type endpoint func(*exchange) error
 func New(dial func(ctx context.Context) (net.Conn, error), authorize Authorize, uploadBytes int64, unwritten *Unwritten) *Handler {
 	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), waiters: newWaiters(), rooms: newRooms(uploadBytes), authorize: authorize}
 	h.unwritten, h.AwaitMemory = unwritten, func(int) {}
-	h.Expects = func(string, []byte) (_, _ []<-chan struct{}) { return nil, nil }
+	h.Expects = func(string, []byte, bool) (_, _ []<-chan struct{}) { return nil, nil }
 	allowed := map[string][]string{}
 	for route, serve := range endpoints() {
 		h.mux.Handle(route, h.withSession(checkingQuery(queryKeys[route], serve)))

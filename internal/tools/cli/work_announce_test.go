@@ -29,10 +29,30 @@ func TestAnnouncedResults(t *testing.T) {
 		"top of floats":          nextJobPrints(`shardline top '("result", ?float)'`, `("result", 7)`),
 		"top of floats, no gate": nextJobPrints(noGate+`shardline top '("result", ?float)'`, `("result", 7)`),
 		"a lapse within a limit": jobGoesBackAfterALapse("--limit=2"),
+
+		"count of jobs":          nextJobFinds("count", anyJob, `"claimed":1`),
+		"count of jobs, no gate": nextJobPrints(noGate+`shardline count --json '`+jobs+`'`, `"claimed":1`),
+		"held, no gate":          nextJobPrints(noGate+`shardline held '`+jobs+`' | grep -c '("job"'`, "1"),
+		"rdp, no gate":           nextJobPrints(noGate+`shardline rdp '("result", ?int)'`, `("result", 7)`),
+		"open rdp, no gate":      nextJobPrints(noGate+`shardline rdp '(?, ?)'`, `("result", 7)`),
+		"inp, no gate":           nextJobPrints(noGate+`shardline inp '("result", ?int)'`, `("result", 7)`),
+		"open inp, no gate":      nextJobPrints(noGate+`shardline inp '(?, ?)'`, `("result", 7)`),
+		"value, no gate":         afterJob(putsValue, noGate+`shardline value get $(cat ref)`, "hello"),
+		"values, no gate":        afterJob(putsValue, noGate+`shardline value list | grep -cF $(cat ref)`, "1"),
+		"parked, no gate":        afterJob("exit 1", noGate+`shardline parked list '`+jobs+`'`, "first", "--tries=1"),
+		"priority, no gate":      afterJob(outdoesStored, noGate+`shardline rd '("result", ?int)'`, `("result", 7)`, "--priority=1"),
+		"cap, no gate":           afterJob(`shardline bag set '("result", ?int)' --keep 1 >&2 && `+outdoesStored, noGate+`shardline rd '("result", ?int)'`, `("result", 7)`),
+
+		"none after all": probesEndWithNone,
 	})
 }
 
-const anyResult = `"pattern": ["result", {"any": "int"}]`
+const (
+	anyResult     = `"pattern": ["result", {"any": "int"}]`
+	anyJob        = `"pattern": ["job", {"any": "int"}, {"any": "str"}]`
+	putsValue     = `echo hello > file; shardline value put file > ref`
+	outdoesStored = `shardline out '("result", 1)' && echo "('result', 7)"`
+)
 
 // twoJobs has the job "second" wait for the file "go", so that a test can read in its place.
 const twoJobs = `[ $3 = second ] && { echo >> waiting; until [ -e go ]; do sleep 0.02; done; exit; }
@@ -73,8 +93,8 @@ func nextJobFinds(operation, members, want string) func(*shell) {
 // slotGoesOnDuringGrace has scripts that ask no gate, until one finds that its slot's last job is still claimed.
 func slotGoesOnDuringGrace(s *shell) {
 	s.add(slices.Repeat([]string{"a"}, 20)...)
-	s.ok("work", jobs, "--until-done", "--", s.script(`unset SHARDLINE_GATE
-[ -e early ] || [ $(shardline held '`+jobs+`' | grep -c '("job"') -eq 1 ] || echo > early; echo "('result', $2)"`))
+	s.ok("work", jobs, "--until-done", "--", s.script(`[ -e claim ] && shardline renew "$(cat claim)" >&2 && echo > early
+echo "$SHARDLINE_CLAIM" > claim; echo "('result', $2)"`))
 	require.True(s, s.has("early"))
 }
 
@@ -98,10 +118,29 @@ const noGate = "unset SHARDLINE_GATE; "
 
 // nextJobPrints has a slot's second job run a command.
 func nextJobPrints(command, want string) func(*shell) {
+	return afterJob(`echo "('result', 7)"`, command, want)
+}
+
+func afterJob(first, second, want string, flags ...string) func(*shell) {
 	return func(s *shell) {
 		s.add("first", "second")
-		s.ok("work", jobs, "--until-done", "--", s.script(`[ $3 = second ] && { (`+command+`) > seen; exit 0; }; echo "('result', 7)"`))
+		script := s.script(`[ $3 = second ] && { (` + second + `) > seen; exit 0; }; ` + first)
+		s.ok(slices.Concat([]string{"work", jobs, "--limit=2"}, flags, []string{"--", script})...)
 		require.Contains(s, s.read("seen"), want)
+	}
+}
+
+// probesEndWithNone has more results than an announcement can list, so that it also covers one which never comes.
+func probesEndWithNone(s *shell) {
+	s.add("first", "second")
+	s.start("work", jobs, "--", s.script(twoJobs+`; seq -f "('many', %g)" 2000`))
+	s.awaitFile("waiting")
+	var probes []*process
+	for _, pattern := range []string{`("many", -1)`, `(?, -1)`} {
+		probes = append(probes, s.start("rdp", pattern), s.start("inp", pattern), s.start("inp", pattern, "--id", pattern))
+	}
+	for _, probe := range probes {
+		probe.exits(1)
 	}
 }
 

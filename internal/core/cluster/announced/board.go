@@ -20,32 +20,33 @@ type Board struct {
 	bytes   int
 }
 
-// key is zero for the entry that stands for all which the node's last process knew of.
+// key has no ID if its entry stands for what the node's last process knew of. The zero key's entry matches anything.
 type key struct {
 	space string
 	id    uint64
 }
 
 type entry struct {
-	outs, updates [][]tuple.Field
-	bytes         int
-	addedAt       time.Duration
-	over          chan struct{}
+	outs, updates, jobs [][]tuple.Field
+	bytes               int
+	addedAt             time.Duration
+	over                chan struct{}
 }
 
 // Expects returns a channel for each announcement that could add a match of an encoded pattern in a space, and for each that could
 // change one. They are closed once those are over. A nil pattern stands for all, and so does an empty name.
-func (b *Board) Expects(space string, pattern []byte) (outs, updates []<-chan struct{}) {
-	return b.expects(space, pattern, math.MaxInt64)
+// With seesClaims, the end of a match's claim is a change.
+func (b *Board) Expects(space string, pattern []byte, seesClaims bool) (outs, updates []<-chan struct{}) {
+	return b.expects(space, pattern, seesClaims, math.MaxInt64)
 }
 
-// Expected reports whether any of those was announced by this time. Only updates count, unless withOuts is set.
-func (b *Board) Expected(space string, pattern []byte, by time.Duration, withOuts bool) bool {
-	outs, updates := b.expects(space, pattern, by)
-	return len(updates) > 0 || withOuts && len(outs) > 0
+// Expected reports whether any of each kind was announced by this time.
+func (b *Board) Expected(space string, pattern []byte, seesClaims bool, by time.Duration) (hasOuts, hasUpdates bool) {
+	outs, updates := b.expects(space, pattern, seesClaims, by)
+	return len(outs) > 0, len(updates) > 0
 }
 
-func (b *Board) expects(space string, pattern []byte, by time.Duration) (outs, updates []<-chan struct{}) {
+func (b *Board) expects(space string, pattern []byte, seesClaims bool, by time.Duration) (outs, updates []<-chan struct{}) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	var fields []tuple.Field
@@ -56,7 +57,7 @@ func (b *Board) expects(space string, pattern []byte, by time.Duration) (outs, u
 	for k, e := range b.entries {
 		switch {
 		case e.addedAt > by || k.space != space && k.space != "" && space != "":
-		case k == key{} || pattern == nil || slices.ContainsFunc(e.updates, overlaps):
+		case k == key{} || pattern == nil || slices.ContainsFunc(e.updates, overlaps) || seesClaims && slices.ContainsFunc(e.jobs, overlaps):
 			updates = append(updates, e.over)
 		case slices.ContainsFunc(e.outs, overlaps):
 			outs = append(outs, e.over)
@@ -67,7 +68,7 @@ func (b *Board) expects(space string, pattern []byte, by time.Duration) (outs, u
 
 // add reports false if the board is full. The worker's gateway has checked the patterns.
 func (b *Board) add(k key, a *wire.Announcement, now time.Duration) bool {
-	e := &entry{bytes: entryBytes + len(a.Outs) + len(a.Updates), addedAt: now, over: make(chan struct{})}
+	e := &entry{bytes: entryBytes + a.Size(), addedAt: now, over: make(chan struct{})}
 	split := func(patterns []byte) (all [][]tuple.Field) {
 		for ; len(patterns) > 0; _, patterns = tuple.Cut(patterns) {
 			all = append(all, tuple.Fields(patterns, nil))
@@ -75,7 +76,7 @@ func (b *Board) add(k key, a *wire.Announcement, now time.Duration) bool {
 		}
 		return all
 	}
-	e.outs, e.updates = split(a.Outs), split(a.Updates)
+	e.outs, e.updates, e.jobs = split(a.Outs), split(a.Updates), split(a.Job)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.entries[k] == nil && b.bytes+e.bytes <= boardBytes {

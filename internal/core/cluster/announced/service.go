@@ -25,12 +25,12 @@ const (
 
 // Node is what a Service needs of its node.
 type Node interface {
-	// Members returns all that could serve HTTP, this one included, or none if one of them is known not to answer.
-	Members() []topology.NodeID
+	// Members returns all that could serve HTTP, this one included, apart from those that are known to be down.
+	Members() (members []topology.NodeID, isAnyDown bool)
 	SendPost(to topology.NodeID, m *Post)
 	SendReceipt(to topology.NodeID, m *Receipt)
-	// Mark notes for the node's next process whether this one may have announcements. It is called off the loop.
-	Mark(isMarked bool) error
+	// Mark notes for the node's next process what announcements this one may have. Nil removes the mark. It is called off the loop.
+	Mark(content []byte) error
 }
 
 // Service is one node's part. Its methods are for the node's loop.
@@ -41,10 +41,11 @@ type Service struct {
 	// rounds are this node's posts that lack receipts.
 	rounds     map[uint64]*round
 	lastSerial uint64
-	// No receipt is sent unless isMarked is set. Meanwhile they wait in owed.
-	isMarked, isMarking bool
-	owed                []func()
-	usedAt, nextSweep   time.Duration
+	summary    summary
+	// No receipt is sent unless the folder is marked with the latest summary. Meanwhile they wait in owed.
+	isMarked, isMarking, isMarkStale bool
+	owed                             []func()
+	usedAt, nextSweep                time.Duration
 }
 
 type round struct {
@@ -53,19 +54,25 @@ type round struct {
 	done     func(isKnownToAll bool)
 }
 
-// New returns a node's service. With wasMarked, the node expects anything until what its last process knew has run out.
-func New(e env.Env, node Node, boot uint64, wasMarked bool) *Service {
-	s := &Service{Board: Board{entries: map[key]*entry{}}, env: e, node: node, rounds: map[uint64]*round{}, lastSerial: boot, isMarked: wasMarked}
-	if wasMarked {
+// New returns a node's service. Unless mark is nil, the node expects all that it covers until what the last process knew has run out.
+func New(e env.Env, node Node, boot uint64, mark []byte) *Service {
+	s := &Service{Board: Board{entries: map[key]*entry{}}, env: e, node: node, rounds: map[uint64]*round{}, lastSerial: boot, summary: emptySummary()}
+	if mark != nil {
+		s.isMarked, s.summary = true, decodeSummary(mark)
+	}
+	if s.summary.spaces == nil {
 		s.Board.add(key{}, &wire.Announcement{}, e.Now())
+	}
+	for space, a := range s.summary.spaces {
+		s.Board.add(key{space: space}, &a, e.Now())
 	}
 	return s
 }
 
 // Announce passes an announcement on, and calls done once. A withdrawal is not waited for.
 func (s *Service) Announce(space string, a wire.Announcement, done func(isKnownToAll bool)) {
-	members := s.node.Members()
-	if len(members) > mostMembers {
+	members, isAnyDown := s.node.Members()
+	if len(members) > mostMembers || isAnyDown && !a.IsOver {
 		members = nil
 	}
 	s.lastSerial++
@@ -85,13 +92,14 @@ func (s *Service) OnPost(from topology.NodeID, m *Post) {
 	case m.Announcement.IsOver:
 		s.Board.withdraw(k)
 	case s.Board.add(k, &m.Announcement, s.env.Now()):
+		s.isMarkStale = s.summary.cover(m.Space, &m.Announcement) || s.isMarkStale
 		s.usedAt, s.owed = s.env.Now(), append(s.owed, func() { s.node.SendReceipt(from, &Receipt{Serial: m.Serial}) })
 		s.sendReceipts()
 	}
 }
 
 func (s *Service) sendReceipts() {
-	if len(s.owed) > 0 && !s.isMarked {
+	if len(s.owed) > 0 && (!s.isMarked || s.isMarkStale) {
 		s.mark(true)
 		return
 	}
@@ -105,9 +113,15 @@ func (s *Service) mark(isMarked bool) {
 	if s.isMarking {
 		return
 	}
-	s.isMarked, s.isMarking = false, true
+	s.isMarked, s.isMarking, s.isMarkStale = false, true, false
+	var content []byte
+	if isMarked {
+		content = s.summary.encode()
+	} else {
+		s.summary = emptySummary()
+	}
 	var err error
-	s.env.Go(func() { err = s.node.Mark(isMarked) }, func() {
+	s.env.Go(func() { err = s.node.Mark(content) }, func() {
 		if s.isMarked, s.isMarking = isMarked && err == nil, false; err != nil {
 			s.owed = nil
 		}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// sendBesideAnnouncement has a client connect and make a request while a match is announced.
+func sendBesideAnnouncement(t *testing.T, op wire.Op) (*rig, *worker) {
+	r := newRig(t, wire.LatestVersion)
+	r.expectsOuts = true
+	w := r.connect(1)
+	w.send(wire.Request{Op: op, Pattern: encode("result")})
+	return r, w
+}
+
+func TestAProbeTakesAStoredMatchWithoutAwaitingAnAnnouncedOne(t *testing.T) {
+	r, w := sendBesideAnnouncement(t, wire.OpInp)
+	_, call := expectCall[*command.Take](r)
+	call.answer(found(encode("result"), 1))
+	require.EqualValues(t, 1, w.expectReply().Count)
+}
+
+func TestAProbeSaysNoneOnlyOnceNoMatchIsAnnounced(t *testing.T) {
+	r, w := sendBesideAnnouncement(t, wire.OpInp)
+	first, _ := expectCall[*command.Take](r)
+	require.Equal(t, command.Wait, first.IfNone)
+	r.pass(time.Second)
+	r.expectNoCall()
+
+	r.expectsOuts = false
+	r.pass(time.Second / 10)
+	second, call := expectCall[*command.Take](r)
+	require.Equal(t, command.Probe, second.IfNone)
+	require.Equal(t, first.Request, second.Request, "the shard must run only one of them")
+	call.answer(status(command.None))
+	require.Zero(t, w.expectReply().Count)
+}
+
+func TestAWaitLooksOnlyOnceNoJobIsAnnounced(t *testing.T) {
+	r, _ := sendBesideAnnouncement(t, wire.OpWait)
+	r.pass(time.Second)
+	r.expectNoCall()
+	r.expectsOuts = false
+	r.pass(time.Second / 10)
+	require.NotEmpty(t, r.calls)
+}
