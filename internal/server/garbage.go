@@ -25,7 +25,15 @@ func (c *Config) awaitCollector(bytes int, longestWait time.Duration) {
 		return
 	}
 	isClients := longestWait == clientsWait
-	for began, isFirst := time.Now(), true; c.wouldPassLimit(bytes) && time.Since(began) < longestWait; isFirst = false {
+	for began, isFirst := time.Now(), true; c.wouldPassLimit(bytes); isFirst = false {
+		if time.Since(began) >= longestWait {
+			if longestWait == peersWait {
+				var heap heapAccount
+				heap.measure()
+				lastingHeap.catchUp(time.Now(), heap.live, c.MemoryBytes)
+			}
+			return
+		}
 		if isClients {
 			lastingHeap.freeze(time.Now())
 		}
@@ -58,6 +66,16 @@ func (f *heapFloor) follow(now time.Time, live, memoryBytes int64) {
 		f.bytes, f.risesFrom = f.bytes+int64(float64(memoryBytes)*elapsed.Seconds()/floorRiseTime.Seconds()), now
 	}
 	f.bytes = min(f.bytes, live)
+}
+
+// catchUp is for a live heap that has outlasted a peer's whole wait, during which the node has heard no peer. A node
+// that has just started would otherwise wait in vain again and again, until its floor has risen that far by itself.
+func (f *heapFloor) catchUp(now time.Time, live, memoryBytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if isFrozen := f.risesFrom.After(now); !isFrozen {
+		f.bytes = max(f.bytes, min(live, memoryBytes/2))
+	}
 }
 
 // freeze keeps clients' large writes from raising the floor, and so their own limit.
