@@ -20,3 +20,13 @@ func TestAPatternDoesNotPassOverABrokenLinkToAFolder(t *testing.T) {
 	require.NoError(t, found.addMatches(root+"/{a,c}*/in/*.smi"))
 	require.Equal(t, []string{root + "/a/in/x.smi"}, found.files)
 }
+
+func TestABrokenLinkWithADotInItsNameMayBeAFolder(t *testing.T) {
+	for _, name := range []string{"zinc-22.2", "zinc.v2", "2024.parquet"} {
+		root := t.TempDir()
+		require.NoError(t, os.Mkdir(root+"/a", 0o700))
+		require.NoError(t, os.WriteFile(root+"/a/x.smi", nil, 0o600))
+		require.NoError(t, os.Symlink("unmounted", root+"/"+name))
+		require.ErrorContains(t, new(listing).addMatches(root+"/*/*.smi"), name+" is a link to nothing")
+	}
+}

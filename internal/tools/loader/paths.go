@@ -93,7 +93,9 @@ func (l *listing) addMatches(pattern string) error {
 	return nil
 }
 
-// linkCheckingFS fails a search at a broken link that is named like a folder, since that may not be mounted.
+var logEndings = []string{".log", ".out", ".err", ".txt"}
+
+// linkCheckingFS fails a search at a broken link, which may be a folder that is not mounted, unless it is named like a log.
 type linkCheckingFS struct {
 	fs.FS
 	base string
@@ -104,7 +106,7 @@ func (f linkCheckingFS) Stat(name string) (fs.FileInfo, error) {
 	if !errors.Is(err, fs.ErrNotExist) || name == "." {
 		return info, err
 	}
-	if _, linkErr := fs.Lstat(f.FS, name); linkErr == nil && filepath.Ext(name) == "" {
+	if _, linkErr := fs.Lstat(f.FS, name); linkErr == nil && !slices.Contains(logEndings, filepath.Ext(name)) {
 		return nil, fmt.Errorf("%s is a link to nothing; mount its target, or remove it", filepath.Join(f.base, name))
 	}
 	_, above := f.Stat(filepath.Dir(name))
