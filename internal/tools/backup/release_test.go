@@ -36,6 +36,7 @@ type part struct {
 	V2       *sampleV2   `json:",omitempty"`
 	V3       *sampleV3   `json:",omitempty"`
 	V4       *sampleV4   `json:",omitempty"`
+	V5       sampleV5    `json:",omitempty"`
 	Campaign cutCampaign `json:",omitempty"`
 	Move     cutMove     `json:",omitempty"`
 }
@@ -48,7 +49,7 @@ func writePart(t *testing.T, client *shardline.Client, name string) part {
 
 // writeNewestPart leaves out the samples that released folders hold, which wait for leases to run out.
 func writeNewestPart(t *testing.T, client *shardline.Client, name string) part {
-	return part{V3: writeSampleV3(t, client, name+"-v3"), V4: writeSampleV4(t, client, name+"-v4")}
+	return part{V3: writeSampleV3(t, client, name+"-v3"), V4: writeSampleV4(t, client, name+"-v4"), V5: writeSampleV5(t, client, name+"-v5")}
 }
 
 // cutOff calls cut in the middle of a campaign and of a move.
@@ -70,6 +71,9 @@ func checkParts(t *testing.T, client *shardline.Client, parts ...part) {
 		}
 		if p.V4 != nil {
 			openSpace(t, client, p.V4.Space).check(t, p.V4.aspects())
+		}
+		if p.V5 != "" {
+			openSpace(t, client, string(p.V5)).check(t, aspectsV5)
 		}
 		if p.Move != "" {
 			p.Move.check(t, client)

@@ -306,11 +306,11 @@ func checkHistory(t *testing.T, in sampleSpace) {
 }
 
 // applyRule makes the update that `work --add` or `--keep-max` makes of a result.
-func applyRule(t *testing.T, in sampleSpace, kind wire.UpdateKind, name string, number any) {
+func applyRule(t *testing.T, in sampleSpace, kind wire.UpdateKind, fields ...any) {
 	outJobs(t, in.Client, "ruled", 1)
 	claimed := in.call(t, wire.Request{Op: wire.OpClaim, Pattern: encode(t, "ruled", 0), Lease: &wire.Lease{}})
-	result := tuple.Fields(encode(t, name, number), nil)
-	update := rule.Update(kind, 1, result)
+	result := tuple.Fields(encode(t, fields...), nil)
+	update := rule.Update(kind, len(fields)-1, result)
 	update.Numbers = rule.Numbers(result)
 	in.call(t, wire.Request{Op: wire.OpFinish, Claim: &claimed.Claims[0], Updates: []wire.Update{update}})
 	require.NoError(t, in.Wait(bounded(t), intsNamed("ruled")))
