@@ -6,6 +6,12 @@ func wideSimulation(says string) goTest { return goTest{"./internal/verify/sim",
 // leaderTest is for a bug that needs one exact order of events.
 func leaderTest(name string) goTest { return goTest{"./" + leaderDir, name, "--- FAIL: " + name} }
 
+// Neither of these doubles an out by itself, because a Redirect has guards of its own.
+var (
+	noFirstOutcome  = edit{machineDir + "first_attempts.go", "\tif m.Epoch(r.Space) == 0 {\n\t\treturn command.Outcome{}", "\tif true {\n\t\treturn command.Outcome{}"}
+	noLaterAttempts = edit{machineDir + "first_attempts.go", `if r.Name == "" || r.Attempt > 0 || m.Epoch(r.Space) == 0 {`, "if true {"}
+)
+
 // spanBugs are the broken variants of models/wide_*.pml that a shard could have.
 var spanBugs = []Bug{
 	{
@@ -68,12 +74,22 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "advance-overlooks-attempt-0",
-		edits: []edit{{machineDir + "first_attempts.go", "\tif m.Epoch(r.Space) == 0 {\n\t\treturn command.Outcome{}", "\tif true {\n\t\treturn command.Outcome{}"}},
-		test:  wideSimulation("a widening has lost or doubled"),
+		edits: []edit{noFirstOutcome},
+		test:  leaderTest("TestANameRunsEitherItsFirstAttemptOrLaterOnes"),
 	},
 	{
 		Name:  "attempt-0-overlooks-later-attempts",
-		edits: []edit{{machineDir + "first_attempts.go", `if r.Name == "" || r.Attempt > 0 || m.Epoch(r.Space) == 0 {`, "if true {"}},
+		edits: []edit{noLaterAttempts},
+		test:  leaderTest("TestANameRunsEitherItsFirstAttemptOrLaterOnes"),
+	},
+	{
+		Name:  "redirect-overlooks-attempt-0",
+		edits: []edit{noFirstOutcome, {machineDir + "first_attempts.go", "status != command.Undecided && status != command.Wide", "false && status != command.Wide"}},
+		test:  wideSimulation("a widening has lost or doubled"),
+	},
+	{
+		Name:  "attempt-0-overlooks-a-redirect",
+		edits: []edit{noLaterAttempts, {machineDir + "first_attempts.go", "home.Status == command.Done && home.Attempt == c.Attempt+1", "false"}},
 		test:  wideSimulation("a widening has lost or doubled"),
 	},
 	{

@@ -85,7 +85,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "top-stops-at-the-first-shard-under-load",
-		edits: []edit{{gatewayDir + "top.go", "\to.shards.advance()\n", "if o.best.Bytes() > 0 {\no.sendBest()\n}\no.shards.advance()\n"}},
+		edits: []edit{{gatewayDir + "top.go", "\to.shards.advance()\n", "if o.bests[0].Bytes() > 0 {\no.sendBest()\n}\no.shards.advance()\n"}},
 		flags: []string{"--workloads=ladders"}, breaks: notLinearizable,
 	},
 	{
