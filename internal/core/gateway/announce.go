@@ -124,9 +124,8 @@ func (r *Request) blockIfAnnounced() {
 		again = func() { r.runAs(&directedTake{isRecorded: o.isRecorded}) }
 	case *openTake:
 		again = func() {
-			if o.state == listening {
-				o.stopListening()
-				o.listen()
+			if o.pool != nil { // Otherwise it becomes a prober when it joins one.
+				o.pool.addProber(o)
 			}
 		}
 	case *valueRequest:

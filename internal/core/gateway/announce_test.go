@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -49,4 +50,22 @@ func TestAWaitLooksOnlyOnceNoJobIsAnnounced(t *testing.T) {
 	r.expectsOuts = false
 	r.pass(time.Second / 10)
 	require.NotEmpty(t, r.calls)
+}
+
+func TestANamedProbeKeepsOnePollOfItsHomeAfterAnAnnouncement(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	r.expectsOuts = true
+	r.connect(1).send(wire.Request{Op: wire.OpInp, Name: "id", Pattern: encode(tuple.String)})
+	_, home := expectCall[*command.Home](r)
+	home.answer(status(command.Done))
+	r.pass(homePollEvery / 2)
+	r.expectsOuts = false
+	r.pass(2 * homePollEvery)
+	polls := 0
+	for _, call := range r.calls {
+		if call.command.Kind() == command.KindHome {
+			polls++
+		}
+	}
+	require.Equal(t, 1, polls, "a second answer could start an attempt beside an undecided one")
 }
