@@ -57,7 +57,7 @@ type ledger struct {
 	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
 	finished, removed map[store.BagKey]uint64
 	past              pastValues
-	// untallied has the spaces that have lost a count of finished jobs or removals. noSpace stands for any.
+	// untallied has the spaces that have lost a count of finished jobs. noSpace stands for any.
 	untallied map[uint64]bool
 	// noted counts the tuples that have a note, so that most removals need not look for one.
 	noted buckets

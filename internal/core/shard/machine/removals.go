@@ -52,7 +52,8 @@ func (m *Machine) addRemoved(tally store.BagKey, count uint64) {
 	}
 }
 
-// boundRemovals keeps the tallies of bags with finished jobs. Before version 5, it forgets all others, and leaves no sign of that.
+// boundRemovals keeps the tallies of bags with finished jobs. Before version 5, it forgets all others.
+// It marks no space as untallied, since the stages there that have yet to begin would then pass for finished.
 func (m *Machine) boundRemovals() {
 	if len(m.ledger.removed) <= talliedRemovals {
 		return
@@ -66,6 +67,5 @@ func (m *Machine) boundRemovals() {
 	maps.DeleteFunc(others, hasJobs)
 	for _, bag := range leastOfCrowded(others, func(count uint64) uint64 { return count }) {
 		delete(m.ledger.removed, bag)
-		m.ledger.untallied[bag.Space()] = true
 	}
 }

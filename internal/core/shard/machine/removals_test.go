@@ -34,7 +34,7 @@ func TestRemovalsAreTalliedFromVersion2AndCampaignsKeepTheirs(t *testing.T) {
 	require.Equal(t, uint64(2), removed[jobs.In(wire.Parked)])
 }
 
-func TestOtherRemovalsNeverMakeAShardDenyAPast(t *testing.T) {
+func TestCrowdedRemovalsLeaveOtherPastsAlone(t *testing.T) {
 	r := newSavingRig(t, wire.Version5)
 	remove := func(space uint64, name string) { r.tallyRemoval(r.BagOf(space, wire.Waiting, r.tupleOf(name, 1)), 1) }
 	past := func(space uint64, name any) uint8 {
@@ -51,8 +51,6 @@ func TestOtherRemovalsNeverMakeAShardDenyAPast(t *testing.T) {
 	require.LessOrEqual(t, len(r.ledger.removed), talliedRemovals)
 	require.Equal(t, wire.PastSome, past(1, "job"))
 	require.Equal(t, wire.PastNone, past(1, "other"))
-	for i := range 2 * talliedRemovals {
-		require.NotEqual(t, wire.PastNone, past(2, fmt.Sprint(i)))
-	}
+	require.Equal(t, wire.PastNone, past(2, "job"), "a stage that has yet to begin")
 	require.Equal(t, wire.PastSome, past(3, tuple.String))
 }

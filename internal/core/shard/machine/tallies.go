@@ -48,7 +48,7 @@ func (m *Machine) findPlaceFor(bag store.BagKey) bool {
 	return true
 }
 
-// mayLackTally reports whether a space may have finished or removed jobs that no tally shows.
+// mayLackTally reports whether a space may have finished jobs that no tally shows.
 func (m *Machine) mayLackTally(space uint64) bool {
 	return m.ledger.untallied[space] || m.ledger.untallied[noSpace]
 }
