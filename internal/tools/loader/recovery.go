@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -89,6 +90,17 @@ func (l *load) addLostParts(ctx context.Context, f *file) error {
 var errMayBeLoaded = errors.New("a recovery may have lost the record of an earlier load, and the bag may have had rows that no recorded load gave; " +
 	"leave out the files that were loaded before the recovery, and load the others with --again")
 
+// refusalOf adds to errMayBeLoaded, whose advice does not suit a file that continues a recorded load.
+func refusalOf(fresh []*plan) error {
+	for _, p := range fresh {
+		if p.From > 0 {
+			return fmt.Errorf("%w; %s has grown, and --again would double its first %d rows, so put only the rows that were never loaded in another file",
+				errMayBeLoaded, p.File, p.From)
+		}
+	}
+	return errMayBeLoaded
+}
+
 // checkLostRecord refuses new plans whose rows may have been sent under plans that a recovery has lost.
 // A plan that brought the bag new rows since the recovery has passed this check, or its user has overridden it.
 func (l *load) checkLostRecord(ctx context.Context, fresh []*plan) error {
@@ -112,7 +124,7 @@ func (l *load) checkLostRecord(ctx context.Context, fresh []*plan) error {
 		return err
 	}
 	if err := l.findExposure(ctx); err != nil || l.Number || !l.exposure.isOnOneShard {
-		return cmp.Or(err, errMayBeLoaded)
+		return cmp.Or(err, refusalOf(fresh))
 	}
 	return l.checkRepeats(ctx, bag, fresh)
 }
@@ -123,7 +135,7 @@ func (l *load) checkRepeats(ctx context.Context, bag []byte, fresh []*plan) erro
 		// An acknowledgement fails if its name is that of an out, and leaves an unused name open.
 		_, err := l.space.Call(ctx, wire.Request{Op: wire.OpAcknowledge, Pattern: bag, Name: p.batchName(p.From)})
 		if p.Resent = errors.Is(err, &errcode.Error{Code: errcode.IDMismatch}); !p.Resent {
-			return cmp.Or(err, errMayBeLoaded)
+			return cmp.Or(err, refusalOf(fresh))
 		}
 	}
 	return nil

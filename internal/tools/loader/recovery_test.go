@@ -141,3 +141,12 @@ func TestALostRecordDoublesNoRowOfAGrownOrRenamedFile(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, rows.Count)
 }
+
+func TestTheRefusalOfAGrownFileSaysWhichRowsAreLoaded(t *testing.T) {
+	l, recovered := startLosing(t, wire.Parked) // No load writes there, so nothing is lost.
+	l.mustLoad(l.save("a.csv", "smiles\nCCO\nCCN\n"), Options{})
+	recovered()
+	_, err := l.load(t.Context(), l.save("a.csv", "smiles\nCCO\nCCN\nCCC\n"), Options{})
+	require.ErrorIs(t, err, errMayBeLoaded)
+	require.ErrorContains(t, err, "a.csv has grown, and --again would double its first 2 rows")
+}
