@@ -165,3 +165,28 @@ These are single runs on eight cores. The traced ones had `--max-stall 60s`, so 
 | A `top` of the deep bag, or of the capped one | The first took up to 8.5 s with 40% stolen. Neither was traced at its leader. | |
 
 **A wrong guess** was that idle loops on the cores would bring back the stolen time. They halved it, and the stalls stayed.
+
+## After 1308
+
+Traces of turns, of waits for the disk and of waits for the collector led to [1610](../bugs/1610-ended-move-keeps-its-turn.md), [1611](../bugs/1611-search-waits-for-each-priority.md) and [1612](../bugs/1612-new-node-goes-deaf-while-it-catches-up.md).
+These are all the runs, on eight cores of a machine with one shared disk. The traced ones had `--max-stall 60s`. None reported a loss or a wrong answer, but those that were stopped had no audit. The case was not run.
+
+| Run | Seed | Fixes | Result |
+|---|--:|---|---|
+| Default | 3252898943 | None | **Failed** after 476 s, on two moves to another priority after `empty-folder` |
+| Traced, stopped after 232 s | 799863263 | None | The longest stall was 3.7 s. |
+| Traced, ten of the hardest faults, stopped after 1,016 s | 3462915779 | None | **Stalls** of up to 6.5 s: a `cancel`, and two moves between spaces in `greedy-clients` |
+| Traced and profiled, `greedy-clients`, 35 s | Not kept | None | Passed, with 2.9 s |
+| Traced, stopped after 447 s | 2438434724 | 1610, 1611 | **Stalls** of up to 7.9 s in `grow-and-shrink`, 5.1 s after `partial` (1612), and 5.9 s after `recover`. The stop killed a `recover`, which it reported. |
+| Traced, four faults with repairs, 70 s | 5 | 1610, 1611 | Passed, with 2.7 s |
+| The same | 5 | All | Passed, with 2.8 s |
+| The short form, without Python | Four | All | Passed, with 2.2 to 3.0 s |
+| Default | 1836250128 | All | **Failed** after 492 s, on a move to another priority that took 19.7 s to find no match |
+
+**What is left**, besides the table above:
+
+| Request | What is known | Left to try |
+|---|---|---|
+| The move of 19.7 s | It was not traced. Its bag was empty, and it went on waiting after the load had ended. Its time fits `moveHold` in `leader/views.go`: once scans' views fill their memory, a move waits up to 20 s for any whose reader is connected. `ladders` reads one page and stays connected, so such views pile up. That would also explain why the three longest default runs all failed on such moves, after 378 to 492 s. | Trace `holdsMove`. Let no move wait for a view that has not been read for 20 s, which costs very slow readers their scans sooner. |
+| All writes, in that `grow-and-shrink` | Commits took over a second on every node while the loops were idle. A guess is the shared disk. | |
+| Moves between spaces, `cancel` and HTTP `inp` | In `greedy-clients` and after `recover`, a hop takes 0.3 to 0.5 s, and these need ten or more. In the profile, collecting garbage took 36% of the nodes' time, and nothing else stood out. | |

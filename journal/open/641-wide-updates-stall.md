@@ -54,3 +54,5 @@ The failed run also reported 62 tuples of `trip` as lost. That workload stops co
 The case failed its one run with three stalls of 5.2 to 5.4 s: a drop after an outage, and an `inp` and a finish of the wide bag. The stolen time fell from about 30% to 1% around then.
 Those fixes do little for this bug, since the probes of wide bags do not keep their watches, and nothing on the list above was tried.
 That run also broke `no-failed-request` twice: an `out` got `outcome_unknown` while its space was being dropped. That was not looked into.
+
+The case has not been run since the fixes of 1610 to 1612.
