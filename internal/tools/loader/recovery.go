@@ -94,7 +94,7 @@ var errMayBeLoaded = errors.New("a recovery may have lost the record of an earli
 func refusalOf(fresh []*plan) error {
 	for _, p := range fresh {
 		if p.From > 0 {
-			return fmt.Errorf("%w; %s has grown, and --again would double its first %d rows, so put only the rows that were never loaded in another file",
+			return fmt.Errorf("%w; %s has grown, and --again would double its first %d rows, so leave it out from now on, and put the rows that were never loaded in another file",
 				errMayBeLoaded, p.File, p.From)
 		}
 	}
