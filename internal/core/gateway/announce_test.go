@@ -69,3 +69,18 @@ func TestANamedProbeKeepsOnePollOfItsHomeAfterAnAnnouncement(t *testing.T) {
 	}
 	require.Equal(t, 1, polls, "a second answer could start an attempt beside an undecided one")
 }
+
+func TestAReadProbeHoldsBackOnlyItsNone(t *testing.T) {
+	r, w := sendBesideAnnouncement(t, wire.OpRdp)
+	read, call := expectCall[*command.Read](r)
+	require.Equal(t, command.Probe, read.IfNone, "a read that waits may get a newer match than the oldest")
+	call.answer(status(command.None))
+	r.pass(time.Second)
+	w.expectNoReply()
+
+	r.expectsOuts = false
+	r.pass(time.Second / 10)
+	_, call = expectCall[*command.Read](r)
+	call.answer(found(encode("result"), 1))
+	require.EqualValues(t, 1, w.expectReply().Count)
+}
