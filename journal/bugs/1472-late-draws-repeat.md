@@ -5,7 +5,7 @@
 - **Cause.** A trace looked for the name `seed`, and excused a call that had not drawn after 20,000 steps.
 - **Fix.** The trace is gone. Once a child gets a function that holds a generator, it wraps the methods that reset that kind of generator. A call is excused only if it resets that very generator before it draws. A native class refuses `setattr`, so the wrapper goes into its dictionary, and `PyType_Modified` follows.
 - **Test.** `test_a_reset_counts_however_late_and_only_for_its_own_generator`, run on Python 3.10 to 3.14, with NumPy 1 and 2.
-- **Cost.** In such a child, each seeding makes a few more calls. A native `seed` that was bound before the wrapping is not seen, so its call counts as a draw.
+- **Cost.** In such a child, each seeding makes a few more calls. A `seed` that was bound before the wrapping was not seen, which is [1646](1646-stored-seed-is-refused.md).
 
 These were not chosen.
 

@@ -488,6 +488,53 @@ def test_a_generator_of_a_local_class_is_watched(space):
             list(executor.map(Dice().roll, [0, 0]))
 
 
+def test_a_generator_with_a_state_of_its_own_is_watched(space):
+    class Counter(random.Random):
+        def seed(self, last):
+            self.last = last
+
+        def roll(self, seed):
+            if seed:
+                self.seed(seed)
+            self.last += 1
+            return self.last
+
+        def __reduce__(self):
+            return Counter, (self.last,)
+
+    with space.executor(processes=1) as executor:
+        assert list(executor.map(Counter(5).roll, [1, 2])) == [2, 3]
+        with pytest.raises(shardline.Invalid, match="random generator"):
+            list(executor.map(Counter(5).roll, [0, 0]))
+
+
+@pytest.mark.parametrize("reset", ["rng.seed", "None"])
+def test_a_childs_first_call_may_reset_by_a_stored_method_or_by_init(with_library, reset):
+    script = f"""
+        import functools, numpy
+        def draw(rng, reset, n):
+            (reset or rng._bit_generator.__init__)(n)
+            space.out("began", n)
+            space.read("began", 1 - n, timeout=60)
+            return rng.rand()
+        def make(rng): return functools.partial(draw, rng, {reset})
+        with space.executor(processes=2) as pair:
+            assert len(set(pair.map(make(numpy.random.RandomState(1)), [0, 1]))) == 2
+    """
+    with_library("", script)
+
+
+def test_a_class_that_stores_its_own_reset_keeps_it(call):
+    class Dice(random.Random):
+        def seed(self, n):
+            super().seed(n + 100)
+
+    Dice.one = Dice(0)
+    Dice.reset = Dice.one.seed
+    roll = functools.partial(lambda kind: kind.reset(1) or kind.one.random(), Dice)
+    assert call(roll) == roll()
+
+
 def test_a_generator_of_pytorch_is_watched(space):
     torch = pytest.importorskip("torch")
 
@@ -509,6 +556,26 @@ def test_a_loaders_variable_lasts_although_the_call_uses_the_environment(with_li
             lab.load()
             return os.environ.get("UNIT"), os.environ.setdefault("N", n)
         assert [call(lambda: measure(n)) for n in "ab"] == [("nm", "a"), ("nm", "b")]
+    """
+    with_library(library, script)
+
+
+def test_a_restored_variable_belongs_to_the_code_that_first_set_it(with_library):
+    library = (
+        "import functools, os\n"
+        "load = functools.cache(lambda: os.environ.update(UNIT='nm'))\n"
+        "def restore(): os.environ.update(os.environ.copy())\n"
+    )
+    script = """
+        import lab
+        def measure(n):
+            os.environ.setdefault("UNIT", "m")
+            os.environ.setdefault("N", n)
+            lab.load()
+            os.environ.update(os.environ.copy())
+            lab.restore()
+            return os.environ["UNIT"], os.environ["N"]
+        assert [call(measure, n) for n in "ab"] == [("nm", "a"), ("nm", "b")]
     """
     with_library(library, script)
 

@@ -6,13 +6,14 @@ that its call drew from, and the program accepts each mark from one call.
 
 from __future__ import annotations
 
+import io
 import os
 import pickle
 import random
 import sys
 from collections.abc import Callable
 from itertools import chain
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from . import refusals, resets
@@ -40,9 +41,18 @@ _watched: dict[int, list[tuple[Sent, bytes]]] = {}
 _unreset: dict[int, list[tuple[Sent, bytes]]] = {}
 
 
+class _StatePickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> Any:
+        """Write only the names of classes and functions, which pickle may not find."""
+        if isinstance(value, (type, FunctionType)) and value is not str:
+            return str, (value.__qualname__,)
+        return NotImplemented
+
+
 def _state_of(generator: Any) -> bytes:
-    if isinstance(generator, random.Random):  # Pickle may not find its class.
-        return pickle.dumps(generator.getstate())
+    if isinstance(generator, random.Random):  # A subclass may show its state in either way.
+        _StatePickler(file := io.BytesIO()).dump((generator.getstate(), generator))
+        return file.getvalue()
     if issubclass(type(generator), getattr(sys.modules.get("torch"), "Generator", ())):
         return bytes(generator.get_state().tolist())  # A tensor's pickle has its address.
     return pickle.dumps(generator)
@@ -67,6 +77,12 @@ def watch(_: ModuleType, value: list[Sent]) -> Callable[[], None]:
         _watched.setdefault(key, []).append((each, _state_of(each.generator)))
     _unreset.update(_watched)
     return _forget
+
+
+def bound_reset(generator: object, name: str) -> object:
+    """Return a method that reports, even before `watch` runs. Stored calls name this function."""
+    resets.report(generator, _note_reset)
+    return getattr(generator, name)
 
 
 def _forget() -> None:

@@ -62,9 +62,12 @@ def _installed(packages: set[str], modules: Modules) -> Iterable[str]:
     return [name for name in loaded if not modules.is_own(name, sys.modules[name])]
 
 
-def watch_environment(modules: Modules) -> set[bytes]:
-    """Return a set that gets the name of each environment variable that a call's own code sets."""
-    written: set[bytes] = set()
+def watch_environment(modules: Modules) -> dict[tuple[bytes, bytes], bool]:
+    """Return a record of whether a call's own code was the first to give a variable a value.
+
+    Only the first counts, since code that restores the environment writes every value again.
+    """
+    is_own: dict[tuple[bytes, bytes], bool] = {}
     putenv = os.putenv
 
     def noting(name: Any, value: Any, /) -> None:
@@ -72,11 +75,11 @@ def watch_environment(modules: Modules) -> set[bytes]:
         frames = traceback.walk_stack(sys._getframe(1))
         packages = (str(each.f_globals.get("__name__")).partition(".")[0] for each, _ in frames)
         writer = next((each for each in packages if each not in sys.stdlib_module_names), "")
-        if not _installed({writer}, modules):
-            written.add(os.fsencode(name))
+        written = os.fsencode(name), os.fsencode(value)
+        is_own.setdefault(written, not _installed({writer}, modules))
 
     os.putenv = noting
-    return written
+    return is_own
 
 
 class Lasting(dict[frozenset[str], dict[Any, tuple[object, object]]]):

@@ -27,7 +27,7 @@ from .._work.by_value import pickler, rebuild
 from .._work.by_value.modules import Modules, Namespace
 from .._work.by_value.objects import Reduced, Unsendable
 from .._work.by_value.settings import Setting
-from . import caller, generators, refusals, unpacking
+from . import caller, generators, refusals, resets, unpacking
 from .fingerprints import Fingerprints
 from .program import Program
 from .tuples import INLINE_BYTES
@@ -190,11 +190,17 @@ class _Pickler(pickler.Pickler):
             self.is_constant = value.__module__ == "builtins"
         self._keys.update({id(each): (each, list(each)) for each in namespaces})
 
-    def reduce_special(self, value: object) -> Reduced | None:
+    def reduce_special(self, value: Any) -> Reduced | None:
         """An argument is the call's own, so it may be a random generator."""
         if not self.is_in_variable and self.objects.is_random(value):
             self.generators[id(value)] = value
             return None
+        if (
+            not self.is_in_variable
+            and resets.is_bound(value)
+            and self.objects.is_random(value.__self__)
+        ):
+            return generators.bound_reset, (value.__self__, value.__name__)
         managers = if_imported("multiprocessing.managers")
         if managers and issubclass(type(value), managers.BaseProxy):
             raise Unsendable(_MANAGED)

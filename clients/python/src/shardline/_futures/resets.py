@@ -6,11 +6,11 @@ import gc
 import weakref
 from collections.abc import Callable
 from functools import wraps
-from types import GetSetDescriptorType
+from types import BuiltinMethodType, FunctionType, GetSetDescriptorType, MethodType
 from typing import Any
 
 _RESETS = "seed", "manual_seed", "setstate", "set_state"
-_RESETS_OF_NUMPY = *_RESETS, "state", "advance"
+_RESETS_OF_NUMPY = *_RESETS, "state", "advance", "__init__"
 
 _reporting: weakref.WeakSet[type] = weakref.WeakSet()
 
@@ -18,6 +18,17 @@ _reporting: weakref.WeakSet[type] = weakref.WeakSet()
 def core_of(generator: object) -> object:
     """Return the object that has the state, which several of NumPy's generators may share."""
     return getattr(generator, "_bit_generator", generator)
+
+
+def is_bound(value: Any) -> bool:
+    """Return whether this is an object's native reset. A copied class's own may come late."""
+    return (
+        type(value) in (MethodType, BuiltinMethodType)
+        and type(getattr(value, "__func__", None)) is not FunctionType
+        and getattr(value, "__name__", "") in _RESETS_OF_NUMPY
+        and hasattr(type(value.__self__), value.__name__)
+        and getattr(value.__self__, value.__name__) == value
+    )
 
 
 def report(generator: object, note: Callable[[object], None]) -> None:

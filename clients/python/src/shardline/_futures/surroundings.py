@@ -104,7 +104,7 @@ class Surroundings:
         }
         if (after := _environment()) != environment:
             new = after.items() - environment.items() - self._environment.items()
-            changed.update(each for each in new if each[0] not in self._set_by_call)
+            changed.update(each for each in new if not self._set_by_call.get(each))
         if changed:
             self._lasting.note(lasting.uses_of(reader, self._modules), before, changed)
 
