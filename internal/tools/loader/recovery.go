@@ -117,6 +117,15 @@ func (l *load) checkLostRecord(ctx context.Context, fresh []*plan) error {
 		return bytes.Equal(p.Pattern, bag) && p.Recovery >= record.recovery && !p.Resent && !slices.Contains(fresh, p)
 	}
 	if slices.ContainsFunc(l.ledger.sorted, isLater) {
+		// That says nothing of how far a file from before the recovery was loaded.
+		fresh = slices.DeleteFunc(slices.Clone(fresh), func(p *plan) bool {
+			for p != nil && (p.isAlias() || slices.Contains(fresh, p)) {
+				p = l.ledger.plans[p.Base]
+			}
+			return p == nil || isLater(p)
+		})
+	}
+	if len(fresh) == 0 {
 		return nil
 	}
 	rows, err := l.space.Call(ctx, wire.Request{Op: wire.OpCount, Pattern: bag})

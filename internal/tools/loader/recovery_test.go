@@ -149,4 +149,9 @@ func TestTheRefusalOfAGrownFileSaysWhichRowsAreLoaded(t *testing.T) {
 	_, err := l.load(t.Context(), l.save("a.csv", "smiles\nCCO\nCCN\nCCC\n"), Options{})
 	require.ErrorIs(t, err, errMayBeLoaded)
 	require.ErrorContains(t, err, "a.csv has grown, and --again would double its first 2 rows")
+	l.mustLoad(l.save("rest.csv", "smiles\nCCC\n"), Options{Again: true})
+	_, err = l.load(t.Context(), l.save("a.csv", "smiles\nCCO\nCCN\nCCC\n"), Options{})
+	require.ErrorIs(t, err, errMayBeLoaded)
+	l.mustLoad(l.save("renamed.csv", "smiles\nCCC\n"), Options{})
+	l.mustLoad(l.save("renamed.csv", "smiles\nCCC\nCCS\n"), Options{})
 }
