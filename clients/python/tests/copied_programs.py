@@ -304,7 +304,7 @@ SAME = {
         compute = lambda n: logging.getLogger("dock").warning("odd valence") or log.getvalue()
     """,
     "instances that their own class names": """
-        import collections.abc, dataclasses, re, typing
+        import collections, dataclasses, re
         def digits(n): return n % 100
         @dataclasses.dataclass(frozen=True)
         class Atom:
@@ -313,22 +313,16 @@ SAME = {
             @property
             def mass(self): return MASSES.get(self, 0)
         RADII, MASSES = {Atom(3): 1.8}, {Atom(3): 7}
-        Atom.METALS = (frozenset({Atom(3), Atom(4)}), {Atom(3): 1})
+        Atom.METALS = {Atom(3), Atom(4)}, {Atom(3)}, collections.OrderedDict({Atom(3): 1})
+        Atom.PAIRS = collections.Counter([(Atom(3), "C")])
         class Bond:
             def length(self): return LENGTHS.get(self, 0)
             def __init__(self, name): self.name = name
             def __eq__(self, other): return self is SINGLE or self.key() == other.key()
             def __hash__(self): return digits(len(self.key()))
             def key(self): return self.WORD.match(self.name)[0]
-            def __getstate__(self): return {"name": self.name[::-1]}
-            def __setstate__(self, state): self.name = state["name"][::-1]
             WORD = re.compile("[a-z]+")
         SINGLE, LENGTHS = Bond("single"), {Bond("double"): 1.3}
-        class Cell(typing.NamedTuple):
-            x: int
-            y: int
-            def cost(self): return COSTS[self]
-        COSTS = {Cell(1, 2): 5}
         @dataclasses.dataclass(frozen=True)
         class Only:
             made = None
@@ -336,13 +330,10 @@ SAME = {
                 cls.made = cls.made or object.__new__(cls)
                 return cls.made
         Only()
-        class Pocket(collections.abc.Sized):
-            def __len__(self): return int(self is not EMPTY)
-        EMPTY = Pocket()
         def compute(n):
             atom = Atom(n).radius(), Atom(n).mass, [Atom(n) in each for each in Atom.METALS]
             bond = Bond("double").length(), SINGLE.name, [k for k in vars(Bond) if k[0] != "_"]
-            return atom, bond, Cell(1, 2).cost(), Only.made is Only(), len(Pocket())
+            return atom, bond, Only.made is Only(), Atom.PAIRS[Atom(n), "C"]
     """,
     "the order of attributes": """
         class Features: weight, logp, charge = 1, 2, 3
@@ -395,6 +386,60 @@ SAME = {
         class Role(enum.Flag): NONE, DONOR, ACCEPTOR, BOTH, EITHER = 0, 1, 2, 3, 3
         class Mask(enum.IntFlag): LOW, HIGH = 3, 12
         def compute(n): return Role(0), Role(n), Role["EITHER"], Role.BOTH, list(Role), Mask.HIGH
+    """,
+    "hooks that use their own class and its tables": """
+        class Model:
+            VERSION, every = 2, []
+            def __init__(self, name):
+                self.name = name
+                self.every.append(self)
+            def __setstate__(self, state):
+                assert Model.VERSION
+                self.__init__(state["name"])
+                MODELS.setdefault(self.name, self)
+        MODELS = {"a": Model("a")}
+        def compute(n): return [each.name for each in Model.every], list(MODELS)
+    """,
+    "a graph of hashed nodes in their class": """
+        class Node:
+            def __init__(self, name): self.name, self.edges, self.near = name, {}, set()
+            def __hash__(self): return hash(self.name)
+            def __eq__(self, other): return isinstance(other, Node) and self.name == other.name
+        a, b = Node.every = Node("a"), Node("b")
+        a.edges[b], b.edges[a], a.near, b.near = 1, 2, {a, b}, {a}
+        def compute(n): return [(e.edges.get(Node("a")), Node("a") in e.near) for e in Node.every]
+    """,
+    "many methods that each name an instance": """
+        class Unit:
+            def __hash__(self): return 1
+        for i in range(100): exec(f"U{i} = Unit(); Unit.is{i} = lambda self: self is U{i}")
+        def compute(n): return Unit().is7(), U7.is7()
+    """,
+    "private attributes of an array": """
+        import numpy
+        class Grid(numpy.ndarray):
+            def __array_finalize__(self, source): self._unit = getattr(source, "_unit", 1)
+        grid = numpy.zeros(2).view(Grid)
+        grid._unit = 10
+        def compute(n): return grid._unit * n
+    """,
+    "private slots": """
+        class Atom:
+            __slots__ = "__mass", "name"
+            def __init__(self, mass): self.__mass, self.name = mass, "C"
+            def mass(self): return self.__mass
+        atom = Atom(12)
+        def compute(n): return atom.mass(), atom.name, Atom(n).mass()
+    """,
+    "a class that is registered as a sequence": """
+        import collections.abc
+        from collections.abc import Sequence
+        class Chain: pass
+        Sequence.register(Chain)
+        @collections.abc.Mapping.register
+        class Table: pass
+        def compute(n):
+            return isinstance(Chain(), Sequence), isinstance(Table(), collections.abc.Mapping)
     """,
 }
 # Each has the words that the refusal must contain, and the script.

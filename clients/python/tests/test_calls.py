@@ -477,6 +477,22 @@ def test_a_reset_counts_however_late_and_only_for_its_own_generator(space, make,
                 list(executor.map(function, [seed, seed]))
 
 
+def test_seeding_a_global_generator_does_not_excuse_draws_from_another(space):
+    class Simulation:
+        def __init__(self):
+            self.rng = numpy.random.default_rng(1)
+
+        def run(self, seed):
+            numpy.random.seed(seed)
+            return self.rng.random()
+
+    with (
+        space.executor(processes=1) as executor,
+        pytest.raises(shardline.Invalid, match="random generator"),
+    ):
+        list(executor.map(Simulation().run, [1, 2, 3]))
+
+
 def test_a_generator_of_a_local_class_is_watched(space):
     class Dice(random.Random):
         def roll(self, seed):

@@ -2,36 +2,37 @@
 
 from __future__ import annotations
 
-from types import FunctionType
+from collections import abc
+from types import FunctionType, MemberDescriptorType
 from typing import Any
 
-_ARGUMENTS_OF_NEW = {"__getnewargs__", "__getnewargs_ex__"}
-_HOOKS = "__hash__", "__setstate__", "__reduce__", "__reduce_ex__", "__abstractmethods__"
+# No methods make a class one of these.
+_COLLECTIONS = (
+    *(abc.Sequence, abc.Mapping, abc.Set),
+    *(abc.MutableSequence, abc.MutableMapping, abc.MutableSet),
+)
 
 
 def in_order(kind: type, chosen: dict[str, object]) -> dict[str, object]:
-    """cloudpickle sorts the attributes, and leaves out those that a base has too."""
+    """cloudpickle sorts the attributes, omits those that a base has, and keeps private slots."""
 
     def is_repeated(name: str, value: object) -> bool:
         if name.startswith("__") and not is_method(value):
             return False
         return any(name in vars(base) and vars(base)[name] is value for base in kind.__bases__)
 
+    def is_slot(name: str, value: Any) -> bool:
+        is_member = type(value) is MemberDescriptorType
+        return is_member and (value.__objclass__, value.__name__) == (kind, name)
+
+    chosen = {name: each for name, each in chosen.items() if not is_slot(name, each)}
     own = vars(kind).items()
     return {name: each for name, each in own if name in chosen or is_repeated(name, each)} | chosen
 
 
-def has_hooks(kind: type) -> bool:
-    """Return whether the class has a say in how its instances are unpickled."""
-    return any(vars(kind).get(name) is not None for name in (*_HOOKS, *_ARGUMENTS_OF_NEW))
-
-
-def for_hooks(attributes: dict[str, object]) -> dict[str, object]:
-    """Leave out what would look for an instance or its state before pickle has made them."""
-    later = {"__getattr__", "__getattribute__", "__setattr__", "_abc_impl"}
-    if _ARGUMENTS_OF_NEW.isdisjoint(attributes):
-        later.add("__new__")
-    return {name: each for name, each in attributes.items() if name not in later}
+def registered_as(kind: type) -> list[type]:
+    """Return the kinds of collection that a class counts as without inheriting from them."""
+    return [base for base in _COLLECTIONS if base not in kind.__mro__ and issubclass(kind, base)]
 
 
 def is_method(value: Any) -> bool:

@@ -6,6 +6,7 @@ closure. Here each module and the globals of its functions stay one namespace.
 
 from __future__ import annotations
 
+import abc
 import builtins
 import copyreg
 import enum
@@ -60,6 +61,7 @@ _REFLECTION = {"globals", "eval", "exec"}
 # Through these, pandas and DuckDB read the variables that a text names.
 _QUERIES = {"query", "eval", "evaluate", "sql", "execute"}
 _PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__"}
+_NO_OWN_HASH: tuple[object, ...] = None, object.__hash__
 _CACHED = type(functools.cache(int))
 # RDKit's options and cloudpickle's list of copied modules are global.
 lock = threading.RLock()
@@ -211,9 +213,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classes: list[type] = []
         # The subclasses of each of those, if the copied code may list them.
         self._siblings: list[list[type]] = []
-        # The attributes of the classes that are being copied, and those that were set early.
-        self._unfilled: dict[int, dict[str, object]] = {}
-        self._set_early: dict[int, list[str]] = {}
+        # The IDs of the classes that are being copied, and whether an instance lacked its hash.
+        self._unfilled: set[int] = set()
+        self._must_rehash = False
         self.library_classes: list[type] = []
         # The names of the copied functions, and the IDs of the copied objects of other kinds.
         self.functions: set[str] = set()
@@ -273,7 +275,23 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._siblings.append(type.__subclasses__(self._classes.pop()))
             if not self._classes:
                 later.append(_Call(rebuild.order_subclasses, tuple(self._siblings)))
+        if self._must_rehash:
+            later.insert(0, _Call(rebuild.rehash, self._keyed_by_objects()))
+            self._must_rehash = False
         return later
+
+    def _keyed_by_objects(self) -> tuple[object, ...]:
+        """Return the copied dicts and sets whose keys may have hashes of the program's making."""
+        in_order = sorted(self.memo.copy().values(), key=operator.itemgetter(0))
+        copied = [each for _, each in in_order]
+        copied += [each for each, _ in self._recipes.values()]
+        return tuple(
+            table
+            for table in copied
+            for base in (dict, set)
+            if issubclass(type(table), base)
+            if not all(map(settings.is_plain, base.__iter__(table)))
+        )
 
     def persistent_id(self, value: Any) -> Recipe | None:
         """This is the only way to change how pickle treats its own types."""
@@ -298,7 +316,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             cell, name, held = value
             return self._within(Variable({}, name, held), setattr, cell, "cell_contents", held)
         if kind is _Filled:
-            self._unfilled.pop(id(value.kind), None)
+            self._unfilled.discard(id(value.kind))
             return rebuild.nothing, ()
         if kind is FunctionType:
             return self._reduce_function(value)
@@ -310,8 +328,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_class(value)
         if issubclass(kind, ModuleType):
             return self._reduce_module(value)
-        if self._unfilled and (steps := self._fill_early(kind)):
-            return operator.getitem, ([steps, value], 1)
+        if self._unfilled and not self._unfilled.isdisjoint(map(id, kind.__mro__)):
+            self._must_rehash |= kind.__hash__ not in _NO_OWN_HASH
         if held := weakly_held(value):
             self._later.append(held)
         try:
@@ -489,8 +507,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             state, fill = (fill, state, members), rebuild.fill_enum
         else:
             state = classes.in_order(kind, state[0]), state[1]
-            self._unfilled[id(kind)], self._set_early[id(kind)] = state[0], []
-            state, fill = (fill, state, self._set_early[id(kind)]), rebuild.fill_in_order
+            self._unfilled.add(id(kind))
         hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
         hooks += [(meta, name) for meta in type(kind).__mro__ for name in ("__new__", "__init__")]
         hooks = [(owner, name) for owner, name in hooks if owner.__module__ in own]
@@ -500,26 +517,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # Pickle finds a class through its module, as when a job passes an instance to a pool.
         names = kind.__qualname__, *words_in(annotations.values())
         variables = self._variables(own[kind.__module__], names)
-        state = state, fill, annotations, (variables, _Filled(kind))
+        listed = [_Call(abc.ABCMeta.register, (base, kind)) for base in classes.registered_as(kind)]
+        state = state, fill, annotations, (variables, listed, _Filled(kind))
         return rebuild.empty_class, (make, arguments, hooks), state, None, None, rebuild.fill_class
-
-    def _fill_early(self, kind: type) -> list[object]:
-        """Return the steps that prepare a class for an instance which the class itself leads to.
-
-        A step may lead to another instance, which then takes all the steps first. That ends,
-        since pickle enters each method only once, and the other attributes follow the mark.
-        """
-        unfilled = [base for base in kind.__mro__ if id(base) in self._unfilled]
-        if not unfilled or not any(map(classes.has_hooks, filter(self._is_own, kind.__mro__))):
-            return []
-        methods: list[object] = []
-        others: list[object] = []
-        for base in unfilled:
-            for name, each in classes.for_hooks(self._unfilled[id(base)]).items():
-                self._set_early[id(base)].append(name)
-                step = _Call(setattr, (base, name, each))
-                (methods if classes.is_method(each) else others).append(step)
-        return [*methods, *map(_Filled, unfilled), *others]
 
     # All other objects.
 
@@ -594,8 +594,13 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not picklers or any(map(self._is_own, picklers)):
             return {}
         state = reduced[2] if len(reduced) > 2 and type(reduced[2]) is dict else {}
-        attributes = getattr(value, "__dict__", {}).items()
-        return {name: each for name, each in attributes if name[0] != "_" and name not in state}
+        # Private attributes may be the library's, unless its classes can have none.
+        are_own = all(self._is_own(base) or not base.__dictoffset__ for base in kind.__mro__)
+        return {
+            name: each
+            for name, each in getattr(value, "__dict__", {}).items()
+            if (are_own or name[0] != "_") and name not in state
+        }
 
     def _is_own(self, value: object) -> bool:
         return getattr(value, "__module__", None) in self.modules.own

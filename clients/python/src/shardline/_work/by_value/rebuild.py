@@ -7,6 +7,7 @@ import functools
 import linecache
 import pickle
 import sys
+from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
@@ -204,14 +205,18 @@ def fill_class(target: type, state: tuple[Any, ...]) -> None:
         type.__setattr__(target, "__annotations__", annotations)
 
 
-def fill_in_order(target: type, state: tuple[Any, ...]) -> None:
-    """Attributes that were set early would keep their places."""
-    fill, class_state, early = state
-    for name in set(early):
-        if not name.startswith("__"):
-            with suppress(AttributeError):
-                delattr(target, name)
-    fill(target, class_state)
+def rehash(*tables: Any) -> None:
+    """Fill dicts and sets again, since some keys were made before their class had its methods."""
+    for table in tables:
+        if issubclass(type(table), set):
+            members = list(set.__iter__(table))
+            set.clear(table)
+            set.update(table, members)
+        elif issubclass(type(table), dict):
+            base: Any = OrderedDict if issubclass(type(table), OrderedDict) else dict
+            items = list(dict.items(table))  # An OrderedDict's own method would look keys up.
+            base.clear(table)
+            set_items(table, base, items)
 
 
 def order_subclasses(*siblings: list[type]) -> object:
