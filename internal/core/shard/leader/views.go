@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ const (
 	viewsShare, moveHold = 8, 20 * time.Second
 	// No move waits for a view that has been neither read nor named by its reader's gateway for viewAbandoned.
 	viewAbandoned = 3 * time.Second
+	// A move waits for at most mostIdleViews idle views. Programs that leave scans unfinished and stay connected pile up more.
+	mostIdleViews = 16
 )
 
 // mostViews bounds one shard's views.
@@ -51,7 +54,9 @@ type view struct {
 	cursorBytes int
 	// isInherited is set if an earlier leader may have given out further cursors.
 	isInherited bool
-	readAt      time.Duration
+	// isRead is set once this leader has been asked for a page. Until then, readAt is the start of its term.
+	isRead bool
+	readAt time.Duration
 	// namedAt is when a gateway last said that its reader is connected.
 	namedAt time.Duration
 	// held is how long moves have waited for memory since the view was opened.
@@ -66,7 +71,8 @@ func (v *view) size() int { return v.Bytes() + v.cursorBytes }
 func (l *leader) inheritViews() {
 	l.views.byName = map[command.ViewName]*view{}
 	for _, found := range l.machine.Views.All() {
-		l.useView(found.Name).isInherited = true
+		v := l.useView(found.Name)
+		v.isInherited, v.isRead = true, false
 	}
 }
 
@@ -90,7 +96,7 @@ func (l *leader) useView(name command.ViewName) *view {
 		v = &view{View: l.machine.Views.Get(name), host: l.host, unserved: map[string]bool{}}
 		s.byName[v.Name], v.place = v, s.byUse.PushBack(v)
 	}
-	v.readAt = l.now()
+	v.isRead, v.readAt = true, l.now()
 	s.byUse.MoveToBack(v.place)
 	return v
 }
@@ -224,6 +230,20 @@ func (l *leader) viewToDrop() *view {
 	return largest
 }
 
+// surplusView returns the view that has been idle longest, or nil unless too many are.
+// An idle view has copies, and this leader has not read it within moveHold.
+func (l *leader) surplusView() *view {
+	var oldest *view
+	for idle, place := 0, l.views.byUse.Front(); place != nil; place = place.Next() {
+		if v := place.Value.(*view); v.HasCopies() && (!v.isRead || l.now()-v.readAt > moveHold) {
+			if oldest, idle = cmp.Or(oldest, v), idle+1; idle > mostIdleViews {
+				return oldest
+			}
+		}
+	}
+	return nil
+}
+
 // limitViews keeps the node's views within their bound.
 func (l *leader) limitViews() {
 	if h := l.host; h.viewBytes > h.viewRoom() {
@@ -253,13 +273,17 @@ func (l *leader) holdsMove(c *call) bool {
 // makesRoomForCopies drops the views in a move's way that it should not wait for, and reports whether it may go on.
 func (l *leader) makesRoomForCopies(move *call) bool {
 	for l.host.viewBytes > l.host.viewRoom() && l.isCopiedByAView(move) {
-		switch v := l.viewToDrop(); {
+		switch v, surplus := l.viewToDrop(), l.surplusView(); {
 		case v == nil:
 			return true
 		case l.isAbandoned(v) || v.held > moveHold:
 			l.dropView(v)
+		case v.Name.Space != move.Space:
+			return true
+		case surplus != nil:
+			l.dropView(surplus)
 		default:
-			return v.Name.Space != move.Space
+			return false
 		}
 	}
 	return true

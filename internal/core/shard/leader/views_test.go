@@ -400,3 +400,34 @@ func TestAScanOutlivesItsLeaderBesideCountersThatItCannotMatch(t *testing.T) {
 		require.EqualValues(t, test.code, s.do(&scan).Outcome.Code, name)
 	}
 }
+
+func TestAMoveDoesNotWaitForAPileOfUnfinishedScans(t *testing.T) {
+	for name, meanwhile := range map[string]func(*rig){"one leader": func(*rig) {}, "new leaders": func(r *rig) { r.restart() }} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.raiseVersion()
+			r.reach(wire.Version4)
+			for key := range 3 {
+				large := encode("a", key, bytes.Repeat([]byte{1}, 6000))
+				r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: large}}}}))
+			}
+			pattern := encode("a", tuple.Int, tuple.Bytes)
+			var report command.Readers
+			var cursors [][]byte
+			for round := range 80 {
+				cursors = append(cursors, r.do(&command.Scan{Query: queryOf(pattern), Max: 1}).Cursor)
+				at, _ := command.ReadCursor(cursors[round])
+				report.Views = append(report.Views, at.View)
+				slices.Sort(report.Views)
+				meanwhile(r)
+				r.host.MemoryBytes = 8 << 20
+				r.do(&report)
+				move := r.do(r.request(moveTo(uint8(1+round%2), pattern, 3)))
+				require.EqualValues(t, 3, move.Outcome.Count, "the move waits in round %d", round)
+				r.pass(time.Second, 100*time.Millisecond)
+			}
+			paused := r.do(&command.Scan{Query: queryOf(pattern), Max: 1, Cursor: cursors[len(cursors)-6]})
+			require.EqualValues(t, 1, paused.Outcome.Count, "a scan that has paused for 6 s goes on")
+		})
+	}
+}
