@@ -14,7 +14,15 @@ with Cluster(nodes=1, shards=1) as c:
     commands = {
         "wait": ["wait", '("dock", ?int)'],
         "wait --after": ["wait", '("score", ?int)', "--after", '("dock", ?int)'],
-        "work --after": ["work", '("score", ?int)', "--until-done", "--after", '("dock", ?int)', "--", "true"],
+        "work --after": [
+            "work",
+            '("score", ?int)',
+            "--until-done",
+            "--after",
+            '("dock", ?int)',
+            "--",
+            "true",
+        ],
     }
     waits = {name: c.spawn(*args) for name, args in commands.items()}
     time.sleep(4)
@@ -23,4 +31,7 @@ with Cluster(nodes=1, shards=1) as c:
     c.cli("work", '("dock", ?int)', "--until-done", "--", "sh", "-c", r'echo "(\"score\", $1)"')
     codes = [p.wait(60) for p in waits.values()]
     left = h.must("count", pattern=["score", INT])["waiting"]
-    verdict(not early and not left, f"ended before the first job: {early}; codes {codes}; {left} jobs of the second stage never ran")
+    verdict(
+        not early and not left,
+        f"ended before the first job: {early}; codes {codes}; {left} jobs of the second stage never ran",
+    )

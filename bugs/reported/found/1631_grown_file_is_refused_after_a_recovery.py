@@ -23,8 +23,13 @@ with Cluster(shards=4) as c:
         c.cli("recover")
         assert c.cli("recover", "--accept-loss").returncode == 0
         for i in 1, 2:
-            c.start(i, "--listen", c.addrs[i], "--memory-dir", c.dir / f"mem{i}", "--join", c.addrs[0])
+            c.start(
+                i, "--listen", c.addrs[i], "--memory-dir", c.dir / f"mem{i}", "--join", c.addrs[0]
+            )
         assert c.ready(90)
     assert load(100) == (0, 100)
     code, count = load(110)
-    verdict((code, count) == (0, 110), f"the grown file exits with {code}; its 110 rows end as {count} tuples")
+    verdict(
+        (code, count) == (0, 110),
+        f"the grown file exits with {code}; its 110 rows end as {count} tuples",
+    )
