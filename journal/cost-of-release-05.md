@@ -28,6 +28,28 @@ Commit 46608a10 was timed on a quieter host, after one warm-up of each. Every ru
 
 Loops of empty jobs are 29% slower, and no run overlaps. Nobody has looked for the fix that costs this. All three comparisons took about 9 core-hours.
 
+Commit 17300428 has the release's servers, but for the fix of 1613. These are three alternated runs each, with no warm-up, and all verified their results. The last two rows are from `work_rate.py --cores 6`.
+
+| Work | 5b892d3d, a second | 17300428, a second |
+|---|--:|--:|
+| The first row's | 383,000, 868,000, 898,000 | 539,000, 812,000, 758,000 |
+| The second row's, for 20 s | 158,000, 159,000, 145,000 | 153,000, 153,000, 146,000 |
+| The third row's | 213,000, 208,000, 212,000 | 211,000, 203,000, 205,000 |
+| Python's `work` in four processes | 94,000, 86,000, 83,000 | 94,000, 89,000, 82,000 |
+| Scripts of 250 ms in eight slots | 30.4, 30.4, 30.4 | 29.5, 29.4, 29.3 |
+
+The medians differ by -13%, -4%, -4%, +4% and -3%. In the second row, 99% of waits took up to 21, 19 and 31 ms before, and 30, 31 and 31 ms after.
+
+A million slots ran at f12d6fe5, before the fixes that are numbered from 1500, with `fleet --slots 1000000 --duration 3m --preempt 30 --kill-leader`. Every run counted each job once.
+
+| Figure | 5b892d3d | f12d6fe5 |
+|---|--:|--:|
+| Paid time lost, % | 11.8, 0.49, 0.60 | 0.87, 0.97, 0.65 |
+| Longest wait for a job, s | 28.4, 1.3, 1.3 | 3.0, 3.2, 2.8 |
+| Servers' time for each job, µs | 100, 80, 79 | 83, 83, 82 |
+
+The first run of 5b892d3d had a contended host. The longer wait is not explained. All comparisons together took about 28 core-hours.
+
 These costs come from single runs on busy cores, and have not been timed in that way:
 
 | Work | Cost |

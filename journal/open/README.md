@@ -33,14 +33,388 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1213 | Hang | [Open](1213-script-waits-for-its-witness.md) |
 | 1387 | Hang | [Open](1387-report-waits-behind-a-refused-result.md) |
 | 1424 | Hang | [Open](1424-cancel-of-noted-jobs.md) |
-| 1216 | Other | Open |
-| 1452 | Other | Open |
+| 1216 | Other | [Open](1213-script-waits-for-its-witness.md) |
+| 1452 | Other | [Open](1452-strangers-wait-for-results.md) |
 | 1584 | Other | [Open](1584-hook-reads-its-own-table.md) |
 | 1588 | Other | [Open](1588-callable-warning-hook.md) |
 | 1594 | Other | [Open](1594-interrupted-cap-bars-claims.md) |
 | 1631 | Other | [Open](1631-grown-file-refused-after-a-recovery.md) |
 | 1648 | Other | [Open](1648-stored-seed-of-an-own-generator.md) |
 | 1660 | Other | [Open](1660-claims-pass-the-memory-with-cgo.md) |
+| 460 | Security | Fixed, and tried by a tester; `export` now refuses such text, so the original case, which forbids a refusal, fails |
+| 760 | Security | Fixed, and tried by a tester |
+| 823 | Other | Fixed, and tried by a tester; its case passes, but the fixer never saw the compaction's error itself |
+| 900 | Loss | Fixed, and tried by a tester |
+| 901 | Wrong answer | Fixed, and tried by a tester |
+| 902 | Wrong answer | Fixed, and tried by a tester |
+| 903 | Wrong answer | Fixed, and tried by a tester |
+| 904 | Wrong answer | Fixed, and tried by a tester |
+| 905 | Wrong answer | Fixed, and tried by a tester |
+| 906 | Wrong answer | Fixed, and tried by a tester |
+| 907 | Wrong answer | Fixed, and tried by a tester |
+| 908 | Loss | Fixed, and tried by a tester |
+| 909 | Loss, Wrong answer | Fixed, and tried by a tester |
+| 910 | Loss | Fixed, and tried by a tester |
+| 911 | Wrong answer, Hang | Fixed, and tried by a tester |
+| 912 | Loss | Fixed, and tried by a tester |
+| 913 | Loss | Fixed, and tried by a tester |
+| 914 | Wrong answer | Fixed, and tried by a tester |
+| 915 | Wrong answer | Fixed, and tried by a tester |
+| 916 | Wrong answer | Fixed, and tried by a tester |
+| 917 | Wrong answer | Fixed, and tried by a tester |
+| 918 | Wrong answer | Fixed, and tried by a tester |
+| 919 | Wrong answer | Fixed, and tried by a tester |
+| 920 | Wrong answer | Fixed, and tried by a tester |
+| 921 | Wrong answer | Fixed, and tried by a tester |
+| 922 | Wrong answer | Fixed, and tried by a tester |
+| 923 | Loss | Fixed, and tried by a tester |
+| 924 | Wrong answer | Fixed, and tried by a tester |
+| 925 | Wrong answer | Fixed, and tried by a tester |
+| 927 | Wrong answer | Fixed, and tried by a tester |
+| 929 | Loss | Fixed, and tried by a tester |
+| 930 | Loss | Fixed, and tried by a tester |
+| 931 | Loss | Fixed, and tried by a tester |
+| 932 | Wrong answer | Fixed, and tried by a tester |
+| 933 | Wrong answer | Fixed, and tried by a tester |
+| 934 | Loss | Fixed, and tried by a tester |
+| 935 | Loss | Fixed, and tried by a tester |
+| 936 | Loss | Fixed, and tried by a tester |
+| 937 | Wrong answer | Fixed, and tried by a tester |
+| 938 | Wrong answer | Fixed, and tried by a tester |
+| 939 | Loss | Fixed, and tried by a tester |
+| 940 | Wrong answer | Fixed, and tried by a tester |
+| 942 | Wrong answer | Fixed, and tried by a tester |
+| 943 | Wrong answer | Fixed, and tried by a tester |
+| 944 | Wrong answer | Fixed, and tried by a tester |
+| 945 | Wrong answer | Fixed, and tried by a tester |
+| 946 | Wrong answer | Fixed, and tried by a tester |
+| 947 | Wrong answer | Fixed, and tried by a tester |
+| 948 | Wrong answer | Fixed, and tried by a tester |
+| 949 | Wrong answer | Fixed, and tried by a tester |
+| 950 | Loss | Fixed, and tried by a tester |
+| 951 | Loss | Fixed, and tried by a tester |
+| 952 | Loss | Fixed, and tried by a tester |
+| 953 | Loss | Fixed, and tried by a tester |
+| 954 | Loss | Fixed, and tried by a tester |
+| 955 | Wrong answer | Fixed, and tried by a tester |
+| 956 | Hang | Fixed, and tried by a tester |
+| 957 | Hang | Fixed, and tried by a tester |
+| 958 | Hang | Fixed, and tried by a tester |
+| 959 | Hang | Fixed, and tried by a tester |
+| 960 | Hang | Fixed, and tried by a tester |
+| 961 | Hang | Fixed, and tried by a tester |
+| 962 | Hang | Fixed, and tried by a tester |
+| 963 | Other | Fixed, and tried by a tester |
+| 964 | Other | Fixed, and tried by a tester |
+| 965 | Loss | Fixed, and tried by a tester |
+| 966 | Loss | Fixed, and tried by a tester |
+| 967 | Loss | Fixed, and tried by a tester |
+| 968 | Loss | Fixed, and tried by a tester |
+| 969 | Loss | Fixed, and tried by a tester |
+| 970 | Wrong answer | Fixed, and tried by a tester |
+| 971 | Wrong answer | Fixed, and tried by a tester |
+| 972 | Wrong answer | Fixed, and tried by a tester |
+| 973 | Wrong answer | Fixed, and tried by a tester |
+| 974 | Wrong answer | Fixed, and tried by a tester |
+| 975 | Wrong answer | Fixed, and tried by a tester |
+| 976 | Wrong answer | Fixed, and tried by a tester |
+| 977 | Wrong answer | Fixed, and tried by a tester |
+| 978 | Wrong answer | Fixed, and tried by a tester |
+| 979 | Wrong answer | Fixed, and tried by a tester |
+| 980 | Wrong answer | Fixed, and tried by a tester |
+| 981 | Wrong answer | Fixed, and tried by a tester |
+| 982 | Hang | Fixed, and tried by a tester |
+| 983 | Hang | Fixed, and tried by a tester |
+| 984 | Other | Fixed, and tried by a tester |
+| 985 | Other | Fixed, and tried by a tester |
+| 986 | Loss | Fixed, and tried by a tester |
+| 987 | Wrong answer | Fixed, and tried by a tester |
+| 988 | Wrong answer | Fixed, and tried by a tester |
+| 989 | Wrong answer | Fixed, and tried by a tester |
+| 990 | Security | Fixed, and tried by a tester |
+| 991 | Security, Wrong answer | Fixed, and tried by a tester |
+| 992 | Security | Fixed, and tried by a tester |
+| 993 | Security | Fixed, and tried by a tester |
+| 994 | Security | Fixed, and tried by a tester |
+| 995 | Security | Fixed, and tried by a tester |
+| 996 | Security | Fixed, and tried by a tester |
+| 997 | Other | Fixed, and tried by a tester |
+| 998 | Other | Fixed, and tried by a tester |
+| 999 | Hang | Fixed, and tried by a tester |
+| 1000 | Wrong answer | Fixed, and tried by a tester |
+| 1001 | Hang | Fixed, and tried by a tester |
+| 1002 | Hang | Fixed, and tried by a tester |
+| 1003 | Hang | Fixed, and tried by a tester |
+| 1004 | Hang | Fixed, and tried by a tester |
+| 1005 | Hang | Fixed, and tried by a tester |
+| 1006 | Hang | Fixed, and tried by a tester |
+| 1007 | Hang | Fixed, and tried by a tester |
+| 1008 | Hang | Fixed, and tried by a tester |
+| 1010 | Hang | Fixed, and tried by a tester |
+| 1011 | Hang | Fixed, and tried by a tester |
+| 1012 | Other | Fixed, and tried by a tester |
+| 1013 | Other | Fixed, and tried by a tester |
+| 1014 | Hang | Fixed, and tried by a tester |
+| 1015 | Hang | Fixed, and tried by a tester; links of 1 Mbit/s behind queues of 1.6 s still stalled once |
+| 1016 | Hang | Fixed, and tried by a tester |
+| 1017 | Hang | Fixed, and tried by a tester |
+| 1018 | Hang | Fixed, and tried by a tester |
+| 1019 | Other | Fixed, and tried by a tester |
+| 1020 | Other | Fixed, and tried by a tester |
+| 1021 | Other | Fixed, and tried by a tester |
+| 1022 | Hang | Fixed, and tried by a tester |
+| 1023 | Hang | Fixed, and tried by a tester |
+| 1024 | Hang | Fixed, and tried by a tester |
+| 1025 | Hang | Fixed, and tried by a tester |
+| 1026 | Hang | Fixed, and tried by a tester |
+| 1027 | Hang | Fixed, and tried by a tester |
+| 1028 | Hang | Fixed, and tried by a tester |
+| 1029 | Hang | Fixed, and tried by a tester |
+| 1030 | Hang | Fixed, and tried by a tester |
+| 1031 | Hang | Fixed, and tried by a tester |
+| 1032 | Hang | Fixed, and tried by a tester |
+| 1033 | Wrong answer | Fixed, and tried by a tester |
+| 1034 | Wrong answer | Fixed, and tried by a tester |
+| 1035 | Wrong answer | Fixed, and tried by a tester |
+| 1036 | Other | Fixed, and tried by a tester |
+| 1037 | Other | Fixed, and tried by a tester |
+| 1038 | Other | Fixed, and tried by a tester |
+| 1039 | Other | Fixed, and tried by a tester |
+| 1040 | Other | Fixed, and tried by a tester |
+| 1041 | Wrong answer | Fixed, and tried by a tester |
+| 1042 | Wrong answer | Fixed, and tried by a tester |
+| 1043 | Wrong answer | Fixed, and tried by a tester |
+| 1044 | Wrong answer | Fixed, and tried by a tester |
+| 1045 | Wrong answer | Fixed, and tried by a tester |
+| 1046 | Wrong answer | Fixed, and tried by a tester; two small symptoms were only reworded |
+| 1047 | Other | Fixed, and tried by a tester |
+| 1100 | Loss | Fixed, and tried by a tester |
+| 1101 | Other | Fixed, and tried by a tester |
+| 1102 | Loss | Fixed, and tried by a tester |
+| 1103 | Loss | Fixed, and tried by a tester |
+| 1104 | Wrong answer | Fixed, and tried by a tester |
+| 1105 | Loss | Fixed, and tried by a tester |
+| 1106 | Wrong answer | Fixed, and tried by a tester |
+| 1107 | Loss | Fixed, and tried by a tester |
+| 1108 | Other | Fixed, and tried by a tester |
+| 1109 | Wrong answer | Fixed, and tried by a tester |
+| 1110 | Security | Fixed, and tried by a tester; answers of up to 4 KiB stay uncounted |
+| 1111 | Other | Fixed, and tried by a tester |
+| 1112 | Other | Fixed, and tried by a tester; the libraries gained `acknowledge`, without which its finder's case still fails |
+| 1113 | Other | Fixed, and tried by a tester |
+| 1120 | Loss | Fixed, and tried by a tester |
+| 1121 | Loss | Fixed, and tried by a tester |
+| 1122 | Hang | Fixed, and tried by a tester |
+| 1123 | Other | Fixed, and tried by a tester |
+| 1130 | Loss | Fixed, and tried by a tester |
+| 1131 | Loss | Fixed, and tried by a tester |
+| 1132 | Hang | Fixed, and tried by a tester |
+| 1133 | Other | Fixed, and tried by a tester |
+| 1141 | Other | Fixed, and tried by a tester |
+| 1142 | Other | Fixed, and tried by a tester |
+| 1143 | Other | Fixed, and tried by a tester |
+| 1144 | Loss | Fixed, and tried by a tester |
+| 1145 | Other | Fixed, and tried by a tester |
+| 1146 | Other | Fixed, and tried by a tester |
+| 1147 | Wrong answer | Fixed, and tried by a tester |
+| 1148 | Hang | Fixed, and tried by a tester |
+| 1150 | Loss | Fixed, and tried by a tester |
+| 1151 | Wrong answer | Fixed, and tried by a tester |
+| 1152 | Wrong answer | Fixed, and tried by a tester |
+| 1153 | Wrong answer | Fixed, and tried by a tester |
+| 1154 | Wrong answer | Fixed, and tried by a tester |
+| 1155 | Hang | Fixed, and tried by a tester |
+| 1156 | Wrong answer | Fixed, and tried by a tester |
+| 1157 | Wrong answer | Fixed, and tried by a tester |
+| 1158 | Wrong answer | Fixed, and tried by a tester |
+| 1159 | Wrong answer | Fixed, and tried by a tester |
+| 1160 | Wrong answer | Fixed, and tried by a tester |
+| 1162 | Hang | Fixed, and tried by a tester |
+| 1163 | Other | Fixed, and tried by a tester |
+| 1165 | Other | Fixed, and tried by a tester |
+| 1166 | Other | Fixed, and tried by a tester |
+| 1167 | Loss | Fixed, and tried by a tester |
+| 1168 | Security | Fixed, and tried by a tester |
+| 1169 | Other | Fixed, and tried by a tester |
+| 1170 | Loss | Fixed, and tried by a tester |
+| 1171 | Loss | Fixed, and tried by a tester |
+| 1172 | Loss | Fixed, and tried by a tester |
+| 1173 | Wrong answer | Fixed, and tried by a tester |
+| 1174 | Wrong answer | Fixed, and tried by a tester |
+| 1175 | Loss | Fixed, and tried by a tester |
+| 1176 | Loss | Fixed, and tried by a tester |
+| 1177 | Wrong answer | Fixed, and tried by a tester |
+| 1178 | Other | Fixed, and tried by a tester |
+| 1179 | Hang | Fixed, and tried by a tester |
+| 1180 | Loss | Fixed, and tried by a tester |
+| 1181 | Loss | Fixed, and tried by a tester |
+| 1182 | Loss | Fixed, and tried by a tester |
+| 1183 | Loss | Fixed, and tried by a tester |
+| 1184 | Loss | Fixed, and tried by a tester; if no survivor knows that the cap was lifted, `recover` can only list it |
+| 1185 | Other | Fixed, and tried by a tester |
+| 1186 | Wrong answer | Fixed, and tried by a tester |
+| 1187 | Hang | Fixed, and tried by a tester |
+| 1188 | Loss | Fixed, and tried by a tester |
+| 1189 | Other | Fixed, and tried by a tester |
+| 1190 | Wrong answer | Fixed, and tried by a tester |
+| 1193 | Wrong answer | Fixed, and tried by a tester |
+| 1194 | Wrong answer | Fixed, and tried by a tester; each call gets a seed derived from the program's, so its finder's case, which asks for the plain call's number, fails |
+| 1195 | Loss | Fixed, and tried by a tester |
+| 1196 | Hang | Fixed, and tried by a tester |
+| 1197 | Hang | Fixed, and tried by a tester |
+| 1200 | Hang | Fixed, and tried by a tester |
+| 1201 | Hang | Fixed, and tried by a tester |
+| 1202 | Hang | Fixed, and tried by a tester |
+| 1210 | Other | Fixed, and tried by a tester |
+| 1211 | Other | Fixed, and tried by a tester |
+| 1212 | Loss | Fixed, and tried by a tester |
+| 1214 | Other | Fixed, and tried by a tester |
+| 1215 | Loss | Fixed, and tried by a tester |
+| 1220 | Loss | Fixed, and tried by a tester |
+| 1230 | Other | Fixed, and tried by a tester |
+| 1231 | Wrong answer | Fixed, and tried by a tester |
+| 1232 | Hang | Fixed, and tried by a tester |
+| 1233 | Wrong answer | Fixed, and tried by a tester |
+| 1234 | Wrong answer | Fixed, and tried by a tester |
+| 1235 | Security | Fixed, and tried by a tester |
+| 1236 | Wrong answer | Fixed, and tried by a tester |
+| 1237 | Hang | Fixed, and tried by a tester |
+| 1238 | Wrong answer | Fixed, and tried by a tester |
+| 1239 | Hang | Fixed, and tried by a tester |
+| 1240 | Other | Fixed, and tried by a tester |
+| 1241 | Wrong answer | Fixed, and tried by a tester |
+| 1242 | Other | Fixed, and tried by a tester |
+| 1243 | Wrong answer | Fixed, and tried by a tester; `load` now refuses the ambiguous file, so the original case, which forbids a refusal, fails |
+| 1250 | Wrong answer | Fixed, and tried by a tester |
+| 1251 | Wrong answer | Fixed, and tried by a tester |
+| 1252 | Wrong answer | Fixed, and tried by a tester |
+| 1253 | Other | Fixed, and tried by a tester |
+| 1254 | Other | Fixed, and tried by a tester |
+| 1255 | Other | Fixed, and tried by a tester |
+| 1256 | Wrong answer | Fixed, and tried by a tester |
+| 1257 | Wrong answer | Fixed, and tried by a tester |
+| 1258 | Wrong answer | Fixed, and tried by a tester |
+| 1260 | Loss | Fixed, and tried by a tester |
+| 1261 | Wrong answer | Fixed, and tried by a tester |
+| 1262 | Other | Fixed, and tried by a tester; spaces that are older than the recovery are still refused |
+| 1263 | Hang | Fixed, and tried by a tester |
+| 1264 | Hang | Fixed, and tried by a tester |
+| 1265 | Wrong answer | Fixed, and tried by a tester |
+| 1266 | Wrong answer | Fixed, and tried by a tester |
+| 1267 | Hang | Fixed, and tried by a tester |
+| 1270 | Other | Fixed, and tried by a tester |
+| 1280 | Wrong answer | Fixed, and tried by a tester |
+| 1281 | Hang | Fixed, and tried by a tester |
+| 1282 | Security | Fixed, and tried by a tester |
+| 1290 | Wrong answer | Fixed, and tried by a tester |
+| 1291 | Wrong answer | Fixed, and tried by a tester |
+| 1292 | Loss | Fixed, and tried by a tester |
+| 1293 | Security | Fixed, and tried by a tester |
+| 1294 | Wrong answer | Fixed, and tried by a tester |
+| 1295 | Other | Fixed, and tried by a tester |
+| 1296 | Loss | Fixed, and tried by a tester |
+| 1300 | Hang | Fixed, and tried by a tester |
+| 1301 | Hang | Fixed, and tried by a tester |
+| 1302 | Hang | Fixed, and tried by a tester |
+| 1303 | Hang | Fixed, and tried by a tester |
+| 1304 | Hang | Fixed, and tried by a tester |
+| 1305 | Hang | Fixed, and tried by a tester |
+| 1306 | Hang | Fixed, and tried by a tester |
+| 1307 | Hang | Fixed, and tried by a tester |
+| 1308 | Hang | Fixed, and tried by a tester |
+| 1310 | Loss | Fixed, and tried by a tester |
+| 1330 | Other | Fixed, and tried by a tester |
+| 1340 | Security | Fixed, and tried by a tester |
+| 1341 | Security | Fixed, and tried by a tester |
+| 1342 | Hang | Fixed, and tried by a tester |
+| 1350 | Other | Fixed, and tried by a tester |
+| 1360 | Wrong answer | Fixed, and tried by a tester |
+| 1361 | Wrong answer | Fixed, and tried by a tester |
+| 1362 | Other | Fixed, and tried by a tester |
+| 1363 | Other | Fixed, and tried by a tester |
+| 1364 | Wrong answer | Fixed, and tried by a tester |
+| 1365 | Wrong answer | Fixed, and tried by a tester |
+| 1366 | Wrong answer | Fixed, and tried by a tester |
+| 1367 | Other | Fixed, and tried by a tester |
+| 1368 | Other | Fixed, and tried by a tester |
+| 1369 | Wrong answer | Fixed, and tried by a tester |
+| 1370 | Wrong answer | Fixed, and tried by a tester |
+| 1371 | Wrong answer | Fixed, and tried by a tester |
+| 1372 | Other | Fixed, and tried by a tester |
+| 1373 | Other | Fixed, and tried by a tester |
+| 1374 | Wrong answer | Fixed, and tried by a tester |
+| 1375 | Loss | Fixed, and tried by a tester |
+| 1376 | Wrong answer | Fixed, and tried by a tester |
+| 1377 | Wrong answer | Fixed, and tried by a tester |
+| 1378 | Other | Fixed, and tried by a tester |
+| 1379 | Wrong answer | Fixed, and tried by a tester |
+| 1380 | Wrong answer | Fixed, and tried by a tester |
+| 1381 | Wrong answer | Fixed, and tried by a tester |
+| 1382 | Hang | Fixed, and tried by a tester |
+| 1383 | Hang | Fixed, and tried by a tester |
+| 1384 | Hang | Fixed, and tried by a tester |
+| 1385 | Hang | Fixed, and tried by a tester |
+| 1386 | Hang | Fixed, and tried by a tester |
+| 1420 | Wrong answer | Fixed, and tried by a tester |
+| 1421 | Hang | Fixed, and tried by a tester |
+| 1422 | Hang | Fixed, and tried by a tester |
+| 1423 | Hang | Fixed, and tried by a tester |
+| 1430 | Wrong answer | Fixed, and tried by a tester |
+| 1431 | Wrong answer | Fixed, and tried by a tester |
+| 1432 | Other | Fixed, and tried by a tester |
+| 1433 | Other | Fixed, and tried by a tester |
+| 1434 | Wrong answer | Fixed, and tried by a tester; it goes by time, so a freeze of under half a second is missed |
+| 1440 | Loss | Fixed, and tried by a tester |
+| 1441 | Hang | Fixed, and tried by a tester |
+| 1450 | Wrong answer | Fixed, and tried by a tester |
+| 1451 | Wrong answer | Fixed, and tried by a tester |
+| 1453 | Other | Fixed, and tried by a tester |
+| 1454 | Wrong answer | Fixed, and tried by a tester |
+| 1455 | Wrong answer | Fixed, and tried by a tester |
+| 1456 | Wrong answer | Fixed, and tried by a tester |
+| 1460 | Hang | Fixed, and tried by a tester |
+| 1470 | Wrong answer | Fixed, and tried by a tester |
+| 1471 | Wrong answer | Fixed, and tried by a tester |
+| 1472 | Wrong answer | Fixed, and tried by a tester |
+| 1500 | Loss | Fixed, and tried by a tester |
+| 1501 | Other | Fixed, and tried by a tester |
+| 1521 | Loss | Fixed, and tried by a tester |
+| 1522 | Wrong answer | Fixed, and tried by a tester |
+| 1523 | Wrong answer | Fixed, and tried by a tester |
+| 1525 | Wrong answer | Fixed, and tried by a tester |
+| 1526 | Wrong answer | Fixed, and tried by a tester |
+| 1540 | Other | Fixed, and tried by a tester |
+| 1541 | Other | Fixed, and tried by a tester |
+| 1542 | Hang | Fixed, and tried by a tester |
+| 1560 | Loss | Fixed; awaits a tester |
+| 1561 | Wrong answer | Fixed; awaits a tester |
+| 1562 | Wrong answer | Fixed, and tried by a tester |
+| 1563 | Other | Fixed, and tried by a tester |
+| 1570 | Wrong answer | Fixed, and tried by a tester |
+| 1573 | Wrong answer | Fixed, and tried by a tester |
+| 1581 | Wrong answer | Fixed, and tried by a tester |
+| 1582 | Wrong answer | Fixed, and tried by a tester |
+| 1583 | Wrong answer | Fixed, and tried by a tester |
+| 1585 | Wrong answer | Fixed; awaits a tester |
+| 1586 | Other | Fixed; awaits a tester |
+| 1587 | Wrong answer | Fixed; awaits a tester |
+| 1590 | Wrong answer | Fixed, and tried by a tester |
+| 1591 | Wrong answer | Fixed, and tried by a tester |
+| 1592 | Other | Fixed, and tried by a tester |
+| 1593 | Wrong answer | Fixed, and tried by a tester |
+| 1610 | Hang | Fixed, and tried by a tester |
+| 1611 | Hang | Fixed, and tried by a tester |
+| 1612 | Hang | Fixed, and tried by a tester |
+| 1613 | Hang | Fixed; awaits a tester |
+| 1630 | Wrong answer | Fixed, and tried by a tester |
+| 1640 | Other | Fixed; awaits a tester |
+| 1641 | Wrong answer | Fixed; awaits a tester |
+| 1642 | Other | Fixed; awaits a tester |
+| 1643 | Wrong answer | Fixed; awaits a tester |
+| 1644 | Wrong answer | Fixed; awaits a tester |
+| 1645 | Other | Fixed; awaits a tester |
+| 1646 | Other | Fixed; awaits a tester |
+| 1650 | Wrong answer | Fixed; awaits a tester |
 
 ## Promises that changed
 
