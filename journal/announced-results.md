@@ -12,7 +12,7 @@ Nothing is logged, and every failure falls back on idling. `models/announcements
 - So the worker stops the job beside a result that takes longer, and hands it back. That job has run for under four seconds. Half a second after a result is due, its slot starts no more jobs, so short ones are never stopped.
 - A library in a container cannot reach the gate either. Its connection is younger than the announcement, so other requests wait only for those that are older than their connections.
 - A restart forgets announcements. A file in the data folder has their spaces, names and types, and the next process waits those out.
-- A take that has matches enough does not wait. Otherwise a collector would make one request a second. A library's `inp` of one tuple runs as an `in` while a match is announced, and an `rdp` holds back its "none".
+- A take that has matches enough does not wait. Otherwise a collector would make one request a second. A library's `rdp` only holds back its "none". Its `inp` waits, since [running it as an `in` lost tuples](bugs/1690-dead-inp-takes-a-later-result.md).
 
 ## Numbers
 

@@ -100,9 +100,10 @@ func (c *Client) awaitsAnnounced(r *Request) bool {
 }
 
 // wantsOne reports whether further matches make no difference to a request that has one.
+// It leaves out an inp, whose "none" a shard would record, and which must not wait there for a client that may die.
 func (r *Request) wantsOne() bool {
 	switch r.Op {
-	case wire.OpIn, wire.OpInp, wire.OpRd, wire.OpRdp, wire.OpGetPiece:
+	case wire.OpIn, wire.OpRd, wire.OpRdp, wire.OpGetPiece:
 		return r.Max <= 1 && r.askedArea == wire.Waiting
 	default:
 		return false
@@ -120,14 +121,6 @@ func (r *Request) blockIfAnnounced() {
 		again = func() { r.runAs(new(directedRead)) }
 	case *openRead:
 		again = func() { r.runAs(new(openRead)) }
-	case *directedTake: // Its shard takes this for a copy, and so repeats what the first may just have won.
-		again = func() { r.runAs(&directedTake{isRecorded: o.isRecorded}) }
-	case *openTake:
-		again = func() {
-			if o.pool != nil { // Otherwise it becomes a prober when it joins one.
-				o.pool.addProber(o)
-			}
-		}
 	case *valueRequest:
 		again = func() { r.runAs(&valueRequest{shard: o.shard, command: o.command}) }
 	default:

@@ -20,27 +20,35 @@ func sendBesideAnnouncement(t *testing.T, op wire.Op) (*rig, *worker) {
 	return r, w
 }
 
-func TestAProbeTakesAStoredMatchWithoutAwaitingAnAnnouncedOne(t *testing.T) {
+func TestAnInpLeavesNoWaiterAtItsShardWhileAMatchIsAnnounced(t *testing.T) {
 	r, w := sendBesideAnnouncement(t, wire.OpInp)
-	_, call := expectCall[*command.Take](r)
-	call.answer(found(encode("result"), 1))
-	require.EqualValues(t, 1, w.expectReply().Count)
-}
-
-func TestAProbeSaysNoneOnlyOnceNoMatchIsAnnounced(t *testing.T) {
-	r, w := sendBesideAnnouncement(t, wire.OpInp)
-	first, _ := expectCall[*command.Take](r)
-	require.Equal(t, command.Wait, first.IfNone)
 	r.pass(time.Second)
 	r.expectNoCall()
 
 	r.expectsOuts = false
 	r.pass(time.Second / 10)
-	second, call := expectCall[*command.Take](r)
-	require.Equal(t, command.Probe, second.IfNone)
-	require.Equal(t, first.Request, second.Request, "the shard must run only one of them")
+	take, call := expectCall[*command.Take](r)
+	require.Equal(t, command.Probe, take.IfNone)
 	call.answer(status(command.None))
 	require.Zero(t, w.expectReply().Count)
+}
+
+func TestANamedOpenInpPollsItsHomeOnceAfterAnAnnouncement(t *testing.T) {
+	r := newRig(t, wire.LatestVersion)
+	r.expectsOuts = true
+	r.connect(1).send(wire.Request{Op: wire.OpInp, Name: "id", Pattern: encode(tuple.String)})
+	r.pass(time.Second)
+	r.expectNoCall()
+
+	r.expectsOuts = false
+	r.pass(time.Second / 10)
+	polls := 0
+	for _, call := range r.calls {
+		if call.command.Kind() == command.KindHome {
+			polls++
+		}
+	}
+	require.Equal(t, 1, polls, "a second answer could start an attempt beside an undecided one")
 }
 
 func TestAWaitLooksOnlyOnceNoJobIsAnnounced(t *testing.T) {
@@ -50,24 +58,6 @@ func TestAWaitLooksOnlyOnceNoJobIsAnnounced(t *testing.T) {
 	r.expectsOuts = false
 	r.pass(time.Second / 10)
 	require.NotEmpty(t, r.calls)
-}
-
-func TestANamedProbeKeepsOnePollOfItsHomeAfterAnAnnouncement(t *testing.T) {
-	r := newRig(t, wire.LatestVersion)
-	r.expectsOuts = true
-	r.connect(1).send(wire.Request{Op: wire.OpInp, Name: "id", Pattern: encode(tuple.String)})
-	_, home := expectCall[*command.Home](r)
-	home.answer(status(command.Done))
-	r.pass(homePollEvery / 2)
-	r.expectsOuts = false
-	r.pass(2 * homePollEvery)
-	polls := 0
-	for _, call := range r.calls {
-		if call.command.Kind() == command.KindHome {
-			polls++
-		}
-	}
-	require.Equal(t, 1, polls, "a second answer could start an attempt beside an undecided one")
 }
 
 func TestAReadProbeHoldsBackOnlyItsNone(t *testing.T) {

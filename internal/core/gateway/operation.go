@@ -199,7 +199,7 @@ func (r *Request) batch(asked uint32) uint32 {
 
 // probes reports whether the request ends when there is no match.
 func (r *Request) probes() bool {
-	return r.Op == wire.OpInp && !r.isBlocking || r.Op == wire.OpRdp || r.Op == wire.OpRequeue || r.Op == wire.OpMove
+	return r.Op == wire.OpInp || r.Op == wire.OpRdp || r.Op == wire.OpRequeue || r.Op == wire.OpMove
 }
 
 // lease is the terms of the claims that the request makes. Only a settle can work ahead.
