@@ -41,6 +41,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1631 | Other | [Open](1631-grown-file-refused-after-a-recovery.md) |
 | 1648 | Other | [Open](1648-stored-seed-of-an-own-generator.md) |
 | 1660 | Other | [Open](1660-claims-pass-the-memory-with-cgo.md) |
+| 1685 | Other | [Open](1685-generator-that-pickles-its-attributes.md) |
 | 460 | Security | Fixed, and tried by a tester; `export` now refuses such text, so the original case, which forbids a refusal, fails |
 | 760 | Security | Fixed, and tried by a tester |
 | 823 | Other | Fixed, and tried by a tester; its case passes, but the fixer never saw the compaction's error itself |
@@ -386,8 +387,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1540 | Other | Fixed, and tried by a tester |
 | 1541 | Other | Fixed, and tried by a tester |
 | 1542 | Hang | Fixed, and tried by a tester |
-| 1560 | Loss | Fixed; awaits a tester |
-| 1561 | Wrong answer | Fixed; awaits a tester |
+| 1560 | Loss | Fixed, and tried by a tester |
+| 1561 | Wrong answer | Fixed, and tried by a tester |
 | 1562 | Wrong answer | Fixed, and tried by a tester |
 | 1563 | Other | Fixed, and tried by a tester |
 | 1570 | Wrong answer | Fixed, and tried by a tester |
@@ -395,9 +396,9 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1581 | Wrong answer | Fixed, and tried by a tester |
 | 1582 | Wrong answer | Fixed, and tried by a tester |
 | 1583 | Wrong answer | Fixed, and tried by a tester |
-| 1585 | Wrong answer | Fixed; awaits a tester |
-| 1586 | Other | Fixed; awaits a tester |
-| 1587 | Wrong answer | Fixed; awaits a tester |
+| 1585 | Wrong answer | Fixed, and tried by a tester |
+| 1586 | Other | Fixed, and tried by a tester |
+| 1587 | Wrong answer | Fixed, and tried by a tester |
 | 1590 | Wrong answer | Fixed, and tried by a tester |
 | 1591 | Wrong answer | Fixed, and tried by a tester |
 | 1592 | Other | Fixed, and tried by a tester |
@@ -405,16 +406,22 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1610 | Hang | Fixed, and tried by a tester |
 | 1611 | Hang | Fixed, and tried by a tester |
 | 1612 | Hang | Fixed, and tried by a tester |
-| 1613 | Hang | Fixed; awaits a tester |
+| 1613 | Hang | Fixed, and tried by a tester |
 | 1630 | Wrong answer | Fixed, and tried by a tester |
-| 1640 | Other | Fixed; awaits a tester |
-| 1641 | Wrong answer | Fixed; awaits a tester |
-| 1642 | Other | Fixed; awaits a tester |
-| 1643 | Wrong answer | Fixed; awaits a tester |
+| 1640 | Other | Fixed, and tried by a tester |
+| 1641 | Wrong answer | Fixed, and tried by a tester |
+| 1642 | Other | Fixed, and tried by a tester |
+| 1643 | Wrong answer | Fixed, and tried by a tester |
 | 1644 | Wrong answer | Fixed; awaits a tester |
-| 1645 | Other | Fixed; awaits a tester |
-| 1646 | Other | Fixed; awaits a tester |
-| 1650 | Wrong answer | Fixed; awaits a tester |
+| 1645 | Other | Fixed, and tried by a tester |
+| 1646 | Other | Fixed, and tried by a tester |
+| 1650 | Wrong answer | Fixed, and tried by a tester |
+| 1680 | Crash | Fixed; awaits a tester |
+| 1681 | Wrong answer | Fixed; awaits a tester |
+| 1682 | Other | Fixed; awaits a tester |
+| 1683 | Wrong answer | Fixed; awaits a tester |
+| 1684 | Wrong answer | Fixed; awaits a tester |
+| 1690 | Loss | Fixed; awaits a tester |
 
 ## Promises that changed
 

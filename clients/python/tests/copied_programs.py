@@ -400,6 +400,20 @@ SAME = {
         MODELS = {"a": Model("a")}
         def compute(n): return [each.name for each in Model.every], list(MODELS)
     """,
+    "a growing set that its members' class names": """
+        import dataclasses
+        @dataclasses.dataclass(frozen=True)
+        class Atom:
+            n: int
+            def is_metal(self): return self in METALS
+        METALS = {Atom(3), Atom(4), Atom(11)}
+        def compute(n):
+            new = Atom(19)
+            METALS.add(new)
+            total = sum(each.n for each in METALS)
+            METALS.remove(new)
+            return total
+    """,
     "a graph of hashed nodes in their class": """
         class Node:
             def __init__(self, name): self.name, self.edges, self.near = name, {}, set()
@@ -409,11 +423,32 @@ SAME = {
         a.edges[b], b.edges[a], a.near, b.near = 1, 2, {a, b}, {a}
         def compute(n): return [(e.edges.get(Node("a")), Node("a") in e.near) for e in Node.every]
     """,
+    "a frozenset that its members' class names": """
+        import dataclasses
+        @dataclasses.dataclass(frozen=True)
+        class Atom:
+            n: int
+            def is_metal(self): return self in METALS
+        METALS = [frozenset(map(Atom, range(n, n + 3))) for n in range(100)]
+        def compute(n): return Atom(0) and sum(each.n for group in METALS for each in group)
+    """,
     "many methods that each name an instance": """
         class Unit:
             def __hash__(self): return 1
         for i in range(100): exec(f"U{i} = Unit(); Unit.is{i} = lambda self: self is U{i}")
         def compute(n): return Unit().is7(), U7.is7()
+    """,
+    "a private connection that the constructor makes": """
+        import collections, sqlite3
+        class Memo(collections.defaultdict):
+            def __init__(self, *args):
+                super().__init__(*args)
+                self._db = sqlite3.connect(":memory:")
+            def __missing__(self, key):
+                db = vars(self).get("_db") or sqlite3.connect(":memory:")
+                return db.execute("select ? * 2", (key,)).fetchone()[0]
+        memo = Memo()
+        def compute(n): return memo[n]
     """,
     "private attributes of an array": """
         import numpy
@@ -422,6 +457,26 @@ SAME = {
         grid = numpy.zeros(2).view(Grid)
         grid._unit = 10
         def compute(n): return grid._unit * n
+    """,
+    "a table whose keys cannot be hashed again": """
+        class Mol:
+            def __init__(self, text): self.text, self._key = text, text.upper()
+            def __hash__(self): return hash(self._key)
+            def __getstate__(self): return {"text": self.text}
+            def __setstate__(self, state): self.__init__(**state)
+            def others(self): return [each for each in WEIGHTS if each is not self]
+        WEIGHTS = {Mol("C"): 1, Mol("N"): 2}
+        def compute(n): return Mol("") and sum(len(mol.text) * w for mol, w in WEIGHTS.items())
+    """,
+    "a table whose keys have become equal": """
+        import dataclasses
+        @dataclasses.dataclass(unsafe_hash=True)
+        class Particle:
+            x: int
+            def total(self): return sum(MASSES.values())
+        MASSES = {Particle(1): 1, Particle(2): 2}
+        for each in MASSES: each.x = 0
+        def compute(n): return Particle(0) and sum(MASSES.values())
     """,
     "private slots": """
         class Atom:

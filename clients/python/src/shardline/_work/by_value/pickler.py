@@ -599,7 +599,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return {
             name: each
             for name, each in getattr(value, "__dict__", {}).items()
-            if (are_own or name[0] != "_") and name not in state
+            if name not in state
+            if name[0] != "_" or (are_own and self._first_unsendable(each) is None)
         }
 
     def _is_own(self, value: object) -> bool:
@@ -650,6 +651,10 @@ class _Trial(Pickler):
 
     def reduce_unsendable(self, value: object, trouble: str) -> Reduced:
         raise Unsendable(trouble, value)
+
+    def _first_unsendable(self, value: object) -> object:
+        """Start no trial within a trial, since an attribute may lead back to its owner."""
+        return None
 
 
 def _has_hidden_values(kind: Any) -> bool:

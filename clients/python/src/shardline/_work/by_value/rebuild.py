@@ -19,7 +19,7 @@ from types import CellType, CodeType, FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any
 
 from ..imports import after_import
-from . import unsent
+from . import sets, unsent
 
 if TYPE_CHECKING:
     from .settings import Setting
@@ -212,11 +212,21 @@ def rehash(*tables: Any) -> None:
             members = list(set.__iter__(table))
             set.clear(table)
             set.update(table, members)
+            sets.rehash_order(table)
         elif issubclass(type(table), dict):
             base: Any = OrderedDict if issubclass(type(table), OrderedDict) else dict
             items = list(dict.items(table))  # An OrderedDict's own method would look keys up.
-            base.clear(table)
-            set_items(table, base, items)
+            if _are_distinct([key for key, _ in items]):
+                base.clear(table)
+                set_items(table, base, items)
+
+
+def _are_distinct(keys: list[object]) -> bool:
+    """Keys may have changed since they were added, or lack what `__setstate__` gives them."""
+    try:
+        return len(set(keys)) == len(keys)
+    except Exception:
+        return False
 
 
 def order_subclasses(*siblings: list[type]) -> object:

@@ -38,6 +38,10 @@ class _Set(_Ordered, set[object]):
 class _FrozenSet(_Ordered, frozenset[object]):
     _kind = frozenset
 
+    def __iter__(self) -> Iterator[object]:
+        """Look nothing up, since members may have been added before their class had its hash."""
+        return iter(self._order) if self._order else frozenset.__iter__(self)
+
 
 _Ordered._order = {}
 
@@ -48,6 +52,11 @@ def reduce(value: Any) -> tuple[Any, ...]:
     if isinstance(value, set):
         return _Set, (), members, None, None, _fill
     return _FrozenSet, (members,), members, None, None, _fill
+
+
+def rehash_order(target: object) -> None:
+    if isinstance(target, _Set):
+        target._order = dict.fromkeys(list(target._order))  # A dict would pass on its old hashes.
 
 
 def _fill(target: Any, members: list[object]) -> None:
