@@ -3,5 +3,8 @@
 - **Found by.** A reading by the finder of [bug 1630](../bugs/1630-unknown-past-ends-a-wait.md).
 - **How it showed.** One shard finished jobs in 1,100 bags of a space. `wait B --after A` and `work --until-done --after A` then succeeded before A's first job.
 - **Cause.** A dropped tally of finished jobs makes every past in its space unknown, and an earlier stage with an unknown past counts as begun (`client/loop/done.go`).
-- **What is left.** No fix was tried. The loops of Go and Python could give such a stage its 30 s first, which would delay every late wait in that space.
+- **Why that rule exists.** It mended [bug 350](../bugs/350-stage-after-a-narrow-pattern.md). The past of a narrow pattern, such as `("dock", ?int>=5)`, is unknown in an ordinary space too.
+- **What was tried.** An earlier stage with an unknown past counted as begun only after its 30 s for a first job (`stageNotBegun` and `await` in Go, `_unbegun_of` in Python). Only the Go half was run, once for each figure. Both commands with `--after` then waited, and all 5 jobs of the second stage ran, against none before.
+- **Why it was undone.** In a space with two bags, a late `work --until-done --after '("dock", ?int>=5)'` took 30.2 s instead of 1.1 s. A late `wait` stayed at 0.03 s, since it goes by the bag's past. The case also still failed: its plain `wait` exits with 6 at once, which the manual says and `waitWithAnUnknownPast` requires.
+- **What is left.** Loops could ask for the past of an earlier stage's whole bag, as `pastOfPart` does, and wait the 30 s only if that is unknown too. This was not tried. The case and that test must also agree on the plain `wait`.
 - **Case.** `bugs/reported/found/1596_unknown_past_passes_for_a_begun_stage.py`.
