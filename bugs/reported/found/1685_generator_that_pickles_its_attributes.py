@@ -12,6 +12,7 @@ class Walk(random.Random):
         self.seed(n)
         return self.random()
 with space.executor(processes=1) as executor:
-    print(list(executor.map(Walk(1).run, range(3))) == [Walk(1).run(n) for n in range(3)])
+    try: print(list(executor.map(Walk(1).run, range(3))) == [Walk(1).run(n) for n in range(3)])
+    except Exception as error: print(error)
 """)
 verdict(got == "True", f"the calls gave: {got}")
