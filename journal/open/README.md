@@ -1,6 +1,6 @@
 # The state of every bug
 
-The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3 and 4 at 5b892d3d. Version 5 is not released, and may still change. Some testers only reran a bug's case. The fixes of 1243, 1362 and 1371 were amended after their last tester. A fixed bug's file names any limit that is left.
+The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3, 4 at 5b892d3d and 5 at 28d4a6db, which adds `testdata/release/0.5`. Some testers only reran a bug's case, or ran the mended code without reproducing the bug. A fixed bug's file names any limit that is left.
 
 | Bug | Kind | State |
 |--:|---|---|
@@ -450,8 +450,31 @@ The changelog has each upgrade step.
 | 1243, 1371 | `load` asks for the types of quoted numbers that may be an export's, and refuses a pattern that meets a broken link to a folder. |
 | 1310 | A node that starts beside a rehearsal which it has never met stops. |
 | 1233 | Setting a quota is confirmed only once every shard has it. |
+| 1456 | A `count` or `held` of a script's jobs waits for their announced results. |
+| 1500 | HTTP's `set_bag` refuses an `id`. |
+| 1501 | For about 1% of durations, Python cannot repeat a named request of its older library. |
+| 1560 | `load` refuses a pattern that meets any broken link, unless that is named like a log. |
+| 1581 | Python's `jobs` raises if its space is emptied under a job, even with `keep_going`. |
+| 1592 | The manual now says that claims stop a little late at a quota. They did at 132 to 138% of one, and not at 125%. |
+| 1613 | Beyond 16 idle scans on a shard, a move may end the oldest at once. |
 
-## Checks that failed
+## The checks of the release
+
+| Check | Commit | Outcome |
+|---|---|---|
+| The fault check with default settings, on eight cores | Before and after 1610 to 1612 | **Failed** its bound of 5 s, after 476 and 492 s. It has not run since 1613. |
+| The same for 30 minutes with `--max-stall 60s`, only to cover the other promises; seed 2069715757, no Python | 17300428 | No violation in 4.6 million requests and 196 faults. **Twelve stalls passed 5 s,** and the longest took 7.9 s. Nine were moves, two `top`s and one a scan. |
+| [The second checker's whole plan](../record-of-release-05.md) | 17300428 | **Failed,** with no loss or wrong answer. Five requests took up to 5.3 s. Its three mistakes of its own, 1670 to 1672, are not mended. |
+| The simulation | 635fd88c and 17300428 | All 600 seeds from 8100001 passed, and all 2,000 from 8200001. |
+| Planted bugs | 635fd88c | 272 of 277 were caught. The other five were planted anew, and then caught. |
+| The cases of earlier bugs and of sections F and H, with the long ones | 635fd88c | **Nine of 366 failed.** Five show 88, 89 and 1009, one became 1660, and one is the unedited `work_ends_wrongly`. `update_reads_whole_bag_on_the_loop` and `reconnecting_holders_swamp_the_leader` each passed one later run on quieter cores. |
+| Those of sections A to E and G | 56ff48b2 | 170 of 171 passed. **941's failed.** |
+| [A million slots](../cost-of-release-05.md), with preemption and a killed server | f12d6fe5 | Each job counted once, in all three runs. |
+| Upgrades of a running 0.4 under load, with its libraries | db703777 to 014a05da | Seven were exact. In an eighth, the tester's check of a watch hung, probably by its own race. |
+| `TestARollingUpgrade` | 3954cb38 | **Failed once,** and its output was lost. About 45 later runs passed, and no cause is known. |
+| The demo in a fresh clone, and campaigns from a wheel and a git URL | cb273101 | Passed |
+
+## Earlier checks that failed
 
 All of these ran beside other work. Unless a row names its cores, there were about two runnable threads for each.
 
@@ -477,7 +500,7 @@ All of these ran beside other work. Unless a row names its cores, there were abo
 
 ## Still to do
 
-- The fault check for 30 minutes, 2,000 seeds, all planted bugs, a million slots, and a record of requests after the last fix.
+- The long checks after the fixes of 1613, 1631, 1680 to 1684 and 1690.
 - Spin models of left-out nodes and of mending values. Six other models were written after their code.
 - About 30 new tests were never seen to fail without their fixes, among them those of 900, 905, 912, 914, 917 to 920, 925, 929, 938, 940, 992 to 995 and 1002 to 1004. Their bugs' cases did fail before.
 - Announced results in the simulation's campaigns.
@@ -490,16 +513,11 @@ All of these ran beside other work. Unless a row names its cores, there were abo
 
 These come from reading, or were seen once.
 
-- A new leader with an old catalog may ignore a quota. Claims stopped at 132 to 138% of one, and not at 125%.
-- A node that dies during `bag set --keep` leaves claims barred until the cap is set again.
-- The command `wait` and the worker loops can deny a past after thousands of other bags, or of removals in another space.
-- A file without numbers that has grown or been renamed may double its rows after a recovery lost its record.
-- Nothing renews the hold of a connected drain that stalls for over a minute.
-- `jobs(keep_going=True)` succeeds if its space is emptied under a held job, while `work` fails.
-- A `wait` of a library in a container ignores announced results.
+- A TSV export with the texts `nan`, a tab and `1e5` once loaded back as floats.
+- A copied `OrderedDict` that is its own `__dict__` loses its attributes.
+- A move may still wait 20 s while other shards' views fill its node's room for them.
 - Three of 19 repairs from two damaged stores waited for the third node, and no log said why.
-- A cluster that 0.4 both recovered and restored, and that is then upgraded in place, may keep bug 1386.
 - The scrubber once said nothing of a deleted table for 50 s.
 - A frozen worker once vanished from the dashboard, and a client of a full node once had its connection reset.
-- Signal handlers in native code hide a preemption from a call. `map` misses a changed attribute of an enum's member.
+- Signal handlers in native code hide a preemption from a call.
 - With 500 quotas, idle nodes used three times the memory of 0.4.
