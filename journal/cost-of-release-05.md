@@ -40,7 +40,7 @@ Commit 17300428 has the release's servers, but for the fix of 1613. These are th
 
 The medians differ by -13%, -4%, -4%, +4% and -3%. In the second row, 99% of waits took up to 21, 19 and 31 ms before, and 30, 31 and 31 ms after.
 
-A million slots ran at f12d6fe5, before the fixes that are numbered from 1500, with `fleet --slots 1000000 --duration 3m --preempt 30 --kill-leader`. Every run counted each job once.
+A million slots ran at f12d6fe5, before the servers' fixes that are numbered from 1500, with `fleet --slots 1000000 --duration 3m --preempt 30 --kill-leader`. Every run counted each job once.
 
 | Figure | 5b892d3d | f12d6fe5 |
 |---|--:|--:|
