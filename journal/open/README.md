@@ -25,6 +25,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1595 | Wrong answer | [Open](1595-crowded-removals-deny-a-past.md) |
 | 1596 | Wrong answer | [Open](1596-unknown-past-passes-for-a-begun-stage.md) |
 | 1649 | Wrong answer | [Open](1649-helpers-variable-reaches-later-calls.md) |
+| 1700 | Wrong answer | [Open](1700-private-settings-are-dropped.md) |
 | 88 | Hang | [Open](88-dead-node-and-power-cut.md); a fix was undone, since it lost data |
 | 89 | Hang | [Open](89-named-open-takes-wait.md) |
 | 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
@@ -412,16 +413,16 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1641 | Wrong answer | Fixed, and tried by a tester |
 | 1642 | Other | Fixed, and tried by a tester |
 | 1643 | Wrong answer | Fixed, and tried by a tester |
-| 1644 | Wrong answer | Fixed; awaits a tester |
+| 1644 | Wrong answer | Fixed, and tried by a tester |
 | 1645 | Other | Fixed, and tried by a tester |
 | 1646 | Other | Fixed, and tried by a tester |
 | 1650 | Wrong answer | Fixed, and tried by a tester |
-| 1680 | Crash | Fixed; awaits a tester |
-| 1681 | Wrong answer | Fixed; awaits a tester |
-| 1682 | Other | Fixed; awaits a tester |
-| 1683 | Wrong answer | Fixed; awaits a tester |
-| 1684 | Wrong answer | Fixed; awaits a tester |
-| 1690 | Loss | Fixed; awaits a tester |
+| 1680 | Crash | Fixed, and tried by a tester |
+| 1681 | Wrong answer | Fixed, and tried by a tester |
+| 1682 | Other | Fixed, and tried by a tester |
+| 1683 | Wrong answer | Fixed, and tried by a tester |
+| 1684 | Wrong answer | Fixed, and tried by a tester |
+| 1690 | Loss | Fixed, and tried by a tester |
 
 ## Promises that changed
 
@@ -469,7 +470,7 @@ The changelog has each upgrade step.
 | Planted bugs | About 635fd88c | 272 of 277 were caught. The other five were planted anew, and then caught. |
 | The cases of earlier bugs and of sections F and H, with the long ones | About 635fd88c | **Nine of 366 failed.** Five show 88, 89 and 1009, one became 1660, and one is the unedited `work_ends_wrongly`. `update_reads_whole_bag_on_the_loop` and `reconnecting_holders_swamp_the_leader` each passed one later run on quieter cores. |
 | Those of sections A to E and G | 56ff48b2 | 170 of 171 passed. **941's failed.** |
-| [A million slots](../cost-of-release-05.md), with preemption and a killed server | f12d6fe5 | Each job counted once, in all three runs. |
+| [A million slots](../cost-of-release-05.md), with preemption and a killed server | f12d6fe5 | Each job counted once, in all three runs. So it did in one at cbe29c9f, which lost 0.54% of the paid time. |
 | Upgrades of a running 0.4 under load, with its libraries | db703777 to 014a05da | Seven were exact. In an eighth, the tester's check of a watch hung, probably by its own race. |
 | `TestARollingUpgrade` | 3954cb38 | **Failed once,** and its output was lost. About 45 later runs passed, and no cause is known. |
 | The demo in a fresh clone, and campaigns from a wheel and a git URL | cb273101 | Passed |
