@@ -15,12 +15,14 @@ const (
 	Version3 = 3
 	// Version4 is what release 0.4 follows.
 	Version4 = 4
-	// Version5 is what release 0.5 follows. docs/internals/formats.md lists what each version adds.
+	// Version5 is what release 0.5 follows.
 	Version5 = 5
+	// Version6 is what release 0.6 follows. docs/internals/formats.md lists what each version adds.
+	Version6 = 6
 	// OldestVersion is the lowest cluster version at which this build serves. It raises older data to that as it opens them.
 	OldestVersion = Version3
 	// LatestVersion is the highest cluster version that this build can follow.
-	LatestVersion = Version5
+	LatestVersion = Version6
 )
 
 // ErrNeedsUpgrade refuses a feature of version 4 while the cluster has an earlier one.
