@@ -109,7 +109,7 @@ func TestABadBackupIsRefused(t *testing.T) {
 		"unfinished":             {"backup.json", nil, "never finished"},
 		"truncated manifest":     {"backup.json", halve, "backup.json fails its checksum"},
 		"edited manifest":        {"backup.json", replace(`"job": 1`, `"job": 2`), "backup.json fails its checksum"},
-		"newer format":           {"backup.json", replace(`"format": 5`, `"format": 99`), "format 99"},
+		"newer format":           {"backup.json", replace(`"format": 6`, `"format": 99`), "format 99"},
 		"missing shard":          {"shard-0001", nil, "shard-0001"},
 		"truncated shard":        {"shard-0001", halve, "bytes, not"},
 		"huge length":            {"shard-0001", func(b []byte) []byte { b[0] = 0xff; return b }, "shard-0001 fails its checksum"},

@@ -62,8 +62,8 @@ func upgradeInTurn(t *testing.T, from release) {
 	require.Equal(t, wire.Note{Losses: 2}, note)
 	require.NoError(t, holder.Close())
 
-	require.ErrorContains(t, f.replace(2, released), "identity has format 5, and this build reads format")
-	f.requireRefusal("it has cluster version 5", released,
+	require.ErrorContains(t, f.replace(2, released), "identity has format 6, and this build reads format")
+	f.requireRefusal("it has cluster version 6", released,
 		"serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", f.Addrs()[2], "--join", f.Addrs()[0])
 	c.awaitProgress("after the release was refused")
 	c.finish()
@@ -80,7 +80,7 @@ func (f *fleet) checkBackups(released, present string) {
 	output, err := f.run(present, "backup", backup)
 	require.NoError(t, err, output)
 	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
-	f.requireRefusal("the backup has format 5", released, "restore", backup, "--data", options.DataDir(0))
+	f.requireRefusal("the backup has format 6", released, "restore", backup, "--data", options.DataDir(0))
 	output, err = f.run(present, "restore", backup, "--data", options.DataDir(0), "--replicas", "1")
 	require.NoError(t, err, output)
 	note, holder := claimShared(t, clustertest.Start(t, options).Addrs()[0])
