@@ -94,17 +94,24 @@ func withoutNode(log string) string {
 }
 
 // startHAProxy runs the shipped file in front of three nodes, and returns its address.
-func (f *fixture) startHAProxy() (front string) {
+// nodePEM returns the nodes' certificate and key.
+func (f *fixture) nodePEM() []byte {
+	var node struct{ Certificate, Key string }
+	text, err := os.ReadFile(f.folder.Path(auth.NodeFile))
+	require.NoError(f.t, err)
+	require.NoError(f.t, json.Unmarshal(text, &node))
+	return []byte(node.Certificate + node.Key)
+}
+
+func (f *fixture) startHAProxy() (front string) { return f.startHAProxyFor(f.Addrs()) }
+
+func (f *fixture) startHAProxyFor(addrs []string) (front string) {
 	if _, err := exec.LookPath("haproxy"); err != nil && os.Getenv("CI") == "" {
 		f.t.Skip("haproxy is not installed")
 	}
 	t := f.t
-	var node struct{ Certificate, Key string }
-	text, err := os.ReadFile(f.folder.Path(auth.NodeFile))
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(text, &node))
-	certificate, front, addrs := filepath.Join(t.TempDir(), "balancer.pem"), f.freeAddr(), f.Addrs()
-	require.NoError(t, os.WriteFile(certificate, []byte(node.Certificate+node.Key), 0o600))
+	certificate, front := filepath.Join(t.TempDir(), "balancer.pem"), f.freeAddr()
+	require.NoError(t, os.WriteFile(certificate, f.nodePEM(), 0o600))
 	proxy := exec.CommandContext(f.ctx, "haproxy", "-db", "-n", "100", "-f", "../../deploy/haproxy/haproxy.cfg")
 	proxy.Env = []string{
 		"LISTEN=" + front, "NODE_A=" + addrs[0], "NODE_B=" + addrs[1], "NODE_C=" + addrs[2],
