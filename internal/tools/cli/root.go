@@ -112,6 +112,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(), newAcknowledgeCommand(),
 		newUpdateCommand(), newCountCommand(), newScanCommand(), newWatchCommand(), newTopCommand(), newValueCommand())
 	addGroup(root, "Hold jobs by hand:", newClaimCommand(), newFinishCommand(), newReleaseCommand(), newFailCommand(), newRenewCommand())
+	checkPathsFirst(root)
 	return root
 }
 

@@ -135,7 +135,7 @@ func (*pathFlag) Type() string     { return "path" }
 func (f *pathFlag) String() string { return string(*f) }
 
 func (f *pathFlag) Set(path string) (err error) {
-	if path != "" {
+	if err = localPath.check(path); err == nil && path != "" {
 		path, err = filepath.Abs(path)
 	}
 	*f = pathFlag(path)

@@ -42,6 +42,7 @@ _ARGUMENTS = {
 }
 _FLAG = re.compile(rf"(?<!\S)--({'|'.join(_ARGUMENTS)})\b(?: (skip|load|job|csv)\b)?")
 _PATTERN = re.compile(r"[*?[{]")
+_URL = re.compile(r"\w[^/]*:/")
 _ROWS_AT_ONCE = 4096
 _GZIP_BITS = 31
 _SCAN_TRIES = 5
@@ -114,18 +115,24 @@ def _paths_of(source: Source) -> list[str]:
         source = [source]
     elif not (isinstance(source, (list, tuple)) and source and _is_path(source[0])):
         return []
+    return [_as_argument_path(os.path.expanduser(path)) for path in source]
+
+
+def _as_argument_path(path: str) -> str:
+    """Keep a local path from being read as a flag. The program decides what to do with a URL."""
+    if _URL.match(path):
+        return path
+    if not _PATTERN.search(path):
+        os.stat(path)  # for Python's own FileNotFoundError
     # Unlike abspath, this keeps a `..`, which leads elsewhere after a symbolic link.
-    paths = [os.path.expanduser(path) for path in source]
-    paths = [path if os.path.isabs(path) else os.path.join(os.curdir, path) for path in paths]
-    for path in paths:
-        if not _PATTERN.search(path):
-            os.stat(path)  # for Python's own FileNotFoundError
-    return paths
+    return os.path.join(os.curdir, path)
 
 
 def _is_path(first: object) -> bool:
     """A list of other strings is more likely meant as rows, and gets their error."""
-    return isinstance(first, os.PathLike) or (isinstance(first, str) and os.path.exists(first))
+    if isinstance(first, str):
+        return os.path.exists(first) or bool(_URL.match(first))
+    return isinstance(first, os.PathLike)
 
 
 def _hand_over(command: Command, paths: list[str], is_finished: bool) -> str:
