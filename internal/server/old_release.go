@@ -3,12 +3,16 @@ package server
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/core/cluster/folder"
 	"github.com/shardline/shardline/internal/server/peer"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 // refuseRunningOldCluster keeps a folder of release 0.1 or 0.2 as it is while its cluster runs, so that
@@ -27,4 +31,17 @@ func (s *server) refuseRunningOldCluster(ctx context.Context) error {
 		})
 	}
 	return inquiries.Wait()
+}
+
+// A node of release 0.5 promises workers to hold up reads for announcementLife, until their results are stored.
+// It keeps a file named announcementsMark meanwhile, since the promise outlasts a restart.
+const announcementsMark, announcementLife = ".expecting-results", 4 * time.Second
+
+// outlastAnnouncements keeps that promise on the first start after an upgrade, by serving nobody until it has run out.
+func (s *server) outlastAnnouncements(ctx context.Context) error {
+	mark := filepath.Join(s.config.Node.Dir, announcementsMark)
+	if _, err := os.Stat(mark); err != nil || !pace.Sleep(ctx, announcementLife) {
+		return nil //nolint:nilerr // There is no mark, or the node is stopping.
+	}
+	return os.Remove(mark)
 }

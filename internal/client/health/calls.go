@@ -14,6 +14,9 @@ func NewRecordFor(pattern []any, slots int) *Record {
 	return r
 }
 
+// ServesCalls reports whether the worker runs the calls of futures.
+func (r *Record) ServesCalls() bool { return r.servesCalls }
+
 // isBadCall reports whether a call has no other worker to go to, or has failed on one too.
 func (r *Record) isBadCall(f Failure, times int, c *Census) bool {
 	failedElsewhere := f.Mark.Streak != 0 && f.Mark.Streak != r.streak.id && !r.refuted[f.Mark.Streak]

@@ -70,7 +70,7 @@ type pipeline struct {
 func newPipeline(l *loop, limit int) *pipeline {
 	p := &pipeline{loop: l, due: supply.Never}
 	p.planner = supply.New(p, supply.Config{Slots: l.Slots, Limit: limit, StartLimit: l.startLimit})
-	if l.Batches.Size > 0 {
+	if l.Batches.Size > 0 || l.Slots == 1 {
 		p.planner.SkipBoot()
 	}
 	p.timer.Ring = func() { p.update(func(time.Duration) { p.due = supply.Never }) }
@@ -133,7 +133,7 @@ func (p *pipeline) takeRoom() bool {
 func (p *pipeline) Conditions() supply.Conditions {
 	l := p.loop
 	return supply.Conditions{
-		IsStopped: l.claiming.Err() != nil || l.working.Err() != nil, IsAlone: l.crew.closed(),
+		IsStopped: l.claiming.Err() != nil || l.working.Err() != nil, IsAlone: l.crew.closed() || l.isLone(),
 		IsFull: p.backlog >= backlogBytes, IsSending: len(p.unsettled) > len(p.open), IsReturning: p.returning > 0, Queued: int(p.queued.Load()),
 	}
 }
@@ -237,6 +237,13 @@ func (p *pipeline) release(claim *claimed.Job) {
 		p.add(&ending{claim: claim, kind: wire.EndRelease})
 		p.planner.Gather(now)
 	})
+}
+
+// mayGainJobs reports whether a request for jobs is unanswered.
+func (p *pipeline) mayGainJobs() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.planner.HasOverdue() || slices.ContainsFunc(p.unsettled, func(s *settlement) bool { return s.ask.Jobs > 0 })
 }
 
 func (p *pipeline) hasOverdue() bool {

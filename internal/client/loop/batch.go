@@ -46,8 +46,8 @@ func (c *Config) CheckBatches() error {
 	switch {
 	case c.Batches.Size < 1 || c.Batches.Size > limits.BatchJobs || c.Batches.Wait < 0:
 		return errcode.New(errcode.Invalid, "a batch has from 1 to %d jobs, and its wait cannot be negative", limits.BatchJobs)
-	case c.Ahead != nil || c.Lease.Detached:
-		return errcode.New(errcode.Invalid, "a worker with batches holds no jobs ahead and no detached claims; leave out that option")
+	case c.Lease.Detached:
+		return errcode.New(errcode.Invalid, "a worker with batches holds no detached claims; leave out that option")
 	}
 	return nil
 }
@@ -232,7 +232,12 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 	if b.slot.noteTry(run, jobs...); err != nil {
 		b.handBackCutShort(jobs[1:], err)
 	}
-	err = nil
+	b.inOrder(jobs[0], b.slot, func() { verdict, err = b.endAnswered(jobs, run, answers) })
+	return verdict, err
+}
+
+// endAnswered sees to the claims of the first jobs, which have answers. It waits for their endings if the slot stores first.
+func (b *batch) endAnswered(jobs []*claimed.Job, run jobRun, answers []Answer) (verdict health.Verdict, err error) {
 	for i, answer := range answers {
 		if !errors.Is(answer.Err, ErrNotStarted) {
 			b.judged++
@@ -241,11 +246,20 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 		_, verdict, own = b.endRun(jobs[i], b.slot, run, answer.Results, answer.Err)
 		err = cmp.Or(err, own)
 	}
+	if b.storesFirst() {
+		_ = b.slot.awaitVisible(b.working, nil, false) // No job starts once that context has ended.
+	}
 	return verdict, err
 }
 
 // handBackCutShort returns the jobs that shared a run with the one which answers for its end, and records their tries.
 func (b *batch) handBackCutShort(jobs []*claimed.Job, cause error) {
+	if wasStoppedForLoss(cause) {
+		for _, job := range jobs {
+			b.ahead.release(job) // Its refusal is reported.
+		}
+		return
+	}
 	if !errors.Is(cause, ErrNotStarted) {
 		if b.working.Err() != nil {
 			cause = nil
@@ -291,7 +305,7 @@ func (b *batch) setUnreadyAside(jobs []*claimed.Job) (ready []*claimed.Job) {
 
 // call turns a panic into an error until it is one job's.
 func (b *batch) call(jobs []*claimed.Job) (answers []Answer, err error) {
-	_, err = b.callHandler(jobs[0], b.slot, func(ctx context.Context, _ []any) (_ Results, err error) {
+	_, err = b.callHandler(jobs[0], jobs[1:], b.slot, func(ctx context.Context, _ []any) (_ Results, err error) {
 		hasReturned := false
 		defer func() {
 			switch {

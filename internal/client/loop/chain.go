@@ -44,10 +44,10 @@ func (l *loop) serve(index int) {
 	}
 	defer c.leave() // after a panic
 	for c.awaitJob() {
-		results, err := l.callHandler(c.job, c.slot, l.Handle)
+		results, err := l.callHandler(c.job, nil, c.slot, l.Handle)
 		switch {
 		case l.Limit == 0:
-		case errors.Is(err, ErrNotStarted), errors.Is(err, errLapsed):
+		case errors.Is(err, ErrNotStarted):
 			l.countTowardsLimit(0, 1)
 		default:
 			l.countTowardsLimit(1, 0)
@@ -59,8 +59,8 @@ func (l *loop) serve(index int) {
 // awaitJob returns once c.job may start. It reports false if the slot is to run no more.
 func (c *chain) awaitJob() bool {
 	for {
-		switch {
-		case c.fault == nil && len(c.slot.queue) > 0:
+		switch c.slot.wasQueued = c.fault == nil && len(c.slot.queue) > 0; {
+		case c.slot.wasQueued:
 			c.job, c.started = c.slot.nextQueued(), clock()
 		case c.job == nil:
 			if !c.restart() {
@@ -88,7 +88,7 @@ func (c *chain) restart() bool {
 	if c.turn == nil && !c.prepare(c.slot) || c.turn != nil && !c.awaitTurn(c.turn.Turn) || !c.crew.awaitOpen(c.claiming) {
 		return false
 	}
-	if c.ahead != nil {
+	if c.ahead != nil && !c.storesInSlot() {
 		c.job = c.ahead.next(c.slot)
 	} else if claims := c.claimUpTo(c.claiming, 1); len(claims) > 0 {
 		c.job = &claims[0]
@@ -145,12 +145,7 @@ func (c *chain) makeReady() bool {
 	return false
 }
 
-func (c *chain) awaitAdmission(ctx context.Context) error {
-	if err := c.slot.awaitOverdue(ctx); err != nil {
-		return err
-	}
-	return c.admit(ctx, c.job, &c.seat)
-}
+func (c *chain) awaitAdmission(ctx context.Context) error { return c.admit(ctx, c.job, &c.seat) }
 
 func (c *chain) readInSlot(ctx context.Context) error {
 	if err := c.slot.awaitOwnResults(ctx); err != nil {
@@ -168,7 +163,7 @@ func (c *chain) endJob(results Results, err error) {
 		if c.turn != nil {
 			c.slot.isOwed = c.turn.EndJob(run.took) || c.slot.isOwed
 		}
-		c.job, c.verdict, c.fault = c.endRun(c.job, c.slot, run, results, err)
+		c.inOrder(c.job, c.slot, func() { c.job, c.verdict, c.fault = c.endRun(c.job, c.slot, run, results, err) })
 	}
 	c.spread.Leave(c.lost)
 	c.lost = 0

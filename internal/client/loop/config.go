@@ -27,10 +27,10 @@ type Config struct {
 
 	// Slots is how many jobs run at once, and at least 1.
 	Slots int
-	// Ahead is the most unstarted jobs that the loop holds. If it is nil, the loop decides.
+	// Ahead is the most unstarted jobs that the loop holds. With 0 a slot stores each result before its next job, and with more it
+	// goes on at once. If it is nil, the loop decides both; see order.go.
 	Ahead *int
-	// HasUnseenReads says that jobs may read in ways that the loop cannot hold up, such as by HTTP. Unless Ahead is set, a slot
-	// then goes on only once its result is stored or announced; see announce.go.
+	// HasUnseenReads says that each job starts a program, so that the loop holds no unstarted jobs unless Ahead is set.
 	HasUnseenReads bool
 	// Record keeps a tuple for each try; see record.go.
 	Record bool
@@ -46,32 +46,21 @@ type Config struct {
 	Grace time.Duration
 	// SignalGrace is how long an ending waits after [Slot.Defer].
 	SignalGrace time.Duration
-
-	// announced has an entry for each slot, if the worker announces its deferred results.
-	announced []announcements
 }
 
-// defersInBackground reports whether a slot goes on during the signal grace.
+// defersInBackground reports whether a slot may go on during the signal grace.
 func (c *Config) defersInBackground() bool {
 	return c.SignalGrace > 0 && (c.Ahead == nil || *c.Ahead > 0)
-}
-
-// StoresFirst reports whether a slot starts a job only once its last one is stored or announced.
-func (c *Config) StoresFirst() bool {
-	if c.Ahead == nil {
-		return c.HasUnseenReads
-	}
-	return *c.Ahead == 0
 }
 
 // aheadLimit returns the most unstarted jobs that a loop may hold.
 func (c *Config) aheadLimit() int {
 	switch {
-	case c.Lease.Detached || c.Batches.Size > 0 || c.StoresFirst():
+	case c.Lease.Detached || c.Batches.Size > 0:
 		return 0
 	case c.Ahead != nil:
 		return *c.Ahead
-	case c.Lease.MaxAgeMillis > 0 || c.Lease.Tries == 1:
+	case c.HasUnseenReads || c.Lease.MaxAgeMillis > 0 || c.Lease.Tries == 1:
 		return 0
 	default:
 		return depth.Most

@@ -17,8 +17,8 @@ import (
 
 // A scheduler signals each of a worker's processes, and may come to the worker last. A program that traps the
 // signal can by then have exited with 0 and half its results. So the ending of a job that ran a program is deferred
-// for the signal grace, and the job goes back if the loop is stopped meanwhile. Its slot goes on at once if it may work ahead,
-// or has announced the result.
+// for the signal grace, and the job goes back if the loop is stopped meanwhile. Its slot goes on at once,
+// unless it stores first; see order.go.
 
 // deferredBytes bounds the deferred endings. Each counts at least leastDeferredBytes, which bounds their number too.
 const deferredBytes, leastDeferredBytes = 64 << 20, 8 << 10
@@ -27,34 +27,22 @@ const deferredBytes, leastDeferredBytes = 64 << 20, 8 << 10
 type deferral struct {
 	job     []any
 	effects claimed.Effects
-	// stored is closed once the claim has ended, which was by storedAt.
-	stored   chan struct{}
-	storedAt time.Duration
+	// stored is closed once the claim has ended.
+	stored chan struct{}
 	// placed is closed once the ending has joined the request whose end closes settled.
 	placed, settled chan struct{}
 	// previous is the slot's deferred finish before this one, which is stored first.
 	previous *deferral
 }
 
-func (d *deferral) isStored() bool {
-	select {
-	case <-d.stored:
-		return true
-	default:
-		return false
-	}
-}
-
 // Defer says that the running job has run another program, so that its ending must wait for the signal grace.
 func (s *Slot) Defer() { s.defers = true }
 
 // outlastsGrace waits until the grace after a run has passed. It reports false if the loop is told to stop first.
-func (l *loop) outlastsGrace(run jobRun) bool { return l.outlasts(run, l.SignalGrace) }
-
-func (l *loop) outlasts(run jobRun, grace time.Duration) bool {
+func (l *loop) outlastsGrace(run jobRun) bool {
 	l.enterCallback() // The cluster is not to blame for this wait.
 	defer l.leaveCallback()
-	return pace.Sleep(l.unstopped, run.started+run.took+grace-clock()) && l.unstopped.Err() == nil
+	return pace.Sleep(l.unstopped, run.started+run.took+l.SignalGrace-clock()) && l.unstopped.Err() == nil
 }
 
 // finishAfterGrace is finishInSlot for a job whose ending is deferred.
@@ -79,7 +67,6 @@ func (l *loop) finishAfterGrace(own *ending) (*claimed.Job, health.Verdict, erro
 			l.ahead.update(func(time.Duration) { l.ahead.planner.Succeeded(run.took, claim.Size+effects.Size()) })
 			slot.awaitRoom()
 		}
-		l.announce(slot, claim, d, d.effects, run)
 		return nil, health.Verdict{}, nil
 	}
 	if !l.outlastsGrace(run) {
@@ -94,9 +81,8 @@ func (l *loop) failAfterGrace(claim *claimed.Job, run jobRun, cause error, delay
 		return l.fail(claim, cause, delay)
 	}
 	fail := func() error { return l.fail(claim, cause, max(delay-l.SignalGrace, 0)) }
-	switch d := (&deferral{job: claim.Tuple}); {
-	case l.deferInBackground(run.deferring, claim, d, run, fail):
-		l.announce(run.deferring, claim, d, claimed.Effects{Tuples: d.encodedJob()}, run) // The job goes back, or is parked.
+	switch {
+	case l.deferInBackground(run.deferring, claim, &deferral{job: claim.Tuple}, run, fail):
 		return nil
 	case l.outlastsGrace(run):
 		return fail()
@@ -106,10 +92,10 @@ func (l *loop) failAfterGrace(claim *claimed.Job, run jobRun, cause error, delay
 }
 
 // deferInBackground has another goroutine call end after the grace. It reports false if the slot must wait itself,
-// because the loop holds one job at a time, a suspect is to run alone, or the loop is stopping.
+// because it stores first, a suspect is to run alone, or the loop is stopping.
 func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, run jobRun, end func() error) bool {
 	size := int64(min(max(claim.Size+d.effects.Size(), leastDeferredBytes), deferredBytes))
-	if !l.defersInBackground() || l.deferredRoom.Acquire(l.working, size) != nil {
+	if !l.defersInBackground() || l.storesInSlot() || l.deferredRoom.Acquire(l.working, size) != nil {
 		return false
 	}
 	if !l.room.tryEnter() {
@@ -125,7 +111,7 @@ func (l *loop) deferInBackground(slot *Slot, claim *claimed.Job, d *deferral, ru
 			l.stopOn(l.releaseOnStop(claim))
 		}
 		slot.deferrals.Delete(d)
-		d.previous, d.storedAt = nil, clock()
+		d.previous = nil
 		close(d.stored)
 		l.room.leave()
 		l.deferredRoom.Release(size)

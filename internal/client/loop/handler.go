@@ -88,6 +88,11 @@ type Slot struct {
 	hasFedReads bool
 	readsFrom   time.Duration
 	usage       history.Usage
+	// running is the context of the slot's runs, or nil; see lost.go.
+	running context.Context
+	stopRun context.CancelCauseFunc
+	// wasQueued is set if the running job came from the queue.
+	wasQueued bool
 }
 
 // handling is a handler's context.
@@ -98,6 +103,9 @@ type handling struct {
 	slot  *Slot
 	// heldUp counts the handler's calls that wait for the pipeline.
 	heldUp atomic.Int32
+	// claims counts those that the run still has, and stop ends it.
+	claims atomic.Int32
+	stop   context.CancelCauseFunc
 }
 
 type handlingKey struct{}

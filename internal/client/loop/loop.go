@@ -3,6 +3,7 @@
 //
 // This file and chain.go have the slots that claim and run jobs, which endings.go ends. Working ahead is in ahead.go,
 // settle.go, queue.go and visibility.go, batches in batch.go, and the wait for a late signal in grace.go.
+// order.go says when a slot waits for its results, and lost.go stops a run that has lost its claim.
 // The policy is in failures.go, suspects.go and done.go. Decisions that need
 // neither a clock nor a connection are in packages supply, depth, losses and health, where the simulation can drive them.
 package loop
@@ -91,6 +92,7 @@ type loop struct {
 	running     atomic.Int64 // the slots that are in the handler
 	heldUp      atomic.Int64 // those of them with a call that waits for the pipeline
 	meter       slotMeter
+	order       order
 	callbacks   callbacks
 	lastFailure atomic.Pointer[error]
 	// resultsRefused is set from a finish that was refused until one that is not.
@@ -124,9 +126,6 @@ type loop struct {
 func Run(ctx context.Context, space *Space, config Config) error {
 	if _, err := history.Pattern(config.Pattern); config.Record && err != nil {
 		return err
-	}
-	if config.HasUnseenReads && config.Ahead == nil {
-		config.announced, config.Handle = make([]announcements, config.Slots), whileAnnounced(config.Handle)
 	}
 	switch err := config.CheckSpaces(); {
 	case err != nil:
@@ -382,6 +381,7 @@ func (l *loop) receive(claims []claimed.Job, sentAt time.Duration) {
 	for i := range claims {
 		claims[i].Requested, claims[i].Arrived = sentAt, arrived
 	}
+	l.order.forgetCompany(claims[0].Terms.Space)
 	l.hold(int64(len(claims)))
 }
 
@@ -405,7 +405,9 @@ func (l *loop) beforeAged(wait func(context.Context) error) error {
 func (l *loop) hold(change int64) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.held += change
+	if l.held += change; l.held == 0 {
+		l.order.forgetCompany(0)
+	}
 	switch {
 	case l.IdleLimit == 0:
 	case l.held == 0:
@@ -464,7 +466,7 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 
 // store sees to the finish of a job that has just ended. It returns what endRun does.
 func (l *loop) store(slot *Slot, e *ending) (*claimed.Job, health.Verdict, error) {
-	if l.ahead != nil && !l.StoresFirst() {
+	if l.ahead != nil && !l.storesInSlot() {
 		if next, taken := l.ahead.finish(e, len(slot.queue) == 0 && !slot.isOwed); taken {
 			slot.awaitRoom()
 			return next, health.Verdict{}, nil
@@ -473,18 +475,26 @@ func (l *loop) store(slot *Slot, e *ending) (*claimed.Job, health.Verdict, error
 	return l.finishInSlot(slot, e)
 }
 
-// finishInSlot stores a job's effects before its slot goes on. Without a pipeline, the same request claims the slot's next job.
+// finishInSlot stores a job's effects before its slot goes on. Unless the pipeline supplies the slot, the same request claims the slot's next job.
 func (l *loop) finishInSlot(slot *Slot, e *ending) (*claimed.Job, health.Verdict, error) {
-	next, err := l.finish(e.claim, e.effects, l.ahead == nil && !l.isAtLimit() && !slot.isOwed)
+	next, err := l.finish(e.claim, e.effects, (l.ahead == nil || l.storesInSlot()) && !l.isAtLimit() && !slot.isOwed)
 	verdict, err := l.conclude(e.claim, e.run, err)
 	return next, verdict, err
 }
 
-func (l *loop) callHandler(claim *claimed.Job, slot *Slot, handle Handler) (Results, error) {
+// callHandler runs a job, or a batch of it and others.
+func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot, handle Handler) (results Results, err error) {
+	h := slot.beginRun(claim, others)
+	if h.claims.Load() == 0 && !slot.wasQueued && h.end() {
+		return nil, ErrNotStarted
+	}
 	l.running.Add(1)
 	l.meter.begin(slot.Index)
 	l.enterCallback()
 	defer func() {
+		if h.end() && err != nil && !errors.Is(err, ErrNotStarted) {
+			err = errLost
+		}
 		l.meter.end(slot.Index)
 		l.running.Add(-1)
 		l.leaveCallback()
@@ -497,7 +507,6 @@ func (l *loop) callHandler(claim *claimed.Job, slot *Slot, handle Handler) (Resu
 			panic(panicked)
 		}
 	}()
-	h := &handling{Context: l.working, loop: l, claim: claim, slot: slot}
 	return handle(h, claim.Tuple)
 }
 
@@ -505,7 +514,7 @@ func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause err
 	_, aborted := errors.AsType[abortError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	switch {
-	case l.isChargeable(cause) && l.wasTakenAway(claim, run):
+	case wasStoppedForLoss(cause), l.isChargeable(cause) && l.wasTakenAway(claim, run):
 		return verdict, l.release(claim, nil) // Its refusal says why.
 	case l.isChargeable(cause):
 		return l.chargeInSlot(claim, slot, run, cause)
@@ -529,5 +538,6 @@ func (l *loop) isChargeable(cause error) bool {
 	_, aborted := errors.AsType[abortError](cause)
 	_, excused := errors.AsType[excusedError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
-	return !aborted && !excused && !interrupted && !errors.Is(cause, ErrNotStarted) && l.working.Err() == nil && !isClustersTrouble(cause)
+	return !aborted && !excused && !interrupted && !wasStoppedForLoss(cause) && !errors.Is(cause, ErrNotStarted) &&
+		l.working.Err() == nil && !isClustersTrouble(cause)
 }

@@ -16,6 +16,8 @@ type heldClaim struct {
 	handedOn bool
 	// callers counts those that have the claim. A named one may have several, or none.
 	callers int
+	// watcher may be nil; see losses.go.
+	watcher ClaimWatcher
 }
 
 // forgetSettled stops keeping the claims that a settle has ended or found lost.
@@ -35,7 +37,7 @@ func (s *Session) forgetSettled(request *wire.Request, reply *wire.Reply) {
 			continue
 		}
 		for _, secret := range request.Groups[i].Claims {
-			delete(s.claims, wire.ClaimID{Shard: request.Shard, Secret: secret})
+			s.forgetClaim(wire.ClaimID{Shard: request.Shard, Secret: secret})
 		}
 	}
 }

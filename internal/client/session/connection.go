@@ -25,6 +25,9 @@ var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // connection is one socket to one node. The session's lock guards all but the
 // socket, the reader and heardAt.
 type connection struct {
+	// lostEarly are the claims whose loss the node has told of before the reply that brings them.
+	lostEarly map[wire.ClaimID]bool
+
 	addr   string
 	socket net.Conn
 	// raw is the socket beneath TLS. Closing it never waits for the peer.

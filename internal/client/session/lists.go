@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A Hello has only some of a session's claims, and pings bring the rest. Nobody tells a session of the claims
+// A Hello has only some of a session's claims, and pings bring the rest. Nodes before release 0.6 do not tell a session of the claims
 // that other processes end. So whenever their number has doubled, further pings ask which it may forget.
 
 const (
@@ -60,7 +60,7 @@ func (s *Session) hearOfList(reply *wire.Reply) {
 		return
 	}
 	for _, ended := range reply.Claims {
-		delete(s.claims, ended)
+		s.forgetClaim(ended)
 	}
 	l.fewest = min(l.fewest, len(s.claims))
 	conn.sendLists()

@@ -62,6 +62,8 @@ func (s *Session) receive(reply *wire.Reply) {
 	}
 	if reply.Seq == pingSeq {
 		switch {
+		case len(reply.Lost) > 0:
+			s.hearOfLosses(reply.Lost)
 		case reply.Slot == listSlot:
 			s.hearOfList(reply)
 		case reply.Slot == roundTripSlot:
@@ -113,7 +115,7 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		return
 	}
 	if request.Claim != nil && (code == errcode.ClaimLost || code == errcode.NoSpace || code == "" && request.Op != wire.OpRenew) {
-		delete(s.claims, *request.Claim)
+		s.forgetClaim(*request.Claim)
 	}
 	s.wide.hear(request, reply)
 	if s.triesElsewhere(c, reply) {
@@ -150,7 +152,7 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		s.outstanding++
 	case !detached:
 		for _, claim := range reply.Claims {
-			s.claims[claim] = heldClaim{space: request.Space, callers: s.claims[claim].callers + 1}
+			s.holdWon(request.Space, claim)
 		}
 	}
 	c.reply = *reply

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/cluster/announced"
 	"github.com/shardline/shardline/internal/core/cluster/backup"
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/folder"
@@ -72,7 +71,6 @@ type Cluster struct {
 	disk      diskWatch
 	older     olderCopy
 	backups   *backup.Service
-	announced *announced.Service
 	recoverer recoverer
 	census    topology.Census
 	readiness readiness
@@ -184,10 +182,7 @@ func (c *Cluster) dispatch(e envelope.Header, body []byte) {
 		envelope.Decode(c.log, body, func(m *backup.Order) { c.backups.OnOrder(from, m) })
 	case envelope.BackupReply:
 		envelope.Decode(c.log, body, c.backups.OnReply)
-	case envelope.Announcement:
-		envelope.Decode(c.log, body, func(m *announced.Post) { c.announced.OnPost(from, m) })
-	case envelope.Announced:
-		envelope.Decode(c.log, body, func(m *announced.Receipt) { c.announced.OnReceipt(from, m) })
+	case envelope.Announcement, envelope.Announced: // Without a receipt, their worker stores its result before it goes on.
 	case envelope.Hello, envelope.Referral, envelope.Stranger, envelope.Refused, envelope.Inquiry, envelope.Testimony:
 	}
 }
@@ -214,7 +209,6 @@ func (c *Cluster) Tick() {
 	c.engine.Tick()
 	c.host.Tick()
 	c.watchDisk()
-	c.announced.Tick()
 	if c.state == nil {
 		c.seeker.tick()
 		return

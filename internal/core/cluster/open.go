@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/cluster/announced"
 	"github.com/shardline/shardline/internal/core/cluster/backup"
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/cluster/folder"
@@ -99,7 +98,6 @@ func open(e env.Env, config Config, app App, f *folder.Folder, damage error) (*C
 	c.asks.lastID, c.surveyor.lastID = e.Random()>>2, e.Random()>>2
 	c.recoverer.c = c
 	c.backups = backup.New(e, backupNode{c})
-	c.announced = announced.New(e, announcingNode{c}, c.boot, f.Expecting())
 	c.loader = &identity.Loader{
 		Env: e, Folder: f, Log: c.log, MemoryDir: config.MemoryDir, PlaceOf: config.PlaceOf, Hardware: config.Hardware,
 		Replicas: config.Replicas, Supports: c.supports(),

@@ -37,9 +37,6 @@ type Cluster interface {
 	Unheard() map[topology.NodeID]string
 	Sync(done func(error))
 	Admin(command string, body []byte, done func(reply []byte, err error))
-	Announce(space string, a wire.Announcement, done func(isKnownToAll bool))
-	// Expected is announced.Board's method of that name.
-	Expected(space string, pattern []byte, seesClaims bool, by time.Duration) (hasOuts, hasUpdates bool)
 }
 
 // Gateway is the clients of one node. Its methods are called on the loop.

@@ -130,8 +130,6 @@ type Request struct {
 	ended   bool
 	// isFirstCopy is set while no shard can know of the request but through these calls. See firstcopy.go.
 	isFirstCopy bool
-	// isBlocking is set while a request that would not wait for a match does, since one is announced. See announce.go.
-	isBlocking bool
 	// isDelivered is set for the repeat of a take whose caller has got the tuples meanwhile.
 	isDelivered bool
 	// charge is what it counts for in the account of requests, and weight in that of costly calls.

@@ -39,9 +39,6 @@ func (o *readOutcome) digest() *wire.Digest {
 
 // concludeRead answers an rd or rdp.
 func (r *Request) concludeRead(outcome *readOutcome) {
-	if r.isBlocking && outcome.Status == command.None {
-		return // It runs again once the announced results are stored.
-	}
 	if r.Digests && outcome.goesAsDigest() {
 		r.reply(&wire.Reply{Count: 1, Digest: outcome.digest()[:]})
 	} else {

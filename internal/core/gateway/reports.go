@@ -83,12 +83,6 @@ func (s *holdings) wasAccepted(sent uint64, a *command.Answer) bool {
 	return a.Token == sent
 }
 
-func (s *holdings) dropEnded(a *command.Answer) {
-	for pair := range slices.Chunk(a.Claims, 2) {
-		s.drop(pair[0], pair[1:]...)
-	}
-}
-
 // report sends the fresh claims that are due, and about `most` from the queues. Open connections get the larger
 // part, so that a worker's arrival is usually known before its departure.
 func (s *holdings) report(most int) {

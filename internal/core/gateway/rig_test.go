@@ -41,8 +41,6 @@ type rig struct {
 	isBusy bool
 	// reports, heartbeats and the calls that wait for a span to change are kept apart too.
 	reports, heartbeats, spanWatches []*leaderCall
-	// expectsOuts announces a match of every pattern.
-	expectsOuts bool
 	// syncErr is how a read of the catalog ends.
 	syncErr error
 	// catalog, if it is set, answers administrative commands.
@@ -74,12 +72,6 @@ func (r *rig) View() *topology.View  { return r.view }
 func (r *rig) Sync(done func(error)) { done(r.syncErr) }
 
 func (r *rig) Unheard() map[topology.NodeID]string { return nil }
-
-func (r *rig) Announce(_ string, _ wire.Announcement, done func(bool)) { done(false) }
-
-func (r *rig) Expected(_ string, pattern []byte, _ bool, _ time.Duration) (_, _ bool) {
-	return r.expectsOuts, r.expectsOuts && pattern == nil
-}
 
 func (r *rig) Admin(command string, _ []byte, done func([]byte, error)) {
 	require.NotNil(r.t, r.catalog, "a script asked the catalog")

@@ -99,7 +99,6 @@ func (o *valueRequest) answered(a *command.Answer) {
 		refusal := a.Outcome
 		waits := &command.PutWaits{Space: o.Space, Serial: o.Value.Serial, Piece: o.Value.Piece}
 		o.call(o.Value.Shard, waits, func(*command.Answer) { o.conclude(o.shard, &refusal) })
-	case a.Outcome.Code == string(errcode.NoValue) && o.isBlocking: // It runs again once the announced results are stored.
 	case a.Outcome.Status != command.Done:
 		o.conclude(o.shard, &a.Outcome)
 	case o.Op == wire.OpBeginPut:

@@ -3,14 +3,12 @@ package node
 import (
 	"bytes"
 	"sync/atomic"
-	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/gateway"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/topology"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // front is the half of a node that faces clients. It shares nothing with the other
@@ -20,7 +18,7 @@ type front struct {
 	links    *link.Links
 	gateway  *gateway.Gateway
 	balancer *gateway.Balancer
-	// cluster belongs to the back. Only View, Unheard and the board of announcements may be used from here.
+	// cluster belongs to the back. Only View and Unheard may be used from here.
 	cluster *cluster.Cluster
 	back    *back
 
@@ -96,16 +94,6 @@ func (f *front) Admin(command string, body []byte, done func([]byte, error)) {
 	f.post(func() {
 		f.cluster.Admin(command, body, func(reply []byte, err error) { f.back.post(func() { done(reply, err) }) })
 	})
-}
-
-func (f *front) Announce(space string, a wire.Announcement, done func(bool)) {
-	f.post(func() {
-		f.cluster.Announced().Announce(space, a, func(isKnownToAll bool) { f.back.post(func() { done(isKnownToAll) }) })
-	})
-}
-
-func (f *front) Expected(space string, pattern []byte, seesClaims bool, by time.Duration) (hasOuts, hasUpdates bool) {
-	return f.cluster.Announced().Board.Expected(space, pattern, seesClaims, by)
 }
 
 // frontEnv gives the front a source of chance of its own.

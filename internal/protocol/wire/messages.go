@@ -40,6 +40,8 @@ type Hello struct {
 	Pauses bool `msg:"pauses,omitempty"`
 	// Confirms says that the client follows each unnamed take of a group's members with an OpUndo, if only one that keeps them all.
 	Confirms bool `msg:"confirms,omitempty"`
+	// Losses asks for Reply.Lost. Nodes before release 0.6 ignore it.
+	Losses bool `msg:"losses,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.
@@ -103,7 +105,7 @@ const (
 	OpValues                    // Value (the last of the page before) → Values (none at the end)
 	OpDeleteValue               // Value, or ForClaim and Max for all that so many consecutive claims have put so far → Changed
 	OpWatch                     // Pattern, Max, Cursor → Tuples, Count, Cursor, Body. See watch.go.
-	OpAnnounce                  // Body (an Announcement) → Changed (every node knows of it)
+	OpAnnounce                  // Only workers of release 0.5 send it. Its empty reply makes them store a result before the next job
 
 	// LastOp is the highest.
 	LastOp = iota
@@ -460,6 +462,9 @@ type Reply struct {
 	Redirect bool     `msg:"redirect,omitempty"`
 	// Receipt comes unasked, with Seq 0, while the client's frames are arriving slowly. A ping may be far behind them.
 	Receipt bool `msg:"receipt,omitempty"`
+	// Lost comes unasked, with Seq 0. The connection no longer holds these claims, and no request of its own has ended them.
+	// It may overtake the reply that brings them.
+	Lost []ClaimID `msg:"lost,omitempty"`
 }
 
 // ListedClaims is the most claims in a ping. The libraries put no more in a Hello.

@@ -310,8 +310,8 @@ func (z *Group) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -360,6 +360,10 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Confirms == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.Losses == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -437,6 +441,11 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "confirms"
 			o = append(o, 0xa8, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x73)
 			o = msgp.AppendBool(o, z.Confirms)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "losses"
+			o = append(o, 0xa6, 0x6c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.Losses)
 		}
 	}
 	return
@@ -576,6 +585,12 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Confirms")
 				return
 			}
+		case "losses":
+			z.Losses, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Losses")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -590,7 +605,7 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.BoolSize
+	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 7 + msgp.Uint32Size + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -1315,8 +1330,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(46)
+	var zb0001Mask uint64 /* 46 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1489,6 +1504,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Receipt == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
+	}
+	if z.Lost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1803,6 +1822,17 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "lost"
+			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+			for za0010 := range z.Lost {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, z.Lost[za0010].Shard)
+				o = msgp.AppendUint64(o, z.Lost[za0010].Secret)
+			}
 		}
 	}
 	return
@@ -2329,6 +2359,40 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Receipt")
 				return
 			}
+		case "lost":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if cap(z.Lost) >= int(zb0016) {
+				z.Lost = (z.Lost)[:zb0016]
+			} else {
+				z.Lost = make([]ClaimID, zb0016)
+			}
+			for za0010 := range z.Lost {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0010)
+					return
+				}
+				if zb0017 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0017}
+					return
+				}
+				z.Lost[za0010].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0010, "Shard")
+					return
+				}
+				z.Lost[za0010].Secret, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0010, "Secret")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2383,7 +2447,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0009 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0009])
 	}
-	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize + (len(z.Lost) * (14 + msgp.Uint32Size + msgp.Uint64Size))
 	return
 }
 

@@ -25,8 +25,6 @@ var openAPI []byte
 type Handler struct {
 	// AwaitMemory is called before a large body is read, or once its size is known. It may be replaced before the first request.
 	AwaitMemory func(bytes int)
-	// Expects may be replaced likewise.
-	Expects Expects
 
 	mux       *http.ServeMux
 	sessions  *pool
@@ -57,7 +55,6 @@ type endpoint func(*exchange) error
 func New(dial func(ctx context.Context) (net.Conn, error), authorize Authorize, uploadBytes int64, unwritten *Unwritten) *Handler {
 	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), waiters: newWaiters(), rooms: newRooms(uploadBytes), authorize: authorize}
 	h.unwritten, h.AwaitMemory = unwritten, func(int) {}
-	h.Expects = func(string, []byte, bool) (_, _ []<-chan struct{}) { return nil, nil }
 	allowed := map[string][]string{}
 	for route, serve := range endpoints() {
 		h.mux.Handle(route, h.withSession(checkingQuery(queryKeys[route], serve)))

@@ -92,7 +92,6 @@ func (o operation) serve(x *exchange) error {
 	if timeout == 0 && !waitsForMatch(o.op) {
 		timeout = limits.HTTPTimeout
 	}
-	passedOver := x.awaitAnnounced(request, timeout)
 	// The session dies with this node, so it could not fetch what a waiting take has won after a crash.
 	request.Offers = o.op == wire.OpIn || o.op == wire.OpClaim
 	if request.Offers && timeout > 0 && timeout < firstLookWait {
@@ -120,14 +119,7 @@ func (o operation) serve(x *exchange) error {
 	if o.op == wire.OpTop {
 		return o.serveTop(ctx, x, request, strictTypes, newPrinter(exact))
 	}
-	again := *request
 	d, err := x.callInSpace(ctx, request)
-	if err == nil && d.Count == 0 && len(passedOver) > 0 {
-		d.Keep()
-		x.awaitStored(passedOver)
-		*request = again
-		d, err = x.callInSpace(ctx, request)
-	}
 	if err != nil {
 		return err
 	}

@@ -115,15 +115,10 @@ func getValue(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	expected := x.expectsValues("")
 	body := &transfer{exchange: x, control: http.NewResponseController(x.w), size: ref.Size}
 	err = x.unlessRevoked(func(ctx context.Context) error {
 		client, err := x.beginTransfer(ctx, int64(ref.Size))
 		if err == nil {
-			err = client.Fetch(ctx, ref, body)
-		}
-		if errcode.Is(err, errcode.NoValue) && !body.hasBegun && len(expected) > 0 {
-			x.awaitStored(expected)
 			err = client.Fetch(ctx, ref, body)
 		}
 		return err
@@ -139,17 +134,11 @@ func deleteValue(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	expected := x.expectsValues("")
 	existed, err := x.values().Delete(x.r.Context(), ref)
-	if err == nil && !existed && len(expected) > 0 {
-		x.awaitStored(expected)
-		existed, err = x.values().Delete(x.r.Context(), ref)
-	}
 	return x.reply(object{"deleted": existed}, err)
 }
 
 func listValues(x *exchange) error {
-	x.awaitStored(x.expectsValues(x.r.PathValue("space")))
 	space, err := x.currentSpace()
 	after := valueref.Ref{Space: space}
 	if text := x.r.FormValue("after"); text != "" && err == nil {

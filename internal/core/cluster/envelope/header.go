@@ -39,8 +39,8 @@ const (
 	Inquiry                      // inquiry
 	Testimony                    // testimony
 	OutOfRoom                    // nothing: the sender is in the last bytes of its disk
-	Announcement                 // announced.Post
-	Announced                    // announced.Receipt
+	Announcement                 // only from release 0.5, and ignored
+	Announced                    // likewise
 )
 
 // Header starts every message, so that none is taken for another cluster's or

@@ -1,0 +1,58 @@
+package loop
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/shardline/shardline/internal/client/claimed"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// A run that has lost its claim can store nothing, so it is stopped as a time limit would stop it: its handler's context ends.
+// The session says when that is; see session/losses.go. A batch is stopped once it has lost all its claims.
+// The loop still releases the claim, and the refusal says what became of it. See journal/stopping-lost-runs.md.
+
+// lostError is the cause of such a context's end, and replaces the error with which its handler returns.
+type lostError struct{ error }
+
+func (e lostError) Unwrap() error { return e.error }
+
+var errLost = lostError{errcode.New(errcode.ClaimLost, "the job's claim has run out or was taken back, so its run was stopped")}
+
+func wasStoppedForLoss(err error) bool {
+	_, isLost := errors.AsType[lostError](err)
+	return isLost
+}
+
+// beginRun returns the context for a handler that is to run these jobs. A slot's runs share one until that ends,
+// so that a job costs no lock of the loop's.
+func (s *Slot) beginRun(first *claimed.Job, others []*claimed.Job) *handling {
+	if s.running == nil {
+		s.running, s.stopRun = context.WithCancelCause(s.loop.working)
+	}
+	h := &handling{Context: s.running, stop: s.stopRun, loop: s.loop, claim: first, slot: s}
+	h.claims.Store(int32(1 + len(others)))
+	if !first.Terms.Lease.Detached { // No connection holds such a claim.
+		first.Terms.Session.WatchClaim(first.ID, h)
+		for _, job := range others {
+			job.Terms.Session.WatchClaim(job.ID, h)
+		}
+	}
+	return h
+}
+
+// ClaimEnded is for the session.
+func (h *handling) ClaimEnded() {
+	if h.claims.Add(-1) == 0 {
+		h.stop(errLost)
+	}
+}
+
+// end follows the handler's return, and reports whether the run had lost its claims by then. Later ends stop nothing.
+func (h *handling) end() (wasLost bool) {
+	if wasLost = h.claims.Swap(math.MaxInt32) == 0; wasLost {
+		h.slot.running = nil
+	}
+	return wasLost
+}

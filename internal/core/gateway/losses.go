@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A run that has lost its claim should stop. A leader lists the claims that have ended in its answers to heartbeats and
+// reports, so the gateway only passes that on. Nothing is acknowledged: a client lists its claims on each new connection,
+// and the gateway reports them to each new leader, so a notice that was lost is given again. See models/lost_claims.pml.
+
+// dropEnded forgets the claims that a leader's answer lists, and tells their clients.
+func (s *holdings) dropEnded(a *command.Answer) {
+	var losers []*Client
+	lost := map[*Client][]wire.ClaimID{}
+	for pair := range slices.Chunk(a.Claims, 2) {
+		if h := s.byConnection[pair[0]]; h != nil && h.client.hearsLosses && h.client.isOpen() && h.claims.has(pair[1]) {
+			if lost[h.client] == nil {
+				losers = append(losers, h.client)
+			}
+			lost[h.client] = append(lost[h.client], wire.ClaimID{Shard: s.shard, Secret: pair[1]})
+		}
+		s.drop(pair[0], pair[1:]...)
+	}
+	for _, c := range losers {
+		ending := c.claimsBeingEnded(s.shard)
+		claims := slices.DeleteFunc(lost[c], func(claim wire.ClaimID) bool { return ending.has(claim.Secret) })
+		for some := range slices.Chunk(claims, wire.ListedClaims) {
+			if c.isOpen() {
+				c.send(&wire.Request{}, &wire.Reply{Lost: some})
+			}
+		}
+	}
+}
+
+// claimsBeingEnded returns those of a shard that the client's unanswered requests end. A finish is answered only
+// once its results are stored, so a heartbeat may tell of it first.
+func (c *Client) claimsBeingEnded(shard uint32) claimSet {
+	ending := claimSet{}
+	for _, r := range c.running {
+		if r == nil {
+			continue
+		}
+		if o, ok := r.operation.(*settle); ok && o.shard == shard {
+			for i := range o.groups {
+				for _, secret := range o.groups[i].Claims {
+					ending.add(secret, 1, command.ClaimKnown)
+				}
+			}
+		}
+	}
+	return ending
+}
