@@ -49,3 +49,5 @@ The last idea was to ask for a flag whenever only likely words prove a header, a
 So it would refuse half of those headers in a lab's style, all of which load today. It would spare only the first of the six kinds of row above, and was not kept.
 
 The bug is given up on the proof that the same bytes have two meanings. Only a required flag can end it.
+
+The flag stays optional. `load` now says that it took row 1 as the header, and which flag undoes that (`TestALoadSaysThatItTookARowAsTheHeader`).

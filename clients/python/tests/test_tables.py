@@ -36,7 +36,9 @@ def test_a_file_loads_once(either_api, tmp_path, caplog):
     space, path = either_api, tmp_path / "-jobs.csv"
     path.write_text("id,smiles\n1,CCO\n2,CCN\n")
     assert space.load(path, "job") == (JOB, 2, 0)
-    assert not caplog.text
+    assert caplog.messages == [
+        f'{path}: took row 1, "id, smiles", as the header; if it is data, give header=False'
+    ]
     assert space.load(str(path), "job") == (JOB, 2, 2)
     assert "nothing was written; again=True" in caplog.text
     path.write_text("id,smiles\n1,CCO\n2,CCN\n3,CCC\n")
@@ -172,14 +174,49 @@ def test_a_filtered_pandas_frame_gains_no_column(space):
     assert space.load(frame[frame.id != 2], "job") == (JOB, 3, 0)
 
 
-def test_a_named_pandas_index_is_the_first_column(space):
-    frame = pandas.DataFrame({"smiles": list("CN")}).rename_axis("id")
-    assert space.load(frame, "job") == (JOB, 2, 0)
+COMPOUNDS = pandas.DataFrame({"id": ["Z1", "Z2", "Z3"], "n": [4, 2, 9], "smiles": ["C", None, "O"]})
 
 
-def test_a_pandas_index_may_be_named_0(space):
-    frame = pandas.DataFrame([[7, "CCO"]]).set_index(0)
-    assert space.read(*space.load(frame, "job").pattern) == ("job", 7, "CCO")
+@pytest.mark.filterwarnings("ignore:The DataFrame has")
+@pytest.mark.parametrize(
+    ("frame", "first"),
+    [
+        (COMPOUNDS.set_index("id"), (4, "C", "Z1")),
+        (COMPOUNDS.set_index("id").rename_axis(None), (4, "C", "Z1")),
+        (COMPOUNDS.set_index("n").rename_axis(None), ("Z1", "C")),
+        (COMPOUNDS.set_index(["id", "n"]), ("C", "Z1", 4)),
+        (COMPOUNDS.rename_axis("place")[1:], ("Z2", 2, "", 1)),
+        (pandas.DataFrame([[7, "CCO"]]).set_index(0), ("CCO", 7)),
+    ],
+)
+def test_a_frame_loads_as_its_parquet_file_does(space, tmp_path, frame, first):
+    frame.to_parquet(tmp_path / "frame.parquet")
+    sources = tmp_path / "frame.parquet", frame, pyarrow.table(frame).to_reader()
+    loads = [space.load(source, f"job{i}") for i, source in enumerate(sources)]
+    from_file, *others = ([job[1:] for job in space.scan(*load.pattern)] for load in loads)
+    assert from_file[0] == first and others == [from_file, from_file]
+
+
+def test_a_cut_table_has_lost_its_index(space):
+    table = pyarrow.table(COMPOUNDS.rename_axis("place")).slice(1)
+    with pytest.raises(shardline.Invalid, match="was saved for 3 rows"):
+        space.load(table, "job")
+    assert space.load(table, "job", columns=["n", "id"]) == (JOB, 2, 0)
+
+
+def test_nan_among_texts_is_missing(space):
+    space.load([(1, math.nan), (2, "ethanol"), (3, numpy.float32("nan"))], "job")
+    assert [job[2] for job in space.scan(*JOB)] == ["", "ethanol", ""]
+    assert space.load([(1, math.nan)], "blank").pattern == ("blank", int, float)
+
+
+def test_rows_that_overlap_an_earlier_load_are_refused(space):
+    rows = [(n, "CCO") for n in range(2000)]
+    space.load(rows[:1000], "job")
+    with pytest.raises(shardline.Invalid, match="would be loaded twice"):
+        space.load(rows[999:], "job")
+    assert space.load(rows[999:], "other", from_row=2) == (("other", int, str), 1001, 1)
+    assert space.load(rows[1000:], "job") == (JOB, 1000, 0)
 
 
 @pytest.mark.parametrize(

@@ -28,6 +28,8 @@ type file struct {
 	typedNames []string
 	before     *file
 	isOpened   chan struct{}
+	// guessedHeader is the first row, if that was taken for a header without the user's word.
+	guessedHeader []string
 	// textDigest sums up the surveyed rows.
 	textDigest uint64
 	// growing is set if the file is being written, and unended if its last row lacks its end.
@@ -123,7 +125,7 @@ func (l *load) surveyRows(ctx context.Context, f *file, named func() error) erro
 		table.Close()
 		return err
 	}
-	f.past = nil
+	f.past, f.guessedHeader = nil, table.GuessedHeader
 	text := newDigest()
 	f.schema, err = table.Survey(func(head *tabular.Schema) []tabular.Column {
 		l.pickColumns(f, head)
@@ -255,6 +257,7 @@ func (f *file) baseName() string { return filepath.Base(f.source.name) }
 
 func (l *load) startComparison(f *file, earlier *ledger, s shape) {
 	f.past, f.compared = earlier.history(f.baseName(), s.pattern(l.name), l.Again), f.columnsAs(s)
+	f.past.newFrom, f.past.newRows.most = max(l.FromRow, 1)-1, rememberedRows/len(l.sources)
 	f.past.continues = func(cut *unendedRow) bool { return f.source.tail(cut.Size) == cut.Tail }
 }
 

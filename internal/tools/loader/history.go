@@ -26,6 +26,7 @@ type history struct {
 	// text and values are the sketches of the rows from newFrom on, which no plan has.
 	text, values sketch
 	newFrom      uint64
+	newRows      rowSet
 	// head is the sketch of the values of all the rows.
 	head sketch
 	// last is the last row's values.
@@ -73,6 +74,10 @@ func (h *history) see(r row) {
 	}
 	h.text.sample(r.text, place == h.newFrom)
 	h.values.sample(r.values, place == h.newFrom)
+	if place == h.newFrom {
+		h.newRows.reset()
+	}
+	h.newRows.add(r.values)
 	h.head.sample(r.values, place == 0)
 	for _, rowHash := range [...]uint64{r.text, r.values} {
 		if h.remembered[rowHash] != nil {
@@ -168,7 +173,10 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 	case base != nil:
 		p.Base, p.From = base.ID, h.starts[base.ID]
 	}
-	p.Unended = h.unended
+	if err := h.startAt(p, o.FromRow); err != nil {
+		return nil, err
+	}
+	p.Unended, p.rowHashes = h.unended, h.newRows.sorted()
 	if err := h.checkUncertainPast(p); err != nil {
 		return nil, err
 	}
@@ -196,6 +204,20 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 		p.ID = wire.UnnumberedPlan + p.ID
 	}
 	return h.unfinished(p), nil
+}
+
+// startAt makes p begin at the row that the user has named, if any.
+func (h *history) startAt(p *plan, row uint64) error {
+	switch {
+	case row == 0:
+	case row > p.Rows:
+		return fmt.Errorf("it has %d rows, so --from-row cannot be %d", p.Rows, row)
+	case row <= p.From:
+		return fmt.Errorf("its first %d rows were loaded, so --from-row must be at least %d", p.From, p.From+1)
+	default:
+		p.From = row - 1
+	}
+	return nil
 }
 
 // cutBefore returns the plans whose last row the file completes as the first row of p.

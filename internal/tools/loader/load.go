@@ -21,6 +21,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,6 +43,9 @@ type Options struct {
 	Number bool
 	// Again loads a file in full even if it was loaded before.
 	Again bool
+	// FromRow, counted from 1, is the first row of the only file that has not been loaded. It is for rows whose
+	// record a recovery may have lost. With 0 the record decides.
+	FromRow uint64
 	// FileByFile writes each file as soon as it has been checked, so a refusal may leave the load Unfinished.
 	FileByFile bool
 	// Partitions is needed only if all the files are in the same folders named key=value.
@@ -122,6 +126,9 @@ func (l *load) openFiles(ctx context.Context) error {
 	if err := cmp.Or(err, l.checkFileByFile()); err != nil {
 		return err
 	}
+	if l.FromRow > 0 && (len(paths) > 1 || l.Again) {
+		return errors.New("--from-row takes one file, and does not go with --again")
+	}
 	l.results = make([]Result, len(paths))
 	for i, path := range paths {
 		s, err := newSource(path)
@@ -189,6 +196,10 @@ func (l *load) surveyEach(ctx context.Context, named func() error, passed func(*
 		}
 		if err := <-outcomes[i]; err != nil {
 			return f.fault(err)
+		}
+		if f.guessedHeader != nil && (i == 0 || !slices.Equal(f.guessedHeader, l.files[i-1].guessedHeader)) {
+			f.result.Notes = append(f.result.Notes, fmt.Sprintf("took row 1, %.200q, as the header; if it is data, give --no-header",
+				strings.Join(f.guessedHeader, ", ")))
 		}
 		if f.schema.Rows > 0 {
 			passed(f)
@@ -377,6 +388,9 @@ func (l *load) plan(ctx context.Context) error {
 		if plans+l.ledger.moves > turns {
 			turns, deadline = plans+l.ledger.moves, time.Now().Add(l.space.MaxWait)
 		}
+		if err := l.rememberRows(ctx, fresh); err != nil {
+			return err
+		}
 		err = l.ledger.record(ctx, l.space, fresh...)
 		if !errors.Is(err, &errcode.Error{Code: errcode.IDMismatch}) || time.Now().After(deadline) {
 			return err
@@ -412,6 +426,7 @@ func (l *load) decideEach(ctx context.Context, next uint64) (fresh []*plan, err 
 		return nil, err
 	}
 	taken := map[string]bool{}
+	readRows := sync.OnceValues(func() (map[string][]uint64, error) { return l.readRows(ctx) })
 	for _, f := range l.files {
 		if err = l.compare(ctx, f); err == nil {
 			f.past.belongsToOthers = l.owned
@@ -434,7 +449,7 @@ func (l *load) decideEach(ctx context.Context, next uint64) (fresh []*plan, err 
 		}
 		f.result.Earlier, f.result.Resumed = f.parts[0].From, f.parts[0].Run != l.run && l.ledger.plans[f.parts[0].ID] != nil
 		if p := f.parts[len(f.parts)-1]; l.ledger.plans[p.ID] == nil {
-			if err := l.checkMarks(f.schema.Marks); err != nil {
+			if err := cmp.Or(l.checkOverlap(f.past, p, readRows), l.checkMarks(f.schema.Marks)); err != nil {
 				return nil, f.fault(err)
 			}
 			p.Run, p.Shape, p.Marks, p.Recovery = l.run, new(l.shape), f.schema.Marks, l.recoveries.Last()

@@ -94,8 +94,8 @@ var errMayBeLoaded = errors.New("a recovery may have lost the record of an earli
 func refusalOf(fresh []*plan) error {
 	for _, p := range fresh {
 		if p.From > 0 {
-			return fmt.Errorf("%w; %s has grown, and --again would double its first %d rows, so leave it out from now on, and put the rows that were never loaded in another file",
-				errMayBeLoaded, p.File, p.From)
+			return fmt.Errorf("%w; %s has grown, and --again would double its first %d rows, so load it alone, and name its first new row with --from-row, "+
+				"which is %d if it was not loaded since it had that many", errMayBeLoaded, p.File, p.From, p.From+1)
 		}
 	}
 	return errMayBeLoaded
@@ -104,7 +104,7 @@ func refusalOf(fresh []*plan) error {
 // checkLostRecord refuses new plans whose rows may have been sent under plans that a recovery has lost.
 // A plan that brought the bag new rows since the recovery has passed this check, or its user has overridden it.
 func (l *load) checkLostRecord(ctx context.Context, fresh []*plan) error {
-	if l.Again || len(fresh) == 0 || l.recoveries.Last() == 0 {
+	if l.Again || l.FromRow > 0 || len(fresh) == 0 || l.recoveries.Last() == 0 {
 		return nil
 	}
 	plans, _ := tuple.Append(nil, planTag, tuple.String, tuple.String) // these fields are valid

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -154,4 +155,26 @@ func TestTheRefusalOfAGrownFileSaysWhichRowsAreLoaded(t *testing.T) {
 	require.ErrorIs(t, err, errMayBeLoaded)
 	l.mustLoad(l.save("renamed.csv", "smiles\nCCC\n"), Options{})
 	l.mustLoad(l.save("renamed.csv", "smiles\nCCC\nCCS\n"), Options{})
+}
+
+func TestAGrownFileGoesOnFromTheRowThatTheUserNames(t *testing.T) {
+	for _, lost := range []wire.Area{wire.Parked, wire.Loading} {
+		l, recovered := startLosing(t, lost)
+		library := func(rows int) string {
+			return l.save("a.csv", "smiles\n"+strings.Join([]string{"CCO", "CCN", "CCC", "CCS", "CCF"}[:rows], "\n")+"\n")
+		}
+		l.mustLoad(library(2), Options{})
+		l.mustLoad(l.save("third.csv", "smiles\nCCC\n"), Options{}) // No plan of a.csv has this row.
+		recovered()
+		_, err := l.load(t.Context(), library(4), Options{})
+		require.ErrorIs(t, err, errMayBeLoaded)
+		_, err = l.load(t.Context(), library(4), Options{FromRow: 5})
+		require.ErrorContains(t, err, "it has 4 rows")
+		l.mustLoad(library(4), Options{FromRow: 4})
+		require.EqualValues(t, 4, l.mustLoad(library(4), Options{FromRow: 4}).Earlier)
+		_, err = l.load(t.Context(), library(5), Options{FromRow: 4})
+		require.ErrorContains(t, err, "must be at least 5")
+		l.mustLoad(library(5), Options{})
+		require.Equal(t, map[string][]uint64{"CCO": {0}, "CCN": {1}, "CCC": {2}, "CCS": {3}, "CCF": {4}}, l.jobs())
+	}
 }

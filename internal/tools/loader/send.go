@@ -121,6 +121,7 @@ func (l *load) cutBatches(ctx context.Context, f *file, proven chan<- wire.Reque
 			part, values := parts[0], rows.Values(i)
 			endsStretch := seen.add(row{values: rowHash, bytes: len(values)})
 			if seen.rows > part.From {
+				first = max(first, part.From) // The user may have left out rows between two parts.
 				batch = l.appendTuple(batch, values, part.Offset+seen.rows-1)
 			}
 			if seen.rows == part.Rows {

@@ -1,6 +1,7 @@
 package tabular
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -59,7 +60,11 @@ func (t *Table) openArrow(r io.Reader) (_ rowReader, err error) {
 		header, s.columns = append(header, field.Name), append(s.columns, column)
 	}
 	t.supply = s.next
-	return t.newTypedRows(header, s.columns)
+	rows, err := t.newTypedRows(header, s.columns)
+	if text, isFrame := s.batches.Schema().Metadata().GetValue(pandasKey); isFrame && err == nil {
+		err = t.pandas.read(text, rows, t.options.Columns)
+	}
+	return rows, err
 }
 
 func (s *arrowStream) fault(err error) error {
@@ -100,7 +105,7 @@ func (s *arrowStream) end() error {
 	if _, err := io.ReadFull(s.input, make([]byte, 1)); !errors.Is(err, io.EOF) {
 		return s.fault(errors.New("something follows its end"))
 	}
-	return io.EOF
+	return cmp.Or(s.table.pandas.checkLength(int64(s.first)), io.EOF)
 }
 
 func arrowColumn(t arrow.DataType) typedColumn {

@@ -46,7 +46,10 @@ func (t *Table) openParquet(r io.ReaderAt, size int64) (_ rowReader, err error) 
 		t.salt = xxhash.Sum64String(id)
 	}
 	t.supply = file.stripes(t, leaves)
-	return rows, t.pandas.read(file, rows, total, t.options.Columns)
+	if text, isFrame := file.lookUp(pandasKey); isFrame && total > 0 {
+		err = t.pandas.read(text, rows, t.options.Columns)
+	}
+	return rows, cmp.Or(err, t.pandas.checkLength(total))
 }
 
 // columns also returns each column's place among the chunks of a row group.

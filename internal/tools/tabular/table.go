@@ -128,6 +128,8 @@ type Table struct {
 	typedNames []string
 	// Partitions are those of the options that were added as columns.
 	Partitions []Partition
+	// GuessedHeader is the row that was taken for the header, unless the options or the format said so.
+	GuessedHeader []string
 	// First is the first cell of the first row.
 	First   string
 	pending []cell
@@ -164,6 +166,9 @@ func Open(r Input, o Options) (t *Table, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if o.Header == nil && slices.Contains([]Format{CSV, TSV, SMILES}, t.options.Format) {
+		t.GuessedHeader = t.rows.names()
 	}
 	if t.pending, err = t.rows.next(); err != nil && !errors.Is(err, io.EOF) {
 		t.Close()

@@ -40,10 +40,8 @@ def write_frame(frame: Any, sink: IO[bytes]) -> None:
         )
     pyarrow = import_arrow()
     try:
-        if _is_a(frame, "pandas"):  # a pandas index is a column only if it has a name
-            frame = frame.reset_index(drop=all(name is None for name in frame.index.names))
         if is_in_memory(frame):
-            table = pyarrow.table(frame)
+            table = pyarrow.table(frame)  # as to_parquet makes it, with the description of an index
             _repeat(lambda to: _write_batches(table.to_reader(), to), sink)
         if not hasattr(frame, "__arrow_c_stream__"):
             frame = pyarrow.table(frame)
@@ -74,7 +72,8 @@ def _write_batches(batches: Any, sink: IO[bytes]) -> None:
     pyarrow = import_arrow()
     # Each slice of a view would carry all its text along.
     plain = {"string_view": pyarrow.large_string(), "binary_view": pyarrow.large_binary()}
-    schema = pyarrow.schema(f.with_type(plain.get(str(f.type), f.type)) for f in batches.schema)
+    fields = [f.with_type(plain.get(str(f.type), f.type)) for f in batches.schema]
+    schema = pyarrow.schema(fields, batches.schema.metadata)
     writer = pyarrow.ipc.new_stream(sink, schema)
     for batch in batches if schema == batches.schema else batches.cast(schema):
         step = _batch_rows(batch.num_rows, batch.nbytes)

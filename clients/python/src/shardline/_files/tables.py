@@ -5,6 +5,7 @@ from __future__ import annotations
 import csv
 import io
 import json
+import math
 import os
 import re
 import zlib
@@ -37,6 +38,7 @@ _ARGUMENTS = {
     **{name: f"{name}=True" for name in ("again", "number", "header", "verbatim")},
     "file-by-file": "file_by_file=True",
     "forget-priorities": "forget_priorities=True",
+    "from-row": "from_row=",
     "no-header": "header=False",
     "as": "name=",
 }
@@ -55,7 +57,7 @@ def load_arguments(
     delay: float,
     layout: Mapping[str, object],
 ) -> list[str]:
-    if unknown := layout.keys() - _LAYOUT:
+    if unknown := layout.keys() - {*_LAYOUT, "from_row"}:
         raise TypeError(f"load() got an unexpected keyword argument {min(unknown)!r}")
     if not isinstance(header := layout.get("header"), (bool, type(None))):
         # In pandas, 0 means that the first row is the header. The program would read it as False.
@@ -70,7 +72,7 @@ def load_arguments(
         "types": _listed("types", types and list(map(kind_name, types))),
         "priority": schedule.check_priority(priority),
         "delay": f"{schedule.delay_millis(delay)}ms",
-        **layout,
+        **{name.replace("_", "-"): value for name, value in layout.items()},
     }
     return ["load", "--json", *_as_flags(flags)]
 
@@ -290,8 +292,10 @@ def _by_label(labels: Iterable[object], values: Iterable[object]) -> dict[str, o
 
 
 def _cells(row: Iterable[object]) -> list[object]:
-    """None is a missing value, as an empty cell of a file is."""
-    return [
-        cell if cell is None or type(cell) is str else field_to_json(as_value(position, cell))
-        for position, cell in enumerate(row)
-    ]
+    return [cell if type(cell) is str else _cell(place, cell) for place, cell in enumerate(row)]
+
+
+def _cell(place: int, cell: object) -> object:
+    """None is a missing value, as an empty cell of a file is. So is NaN, as it is in pandas."""
+    value = None if cell is None else as_value(place, cell)
+    return None if isinstance(value, float) and math.isnan(value) else field_to_json(value)

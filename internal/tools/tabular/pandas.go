@@ -41,6 +41,8 @@ type pandasFrame struct {
 	indexes      []outsideColumn
 	unnamedIndex string
 	declared     []pandasColumn
+	// ranged is the index that indexes stands for, if that is among the wanted columns.
+	ranged *rangeIndex
 }
 
 // declaresText reports whether a column was text in its frame. A folder's name cannot show that of a PDB code such as 1e66.
@@ -50,13 +52,12 @@ func (p *pandasFrame) declaresText(name string) bool {
 	})
 }
 
-// read finds the index of a file that pandas wrote. One with a name is a column, wherever it is stored.
+// pandasKey is that of a frame's description, in the metadata of a Parquet file or an Arrow stream.
+const pandasKey = "pandas"
+
+// read finds the index in a frame's description. One with a name is a column, wherever it is stored.
 // Ints without a name are only the places that the rows had in a larger frame.
-func (p *pandasFrame) read(file *parquetFile, rows *typedRows, total int64, wanted []string) error {
-	text, found := file.lookUp("pandas")
-	if !found || total == 0 {
-		return nil
-	}
+func (p *pandasFrame) read(text string, rows *typedRows, wanted []string) error {
 	var metadata struct {
 		Indexes []json.RawMessage `json:"index_columns"`
 		Columns []pandasColumn    `json:"columns"`
@@ -79,20 +80,28 @@ func (p *pandasFrame) read(file *parquetFile, rows *typedRows, total int64, want
 	}
 	var index rangeIndex
 	if err := json.Unmarshal(metadata.Indexes[0], &index); err != nil {
-		return Parquet.damaged(err)
+		return rows.table.options.Format.damaged(err)
 	}
 	name := fmt.Sprint(index.Name)
-	switch {
-	case index.Kind != "range" || index.Name == nil || slices.Contains(rows.header, name):
-	case index.length() == total:
-		p.indexes = []outsideColumn{{name, tuple.Any, func(dst []byte, line int) []byte {
-			return strconv.AppendInt(dst, index.Start+int64(line-1)*index.Step, 10)
-		}}}
-	case wanted == nil || containsFold(wanted, name):
-		return fmt.Errorf("the pandas index %.40q was saved for %d rows, and the file has %d of them, so their values are lost; "+
-			"save the frame again with index=True, or pick the other columns with --columns", name, index.length(), total)
+	if index.Kind != "range" || index.Name == nil || slices.Contains(rows.header, name) {
+		return nil
+	}
+	p.indexes = []outsideColumn{{name, tuple.Any, func(dst []byte, line int) []byte {
+		return strconv.AppendInt(dst, index.Start+int64(line-1)*index.Step, 10)
+	}}}
+	if wanted == nil || containsFold(wanted, name) || slices.Contains(wanted, strconv.Itoa(len(rows.header)+1)) {
+		p.ranged = &index
 	}
 	return nil
+}
+
+// checkLength refuses a table that has only some of the rows for which its index was saved.
+func (p *pandasFrame) checkLength(total int64) error {
+	if p.ranged == nil || total == 0 || p.ranged.length() == total {
+		return nil
+	}
+	return fmt.Errorf("the pandas index %.40q was saved for %d rows, and the file has %d of them, so their values are lost; "+
+		"save the frame again with index=True, or pick the other columns with --columns", fmt.Sprint(p.ranged.Name), p.ranged.length(), total)
 }
 
 // leaveOutUnnamedIndex picks the other columns, unless the user has picked some or given a type for each.
