@@ -5,9 +5,9 @@
 # job goes on where this one stopped. Workers use DIR/credentials/worker.json.
 #
 # Each server is a job of its own, so losing a machine ends one server, and Slurm starts that
-# one again elsewhere. Add --exclusive to keep two servers off one machine.
+# one again elsewhere. The servers start one at a time, each on a machine that has no other.
 #SBATCH --job-name=shardline
-#SBATCH --array=0-3
+#SBATCH --array=0-3%1
 #SBATCH --cpus-per-task=4
 #SBATCH --mem=3G
 #SBATCH --time=2-00:00:00
@@ -24,6 +24,33 @@ if ! getent ahosts "$host" >/dev/null; then
 fi
 addr=$host:$((${SHARDLINE_PORT:-7400} + server))
 mkdir -p "$dir/addrs"
+
+# Slurm can keep jobs apart only by giving each a whole machine. So the running servers bar their
+# machines to the pending ones, and then raise the array's limit to let one more start.
+admit_next() {
+  local array=$SLURM_ARRAY_JOB_ID machines pending job required
+  flock 7
+  # The machines that the user has excluded stay so.
+  [[ -e $dir/addrs/.excluded-$array ]] || squeue -h -j "${array}_$server" -o %x >"$dir/addrs/.excluded-$array"
+  machines=$(squeue -h -r -j "$array" -t running,configuring,suspended -o %N) || return
+  pending=$(squeue -h -r -j "$array" -t pending -o '%i %n') || return
+  if [[ -z $pending ]]; then
+    # A server that is requeued must wait to be admitted again.
+    scontrol update JobId="$array" ArrayTaskThrottle=1
+    return
+  fi
+  while read -r job required; do
+    # A user who names the machines has placed the servers.
+    [[ -n $required ]] || scontrol update JobId="$job" ExcNodeList="$(cat "$dir/addrs/.excluded-$array" - <<<"$machines" | grep . | paste -sd,)" || return
+  done <<<"$pending"
+  scontrol update JobId="$array" ArrayTaskThrottle=$(($(wc -l <<<"$machines") + 1))
+}
+if [[ -n ${SLURM_ARRAY_JOB_ID-} ]]; then
+  while kill -0 $$ 2>/dev/null; do
+    admit_next 7>"$dir/placement.lock" || echo "could not admit the next server; trying again in a minute" >&2
+    sleep 60
+  done &
+fi
 
 # A second job for the same server waits here until the first has ended.
 exec 8>"$dir/node$server.lock"

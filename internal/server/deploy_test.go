@@ -93,6 +93,7 @@ func TestSlurmScriptsOutliveARequeueAndANewAllocation(t *testing.T) {
 		startElsewhere(server)
 	}
 	awaitAllUp()
+	require.Contains(t, f.mustRun("status", credentials), "64 of 64 shards have a majority of their replicas on one machine")
 	authority := f.readFile(filepath.Join(dir, "credentials", "worker.json")).CA
 	kill(0)
 	f.mustRun("out", `("job", 21)`, credentials)

@@ -126,7 +126,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	if moving > 0 {
 		say("%d shards are moving replicas. Requests go on meanwhile.", moving)
 	}
-	advice = append(advice, holdupAdvice(members)...)
+	advice = slices.Concat(advice, sharedMachineAdvice(members, shards), holdupAdvice(members))
 	total := 0.0
 	for _, shard := range shards {
 		total += shard.Load

@@ -33,6 +33,8 @@ type Config struct {
 	MemoryDir string
 	// PlaceOf, which may be nil, returns a text that a copy of a folder does not share, or "".
 	PlaceOf func(dir string) string
+	// Machine is the host's name. It is empty in a trial cluster, whose nodes are meant to share one.
+	Machine string
 	// Hardware names parts of the machine that no other machine has, the most lasting first.
 	Hardware []string
 	// Join holds addresses of members.

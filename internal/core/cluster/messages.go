@@ -160,6 +160,8 @@ type condition struct {
 	Unstored int
 	// Unbridged is consensus.Host's count of that name. Releases before 0.5 skip it.
 	Unbridged int `msg:",omitempty"`
+	// Machine is Config.Machine, from cluster version 6.
+	Machine string `msg:",omitempty"`
 	// Stranger is the address of a node of another cluster that was heard lately.
 	Stranger string
 	// Forked is the address of a member that is shunned for its other history.

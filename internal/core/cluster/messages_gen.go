@@ -220,12 +220,16 @@ func (z *ask) Msgsize() (s int) {
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Unbridged == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Machine == "" {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -270,6 +274,11 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Unbridged"
 			o = append(o, 0xa9, 0x55, 0x6e, 0x62, 0x72, 0x69, 0x64, 0x67, 0x65, 0x64)
 			o = msgp.AppendInt(o, z.Unbridged)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Machine"
+			o = append(o, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+			o = msgp.AppendString(o, z.Machine)
 		}
 		// string "Stranger"
 		o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
@@ -396,6 +405,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Unbridged")
 				return
 			}
+		case "Machine":
+			z.Machine, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machine")
+				return
+			}
 		case "Stranger":
 			z.Stranger, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -474,7 +489,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.IntSize + 10 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 8 + msgp.StringPrefixSize + len(z.Dispute) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
+	s += 9 + msgp.IntSize + 10 + msgp.IntSize + 8 + msgp.StringPrefixSize + len(z.Machine) + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 8 + msgp.StringPrefixSize + len(z.Dispute) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.StringPrefixSize + len(z.HeldBack) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
 	return
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -103,6 +104,9 @@ func (c *Cluster) condition(id uint64) *condition {
 	}
 	m.Unsettled, m.Stranger = c.gate.Obstacle(), c.gate.Stranger()
 	m.Forked, m.Dispute, m.HeldBack = c.forked(), c.dispute(), c.describeHoldup()
+	if c.version() >= wire.Version6 {
+		m.Machine = c.config.Machine
+	}
 	return m
 }
 

@@ -138,6 +138,9 @@ func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
 		log.Warn("using only the flags that were given", "cause", damage)
 	}
 	node.Log, o.config.Version = log, version
+	if localcluster.Size() == 1 {
+		node.Machine, _ = os.Hostname() // Without a name, a status only lacks a warning.
+	}
 	hasStarted := false
 	o.config.Opened = func() error {
 		if err := checkFolders(); err != nil { // Another user may have made a missing folder meanwhile.
