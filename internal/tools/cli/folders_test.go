@@ -38,7 +38,10 @@ func (s *shell) freeAddr() string {
 // refusesToServe gives flags with which a node that does not refuse the folder goes on running.
 func (s *shell) refusesToServe(cause, dir string, flags ...string) {
 	s.Helper()
-	s.fails(2, cause, append([]string{"serve", "--exit-with-stdin", "--data", dir, "--listen", s.freeAddr()}, flags...)...)
+	p := s.start(append([]string{"serve", "--exit-with-stdin", "--data", dir, "--listen", s.freeAddr()}, flags...)...)
+	_ = p.Wait() // with its input open, whose end could stop it before it has refused
+	require.Empty(s, p.exits(2))
+	require.Contains(s, p.stderr.String(), cause)
 }
 
 // stoppedCluster leaves a cluster with one job in dir.
