@@ -5,7 +5,7 @@
 // settle.go, queue.go and visibility.go, batches in batch.go, and the wait for a late signal in grace.go.
 // order.go says when a slot waits for its results, and lost.go stops a run that has lost its claim.
 // The policy is in failures.go, suspects.go and done.go. Decisions that need
-// neither a clock nor a connection are in packages supply, depth, losses and health, where the simulation can drive them.
+// neither a clock nor a connection are in packages supply, depth, losses, order and health, where the simulation can drive them.
 package loop
 
 import (
@@ -26,6 +26,7 @@ import (
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/client/history"
 	"github.com/shardline/shardline/internal/client/losses"
+	"github.com/shardline/shardline/internal/client/order"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -70,6 +71,9 @@ type loop struct {
 	// deferredRoom and asideRoom are what is left of deferredBytes and asideBytes.
 	deferredRoom, asideRoom *semaphore.Weighted
 	readPatterns            []*tuple.Pattern
+	// company and idling are for a loop of one slot, to which idling belongs; see order.go.
+	company company
+	idling  order.Idling
 
 	// The loop stops in three steps, each with a context. When claiming ends, the jobs in
 	// hand go on. When working ends, their handlers are cancelled. When ending does, the
@@ -92,7 +96,6 @@ type loop struct {
 	running     atomic.Int64 // the slots that are in the handler
 	heldUp      atomic.Int64 // those of them with a call that waits for the pipeline
 	meter       slotMeter
-	order       order
 	callbacks   callbacks
 	lastFailure atomic.Pointer[error]
 	// resultsRefused is set from a finish that was refused until one that is not.
@@ -381,7 +384,7 @@ func (l *loop) receive(claims []claimed.Job, sentAt time.Duration) {
 	for i := range claims {
 		claims[i].Requested, claims[i].Arrived = sentAt, arrived
 	}
-	l.order.forgetCompany(claims[0].Terms.Space)
+	l.company.forget(claims[0].Terms.Space)
 	l.hold(int64(len(claims)))
 }
 
@@ -406,7 +409,7 @@ func (l *loop) hold(change int64) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.held += change; l.held == 0 {
-		l.order.forgetCompany(0)
+		l.company.forget(0)
 	}
 	switch {
 	case l.IdleLimit == 0:

@@ -104,3 +104,47 @@ func waitFindsLastResult(s *shell) {
 	s.awaitFile("waiting")
 	require.Contains(s, s.post(s.cluster.Addrs()[0], "wait", anyResult+`, "timeout_ms": 1000`), `"timeout"`)
 }
+
+func TestSlotsThatShareABagDoNotIdle(t *testing.T) {
+	runAll(t, map[string]func(*shell){
+		"two slots": func(s *shell) { require.True(s, s.goesOnDuringGrace("--jobs", "2")) },
+		"two workers": func(s *shell) {
+			s.holdAJob()
+			require.True(s, s.goesOnDuringGrace())
+		},
+		"--ahead": func(s *shell) { require.True(s, s.goesOnDuringGrace("--ahead")) },
+		"--ahead 0": func(s *shell) {
+			s.holdAJob()
+			require.False(s, s.goesOnDuringGrace("--ahead", "0", "--limit", "3"))
+		},
+		"a lone slot says how to go on": func(s *shell) {
+			s.add(slices.Repeat([]string{"a"}, 6)...)
+			worker := s.start("work", jobs, "--until-done", "--", "true")
+			worker.exits(0)
+			require.Equal(s, 1, strings.Count(worker.stderr.String(), "set --ahead"))
+		},
+		"a lone child stores first": func(s *shell) {
+			s.add(slices.Repeat([]string{"a"}, 30)...)
+			s.startBash(`n=0; while read -r job; do ` + noGate + `[ $(shardline count '("result", ?int)') = $n ] || echo > missed
+n=$((n + 1)); echo '{"type":"done","n":'$n',"outs":[["result",1]]}'; done`).exits(0)
+			s.counts(childResults, 30, 0, 0)
+			require.False(s, s.has("missed"))
+		},
+	})
+}
+
+// holdAJob has another worker hold a job of the bag.
+func (s *shell) holdAJob() {
+	s.add("held")
+	s.start("work", jobs, "--", "sh", "-c", "echo > holds; exec sleep 600")
+	s.awaitFile("holds")
+}
+
+// goesOnDuringGrace runs scripts that ask no gate, and reports whether one finds that its slot's last job is still claimed.
+func (s *shell) goesOnDuringGrace(flags ...string) bool {
+	s.add(slices.Repeat([]string{"a"}, 20)...)
+	s.ok(slices.Concat([]string{"work", jobs, "--limit", "20"}, flags, []string{"--", s.script(`last=claim$SHARDLINE_SLOT
+[ -e $last ] && shardline renew "$(cat $last)" >&2 && echo > early
+echo "$SHARDLINE_CLAIM" > $last`)})...)
+	return s.has("early")
+}

@@ -46,6 +46,10 @@ type client struct {
 	servesHTTP bool
 	// machine, if set, makes it ask for advice. It only notes where it was last advised to go.
 	machine, advisedTo string
+	// onLoss, if set, makes it ask to be told of the claims that it loses.
+	onLoss func(wire.ClaimID)
+	// sentUntil is when the last frame of any of its connections arrives.
+	sentUntil time.Duration
 	// toward is what its last move has named.
 	toward []string
 
@@ -228,6 +232,9 @@ func (c *client) receive(reply *wire.Reply) {
 	if reply.Redirect {
 		c.advisedTo = reply.Addrs[0]
 	}
+	for _, claim := range reply.Lost {
+		c.onLoss(claim)
+	}
 	if reply.Seq == 0 {
 		return // a ping's
 	}
@@ -295,6 +302,7 @@ func (c *client) reconnect() {
 		}
 	})
 	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend, Confirms: c.confirms, Machine: c.machine}
+	hello.Losses = c.onLoss != nil
 	if c.connections++; !c.unnumbered {
 		hello.Number = c.connections
 	}
@@ -369,6 +377,7 @@ func (c *client) die() {
 func (conn *connection) toServer(f func()) {
 	s := conn.client.s
 	conn.up = max(conn.up, s.Now()+s.Net.Delay())
+	conn.client.sentUntil = max(conn.client.sentUntil, conn.up)
 	s.After(conn.up-s.Now(), func() { conn.life.Post(f) })
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -37,12 +36,7 @@ func RunLoops(seed uint64, log io.Writer) (Report, error) {
 }
 
 func (s *simulation) playLoops(t *world.Task) {
-	s.found(t)
-	s.space, s.pace = 1, 300*time.Millisecond
-	operator := s.newClient()
-	if s.shape.keyed {
-		s.space = operator.createSpace(t, admin.Space{Name: "keyed", Keys: map[string]int{"job": 1, "result": 1}}).ID
-	}
+	operator := s.foundForJobs(t)
 	sc := &screening{
 		s: s, runsAlone: map[int64]uint32{}, killers: []int64{s.Rand.Int64N(50), s.Rand.Int64N(300)},
 		usualLength: world.Pick(s.World, 10*time.Microsecond, 5*time.Millisecond, 60*time.Millisecond, 600*time.Millisecond),
