@@ -22,7 +22,8 @@ type BatchJob struct {
 // BatchHandler does several jobs, and fills in the Effects or Err of each.
 type BatchHandler func(ctx context.Context, jobs []*BatchJob) error
 
-// WorkBatches is [Client.Work] for a handler that takes up to size jobs at once. It has the same options, but for [WithAhead] and [Detached].
+// WorkBatches is [Client.Work] for a handler that takes up to size jobs at once. It has the same options, but for [Detached].
+// It holds no jobs ahead, so [WithAhead] only says whether a slot waits for its results. A call's context ends once all its claims are lost.
 //
 // If handle returns an error or panics, nothing is written and the batch is run again in halves. Only a job that fails
 // by itself counts a try, and only its panic continues. With [WithMaxAge], each call's context ends after that long.

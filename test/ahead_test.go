@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	sl "github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/depth"
 )
 
 // worker is a loop that runs in the background until it is stopped.
@@ -43,6 +44,9 @@ func (s *space) awaitCounts(p sl.Pattern, want sl.Counts) {
 	s.t.Helper()
 	require.EventuallyWithT(s.t, func(t *assert.CollectT) { assert.Equal(t, want, s.counts(p)) }, maxWait, 10*time.Millisecond)
 }
+
+// ahead has a loop of one slot work ahead though it is alone, as deep as it would in company.
+var ahead = sl.WithAhead(depth.Most)
 
 // plenty is enough jobs for a loop to be granted many ahead.
 const plenty = 3000
@@ -98,7 +102,7 @@ func TestALoneWorkerRunsItsJobsInOrder(t *testing.T) {
 	require.NoError(t, s.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
 		order = append(order, job)
 		return effectsOf(job), nil
-	}, sl.UntilDone()))
+	}, ahead, sl.UntilDone()))
 	require.Equal(t, manyJobs(plenty), order)
 }
 
@@ -110,7 +114,7 @@ func TestALongJobHoldsUpNeitherResultsNorUnstartedJobs(t *testing.T) {
 		stuckAfter <- done
 		<-resume
 		return nil
-	}))
+	}), ahead)
 	done, goOn := <-stuckAfter, sync.OnceFunc(func() { close(resume) })
 	defer goOn()
 	s.awaitCounts(intJobs, sl.Counts{Waiting: plenty - done - 1, Claimed: 1})
@@ -141,7 +145,7 @@ func TestAStoppedLoopHasSettledEverything(t *testing.T) {
 				_ = s.another().Work(ctx, intJobs, s.onceAhead(func(_ context.Context, _ sl.Tuple, done int64) error {
 					finished = done
 					return end(stop)
-				}))
+				}), ahead)
 			}()
 			s.requireCounts(intJobs, sl.Counts{Waiting: plenty - finished})
 			s.requireCounts(results, sl.Counts{Waiting: finished})
@@ -175,7 +179,7 @@ func TestAHandlerSeesItsEarlierJobsAndMayReuseItsMemory(t *testing.T) {
 		batch.Reset()
 		batch.Text("seen").Int(job.Int(1)).End()
 		return sl.Effects{Batch: &batch, Updates: []sl.Update{sl.Add(total, 1, 1).OrCreate(sl.Tuple{"total", 0})}}, nil
-	}, sl.UntilDone()))
+	}, ahead, sl.UntilDone()))
 	seen := map[int64]bool{}
 	for _, t := range s.scan(sl.Pattern{"seen", sl.Int}) {
 		seen[t.Int(1)] = true
@@ -207,7 +211,7 @@ func TestAHandlerCanTakeOrAwaitALaterJob(t *testing.T) {
 			require.NoError(t, s.Work(s.ctx, intJobs, s.onceAhead(func(ctx context.Context, running sl.Tuple, _ int64) error {
 				called = true
 				return stuck(s, ctx, job(int(running.Int(1))+1))
-			}), sl.UntilDone()))
+			}), ahead, sl.UntilDone()))
 			require.True(t, called)
 			s.requireCounts(results, sl.Counts{Waiting: plenty / 3})
 		})
@@ -245,7 +249,7 @@ func TestLateWorkersGetJobsFromAnEarlyOne(t *testing.T) {
 			})
 		}
 		return s.Wait(s.ctx, sl.Pattern{"job", 599})
-	}), sl.UntilDone()))
+	}), ahead, sl.UntilDone()))
 	s.requireDoneOnce(600)
 }
 
@@ -258,7 +262,7 @@ func TestRefusedResultsFailOnlyTheirOwnJob(t *testing.T) {
 			return sl.Effects{Outs: effectsOf(job).Outs, Updates: []sl.Update{sl.Add(sl.Pattern{"n", sl.Int}, 1, 1)}}, nil
 		}
 		return effectsOf(job), nil
-	}, sl.WithTries(2), sl.UntilDone()), sl.ErrParked)
+	}, sl.WithTries(2), ahead, sl.UntilDone()), sl.ErrParked)
 	s.requireCounts(results, sl.Counts{Waiting: jobs - 1})
 	s.requireCounts(intJobs, sl.Counts{Parked: 1})
 	for parked, err := range s.ScanParked(s.ctx, intJobs) {
@@ -307,7 +311,7 @@ func TestAWorkerThatIsCutOffStartsNoLostJob(t *testing.T) {
 	require.NoError(t, remote.Work(s.ctx, intJobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
 		assert.False(t, lost.Load(), "%v started after another worker had done it", job)
 		return handle(ctx, job)
-	}, sl.WithLease(time.Second), sl.UntilDone()))
+	}, sl.WithLease(time.Second), ahead, sl.UntilDone()))
 	require.True(t, lost.Load())
 	s.requireDoneOnce(plenty)
 }
@@ -346,7 +350,7 @@ func TestAWorkerRidesThroughAnEmptiedSpace(t *testing.T) {
 	w := s.another().startWorker(intJobs, s.onceAhead(func(context.Context, sl.Tuple, int64) error {
 		defer close(emptied)
 		return s.EmptySpace(s.ctx, s.name)
-	}))
+	}), ahead)
 	<-emptied
 	for range 2 { // once at work, and once idle
 		require.NoError(t, s.OutMany(s.ctx, manyJobs(5)))
@@ -407,7 +411,7 @@ func TestAJobsReadsAreFreshWhenItStarts(t *testing.T) {
 	require.NoError(t, s.Work(s.ctx, intJobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
 		assert.Equal(t, want, sl.ClaimOf(ctx).Reads[0].Int(1))
 		return handle(ctx, job)
-	}, sl.WithReads(version), sl.UntilDone()))
+	}, sl.WithReads(version), ahead, sl.UntilDone()))
 	require.EqualValues(t, 1, want)
 }
 
@@ -428,7 +432,7 @@ func TestPendingResultsAreBounded(t *testing.T) {
 		}
 		sinceCut.Add(1)
 		return large, nil
-	}, sl.WithLease(time.Second))
+	}, sl.WithLease(time.Second), ahead)
 	require.Eventually(t, func() bool { return sinceCut.Load() > 0 && s.counts(intJobs).Claimed == 0 }, maxWait, 10*time.Millisecond)
 	require.LessOrEqual(t, sinceCut.Load(), int64(18))
 	_ = remote.Close()

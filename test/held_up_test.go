@@ -92,7 +92,7 @@ func TestAFinishThatIsHeldUpDoesNotBlockACollectorOnItsConnection(t *testing.T) 
 			noteHeldUp()
 		}
 		return sl.Effects{Outs: []sl.Tuple{{"score", neverStored}}}, nil
-	})
+	}, ahead)
 	require.NoError(t, awaitClosed(s.ctx, heldUp))
 	score, err := remote.In(s.ctx, sl.Pattern{"score", sl.String})
 	require.NoError(t, err)
@@ -119,5 +119,5 @@ func TestALoopInsideAHandlerSeesThatHandlersEarlierJobs(t *testing.T) {
 		}
 		done++
 		return sl.Effects{Updates: []sl.Update{sl.Add(total, 1, 1).OrCreate(sl.Tuple{"total", 0})}}, err
-	}, sl.UntilDone()))
+	}, ahead, sl.UntilDone()))
 }

@@ -105,7 +105,7 @@ func TestABatchThatMeetsAnOverloadIsRepeatedWhole(t *testing.T) {
 		}
 		pass()
 	})
-	require.NoError(t, remote.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
+	require.NoError(t, remote.Work(s.ctx, intJobs, succeed, ahead, sl.UntilDone()))
 	require.True(t, isRepeated.Load())
 	s.requireDoneOnce(plenty)
 }

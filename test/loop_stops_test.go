@@ -104,7 +104,7 @@ func TestAStoppedLoopThatMayStillHoldAJobSaysSo(t *testing.T) {
 		opts                []sl.Option
 	}{
 		"a claim":                    {wire.OpClaim, wire.OpClaim, nil},
-		"a request for jobs ahead":   {wire.OpSettle, wire.OpSettle, nil},
+		"a request for jobs ahead":   {wire.OpSettle, wire.OpSettle, []sl.Option{ahead}},
 		"an unstarted job's release": {wire.OpRd, wire.OpRelease, []sl.Option{withParam}},
 	} {
 		s := newSpaceAt(t, s.addrs, nil)

@@ -33,7 +33,7 @@ func TestACollectorPassesAHandlerThatWaitsForAFinish(t *testing.T) {
 			_, _, _ = remote.Rdp(ctx, sl.Pattern{"score", sl.String})
 		}
 		return sl.Effects{Outs: []sl.Tuple{{"score", neverStored}}}, nil
-	})
+	}, ahead)
 	require.NoError(t, awaitClosed(s.ctx, reading))
 	ctx, cancel := context.WithTimeout(s.ctx, 15*time.Second)
 	defer cancel()

@@ -39,8 +39,8 @@ def work_arguments(
         raise Invalid("time_limit must be above 0")
     if "max_age_ms" in terms:  # Past it, the job's results could not be stored.
         limit = min(limit, terms["max_age_ms"] / 1000 + _PAST_MAX_AGE_SECONDS)
-    if (batch_wait if batch is None else ahead) is not None:
-        raise Invalid("batch_wait needs batch, and a worker with batches holds no jobs ahead")
+    if batch is None and batch_wait is not None:
+        raise Invalid("batch_wait needs batch")
     devices = _devices(gpus)
     if processes is None:
         processes = len(devices) or 1
