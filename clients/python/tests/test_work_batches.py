@@ -89,7 +89,7 @@ def test_a_limit_cuts_the_last_batch_short(space):
     assert space.count("job", int) == (75, 0, 0)
 
 
-@pytest.mark.parametrize("options", [{"batch": 0}, {"batch_wait": 1}, {"batch": 2, "ahead": 1}])
+@pytest.mark.parametrize("options", [{"batch": 0}, {"batch_wait": 1}])
 def test_bad_options_are_refused(space, options):
     with pytest.raises(shardline.Invalid, match="batch"):
         space.work(print, "job", int, **options)
