@@ -36,10 +36,10 @@ func (q Question) HasCompany(call func(*wire.Request) (wire.Reply, error)) bool 
 	case others > listedSlots*q.Batch:
 		return true
 	}
-	// A worker that was killed and started again finds its own earlier claims.
+	// A worker that was killed and started again finds its own earlier claims. Check marks those as gone even while a node is down.
 	live := 0
 	for cursor := []byte(nil); ; {
-		page, err := call(&wire.Request{Op: wire.OpHeld, Space: q.Space, Pattern: q.Pattern, Cursor: cursor})
+		page, err := call(&wire.Request{Op: wire.OpHeld, Space: q.Space, Pattern: q.Pattern, Cursor: cursor, Check: true})
 		for _, claim := range page.Held {
 			if !claim.Gone {
 				live++

@@ -89,6 +89,7 @@ func (o *heldList) goOn(cursor []byte, more bool) {
 
 func (o *heldList) nameWorkers() {
 	o.gateway.survey(question{Clients: clientsOf(o.jobs)}, namingTimeout, func(found *findings) {
+		found.isWhole = found.isWhole || o.Check // With Check, a worker counts as gone unless a node has said that it is connected.
 		for _, job := range o.jobs {
 			o.page.Held = append(o.page.Held, found.describe(job.Holding, job.Client))
 		}

@@ -77,4 +77,14 @@ var libraryBugs = []Bug{
 		edits: []edit{{"internal/core/shard/leader/ahead.go", "return min(c.want, max(0, free-claimed+1)/2)", "return c.want"}},
 		test:  inSimulatedLoops("jobs ahead, of at most"),
 	},
+	{
+		Name:  "lost-run-is-not-told",
+		edits: []edit{{"internal/core/gateway/losses.go", " && h.claims.has(pair[1]) {", " && h.claims.has(pair[1]) && h.claims.sourceOf(pair[1]) != command.ClaimListed {"}},
+		test:  goTest{"./internal/verify/sim", "TestLostRunsAreStopped", "runs were not told of their losses"},
+	},
+	{
+		Name:  "dead-worker-is-company",
+		edits: []edit{{"internal/client/order/order.go", "Check: true}", "Check: false}"}},
+		test:  goTest{"./internal/verify/sim", "TestALoneSlotFindsNoCompany", "only slot has found company"},
+	},
 }
