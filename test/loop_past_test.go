@@ -42,8 +42,8 @@ func TestOtherJobsOfItsBagAreNoPastOfAPattern(t *testing.T) {
 		s.out("job", "kras", 2)
 		s.out("job", "braf", 3)
 		finish(sl.Pattern{"job", "braf", 3})
-		finish(sl.Pattern{"job", sl.String, sl.Int})
-		finish(sl.Pattern{"job", sl.String, sl.Int})
+		finish(sl.Pattern{"job", "kras", sl.Int})
+		finish(sl.Pattern{sl.Any, "egfr", sl.Any})
 		for _, p := range []sl.Pattern{{"job", "kras", sl.Int}, {sl.Any, "egfr", sl.Any}, {"job", "braf", 3}} {
 			require.Equal(t, wire.PastSome, s.pastOf(p), "%v", p)
 		}
@@ -60,16 +60,6 @@ func TestAStageMayFollowAPartOfWhatOtherWorkersDid(t *testing.T) {
 	upstream := sl.Pattern{"dock", sl.Where(sl.Int).Ge(5)}
 	require.Equal(t, wire.PastUnknown, s.pastOf(upstream))
 	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), sl.After(upstream)))
-	require.Equal(t, wire.PastNone, s.pastOf(sl.Pattern{"dock", 8}), "a misspelt value is no such part")
-}
-
-func TestEachOfManyFinishedTargetsHasAPast(t *testing.T) {
-	const targets = 2000
-	s := newSpace(t, nil)
-	require.NoError(t, s.OutMany(s.ctx, manyJobs(targets)))
-	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
-	require.Equal(t, wire.PastSome, s.pastOf(sl.Pattern{"job", targets - 1}))
-	require.NotEqual(t, wire.PastSome, s.pastOf(sl.Pattern{"job", targets}))
 }
 
 func TestAWaitThatMissesItsJobsFails(t *testing.T) {

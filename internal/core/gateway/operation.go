@@ -63,6 +63,8 @@ func newOperation(op wire.Op, directed bool) operation {
 		return new(bagSet)
 	case wire.OpWait:
 		return new(wait)
+	case wire.OpLinkStage:
+		return new(linkStage)
 	case wire.OpRd, wire.OpRdp:
 		if directed {
 			return new(directedRead)

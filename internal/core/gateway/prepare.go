@@ -90,6 +90,8 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 		r = bind(new(moveRecall), from)
 	case walksParked(from):
 		r = bind(new(requeueStep), from)
+	case from.Op == wire.OpWait && from.Judging != nil:
+		r = bind(new(verdict), from)
 	case isReceipt(from):
 		r = bind(new(receipt), from)
 	default:

@@ -75,6 +75,9 @@ type sharedProbe struct {
 	none      *command.Outcome
 	// lacks has what each shard has said in round two of a probe for work.
 	lacks []wire.Lack
+	// stageAt has the stage of each of the rounds' shards, and found is that of the last answer.
+	stageAt []*stage
+	found   stage
 	// aside waits for a match on any shard while a home is silent.
 	aside probeSeat
 	// It starts only once it has a place.
@@ -93,6 +96,8 @@ type probeSeat struct {
 	index int
 	// lack is set when a probe for work ends with None.
 	lack wire.Lack
+	// found is set when it ends with work.
+	found stage
 }
 
 func (s *probeSeat) needs(shards func(uint32) bool) bool {
@@ -248,7 +253,7 @@ func (p *sharedProbe) startRounds() {
 	if p.key.mode == probeWork {
 		p.lacks = slices.Repeat([]wire.Lack{wire.LacksParked | wire.LacksOtherNumbers}, len(shards))
 	}
-	p.unchecked, p.none = 0, nil
+	p.unchecked, p.none, p.stageAt = 0, nil, stages
 	p.rounds.Start()
 	if (p.key.mode == probeOnce || p.key.mode == probeNone) && len(p.stages[0].span.Homes()) > 0 {
 		p.watchHomes(p.rounds)
@@ -341,6 +346,9 @@ func (p *sharedProbe) checkSpans(stages []*stage, home uint32, epoch uint64) {
 
 func (p *sharedProbe) answered(index int, a *command.Answer) {
 	p.queue.workAt, p.queue.foundWork = index, p.key.mode == probeWork && a.Outcome.Status == command.Done
+	if p.queue.foundWork {
+		p.found = *p.stageAt[index]
+	}
 	switch {
 	case a.Outcome.Status == command.Missed && p.key.isForJobs:
 		p.startRounds()
@@ -380,7 +388,7 @@ func (p *sharedProbe) tellMembers(outcome *command.Outcome) {
 	}
 	for _, member := range members {
 		if member.seat.probe == ended {
-			member.seat.probe, member.seat.lack = nil, lack
+			member.seat.probe, member.seat.lack, member.seat.found = nil, lack, p.found
 			member.done(outcome)
 		}
 	}

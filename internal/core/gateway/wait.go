@@ -43,14 +43,19 @@ func (o *wait) check(p *preparer) error {
 		if err != nil {
 			return err
 		}
-		o.scope.include(o.Area, stage.text, spanIn(o.Area, stage.span))
-		if first := &stage.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
-			o.awaitLoadsOf(first.Value())
-		} else {
-			o.awaitLoadsOf(tuple.String)
-		}
+		o.include(stage)
 	}
 	return nil
+}
+
+// include has the next probes look for a stage's work and loads too.
+func (o *wait) include(stage *route) {
+	o.scope.include(o.Area, stage.text, spanIn(o.Area, stage.span))
+	if first := &stage.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
+		o.awaitLoadsOf(first.Value())
+	} else {
+		o.awaitLoadsOf(tuple.String)
+	}
 }
 
 // awaitLoadsOf includes the tuples that stand for unfinished loads of a name, or of any if it is a wildcard.
@@ -71,7 +76,7 @@ func (o *wait) start() {
 		case command.None:
 			o.reply(&wire.Reply{Lacks: o.lack()})
 		case command.Done:
-			o.lookAgain()
+			o.lookAgain(o.start)
 		default:
 			o.conclude(0, outcome)
 		}
@@ -86,14 +91,14 @@ func (o *wait) lack() wire.Lack {
 	return o.seat.lack
 }
 
-func (o *wait) lookAgain() {
+func (o *wait) lookAgain(look func()) {
 	g, now := o.gateway, o.gateway.env.Now()
 	o.pause = min(max(2*o.pause, firstWaitPause), waitPollEvery)
 	if o.pause < waitPollEvery && g.earlyPollsUntil <= now+waitPollEvery {
 		g.earlyPollsUntil = max(g.earlyPollsUntil, now) + earlyPollGap
-		o.after(o.pause, o.start)
+		o.after(o.pause, look)
 		return
 	}
 	g.lastWaitPoll = max(g.lastWaitPoll+waitPollGap, now+waitPollEvery)
-	o.after(g.lastWaitPoll-now, o.start)
+	o.after(g.lastWaitPoll-now, look)
 }

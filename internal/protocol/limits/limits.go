@@ -20,6 +20,12 @@ const (
 	SettledClaims = 65536 // claims that one request ends
 )
 
+// The earlier stages that a space's workers have named, on one shard. Each counts once for every stage that it feeds.
+const (
+	StageLinks     = 4096
+	StageLinkBytes = 4 << 20
+)
+
 // Sizes of an answer. A batch ends at whichever bound comes first, and holds at
 // least one tuple.
 const (

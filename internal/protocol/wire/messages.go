@@ -87,7 +87,7 @@ const (
 	OpRenew                     // Claim, Alone
 	OpCount                     // Pattern → Count (waiting), Claimed, Parked, Delayed, Changed (a match may ever have been updated)
 	OpScan                      // Pattern, Max, Cursor, Split → Tuples, Count, Notes, Cursor (empty at the end), Later
-	OpWait                      // Pattern
+	OpWait                      // Pattern, After, Judging → Lacks, or with Judging, Verdict
 	OpRequeue                   // Pattern, Max, Walk, Cursor → Count parked jobs put back, Cursor, Walked; without Walk, 0 is "none"
 	OpAdmin                     // Name, Body → Body. See package admin.
 	OpAcknowledge               // a named take's, claim's or update's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
@@ -106,6 +106,7 @@ const (
 	OpDeleteValue               // Value, or ForClaim and Max for all that so many consecutive claims have put so far → Changed
 	OpWatch                     // Pattern, Max, Cursor → Tuples, Count, Cursor, Body. See watch.go.
 	OpAnnounce                  // Only workers of release 0.5 send it. Its empty reply makes them store a result before the next job
+	OpLinkStage                 // Pattern, After. It records for good that the jobs of those stages may make the pattern's, and needs Version6
 
 	// LastOp is the highest.
 	LastOp = iota
@@ -179,6 +180,8 @@ type Request struct {
 	Groups []Group `msg:"groups,omitempty,limit=1024"`
 	// After, in an OpWait, are further patterns that must have no work at the same instant.
 	After Templates `msg:"after,omitempty,omitzero"`
+	// Judging has an OpWait end with a Verdict. Nodes before release 0.6 ignore it.
+	Judging *Judging `msg:"judging,omitempty"`
 	// Field is the number that an OpTop ranks by. The highest is best, unless Lowest is set.
 	Field  uint32 `msg:"field,omitempty"`
 	Lowest bool   `msg:"lowest,omitempty"`
@@ -426,6 +429,8 @@ type Reply struct {
 	Past uint8 `msg:"past,omitempty"`
 	// Lacks may come with the end of an OpWait.
 	Lacks Lack `msg:"lacks,omitempty"`
+	// Verdict ends an OpWait that has Judging.
+	Verdict *Verdict `msg:"verdict,omitempty"`
 	// Priority is that of all the tuples of a take or claim.
 	Priority uint8 `msg:"priority,omitempty"`
 	// WaitedMillis is how long the node had the request before it began the reads. It is left out if that was brief.

@@ -301,8 +301,10 @@ func (in sampleSpace) past(t *testing.T, pattern ...any) uint8 {
 
 func checkPast(t *testing.T, in sampleSpace) {
 	require.Equal(t, wire.PastSome, in.past(t, claimingPattern...))
-	require.Equal(t, wire.PastSome, in.past(t, "past", "kinase", shardline.Int))
-	require.Equal(t, wire.PastNone, in.past(t, "past", "protease", shardline.Int))
+	require.Equal(t, wire.PastSome, in.past(t, "past", shardline.String, shardline.Int))
+	require.NotEqual(t, wire.PastNone, in.past(t, "past", "kinase", shardline.Int))
+	require.NotEqual(t, wire.PastSome, in.past(t, "past", "protease", shardline.Int))
+	require.Equal(t, wire.PastNone, in.past(t, "future", shardline.String, shardline.Int))
 	require.Equal(t, wire.PastUnknown, in.past(t, "shipped", shardline.Where(shardline.Int).Ge(5)), "moved tuples are tallied")
 }
 
@@ -333,7 +335,11 @@ func (s *sampleV3) writeLostTallies(t *testing.T, in sampleSpace) {
 
 func (s *sampleV3) checkLostTallies(t *testing.T, in sampleSpace) {
 	in = openSpace(t, in.Client, s.Space+crowded)
-	require.Equal(t, wire.PastUnknown, in.past(t, in.crowding(t, crowdingJobs+1)[crowdingJobs]...))
+	jobs := in.crowding(t, crowdingJobs+1)
+	for _, job := range jobs[:crowdingJobs] {
+		require.NotEqual(t, wire.PastNone, in.past(t, job...))
+	}
+	require.NotEqual(t, wire.PastSome, in.past(t, jobs[crowdingJobs]...))
 }
 
 func (in sampleSpace) load(ctx context.Context, t *testing.T, file, text string, options loader.Options) ([]loader.Result, error) {

@@ -10,13 +10,7 @@ import (
 func TestWait(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"parked jobs": parkedJobsFail, "allowed": badLastJobsAreAllowed, "misspelt": misspeltWait, "early": waitBeforeFirstJob, "part": waitForAPart,
-		"unknown past": waitWithAnUnknownPast,
 	})
-}
-
-// Shards keep no tally for so long a name.
-func waitWithAnUnknownPast(s *shell) {
-	s.fails(6, "no longer knows", "wait", `("`+strings.Repeat("x", 600)+`", ?int)`, "--timeout", "25s")
 }
 
 // finishAndWait runs a campaign of one job, and checks that nothing holds up its wait.
@@ -68,7 +62,6 @@ func misspeltWait(s *shell) {
 		s.start("wait", `("jobs", ?int, ?string)`),
 		s.start("wait", `("jobs", ?int>0, ?string)`),
 		s.start("wait", `("job", ?int)`),
-		s.start("wait", `("job", ?int, "KRAS")`),
 		s.start("wait", jobs, "--after", `("dok", ?int)`),
 	} {
 		waiter.exits(1)

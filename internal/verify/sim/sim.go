@@ -125,6 +125,7 @@ func (s *simulation) play(t *world.Task) {
 	s.startHotTuples(t, operator)
 	s.startAbandoning()
 	s.startFanIn()
+	s.startFunnels()
 	s.actor(s.newClient(), s.churnSpaces)
 	s.actor(s.newClient(), s.raceSpaces)
 

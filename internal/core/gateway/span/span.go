@@ -42,6 +42,15 @@ func Of(pattern *tuple.Pattern, placement *tuple.Placement) Span {
 	return s
 }
 
+// All returns the span of every shard of a cluster.
+func All(shards uint32) Span {
+	s := Span{shards: make([]uint32, shards)}
+	for shard := range shards {
+		s.shards[shard] = shard
+	}
+	return s
+}
+
 // Covering turns the span that Of has given into that of a wider pattern, as far as its bags have the same homes.
 func (s Span) Covering(pattern *tuple.Pattern) Span {
 	if s.isDirected = false; s.bags != nil {

@@ -60,6 +60,7 @@ const (
 	KindTrim        Kind = 38
 	KindBeginTenure Kind = 39
 	KindRedirect    Kind = 29
+	KindNoteStage   Kind = 23
 
 	KindMendValues  Kind = 55
 	KindBeginPut    Kind = 57
@@ -116,6 +117,9 @@ const (
 	KindFollow      Kind = 107
 
 	KindFollowNumbers Kind = 119
+
+	KindAskStage     Kind = 111
+	KindFindOpenJobs Kind = 112
 
 	KindCheckPieces Kind = 108
 	KindCheckValues Kind = 109
@@ -233,6 +237,10 @@ var kinds = [Kinds]struct {
 	KindFollow:      {empty[Follow], wire.Version4},
 
 	KindFollowNumbers: {empty[FollowNumbers], wire.Version5},
+
+	KindNoteStage:    {empty[NoteStage], wire.Version6},
+	KindAskStage:     {empty[AskStage], wire.Version6},
+	KindFindOpenJobs: {empty[FindOpenJobs], wire.Version6},
 
 	KindBeginPut:    {empty[BeginPut], wire.Version4},
 	KindPutPiece:    {empty[PutPiece], wire.Version4},

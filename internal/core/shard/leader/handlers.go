@@ -149,6 +149,11 @@ func init() {
 		command.KindCheckPieces: {serve: l.acceptCheck, confirmed: typed(l.answerCheckPieces)},
 		command.KindCheckValues: {serve: l.acceptCheck, confirmed: typed(l.answerCheckValues)},
 
+		// Stages
+		command.KindNoteStage:    {serve: typed(l.serveNoteStage)},
+		command.KindAskStage:     {serve: l.confirm, confirmed: l.answerStage},
+		command.KindFindOpenJobs: {serve: l.confirm, confirmed: l.findOpenJobs},
+
 		// Watches
 		command.KindFollow: {serve: l.confirm, confirmed: l.follow},
 

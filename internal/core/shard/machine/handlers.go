@@ -71,6 +71,8 @@ func init() {
 		command.KindBarClaims: answered(m.barClaims),
 		command.KindTrim:      plain(m.trim),
 
+		command.KindNoteStage: answered(m.noteStage),
+
 		command.KindMarkTaken:   plain(m.markTaken),
 		command.KindReportTaken: plain(m.reportTaken),
 		command.KindRecount:     plain(m.recount),

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -199,10 +198,6 @@ func TestJobsThatBeginWithAnIDLeaveRoomToCountLaterCampaigns(t *testing.T) {
 			finished := maps.Collect(r.Finished())
 			require.EqualValues(t, done, finished[bag])
 			require.LessOrEqual(t, len(finished), talliedBags)
-			for n := 1; n <= id; n++ {
-				past, _ := r.Past(1, tuple.MustParsePattern(r.tupleOf(n, tuple.String)))
-				require.NotEqual(t, wire.PastNone, past, fmt.Sprint("job ", n))
-			}
 		})
 	}
 }

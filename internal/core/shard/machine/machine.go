@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/scanview"
+	"github.com/shardline/shardline/internal/core/shard/stages"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -62,6 +63,7 @@ type Machine struct {
 	pending   pending
 	caps      caps
 	jobBags   jobBags
+	stages    *stages.Marks
 	puts      puts
 	pieces    pieces
 	lengths   map[store.BagKey]*jobLengths
@@ -323,7 +325,7 @@ func (m *Machine) drop(space uint64) {
 	inSpace := func(bag store.BagKey, _ uint64) bool { return bag.Space() == space }
 	maps.DeleteFunc(m.ledger.finished, inSpace)
 	maps.DeleteFunc(m.ledger.removed, inSpace)
-	m.ledger.past.dropSpace(space)
+	m.stages.DropSpace(space)
 	delete(m.ledger.pauses, space)
 	delete(m.ledger.kept, space)
 	m.dropGroups(space)

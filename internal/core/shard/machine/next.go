@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/stages"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -40,6 +41,7 @@ func (m *Machine) claimNext(s *settling) {
 		return
 	}
 	m.addClaims(bag, 0, &s.Lease, &haul) // deal names the clients
+	m.noteMatched(bag, s.Pattern, stages.ByClaim)
 	copies := len(s.Requests) > 1 && len(haul.Tuples) > sharedHaulBytes
 	for i := range s.Requests {
 		r, outcome := &s.Requests[i].Request, &s.outcomes[i]

@@ -14,7 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Record keys. Names, homes and notes belong to their space and go when it is dropped.
+// Record keys. Names, homes and notes belong to their space and go when it is dropped. Package stages has the key "S".
 const (
 	noSpace          = 0
 	ledgerKey        = "L"
@@ -56,7 +56,8 @@ type ledger struct {
 	losses []lossRecord
 	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
 	finished, removed map[store.BagKey]uint64
-	past              pastValues
+	// claimingPatterns and untallied stand still from version 6 on. See stages.go.
+	claimingPatterns []uint64
 	// untallied has the spaces that have lost a count of finished jobs. noSpace stands for any.
 	untallied map[uint64]bool
 	// noted counts the tuples that have a note, so that most removals need not look for one.
@@ -104,6 +105,7 @@ type ledger struct {
 func (m *Machine) Save() {
 	m.saveChanges()
 	m.Views.Save()
+	m.saveStages()
 	record := ledgerRecord{
 		Version:  m.ledger.version,
 		Floor:    m.ledger.floor,
@@ -115,7 +117,7 @@ func (m *Machine) Save() {
 	if m.ledger.version >= wire.Version3 {
 		record.Clock = m.ledger.clock
 	}
-	m.ledger.past.save(&record)
+	record.ClaimingPatterns = slices.Clone(m.ledger.claimingPatterns)
 	m.savePending(&record)
 	m.saveGroups(&record)
 	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
@@ -152,7 +154,6 @@ func (m *Machine) Save() {
 			record.Received = append(record.Received, counter{shard, received[shard]})
 		}
 		slices.SortFunc(record.Delivered, func(a, b counter) int { return cmp.Compare(a.Shard, b.Shard) })
-		slices.SortFunc(record.FinishedValues, func(a, b bagValues) int { return cmp.Compare(a.Bag, b.Bag) })
 		put(ledgerKey, wire.Append(nil, &record))
 	})
 }
@@ -181,6 +182,7 @@ func (m *Machine) load() {
 	m.loadClaimUsages(record.ClaimUsages)
 	m.loadPuts()
 	m.loadPieces()
+	m.loadStages()
 	for record := range m.slots.values() {
 		m.answerBytes += record.answerBytes()
 	}
@@ -229,7 +231,7 @@ func (m *Machine) loadLedger(record ledgerRecord) {
 	m.ledger.updated.load(nil, m.store, updatedPrefix)
 	m.ledger.untried.load(nil, m.store, untriedPrefix)
 	m.ledger.reports = record.Reports
-	m.ledger.past.load(&record)
+	m.ledger.claimingPatterns = record.ClaimingPatterns
 	m.loadPending(&record)
 	m.loadGroups(&record)
 	m.loadUntallied(record.Untallied)

@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
+//msgp:tuple pendingRecord Pending messageID tryRecord lossRecord generation namedRecord counter bagCounter replacerRecord bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord spansRecord partRecord usageRecord capRecord
 //msgp:tuple relocationRecord Relocation spaceCounter Running Conversion
 //msgp:tuple groupRecord reportRecord earlyRecord takenRecord recountRecord recordCursor sharedNotes sharedNote
 
@@ -114,9 +114,8 @@ type ledgerRecord struct {
 	SpareClock uint32 `msg:"sc,omitempty"`
 	// Replacers is empty before version 3.
 	Replacers []replacerRecord `msg:"rp,omitempty"`
-	// ClaimingPatterns and FinishedValues are a pastValues, and so are empty before version 3.
-	ClaimingPatterns []uint64    `msg:"cp,omitempty"`
-	FinishedValues   []bagValues `msg:"fv,omitempty"`
+	// ClaimingPatterns is empty before version 3. Releases 0.3 to 0.5 also write "fv", which is skipped.
+	ClaimingPatterns []uint64 `msg:"cp,omitempty"`
 	// Untallied is empty before version 3.
 	Untallied []uint64 `msg:"ut,omitempty"`
 	// Losses is empty before version 3.
@@ -377,11 +376,6 @@ type bagCounter struct {
 type replacerRecord struct {
 	Bag, Pattern string
 	Times        uint64
-}
-
-type bagValues struct {
-	Bag    string
-	Fields [][]uint32
 }
 
 type delayCounter struct{ Space, Tuples, Timers uint64 }

@@ -456,83 +456,6 @@ func (z bagCounter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *bagValues) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Bag)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Fields)))
-	for za0001 := range z.Fields {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Fields[za0001])))
-		for za0002 := range z.Fields[za0001] {
-			o = msgp.AppendUint32(o, z.Fields[za0001][za0002])
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *bagValues) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Bag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bag")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fields")
-		return
-	}
-	if cap(z.Fields) >= int(zb0002) {
-		z.Fields = (z.Fields)[:zb0002]
-	} else {
-		z.Fields = make([][]uint32, zb0002)
-	}
-	for za0001 := range z.Fields {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fields", za0001)
-			return
-		}
-		if cap(z.Fields[za0001]) >= int(zb0003) {
-			z.Fields[za0001] = (z.Fields[za0001])[:zb0003]
-		} else {
-			z.Fields[za0001] = make([]uint32, zb0003)
-		}
-		for za0002 := range z.Fields[za0001] {
-			z.Fields[za0001][za0002], bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fields", za0001, za0002)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *bagValues) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.ArrayHeaderSize
-	for za0001 := range z.Fields {
-		s += msgp.ArrayHeaderSize + (len(z.Fields[za0001]) * (msgp.Uint32Size))
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z barRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -1542,8 +1465,8 @@ func (z *jobBagsRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1593,117 +1516,113 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.FinishedValues == nil {
+	if z.Untallied == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Untallied == nil {
+	if z.Losses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Losses == nil {
+	if z.Announced == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Announced == nil {
+	if z.Expected == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Expected == nil {
+	if z.Spans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Spans == nil {
+	if z.Parts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Parts == nil {
+	if z.Respanned == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Respanned == 0 {
+	if z.ValuesMended == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.ValuesMended == 0 {
+	if z.Reports == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Reports == nil {
+	if z.Early == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Early == nil {
+	if z.Taken == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Taken == nil {
+	if z.Marked == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Marked == nil {
+	if z.Recount == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Recount == nil {
+	if z.Pending == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Pending == nil {
+	if z.LastPending == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.LastPending == 0 {
+	if z.Conversions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Conversions == nil {
+	if z.Running == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Running == nil {
+	if z.Capped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Capped == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Moves == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Tenures == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Pauses == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Usage == nil {
+	if z.Bookings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Bookings == nil {
+	if z.JobBags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.JobBags == nil {
+	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Bars == nil {
+	if z.ClaimUsages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.ClaimUsages == nil {
-		zb0001Len--
-		zb0001Mask |= 0x100000000000
-	}
 	if z.Kept == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1882,167 +1801,150 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
-			// string "fv"
-			o = append(o, 0xa2, 0x66, 0x76)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues)))
-			for za0015 := range z.FinishedValues {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.FinishedValues[za0015].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0015].Fields)))
-				for za0016 := range z.FinishedValues[za0015].Fields {
-					o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0015].Fields[za0016])))
-					for za0017 := range z.FinishedValues[za0015].Fields[za0016] {
-						o = msgp.AppendUint32(o, z.FinishedValues[za0015].Fields[za0016][za0017])
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "ut"
 			o = append(o, 0xa2, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Untallied)))
-			for za0018 := range z.Untallied {
-				o = msgp.AppendUint64(o, z.Untallied[za0018])
+			for za0015 := range z.Untallied {
+				o = msgp.AppendUint64(o, z.Untallied[za0015])
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "ls"
 			o = append(o, 0xa2, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
-			for za0019 := range z.Losses {
+			for za0016 := range z.Losses {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Losses[za0019].Term)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Losses[za0019].Posted)))
-				for za0020 := range z.Losses[za0019].Posted {
+				o = msgp.AppendUint64(o, z.Losses[za0016].Term)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Losses[za0016].Posted)))
+				for za0017 := range z.Losses[za0016].Posted {
 					// array header, size 2
 					o = append(o, 0x92)
-					o = msgp.AppendUint32(o, z.Losses[za0019].Posted[za0020].Shard)
-					o = msgp.AppendUint64(o, z.Losses[za0019].Posted[za0020].Value)
+					o = msgp.AppendUint32(o, z.Losses[za0016].Posted[za0017].Shard)
+					o = msgp.AppendUint64(o, z.Losses[za0016].Posted[za0017].Value)
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "an"
+			o = append(o, 0xa2, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
+			for za0018 := range z.Announced {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint64(o, z.Announced[za0018].Shipment)
+				o = msgp.AppendUint64(o, z.Announced[za0018].Space)
+				o, err = z.Announced[za0018].To.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Announced", za0018, "To")
+					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "an"
-			o = append(o, 0xa2, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
-			for za0021 := range z.Announced {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint64(o, z.Announced[za0021].Shipment)
-				o = msgp.AppendUint64(o, z.Announced[za0021].Space)
-				o, err = z.Announced[za0021].To.MarshalMsg(o)
+			// string "ex"
+			o = append(o, 0xa2, 0x65, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expected)))
+			for za0019 := range z.Expected {
+				o, err = z.Expected[za0019].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0021, "To")
+					err = msgp.WrapError(err, "Expected", za0019)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
-			// string "ex"
-			o = append(o, 0xa2, 0x65, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Expected)))
-			for za0022 := range z.Expected {
-				o, err = z.Expected[za0022].MarshalMsg(o)
+			// string "sp"
+			o = append(o, 0xa2, 0x73, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+			for za0020 := range z.Spans {
+				o, err = z.Spans[za0020].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expected", za0022)
+					err = msgp.WrapError(err, "Spans", za0020)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "sp"
-			o = append(o, 0xa2, 0x73, 0x70)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-			for za0023 := range z.Spans {
-				o, err = z.Spans[za0023].MarshalMsg(o)
+			// string "pt"
+			o = append(o, 0xa2, 0x70, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+			for za0021 := range z.Parts {
+				o, err = z.Parts[za0021].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0023)
+					err = msgp.WrapError(err, "Parts", za0021)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "pt"
-			o = append(o, 0xa2, 0x70, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
-			for za0024 := range z.Parts {
-				o, err = z.Parts[za0024].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Parts", za0024)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "rb"
 			o = append(o, 0xa2, 0x72, 0x62)
 			o = msgp.AppendUint64(o, z.Respanned)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "vm"
 			o = append(o, 0xa2, 0x76, 0x6d)
 			o = msgp.AppendUint64(o, z.ValuesMended)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "gr"
 			o = append(o, 0xa2, 0x67, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
-			for za0025 := range z.Reports {
+			for za0022 := range z.Reports {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.Reports[za0025].Posted.MarshalMsg(o)
+				o, err = z.Reports[za0022].Posted.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0025, "Posted")
+					err = msgp.WrapError(err, "Reports", za0022, "Posted")
 					return
 				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Reports[za0025].After)))
-				for za0026 := range z.Reports[za0025].After {
-					o, err = z.Reports[za0025].After[za0026].MarshalMsg(o)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Reports[za0022].After)))
+				for za0023 := range z.Reports[za0022].After {
+					o, err = z.Reports[za0022].After[za0023].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Reports", za0025, "After", za0026)
+						err = msgp.WrapError(err, "Reports", za0022, "After", za0023)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "ge"
 			o = append(o, 0xa2, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Early)))
-			for za0027 := range z.Early {
-				o, err = z.Early[za0027].MarshalMsg(o)
+			for za0024 := range z.Early {
+				o, err = z.Early[za0024].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Early", za0027)
+					err = msgp.WrapError(err, "Early", za0024)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "gt"
+			o = append(o, 0xa2, 0x67, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
+			for za0025 := range z.Taken {
+				o, err = z.Taken[za0025].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Taken", za0025)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "gt"
-			o = append(o, 0xa2, 0x67, 0x74)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
-			for za0028 := range z.Taken {
-				o, err = z.Taken[za0028].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Taken", za0028)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "gu"
 			o = append(o, 0xa2, 0x67, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Marked)))
-			for za0029 := range z.Marked {
+			for za0026 := range z.Marked {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Marked[za0029].client)
-				o = msgp.AppendUint32(o, z.Marked[za0029].slot)
+				o = msgp.AppendUint64(o, z.Marked[za0026].client)
+				o = msgp.AppendUint32(o, z.Marked[za0026].slot)
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "gc"
 			o = append(o, 0xa2, 0x67, 0x63)
 			if z.Recount == nil {
@@ -2055,163 +1957,163 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-			for za0030 := range z.Pending {
+			for za0027 := range z.Pending {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Pending[za0030].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0030].Updates)))
-				for za0031 := range z.Pending[za0030].Updates {
-					o, err = z.Pending[za0030].Updates[za0031].MarshalMsg(o)
+				o = msgp.AppendString(o, z.Pending[za0027].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0027].Updates)))
+				for za0028 := range z.Pending[za0027].Updates {
+					o, err = z.Pending[za0027].Updates[za0028].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0030, "Updates", za0031)
+						err = msgp.WrapError(err, "Pending", za0027, "Updates", za0028)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "lp"
 			o = append(o, 0xa2, 0x6c, 0x70)
 			o = msgp.AppendUint64(o, z.LastPending)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "cv"
 			o = append(o, 0xa2, 0x63, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Conversions)))
-			for za0032 := range z.Conversions {
-				o, err = z.Conversions[za0032].MarshalMsg(o)
+			for za0029 := range z.Conversions {
+				o, err = z.Conversions[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Conversions", za0032)
+					err = msgp.WrapError(err, "Conversions", za0029)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+			// string "rn"
+			o = append(o, 0xa2, 0x72, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
+			for za0030 := range z.Running {
+				o, err = z.Running[za0030].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Running", za0030)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
-			// string "rn"
-			o = append(o, 0xa2, 0x72, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
-			for za0033 := range z.Running {
-				o, err = z.Running[za0033].MarshalMsg(o)
+			// string "cb"
+			o = append(o, 0xa2, 0x63, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
+			for za0031 := range z.Capped {
+				o = msgp.AppendString(o, z.Capped[za0031])
+			}
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0032 := range z.Moves {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Moves[za0032].Space)
+				o = msgp.AppendUint64(o, z.Moves[za0032].Value)
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "tn"
+			o = append(o, 0xa2, 0x74, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
+			for za0033 := range z.Tenures {
+				o, err = z.Tenures[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0033)
+					err = msgp.WrapError(err, "Tenures", za0033)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "cb"
-			o = append(o, 0xa2, 0x63, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
-			for za0034 := range z.Capped {
-				o = msgp.AppendString(o, z.Capped[za0034])
-			}
-		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "rk"
-			o = append(o, 0xa2, 0x72, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0035 := range z.Moves {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Moves[za0035].Space)
-				o = msgp.AppendUint64(o, z.Moves[za0035].Value)
-			}
-		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "tn"
-			o = append(o, 0xa2, 0x74, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
-			for za0036 := range z.Tenures {
-				o, err = z.Tenures[za0036].MarshalMsg(o)
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0034 := range z.Pauses {
+				o, err = z.Pauses[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0036)
+					err = msgp.WrapError(err, "Pauses", za0034)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0037 := range z.Pauses {
-				o, err = z.Pauses[za0037].MarshalMsg(o)
+			// string "us"
+			o = append(o, 0xa2, 0x75, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0035 := range z.Usage {
+				o, err = z.Usage[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0037)
+					err = msgp.WrapError(err, "Usage", za0035)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
-			// string "us"
-			o = append(o, 0xa2, 0x75, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0038 := range z.Usage {
-				o, err = z.Usage[za0038].MarshalMsg(o)
+			// string "bk"
+			o = append(o, 0xa2, 0x62, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
+			for za0036 := range z.Bookings {
+				o, err = z.Bookings[za0036].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0038)
+					err = msgp.WrapError(err, "Bookings", za0036)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "bk"
-			o = append(o, 0xa2, 0x62, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
-			for za0039 := range z.Bookings {
-				o, err = z.Bookings[za0039].MarshalMsg(o)
+			// string "jb"
+			o = append(o, 0xa2, 0x6a, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
+			for za0037 := range z.JobBags {
+				o, err = z.JobBags[za0037].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0039)
+					err = msgp.WrapError(err, "JobBags", za0037)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "jb"
-			o = append(o, 0xa2, 0x6a, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
-			for za0040 := range z.JobBags {
-				o, err = z.JobBags[za0040].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0040)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "bc"
 			o = append(o, 0xa2, 0x62, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
-			for za0041 := range z.Bars {
+			for za0038 := range z.Bars {
 				// map header, size 3
 				// string "b"
 				o = append(o, 0x83, 0xa1, 0x62)
-				o = msgp.AppendString(o, z.Bars[za0041].Bag)
+				o = msgp.AppendString(o, z.Bars[za0038].Bag)
 				// string "s"
 				o = append(o, 0xa1, 0x73)
-				o = msgp.AppendUint64(o, z.Bars[za0041].After)
+				o = msgp.AppendUint64(o, z.Bars[za0038].After)
 				// string "a"
 				o = append(o, 0xa1, 0x61)
-				o = msgp.AppendUint64(o, z.Bars[za0041].Attempt)
+				o = msgp.AppendUint64(o, z.Bars[za0038].Attempt)
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "cu"
 			o = append(o, 0xa2, 0x63, 0x75)
 			o = msgp.AppendBytes(o, z.ClaimUsages)
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
-			for za0042 := range z.Kept {
+			for za0039 := range z.Kept {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Kept[za0042].Space)
-				o = msgp.AppendUint64(o, z.Kept[za0042].Value)
+				o = msgp.AppendUint64(o, z.Kept[za0039].Space)
+				o = msgp.AppendUint64(o, z.Kept[za0039].Value)
 			}
 		}
 	}
@@ -2712,240 +2614,180 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "fv":
+		case "ut":
 			var zb0026 uint32
 			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FinishedValues")
-				return
-			}
-			if cap(z.FinishedValues) >= int(zb0026) {
-				z.FinishedValues = (z.FinishedValues)[:zb0026]
-			} else {
-				z.FinishedValues = make([]bagValues, zb0026)
-			}
-			for za0015 := range z.FinishedValues {
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0015)
-					return
-				}
-				if zb0027 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0027}
-					return
-				}
-				z.FinishedValues[za0015].Bag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0015, "Bag")
-					return
-				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0015, "Fields")
-					return
-				}
-				if cap(z.FinishedValues[za0015].Fields) >= int(zb0028) {
-					z.FinishedValues[za0015].Fields = (z.FinishedValues[za0015].Fields)[:zb0028]
-				} else {
-					z.FinishedValues[za0015].Fields = make([][]uint32, zb0028)
-				}
-				for za0016 := range z.FinishedValues[za0015].Fields {
-					var zb0029 uint32
-					zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "FinishedValues", za0015, "Fields", za0016)
-						return
-					}
-					if cap(z.FinishedValues[za0015].Fields[za0016]) >= int(zb0029) {
-						z.FinishedValues[za0015].Fields[za0016] = (z.FinishedValues[za0015].Fields[za0016])[:zb0029]
-					} else {
-						z.FinishedValues[za0015].Fields[za0016] = make([]uint32, zb0029)
-					}
-					for za0017 := range z.FinishedValues[za0015].Fields[za0016] {
-						z.FinishedValues[za0015].Fields[za0016][za0017], bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "FinishedValues", za0015, "Fields", za0016, za0017)
-							return
-						}
-					}
-				}
-			}
-		case "ut":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Untallied")
 				return
 			}
-			if cap(z.Untallied) >= int(zb0030) {
-				z.Untallied = (z.Untallied)[:zb0030]
+			if cap(z.Untallied) >= int(zb0026) {
+				z.Untallied = (z.Untallied)[:zb0026]
 			} else {
-				z.Untallied = make([]uint64, zb0030)
+				z.Untallied = make([]uint64, zb0026)
 			}
-			for za0018 := range z.Untallied {
-				z.Untallied[za0018], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0015 := range z.Untallied {
+				z.Untallied[za0015], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Untallied", za0018)
+					err = msgp.WrapError(err, "Untallied", za0015)
 					return
 				}
 			}
 		case "ls":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Losses")
 				return
 			}
-			if cap(z.Losses) >= int(zb0031) {
-				z.Losses = (z.Losses)[:zb0031]
+			if cap(z.Losses) >= int(zb0027) {
+				z.Losses = (z.Losses)[:zb0027]
 			} else {
-				z.Losses = make([]lossRecord, zb0031)
+				z.Losses = make([]lossRecord, zb0027)
 			}
-			for za0019 := range z.Losses {
-				var zb0032 uint32
-				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0016 := range z.Losses {
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Losses", za0019)
+					err = msgp.WrapError(err, "Losses", za0016)
 					return
 				}
-				if zb0032 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0032}
+				if zb0028 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0028}
 					return
 				}
-				z.Losses[za0019].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Losses[za0016].Term, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Losses", za0019, "Term")
+					err = msgp.WrapError(err, "Losses", za0016, "Term")
 					return
 				}
-				var zb0033 uint32
-				zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Losses", za0019, "Posted")
+					err = msgp.WrapError(err, "Losses", za0016, "Posted")
 					return
 				}
-				if cap(z.Losses[za0019].Posted) >= int(zb0033) {
-					z.Losses[za0019].Posted = (z.Losses[za0019].Posted)[:zb0033]
+				if cap(z.Losses[za0016].Posted) >= int(zb0029) {
+					z.Losses[za0016].Posted = (z.Losses[za0016].Posted)[:zb0029]
 				} else {
-					z.Losses[za0019].Posted = make([]counter, zb0033)
+					z.Losses[za0016].Posted = make([]counter, zb0029)
 				}
-				for za0020 := range z.Losses[za0019].Posted {
-					var zb0034 uint32
-					zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				for za0017 := range z.Losses[za0016].Posted {
+					var zb0030 uint32
+					zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Losses", za0019, "Posted", za0020)
+						err = msgp.WrapError(err, "Losses", za0016, "Posted", za0017)
 						return
 					}
-					if zb0034 != 2 {
-						err = msgp.ArrayError{Wanted: 2, Got: zb0034}
+					if zb0030 != 2 {
+						err = msgp.ArrayError{Wanted: 2, Got: zb0030}
 						return
 					}
-					z.Losses[za0019].Posted[za0020].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+					z.Losses[za0016].Posted[za0017].Shard, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Losses", za0019, "Posted", za0020, "Shard")
+						err = msgp.WrapError(err, "Losses", za0016, "Posted", za0017, "Shard")
 						return
 					}
-					z.Losses[za0019].Posted[za0020].Value, bts, err = msgp.ReadUint64Bytes(bts)
+					z.Losses[za0016].Posted[za0017].Value, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Losses", za0019, "Posted", za0020, "Value")
+						err = msgp.WrapError(err, "Losses", za0016, "Posted", za0017, "Value")
 						return
 					}
 				}
 			}
 		case "an":
-			var zb0035 uint32
-			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Announced")
 				return
 			}
-			if cap(z.Announced) >= int(zb0035) {
-				z.Announced = (z.Announced)[:zb0035]
+			if cap(z.Announced) >= int(zb0031) {
+				z.Announced = (z.Announced)[:zb0031]
 			} else {
-				z.Announced = make([]announcedRecord, zb0035)
+				z.Announced = make([]announcedRecord, zb0031)
 			}
-			for za0021 := range z.Announced {
-				var zb0036 uint32
-				zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0018 := range z.Announced {
+				var zb0032 uint32
+				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0021)
+					err = msgp.WrapError(err, "Announced", za0018)
 					return
 				}
-				if zb0036 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0036}
+				if zb0032 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0032}
 					return
 				}
-				z.Announced[za0021].Shipment, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Announced[za0018].Shipment, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0021, "Shipment")
+					err = msgp.WrapError(err, "Announced", za0018, "Shipment")
 					return
 				}
-				z.Announced[za0021].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Announced[za0018].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0021, "Space")
+					err = msgp.WrapError(err, "Announced", za0018, "Space")
 					return
 				}
-				bts, err = z.Announced[za0021].To.UnmarshalMsg(bts)
+				bts, err = z.Announced[za0018].To.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0021, "To")
+					err = msgp.WrapError(err, "Announced", za0018, "To")
 					return
 				}
 			}
 		case "ex":
-			var zb0037 uint32
-			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expected")
 				return
 			}
-			if cap(z.Expected) >= int(zb0037) {
-				z.Expected = (z.Expected)[:zb0037]
+			if cap(z.Expected) >= int(zb0033) {
+				z.Expected = (z.Expected)[:zb0033]
 			} else {
-				z.Expected = make([]expectedRecord, zb0037)
+				z.Expected = make([]expectedRecord, zb0033)
 			}
-			for za0022 := range z.Expected {
-				bts, err = z.Expected[za0022].UnmarshalMsg(bts)
+			for za0019 := range z.Expected {
+				bts, err = z.Expected[za0019].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expected", za0022)
+					err = msgp.WrapError(err, "Expected", za0019)
 					return
 				}
 			}
 		case "sp":
-			var zb0038 uint32
-			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if cap(z.Spans) >= int(zb0038) {
-				z.Spans = (z.Spans)[:zb0038]
+			if cap(z.Spans) >= int(zb0034) {
+				z.Spans = (z.Spans)[:zb0034]
 			} else {
-				z.Spans = make([]spansRecord, zb0038)
+				z.Spans = make([]spansRecord, zb0034)
 			}
-			for za0023 := range z.Spans {
-				bts, err = z.Spans[za0023].UnmarshalMsg(bts)
+			for za0020 := range z.Spans {
+				bts, err = z.Spans[za0020].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0023)
+					err = msgp.WrapError(err, "Spans", za0020)
 					return
 				}
 			}
 		case "pt":
-			var zb0039 uint32
-			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Parts")
 				return
 			}
-			if cap(z.Parts) >= int(zb0039) {
-				z.Parts = (z.Parts)[:zb0039]
+			if cap(z.Parts) >= int(zb0035) {
+				z.Parts = (z.Parts)[:zb0035]
 			} else {
-				z.Parts = make([]partRecord, zb0039)
+				z.Parts = make([]partRecord, zb0035)
 			}
-			for za0024 := range z.Parts {
-				bts, err = z.Parts[za0024].UnmarshalMsg(bts)
+			for za0021 := range z.Parts {
+				bts, err = z.Parts[za0021].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Parts", za0024)
+					err = msgp.WrapError(err, "Parts", za0021)
 					return
 				}
 			}
@@ -2962,121 +2804,121 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "gr":
-			var zb0040 uint32
-			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reports")
 				return
 			}
-			if cap(z.Reports) >= int(zb0040) {
-				z.Reports = (z.Reports)[:zb0040]
+			if cap(z.Reports) >= int(zb0036) {
+				z.Reports = (z.Reports)[:zb0036]
 			} else {
-				z.Reports = make([]reportRecord, zb0040)
+				z.Reports = make([]reportRecord, zb0036)
 			}
-			for za0025 := range z.Reports {
-				var zb0041 uint32
-				zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0022 := range z.Reports {
+				var zb0037 uint32
+				zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0025)
+					err = msgp.WrapError(err, "Reports", za0022)
 					return
 				}
-				if zb0041 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0041}
+				if zb0037 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0037}
 					return
 				}
-				bts, err = z.Reports[za0025].Posted.UnmarshalMsg(bts)
+				bts, err = z.Reports[za0022].Posted.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0025, "Posted")
+					err = msgp.WrapError(err, "Reports", za0022, "Posted")
 					return
 				}
-				var zb0042 uint32
-				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0038 uint32
+				zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0025, "After")
+					err = msgp.WrapError(err, "Reports", za0022, "After")
 					return
 				}
-				if cap(z.Reports[za0025].After) >= int(zb0042) {
-					z.Reports[za0025].After = (z.Reports[za0025].After)[:zb0042]
+				if cap(z.Reports[za0022].After) >= int(zb0038) {
+					z.Reports[za0022].After = (z.Reports[za0022].After)[:zb0038]
 				} else {
-					z.Reports[za0025].After = make([]command.Receipt, zb0042)
+					z.Reports[za0022].After = make([]command.Receipt, zb0038)
 				}
-				for za0026 := range z.Reports[za0025].After {
-					bts, err = z.Reports[za0025].After[za0026].UnmarshalMsg(bts)
+				for za0023 := range z.Reports[za0022].After {
+					bts, err = z.Reports[za0022].After[za0023].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Reports", za0025, "After", za0026)
+						err = msgp.WrapError(err, "Reports", za0022, "After", za0023)
 						return
 					}
 				}
 			}
 		case "ge":
-			var zb0043 uint32
-			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0039 uint32
+			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Early")
 				return
 			}
-			if cap(z.Early) >= int(zb0043) {
-				z.Early = (z.Early)[:zb0043]
+			if cap(z.Early) >= int(zb0039) {
+				z.Early = (z.Early)[:zb0039]
 			} else {
-				z.Early = make([]earlyRecord, zb0043)
+				z.Early = make([]earlyRecord, zb0039)
 			}
-			for za0027 := range z.Early {
-				bts, err = z.Early[za0027].UnmarshalMsg(bts)
+			for za0024 := range z.Early {
+				bts, err = z.Early[za0024].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Early", za0027)
+					err = msgp.WrapError(err, "Early", za0024)
 					return
 				}
 			}
 		case "gt":
-			var zb0044 uint32
-			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0040 uint32
+			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Taken")
 				return
 			}
-			if cap(z.Taken) >= int(zb0044) {
-				z.Taken = (z.Taken)[:zb0044]
+			if cap(z.Taken) >= int(zb0040) {
+				z.Taken = (z.Taken)[:zb0040]
 			} else {
-				z.Taken = make([]takenRecord, zb0044)
+				z.Taken = make([]takenRecord, zb0040)
 			}
-			for za0028 := range z.Taken {
-				bts, err = z.Taken[za0028].UnmarshalMsg(bts)
+			for za0025 := range z.Taken {
+				bts, err = z.Taken[za0025].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Taken", za0028)
+					err = msgp.WrapError(err, "Taken", za0025)
 					return
 				}
 			}
 		case "gu":
-			var zb0045 uint32
-			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0041 uint32
+			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Marked")
 				return
 			}
-			if cap(z.Marked) >= int(zb0045) {
-				z.Marked = (z.Marked)[:zb0045]
+			if cap(z.Marked) >= int(zb0041) {
+				z.Marked = (z.Marked)[:zb0041]
 			} else {
-				z.Marked = make([]slotID, zb0045)
+				z.Marked = make([]slotID, zb0041)
 			}
-			for za0029 := range z.Marked {
-				var zb0046 uint32
-				zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0026 := range z.Marked {
+				var zb0042 uint32
+				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Marked", za0029)
+					err = msgp.WrapError(err, "Marked", za0026)
 					return
 				}
-				if zb0046 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0046}
+				if zb0042 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0042}
 					return
 				}
-				z.Marked[za0029].client, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Marked[za0026].client, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Marked", za0029, "client")
+					err = msgp.WrapError(err, "Marked", za0026, "client")
 					return
 				}
-				z.Marked[za0029].slot, bts, err = msgp.ReadUint32Bytes(bts)
+				z.Marked[za0026].slot, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Marked", za0029, "slot")
+					err = msgp.WrapError(err, "Marked", za0026, "slot")
 					return
 				}
 			}
@@ -3098,48 +2940,48 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "pu":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0043 uint32
+			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0047) {
-				z.Pending = (z.Pending)[:zb0047]
+			if cap(z.Pending) >= int(zb0043) {
+				z.Pending = (z.Pending)[:zb0043]
 			} else {
-				z.Pending = make([]pendingRecord, zb0047)
+				z.Pending = make([]pendingRecord, zb0043)
 			}
-			for za0030 := range z.Pending {
-				var zb0048 uint32
-				zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0027 := range z.Pending {
+				var zb0044 uint32
+				zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0030)
+					err = msgp.WrapError(err, "Pending", za0027)
 					return
 				}
-				if zb0048 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0048}
+				if zb0044 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0044}
 					return
 				}
-				z.Pending[za0030].Bag, bts, err = msgp.ReadStringBytes(bts)
+				z.Pending[za0027].Bag, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0030, "Bag")
+					err = msgp.WrapError(err, "Pending", za0027, "Bag")
 					return
 				}
-				var zb0049 uint32
-				zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0045 uint32
+				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0030, "Updates")
+					err = msgp.WrapError(err, "Pending", za0027, "Updates")
 					return
 				}
-				if cap(z.Pending[za0030].Updates) >= int(zb0049) {
-					z.Pending[za0030].Updates = (z.Pending[za0030].Updates)[:zb0049]
+				if cap(z.Pending[za0027].Updates) >= int(zb0045) {
+					z.Pending[za0027].Updates = (z.Pending[za0027].Updates)[:zb0045]
 				} else {
-					z.Pending[za0030].Updates = make([]Pending, zb0049)
+					z.Pending[za0027].Updates = make([]Pending, zb0045)
 				}
-				for za0031 := range z.Pending[za0030].Updates {
-					bts, err = z.Pending[za0030].Updates[za0031].UnmarshalMsg(bts)
+				for za0028 := range z.Pending[za0027].Updates {
+					bts, err = z.Pending[za0027].Updates[za0028].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0030, "Updates", za0031)
+						err = msgp.WrapError(err, "Pending", za0027, "Updates", za0028)
 						return
 					}
 				}
@@ -3151,240 +2993,240 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "cv":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Conversions")
 				return
 			}
-			if cap(z.Conversions) >= int(zb0050) {
-				z.Conversions = (z.Conversions)[:zb0050]
+			if cap(z.Conversions) >= int(zb0046) {
+				z.Conversions = (z.Conversions)[:zb0046]
 			} else {
-				z.Conversions = make([]Conversion, zb0050)
+				z.Conversions = make([]Conversion, zb0046)
 			}
-			for za0032 := range z.Conversions {
-				bts, err = z.Conversions[za0032].UnmarshalMsg(bts)
+			for za0029 := range z.Conversions {
+				bts, err = z.Conversions[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Conversions", za0032)
+					err = msgp.WrapError(err, "Conversions", za0029)
 					return
 				}
 			}
 		case "rn":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Running")
 				return
 			}
-			if cap(z.Running) >= int(zb0051) {
-				z.Running = (z.Running)[:zb0051]
+			if cap(z.Running) >= int(zb0047) {
+				z.Running = (z.Running)[:zb0047]
 			} else {
-				z.Running = make([]Running, zb0051)
+				z.Running = make([]Running, zb0047)
 			}
-			for za0033 := range z.Running {
-				bts, err = z.Running[za0033].UnmarshalMsg(bts)
+			for za0030 := range z.Running {
+				bts, err = z.Running[za0030].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0033)
+					err = msgp.WrapError(err, "Running", za0030)
 					return
 				}
 			}
 		case "cb":
-			var zb0052 uint32
-			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0048 uint32
+			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Capped")
 				return
 			}
-			if cap(z.Capped) >= int(zb0052) {
-				z.Capped = (z.Capped)[:zb0052]
+			if cap(z.Capped) >= int(zb0048) {
+				z.Capped = (z.Capped)[:zb0048]
 			} else {
-				z.Capped = make([]string, zb0052)
+				z.Capped = make([]string, zb0048)
 			}
-			for za0034 := range z.Capped {
-				z.Capped[za0034], bts, err = msgp.ReadStringBytes(bts)
+			for za0031 := range z.Capped {
+				z.Capped[za0031], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Capped", za0034)
+					err = msgp.WrapError(err, "Capped", za0031)
 					return
 				}
 			}
 		case "rk":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0053) {
-				z.Moves = (z.Moves)[:zb0053]
+			if cap(z.Moves) >= int(zb0049) {
+				z.Moves = (z.Moves)[:zb0049]
 			} else {
-				z.Moves = make([]spaceCounter, zb0053)
+				z.Moves = make([]spaceCounter, zb0049)
 			}
-			for za0035 := range z.Moves {
-				var zb0054 uint32
-				zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0032 := range z.Moves {
+				var zb0050 uint32
+				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0035)
+					err = msgp.WrapError(err, "Moves", za0032)
 					return
 				}
-				if zb0054 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0054}
+				if zb0050 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0050}
 					return
 				}
-				z.Moves[za0035].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0032].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0035, "Space")
+					err = msgp.WrapError(err, "Moves", za0032, "Space")
 					return
 				}
-				z.Moves[za0035].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Moves[za0032].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0035, "Value")
+					err = msgp.WrapError(err, "Moves", za0032, "Value")
 					return
 				}
 			}
 		case "tn":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tenures")
 				return
 			}
-			if cap(z.Tenures) >= int(zb0055) {
-				z.Tenures = (z.Tenures)[:zb0055]
+			if cap(z.Tenures) >= int(zb0051) {
+				z.Tenures = (z.Tenures)[:zb0051]
 			} else {
-				z.Tenures = make([]command.Instant, zb0055)
+				z.Tenures = make([]command.Instant, zb0051)
 			}
-			for za0036 := range z.Tenures {
-				bts, err = z.Tenures[za0036].UnmarshalMsg(bts)
+			for za0033 := range z.Tenures {
+				bts, err = z.Tenures[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0036)
+					err = msgp.WrapError(err, "Tenures", za0033)
 					return
 				}
 			}
 		case "ps":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0056) {
-				z.Pauses = (z.Pauses)[:zb0056]
+			if cap(z.Pauses) >= int(zb0052) {
+				z.Pauses = (z.Pauses)[:zb0052]
 			} else {
-				z.Pauses = make([]command.Pause, zb0056)
+				z.Pauses = make([]command.Pause, zb0052)
 			}
-			for za0037 := range z.Pauses {
-				bts, err = z.Pauses[za0037].UnmarshalMsg(bts)
+			for za0034 := range z.Pauses {
+				bts, err = z.Pauses[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0037)
+					err = msgp.WrapError(err, "Pauses", za0034)
 					return
 				}
 			}
 		case "us":
-			var zb0057 uint32
-			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0057) {
-				z.Usage = (z.Usage)[:zb0057]
+			if cap(z.Usage) >= int(zb0053) {
+				z.Usage = (z.Usage)[:zb0053]
 			} else {
-				z.Usage = make([]usageRecord, zb0057)
+				z.Usage = make([]usageRecord, zb0053)
 			}
-			for za0038 := range z.Usage {
-				bts, err = z.Usage[za0038].UnmarshalMsg(bts)
+			for za0035 := range z.Usage {
+				bts, err = z.Usage[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0038)
+					err = msgp.WrapError(err, "Usage", za0035)
 					return
 				}
 			}
 		case "bk":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0054 uint32
+			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bookings")
 				return
 			}
-			if cap(z.Bookings) >= int(zb0058) {
-				z.Bookings = (z.Bookings)[:zb0058]
+			if cap(z.Bookings) >= int(zb0054) {
+				z.Bookings = (z.Bookings)[:zb0054]
 			} else {
-				z.Bookings = make([]command.Booking, zb0058)
+				z.Bookings = make([]command.Booking, zb0054)
 			}
-			for za0039 := range z.Bookings {
-				bts, err = z.Bookings[za0039].UnmarshalMsg(bts)
+			for za0036 := range z.Bookings {
+				bts, err = z.Bookings[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0039)
+					err = msgp.WrapError(err, "Bookings", za0036)
 					return
 				}
 			}
 		case "jb":
-			var zb0059 uint32
-			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "JobBags")
 				return
 			}
-			if cap(z.JobBags) >= int(zb0059) {
-				z.JobBags = (z.JobBags)[:zb0059]
+			if cap(z.JobBags) >= int(zb0055) {
+				z.JobBags = (z.JobBags)[:zb0055]
 			} else {
-				z.JobBags = make([]jobBagsRecord, zb0059)
+				z.JobBags = make([]jobBagsRecord, zb0055)
 			}
-			for za0040 := range z.JobBags {
-				bts, err = z.JobBags[za0040].UnmarshalMsg(bts)
+			for za0037 := range z.JobBags {
+				bts, err = z.JobBags[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0040)
+					err = msgp.WrapError(err, "JobBags", za0037)
 					return
 				}
 			}
 		case "bc":
-			var zb0060 uint32
-			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bars")
 				return
 			}
-			if cap(z.Bars) >= int(zb0060) {
-				z.Bars = (z.Bars)[:zb0060]
+			if cap(z.Bars) >= int(zb0056) {
+				z.Bars = (z.Bars)[:zb0056]
 			} else {
-				z.Bars = make([]barRecord, zb0060)
+				z.Bars = make([]barRecord, zb0056)
 			}
-			for za0041 := range z.Bars {
-				var zb0061 uint32
-				zb0061, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0038 := range z.Bars {
+				var zb0057 uint32
+				zb0057, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0041)
+					err = msgp.WrapError(err, "Bars", za0038)
 					return
 				}
-				for zb0061 > 0 {
-					zb0061--
+				for zb0057 > 0 {
+					zb0057--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Bars", za0041)
+						err = msgp.WrapError(err, "Bars", za0038)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "b":
-						z.Bars[za0041].Bag, bts, err = msgp.ReadStringBytes(bts)
+						z.Bars[za0038].Bag, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0041, "Bag")
+							err = msgp.WrapError(err, "Bars", za0038, "Bag")
 							return
 						}
 					case "s":
-						z.Bars[za0041].After, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Bars[za0038].After, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0041, "After")
+							err = msgp.WrapError(err, "Bars", za0038, "After")
 							return
 						}
 					case "a":
-						z.Bars[za0041].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Bars[za0038].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0041, "Attempt")
+							err = msgp.WrapError(err, "Bars", za0038, "Attempt")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0041)
+							err = msgp.WrapError(err, "Bars", za0038)
 							return
 						}
 					}
@@ -3397,36 +3239,36 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "ka":
-			var zb0062 uint32
-			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Kept")
 				return
 			}
-			if cap(z.Kept) >= int(zb0062) {
-				z.Kept = (z.Kept)[:zb0062]
+			if cap(z.Kept) >= int(zb0058) {
+				z.Kept = (z.Kept)[:zb0058]
 			} else {
-				z.Kept = make([]spaceCounter, zb0062)
+				z.Kept = make([]spaceCounter, zb0058)
 			}
-			for za0042 := range z.Kept {
-				var zb0063 uint32
-				zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0039 := range z.Kept {
+				var zb0059 uint32
+				zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0042)
+					err = msgp.WrapError(err, "Kept", za0039)
 					return
 				}
-				if zb0063 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0063}
+				if zb0059 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0059}
 					return
 				}
-				z.Kept[za0042].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Kept[za0039].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0042, "Space")
+					err = msgp.WrapError(err, "Kept", za0039, "Space")
 					return
 				}
-				z.Kept[za0042].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Kept[za0039].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0042, "Value")
+					err = msgp.WrapError(err, "Kept", za0039, "Value")
 					return
 				}
 			}
@@ -3474,47 +3316,40 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0013 := range z.Replacers {
 		s += 1 + msgp.StringPrefixSize + len(z.Replacers[za0013].Bag) + msgp.StringPrefixSize + len(z.Replacers[za0013].Pattern) + msgp.Uint64Size
 	}
-	s += 3 + msgp.ArrayHeaderSize + (len(z.ClaimingPatterns) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0015 := range z.FinishedValues {
-		s += 1 + msgp.StringPrefixSize + len(z.FinishedValues[za0015].Bag) + msgp.ArrayHeaderSize
-		for za0016 := range z.FinishedValues[za0015].Fields {
-			s += msgp.ArrayHeaderSize + (len(z.FinishedValues[za0015].Fields[za0016]) * (msgp.Uint32Size))
-		}
-	}
-	s += 3 + msgp.ArrayHeaderSize + (len(z.Untallied) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0019 := range z.Losses {
-		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Losses[za0019].Posted) * (13 + msgp.Uint32Size + msgp.Uint64Size))
+	s += 3 + msgp.ArrayHeaderSize + (len(z.ClaimingPatterns) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize + (len(z.Untallied) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
+	for za0016 := range z.Losses {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Losses[za0016].Posted) * (13 + msgp.Uint32Size + msgp.Uint64Size))
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0021 := range z.Announced {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Announced[za0021].To.Msgsize()
+	for za0018 := range z.Announced {
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Announced[za0018].To.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0022 := range z.Expected {
-		s += z.Expected[za0022].Msgsize()
+	for za0019 := range z.Expected {
+		s += z.Expected[za0019].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0023 := range z.Spans {
-		s += z.Spans[za0023].Msgsize()
+	for za0020 := range z.Spans {
+		s += z.Spans[za0020].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0024 := range z.Parts {
-		s += z.Parts[za0024].Msgsize()
+	for za0021 := range z.Parts {
+		s += z.Parts[za0021].Msgsize()
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0025 := range z.Reports {
-		s += 1 + z.Reports[za0025].Posted.Msgsize() + msgp.ArrayHeaderSize
-		for za0026 := range z.Reports[za0025].After {
-			s += z.Reports[za0025].After[za0026].Msgsize()
+	for za0022 := range z.Reports {
+		s += 1 + z.Reports[za0022].Posted.Msgsize() + msgp.ArrayHeaderSize
+		for za0023 := range z.Reports[za0022].After {
+			s += z.Reports[za0022].After[za0023].Msgsize()
 		}
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0027 := range z.Early {
-		s += z.Early[za0027].Msgsize()
+	for za0024 := range z.Early {
+		s += z.Early[za0024].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0028 := range z.Taken {
-		s += z.Taken[za0028].Msgsize()
+	for za0025 := range z.Taken {
+		s += z.Taken[za0025].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Marked) * (13 + msgp.Uint64Size + msgp.Uint32Size)) + 3
 	if z.Recount == nil {
@@ -3523,47 +3358,47 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		s += z.Recount.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0030 := range z.Pending {
-		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0030].Bag) + msgp.ArrayHeaderSize
-		for za0031 := range z.Pending[za0030].Updates {
-			s += z.Pending[za0030].Updates[za0031].Msgsize()
+	for za0027 := range z.Pending {
+		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0027].Bag) + msgp.ArrayHeaderSize
+		for za0028 := range z.Pending[za0027].Updates {
+			s += z.Pending[za0027].Updates[za0028].Msgsize()
 		}
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0032 := range z.Conversions {
-		s += z.Conversions[za0032].Msgsize()
+	for za0029 := range z.Conversions {
+		s += z.Conversions[za0029].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0033 := range z.Running {
-		s += z.Running[za0033].Msgsize()
+	for za0030 := range z.Running {
+		s += z.Running[za0030].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0034 := range z.Capped {
-		s += msgp.StringPrefixSize + len(z.Capped[za0034])
+	for za0031 := range z.Capped {
+		s += msgp.StringPrefixSize + len(z.Capped[za0031])
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0036 := range z.Tenures {
-		s += z.Tenures[za0036].Msgsize()
+	for za0033 := range z.Tenures {
+		s += z.Tenures[za0033].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0037 := range z.Pauses {
-		s += z.Pauses[za0037].Msgsize()
+	for za0034 := range z.Pauses {
+		s += z.Pauses[za0034].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0038 := range z.Usage {
-		s += z.Usage[za0038].Msgsize()
+	for za0035 := range z.Usage {
+		s += z.Usage[za0035].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0039 := range z.Bookings {
-		s += z.Bookings[za0039].Msgsize()
+	for za0036 := range z.Bookings {
+		s += z.Bookings[za0036].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0040 := range z.JobBags {
-		s += z.JobBags[za0040].Msgsize()
+	for za0037 := range z.JobBags {
+		s += z.JobBags[za0037].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0041 := range z.Bars {
-		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0041].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	for za0038 := range z.Bars {
+		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0038].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize + (len(z.Kept) * (13 + msgp.Uint64Size + msgp.Uint64Size))
 	return

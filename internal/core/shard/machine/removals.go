@@ -53,7 +53,6 @@ func (m *Machine) addRemoved(tally store.BagKey, count uint64) {
 }
 
 // boundRemovals keeps the tallies of bags with finished jobs. Before version 5, it forgets all others.
-// It marks no space as untallied, since the stages there that have yet to begin would then pass for finished.
 func (m *Machine) boundRemovals() {
 	if len(m.ledger.removed) <= talliedRemovals {
 		return

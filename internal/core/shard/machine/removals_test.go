@@ -1,9 +1,7 @@
 package machine
 
 import (
-	"fmt"
 	"maps"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,25 +30,4 @@ func TestRemovalsAreTalliedFromVersion2AndCampaignsKeepTheirs(t *testing.T) {
 	require.LessOrEqual(t, len(removed), talliedRemovals)
 	require.Equal(t, uint64(7), removed[jobs])
 	require.Equal(t, uint64(2), removed[jobs.In(wire.Parked)])
-}
-
-func TestCrowdedRemovalsLeaveOtherPastsAlone(t *testing.T) {
-	r := newSavingRig(t, wire.Version5)
-	remove := func(space uint64, name string) { r.tallyRemoval(r.BagOf(space, wire.Waiting, r.tupleOf(name, 1)), 1) }
-	past := func(space uint64, name any) uint8 {
-		past, _ := r.Past(space, tuple.MustParsePattern(r.tupleOf(name, tuple.Int)))
-		return past
-	}
-	remove(1, "job")
-	r.noteClaimed(r.BagOf(3, wire.Waiting, r.tupleOf(strings.Repeat("long", talliedKeyBytes), 1)))
-	for i := range 2 * talliedRemovals {
-		remove(2, fmt.Sprint(i))
-	}
-	r.checkpoint()
-	r.restart()
-	require.LessOrEqual(t, len(r.ledger.removed), talliedRemovals)
-	require.Equal(t, wire.PastSome, past(1, "job"))
-	require.Equal(t, wire.PastNone, past(1, "other"))
-	require.Equal(t, wire.PastNone, past(2, "job"), "a stage that has yet to begin")
-	require.Equal(t, wire.PastSome, past(3, tuple.String))
 }

@@ -121,8 +121,8 @@ func findPart(span *command.WideBag, shard uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(span.Parts, shard, func(part command.Listed, shard uint32) int { return cmp.Compare(part.Shard, shard) })
 }
 
-// hasShrunk reports whether matches may have been on a shard that has left their span.
-func (m *Machine) hasShrunk(space uint64, pattern *tuple.Pattern) bool {
+// HasShrunk reports whether matches may have been on a shard that has left their span.
+func (m *Machine) HasShrunk(space uint64, pattern *tuple.Pattern) bool {
 	return slices.ContainsFunc(m.WideBags(space), func(b command.WideBag) bool { return b.HasShrunk && pattern.Admits(b.Signature) })
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/stages"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -73,6 +74,9 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	}
 	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
 	m.replacedBy, m.relocating.isRemoving = nil, false
+	if haul.Count > 0 && c.Lease == nil {
+		m.noteMatched(bag, c.Pattern, stages.ByTake)
+	}
 	switch {
 	case haul.Count == 0:
 	case c.Move != nil:
@@ -84,6 +88,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	case c.Lease != nil:
 		haul.Secret = pick.Secret
 		m.addClaims(bag, max(c.Client, c.Lease.Holder), c.Lease, &haul)
+		m.noteMatched(bag, c.Pattern, stages.ByClaim)
 		m.noteClaimingPattern(c.Space, c.Pattern)
 	default:
 		m.tallyRemoval(bag, haul.Count)
@@ -170,6 +175,9 @@ func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outc
 		count = m.store.RemoveTo(bag, span.First, span.End, large)
 	} else {
 		haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
+	}
+	if count > 0 {
+		m.noteLeaving(bag)
 	}
 	if times := m.returned.remove(bag, span); times > 0 {
 		m.comebacks = append(m.comebacks, comeback{haul.Count, haul.Count + uint64(count), times})

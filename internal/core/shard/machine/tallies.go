@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Finished jobs are counted in talliedBags bags with keys of up to talliedKeyBytes. Jobs that begin with an ID each
+// For display, finished jobs are counted in talliedBags bags with keys of up to talliedKeyBytes. Jobs that begin with an ID each
 // have a bag of their own, and soon fill those places. So from version 3 on a new bag always gets a place, at the
 // cost of the lowest counts of the most crowded families. A family is the bags of one space that have the same types.
 const talliedBags, talliedKeyBytes = 1024, 512
@@ -22,7 +22,6 @@ func (m *Machine) tallyFinished(claims []*Claim) {
 		}
 		if key := bag.key.Plain(); m.ledger.finished[key] > 0 || m.findPlaceFor(key) {
 			m.ledger.finished[key] += uint64(alike)
-			m.noteFinishedValues(key, claims[:alike])
 		}
 		m.timeJobs(bag, claims[:alike])
 		claims = claims[alike:]
@@ -41,19 +40,14 @@ func (m *Machine) findPlaceFor(bag store.BagKey) bool {
 	}
 	for _, other := range leastOfCrowded(m.ledger.finished, func(count uint64) uint64 { return count }) {
 		delete(m.ledger.finished, other)
-		delete(m.ledger.past.fields, other)
-		m.ledger.untallied[other.Space()] = true
+		if m.Version() < wire.Version6 {
+			m.ledger.untallied[other.Space()] = true
+		}
 	}
-	m.ledger.past.recount()
 	return true
 }
 
-// mayLackTally reports whether a space may have finished jobs that no tally shows.
-func (m *Machine) mayLackTally(space uint64) bool {
-	return m.ledger.untallied[space] || m.ledger.untallied[noSpace]
-}
-
-// untalliedSpaces returns what the ledger's record keeps of that.
+// untalliedSpaces returns those that had lost a tally before version 6, from which the marks of stages start.
 func (m *Machine) untalliedSpaces() []uint64 {
 	if m.Version() < wire.Version3 {
 		return nil

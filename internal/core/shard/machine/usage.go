@@ -33,8 +33,12 @@ func (m *Machine) reachVersion(c *command.Version) {
 		m.loadUsage(nil)
 	}
 	reaches5 := m.ledger.version < wire.Version5 && c.Number >= wire.Version5
+	reaches6 := m.ledger.version < wire.Version6 && c.Number >= wire.Version6
 	if m.ledger.version = max(m.ledger.version, c.Number); reaches5 {
 		m.noteEarlierClaims()
+	}
+	if reaches6 {
+		m.inheritStages()
 	}
 }
 

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/mismatch"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// numberSearch looks for a job that a wait's pattern misses only by int against float.
+type numberSearch struct {
+	*wait
+	// done is nil once the search has ended.
+	done func(job []byte)
+}
+
+// searchedPage is how many tuples it reads at a time.
+const searchedPage = 64
+
+// findOtherNumbers calls done with such a job that is waiting or delayed, or with nil.
+func (o *wait) findOtherNumbers(done func(job []byte)) {
+	s := &numberSearch{o, done}
+	if patience := time.Duration(o.Judging.SearchMillis) * time.Millisecond; patience > 0 {
+		o.after(patience, func() { s.finish(nil) })
+	}
+	all := newJoin(func() { s.finish(nil) })
+	values, _, _ := tuple.Decode(o.Pattern) // it has been checked
+	for _, loose := range mismatch.NumberPatterns(values) {
+		encoded, _ := tuple.Append(nil, loose...)
+		to, err := newRoute(encoded, &o.placement)
+		if err != nil { // The other kind of number has made it larger than any tuple.
+			continue
+		}
+		all.add()
+		shards := &sweep{request: &o.Request, span: o.gateway.spans.Current(to.span), isSmall: true, done: all.end}
+		shards.ask = func(shard uint32) {
+			s.scan(shards, shard, command.Query{Space: o.Space, Area: wire.Delayed, Pattern: encoded}, nil)
+		}
+		shards.start()
+	}
+	all.end()
+}
+
+// scan reads a shard's delayed matches and then its waiting ones, since a tuple passes through them in that order.
+func (s *numberSearch) scan(shards *sweep, shard uint32, query command.Query, cursor []byte) {
+	if s.done == nil {
+		return
+	}
+	s.ask(shard, &command.Scan{Query: query, Cursor: cursor, Max: searchedPage}, func(a *command.Answer) {
+		for rest := a.Outcome.Rows(); len(rest) > 0; {
+			var job []byte
+			if job, rest = tuple.Cut(rest); mismatch.DiffersByNumberType(s.pattern, job) {
+				s.finish(bytes.Clone(job))
+				return
+			}
+		}
+		switch {
+		case len(a.Cursor) > 0:
+			s.scan(shards, shard, query, bytes.Clone(a.Cursor))
+		case query.Area == wire.Delayed:
+			query.Area = wire.Waiting
+			s.scan(shards, shard, query, nil)
+		default:
+			shards.hear(shard, a)
+			shards.advance()
+		}
+	})
+}
+
+func (s *numberSearch) finish(job []byte) {
+	if done := s.done; done != nil {
+		s.done = nil
+		done(job)
+	}
+}

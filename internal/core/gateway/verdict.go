@@ -1,0 +1,336 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/gateway/span"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A campaign has ended if each of its stages had begun before an instant at which none had work. So a
+// verdict reads the stages' marks, waits for such an instant, and reads them again. It starts over if the second
+// reading has news: a stage that has begun, or an earlier stage that a worker has named. A worker
+// names those before its first claim, so no job can have been finished unseen. models/verdict.pml checks this.
+
+// firstJobPoll is how often a verdict looks whether a stage has had its first job.
+const firstJobPoll = time.Second
+
+// verdict is a wait that has a wire.Judging.
+type verdict struct {
+	wait
+	// stages begins with the request's own pattern.
+	stages []*judgedStage
+	// hasNews is set if the marks have changed since the last probe began.
+	hasNews bool
+	// patientUntil is when the stages' time for a first job ends. isLastLook is set if the last probe began after that.
+	patientUntil time.Duration
+	isLastLook   bool
+	// hasSeenOthers is set if the space had open jobs before the last probe.
+	hasSeenOthers bool
+}
+
+type judgedStage struct {
+	*route
+	// isNamed is set for the request's own stages, as opposed to those that workers have named.
+	isNamed bool
+	past    uint8
+	// isScattered is set if its marks may be on any shard.
+	isScattered bool
+	parked      uint64
+}
+
+func (o *verdict) check(p *preparer) error {
+	if err := o.wait.check(p); err != nil {
+		return err
+	}
+	if o.Area != wire.Waiting {
+		return errcode.New(errcode.Invalid, "a campaign has no area")
+	}
+	for _, pattern := range slices.Concat([][]byte{o.Pattern}, o.After) {
+		if o.stage(string(pattern)) == nil {
+			to, _ := p.routeOf(pattern, &o.placement) // the wait has checked it
+			o.stages = append(o.stages, &judgedStage{route: to, isNamed: true})
+		}
+	}
+	if o.Judging.HasClaimed {
+		o.stages[0].past = wire.PastSome
+	}
+	return nil
+}
+
+func (o *verdict) stage(pattern string) *judgedStage {
+	if i := slices.IndexFunc(o.stages, func(s *judgedStage) bool { return s.text == pattern }); i >= 0 {
+		return o.stages[i]
+	}
+	return nil
+}
+
+func (o *verdict) start() {
+	if o.Judging.OnlySearches {
+		o.findOtherNumbers(o.pronounceLeft)
+		return
+	}
+	o.patientUntil = o.gateway.env.Now() + time.Duration(o.Judging.FirstJobMillis)*time.Millisecond
+	o.readMarks(o.awaitQuiet)
+}
+
+func (o *verdict) awaitQuiet() {
+	o.hasNews, o.isLastLook = false, o.gateway.env.Now() >= o.patientUntil
+	o.gateway.probeFor(&o.seat, o.scope, probeWork, func(outcome *command.Outcome) {
+		switch outcome.Status {
+		case command.None:
+			o.readMarks(o.examine)
+		case command.Done:
+			o.noteWork(func() { o.lookAgain(o.awaitQuiet) })
+		default:
+			o.conclude(0, outcome)
+		}
+	})
+}
+
+// noteWork takes the work that a probe has found as proof that its stage has begun. A stage that
+// is part of a bag gets a mark from that, since a wider pattern may take all its jobs.
+func (o *verdict) noteWork(next func()) {
+	s := o.stage(o.seat.found.pattern)
+	if s == nil || o.seat.found.area != wire.Waiting || s.past == wire.PastSome {
+		next()
+		return
+	}
+	s.past = wire.PastSome
+	if !s.pattern.Selective() && s.pattern.Ranged == 0 || o.gateway.clusterVersion() < wire.Version6 {
+		next()
+		return
+	}
+	o.ask(s.span.Home(), &command.NoteStage{Query: o.queryOf(s), HasBegun: true}, func(*command.Answer) { next() })
+}
+
+func (o *verdict) queryOf(s *judgedStage) command.Query {
+	return command.Query{Space: o.Space, Pattern: s.pattern.Encoded}
+}
+
+// readMarks reads those of every stage, and of the stages that they lead to.
+func (o *verdict) readMarks(done func()) {
+	all := newJoin(done)
+	for _, s := range o.stages {
+		o.readMarksOf(s, all)
+	}
+	all.end()
+}
+
+func (o *verdict) readMarksOf(s *judgedStage, all *join) {
+	where, wasScattered := s.span, s.isScattered
+	if wasScattered && s.past != wire.PastSome {
+		where = span.All(o.placement.Shards)
+	}
+	var question command.Command = &command.AskStage{Query: o.queryOf(s)}
+	if o.gateway.clusterVersion() < wire.Version6 {
+		if s.past == wire.PastSome {
+			return
+		}
+		question = &command.Count{Query: o.queryOf(s)} // Leaders of release 0.5 tell the past only with a count.
+	}
+	all.add()
+	o.askEach(where, question, func(a *command.Answer) { o.hearMarks(s, a, all) }, func() {
+		if s.isScattered != wasScattered && s.past != wire.PastSome {
+			o.readMarksOf(s, all)
+		}
+		all.end()
+	})
+}
+
+func (o *verdict) hearMarks(s *judgedStage, a *command.Answer, all *join) {
+	o.hearPast(s, a)
+	var facts command.StageFacts
+	if len(a.Body) > 0 {
+		_ = wire.Decode(a.Body, &facts) // a leader has encoded it
+	}
+	s.isScattered = s.isScattered || facts.HasShrunk
+	for _, pattern := range facts.After {
+		if o.ended || o.stage(string(pattern)) != nil {
+			continue
+		}
+		if len(o.stages) > limits.StageLinks {
+			o.fail(errcode.New(errcode.TooLarge, "the campaign has more earlier stages than the limit of %d; wait for a narrower pattern", limits.StageLinks))
+			return
+		}
+		to, _ := newRoute(pattern, &o.placement) // it was checked before it was recorded
+		earlier := &judgedStage{route: to}
+		o.stages, o.hasNews = append(o.stages, earlier), true
+		o.include(to)
+		o.readMarksOf(earlier, all)
+	}
+}
+
+func (o *verdict) hearPast(s *judgedStage, a *command.Answer) {
+	past := a.Past
+	if a.Outcome.Count+a.Claimed+a.Delayed+a.Parked > 0 {
+		past = wire.PastSome
+	}
+	o.hasNews = o.hasNews || past == wire.PastSome && s.past != past
+	s.past = max(s.past, past)
+}
+
+// examine follows an instant without work, and the reading of the marks after it.
+func (o *verdict) examine() {
+	if o.hasNews {
+		o.awaitQuiet()
+		return
+	}
+	var left []byte
+	both := newJoin(func() { o.judge(left) })
+	if o.lack()&wire.LacksOtherNumbers == 0 {
+		both.add()
+		o.findOtherNumbers(func(job []byte) {
+			left = job
+			both.end()
+		})
+	}
+	for _, s := range o.stages {
+		if s.parked = 0; o.lack()&wire.LacksParked == 0 {
+			both.add()
+			o.askEach(s.span, &command.Count{Query: o.queryOf(s)}, func(a *command.Answer) { o.hearCount(s, a) }, both.end)
+		}
+	}
+	both.end()
+}
+
+// hearCount takes work for news, since it may be parked jobs that were requeued after the probe.
+func (o *verdict) hearCount(s *judgedStage, a *command.Answer) {
+	s.parked += a.Parked
+	o.hasNews = o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0
+	if a.Parked > 0 {
+		o.hearPast(s, a)
+	}
+}
+
+// judge ends the request, unless there is reason to wait on. left is a job with the other kind of number, or nil.
+func (o *verdict) judge(left []byte) {
+	isUnbegun := func(s *judgedStage) bool { return s.past != wire.PastSome && !o.Judging.AllowEmpty }
+	// A stage that only workers have named gets its time to begin. If it does not, that is for them to report.
+	empty := slices.DeleteFunc(slices.Clone(o.stages), func(s *judgedStage) bool { return !isUnbegun(s) || !s.isNamed })
+	unknown := slices.IndexFunc(empty, func(s *judgedStage) bool { return s.past == wire.PastUnknown })
+	hasParked := slices.ContainsFunc(o.stages, func(s *judgedStage) bool { return s.parked > 0 })
+	switch {
+	case left != nil:
+		o.pronounceLeft(left)
+	case o.hasNews:
+		o.lookAgain(o.awaitQuiet)
+	case !o.isLastLook && slices.ContainsFunc(o.stages, isUnbegun):
+		o.after(min(firstJobPoll, max(o.patientUntil-o.gateway.env.Now(), 0)), o.awaitQuiet)
+	case hasParked && !o.Judging.AllowParked: // Those of an earlier stage may be why a later one has had no job.
+		o.pronounce(wire.CampaignParked, "the campaign ended with parked jobs")
+	case len(empty) == 0:
+		o.pronounce(wire.CampaignDone, "")
+	case unknown >= 0:
+		o.pronounce(wire.CampaignPastUnknown, "no job matches %.200s, and the cluster cannot tell whether one ever has", notation.Text(empty[unknown].pattern.Encoded))
+	case o.Judging.ExpectsJobs:
+		o.pronounce(wire.CampaignNoJobs, "the pattern %.200s has never had a job", notation.Text(empty[0].pattern.Encoded))
+	case o.hasSeenOthers:
+		o.pronounce(wire.CampaignNoJobs, "the pattern %.200s has never had a job, while other tuples are waiting or claimed in its space", notation.Text(empty[0].pattern.Encoded))
+	default:
+		o.seekOpenJobs()
+	}
+}
+
+// seekOpenJobs accepts a stage that has never had a job if its space has none that the caller may have meant.
+// Those that it finds may be the stage's first, so another probe follows.
+func (o *verdict) seekOpenJobs() {
+	if o.gateway.clusterVersion() < wire.Version6 { // Release 0.5 cannot be asked, and itself accepts such a stage.
+		o.pronounce(wire.CampaignDone, "")
+		return
+	}
+	o.askEach(span.All(o.placement.Shards), &command.FindOpenJobs{Space: o.Space}, func(a *command.Answer) {
+		if a.Outcome.Status == command.Done && !o.hasSeenOthers {
+			o.hasSeenOthers = true
+			o.awaitQuiet()
+		}
+	}, func() {
+		if !o.hasSeenOthers {
+			o.pronounce(wire.CampaignDone, "")
+		}
+	})
+}
+
+// pronounceLeft ends the request with what the search for the other kind of number has found.
+func (o *verdict) pronounceLeft(job []byte) {
+	if job == nil {
+		o.pronounce(wire.CampaignDone, "")
+		return
+	}
+	o.pronounce(wire.CampaignJobsLeft, "jobs are left that differ from %.200s only by int against float, such as %.200s", notation.Text(o.Pattern), notation.Text(job))
+}
+
+func (o *verdict) pronounce(ending, format string, args ...any) {
+	v := &wire.Verdict{Ending: ending, Message: fmt.Sprintf(format, args...)}
+	var parked []string
+	for _, s := range o.stages {
+		if v.Parked += s.parked; s.parked > 0 && len(parked) <= limits.Stages {
+			parked = append(parked, fmt.Sprintf("%d of %.200s", s.parked, notation.Text(s.pattern.Encoded)))
+		}
+	}
+	v.ParkedStages = strings.Join(parked, ", ")
+	if ending == wire.CampaignParked {
+		v.Message += ": " + v.ParkedStages
+	}
+	o.reply(&wire.Reply{Verdict: v})
+}
+
+// linkStage records the earlier stages of a worker's pattern, on each home of its bags.
+type linkStage struct{ wait }
+
+func (o *linkStage) start() {
+	if o.gateway.clusterVersion() < wire.Version6 {
+		o.fail(errcode.New(errcode.Version, "recording earlier stages needs release 0.6 on every node"))
+		return
+	}
+	note := &command.NoteStage{Query: command.Query{Space: o.Space, Pattern: o.Pattern}, After: o.After}
+	o.askEach(o.span.Fixed(), note, func(*command.Answer) {}, func() { o.reply(&wire.Reply{}) })
+}
+
+// ask calls hear with an answer, unless that is a refusal, which ends the request.
+func (o *wait) ask(shard uint32, c command.Command, hear func(*command.Answer)) {
+	o.call(shard, c, func(a *command.Answer) {
+		if a.Outcome.Status == command.Refused {
+			o.conclude(shard, &a.Outcome)
+		} else {
+			hear(a)
+		}
+	})
+}
+
+// askEach asks each shard of a span, and then calls done, unless the request has ended.
+func (o *wait) askEach(where span.Span, c command.Command, hear func(*command.Answer), done func()) {
+	shards := &sweep{request: &o.Request, span: o.gateway.spans.Current(where), isSmall: true, done: done}
+	shards.ask = func(shard uint32) {
+		o.ask(shard, c, func(a *command.Answer) {
+			if hear(a); !o.ended {
+				shards.hear(shard, a)
+				shards.advance()
+			}
+		})
+	}
+	shards.start()
+}
+
+// join calls done once each task that was added has ended, and so has the one that made it.
+type join struct {
+	pending int
+	done    func()
+}
+
+func newJoin(done func()) *join { return &join{1, done} }
+
+func (j *join) add() { j.pending++ }
+
+func (j *join) end() {
+	if j.pending--; j.pending == 0 {
+		j.done()
+	}
+}

@@ -1,0 +1,44 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/stages"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// serveNoteStage logs only what is news, since every worker of a stage says the same. Marks
+// last as long as their space, so one that this leader has applied needs no confirmation.
+func (l *leader) serveNoteStage(c *call, asked *command.NoteStage) {
+	marks := l.machine.Stages()
+	if l.machine.Dropped(c.Space) || !marks.IsLinked(c.Space, c.Pattern, asked.After) ||
+		asked.HasBegun && marks.HasRoom(c.Space, stages.ByWait) && marks.Past(c.Space, tuple.MustParsePattern(c.Pattern)) != wire.PastSome {
+		l.propose(c)
+	} else {
+		c.answer(command.Outcome{Status: command.Done})
+	}
+}
+
+func (l *leader) answerStage(c *call) {
+	pattern := tuple.MustParsePattern(c.Pattern)
+	facts := command.StageFacts{After: l.machine.Stages().Earlier(c.Space, pattern), HasShrunk: l.machine.HasShrunk(c.Space, pattern)}
+	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Past: l.machine.Past(c.Space, pattern), Body: wire.Append(nil, &facts)})
+}
+
+func (l *leader) findOpenJobs(c *call) {
+	if l.machine.HasOpenJobs(c.Space) {
+		c.answer(command.Outcome{Status: command.Done})
+	} else {
+		c.answer(command.Outcome{Status: command.None})
+	}
+}
+
+// addPast completes the last answer of a count, if that has no match. A count does not ask the shards that a bag has left.
+func (l *leader) addPast(answer *command.Answer, space uint64, pattern *tuple.Pattern) {
+	if answer.Outcome.Count+answer.Claimed+answer.Delayed+answer.Parked > 0 {
+		return
+	}
+	if answer.Past = l.machine.Past(space, pattern); l.machine.HasShrunk(space, pattern) {
+		answer.Past = max(answer.Past, wire.PastUnknown)
+	}
+}

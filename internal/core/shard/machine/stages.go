@@ -1,0 +1,128 @@
+package machine
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/stages"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// This file feeds package stages. Marks are stored from version 6 on. Before that, a replica
+// makes them from what earlier releases keep, each time that it opens and when it reaches that version.
+
+// Stages returns the marks, for reading.
+func (m *Machine) Stages() *stages.Marks { return m.stages }
+
+// Past says whether a pattern has had a job that is no longer waiting on this shard.
+func (m *Machine) Past(space uint64, pattern *tuple.Pattern) uint8 {
+	past := m.stages.Past(space, pattern)
+	switch {
+	case past == wire.PastSome || pattern.Selective() && slices.Contains(m.ledger.claimingPatterns, stages.HashPattern(space, pattern)):
+		return wire.PastSome
+	case m.ledger.untallied[noSpace] && space < firstClockSpace:
+		return wire.PastUnknown
+	default:
+		return past
+	}
+}
+
+// firstClockSpace is above the ID of every space from before version 3, and below that of every later one.
+const firstClockSpace = 1 << 32
+
+// noteLeaving is for a bag that has just lost a tuple.
+func (m *Machine) noteLeaving(bag store.BagKey) {
+	if bag.Area() != wire.Loading {
+		m.stages.NoteBag(bag)
+	}
+}
+
+// noteMatched is for a pattern that has just taken or claimed a tuple of a bag.
+func (m *Machine) noteMatched(bag store.BagKey, pattern []byte, by stages.Witness) {
+	if space := bag.Space(); bag.Area() != wire.Loading && m.stages.HasRoom(space, by) {
+		m.stages.NotePattern(space, m.target(space, pattern).pattern, by)
+	}
+}
+
+func (m *Machine) noteStage(c *command.NoteStage, _ *command.Decision) command.Outcome {
+	if m.Dropped(c.Space) {
+		return command.SpaceDropped()
+	}
+	if err := m.stages.Link(c.Space, c.Pattern, c.After); err != nil {
+		return command.Refuse(err)
+	}
+	if c.HasBegun {
+		m.stages.NotePattern(c.Space, m.target(c.Space, c.Pattern).pattern, stages.ByWait)
+	}
+	return command.Outcome{Status: command.Done}
+}
+
+// HasOpenJobs reports whether a space has a tuple here that is not parked, or a message on its way from here.
+func (m *Machine) HasOpenJobs(space uint64) bool {
+	if m.claims.totalIn(space).count > 0 || m.HasDelayed(space) {
+		return true
+	}
+	for priority := range uint8(limits.Priority + 1) {
+		if _, found := m.store.NextBag(space, wire.Waiting.At(priority), nil, ""); found {
+			return true
+		}
+	}
+	_, isLoading := m.store.NextBag(space, wire.Loading, nil, "")
+	return isLoading || slices.ContainsFunc(m.Destinations(), func(shard uint32) bool { return m.PostedBytes(shard, space, 0) > 0 })
+}
+
+func (m *Machine) saveStages() {
+	if m.Version() >= wire.Version6 {
+		m.stages.Save()
+	}
+}
+
+func (m *Machine) loadStages() {
+	if m.Version() >= wire.Version6 {
+		m.stages = stages.Open(m.store)
+	} else {
+		m.inheritStages()
+	}
+}
+
+// inheritStages starts the marks afresh from the state of an earlier version. It goes in order, so that all replicas agree.
+func (m *Machine) inheritStages() {
+	m.stages = stages.Open(m.store)
+	bags := slices.Collect(m.ClaimedBags())
+	bags = slices.AppendSeq(slices.AppendSeq(bags, maps.Keys(m.ledger.finished)), maps.Keys(m.ledger.removed))
+	slices.Sort(bags)
+	for _, bag := range bags {
+		m.stages.NoteBag(bag)
+		if len(m.ledger.removed) > talliedRemovals/2 { // A full table has lost a quarter, and kept no trace of that.
+			m.stages.NoteLoss(bag.Space())
+		}
+	}
+	var claimed ledgerRecord
+	m.jobBags.save(&claimed)
+	for _, family := range claimed.JobBags {
+		m.stages.NoteHashes(family.Space, family.Shape, family.Hashes, len(family.Hashes) < markedBags)
+	}
+	for space := range m.ledger.untallied {
+		if space != noSpace && !m.Dropped(space) {
+			m.stages.NoteLoss(space)
+		}
+	}
+}
+
+// claimingPatterns is how many hashes of narrow patterns versions 3 to 5 keep. The oldest makes room.
+const claimingPatterns = 1024
+
+// noteClaimingPattern keeps that list for the nodes of release 0.5, until the shard has version 6.
+func (m *Machine) noteClaimingPattern(space uint64, encoded []byte) {
+	if m.Version() < wire.Version3 || m.Version() >= wire.Version6 {
+		return
+	}
+	hashes, pattern := m.ledger.claimingPatterns, m.target(space, encoded).pattern
+	if hash := stages.HashPattern(space, pattern); pattern.Selective() && !slices.Contains(hashes, hash) {
+		m.ledger.claimingPatterns = append(hashes[max(len(hashes)+1-claimingPatterns, 0):], hash)
+	}
+}
