@@ -124,11 +124,19 @@ func (p *pager) cursorOf(from, until uint64) []byte {
 	return cursor.Encode()
 }
 
-// answerPage refuses a page whose space was dropped while it waited.
 func (l *leader) answerPage(c *call, answer *command.Answer) {
-	if tuples := answer.Outcome.Tuples; len(tuples) > 0 {
-		l.spendOnCopy(int(answer.Outcome.Count), len(tuples))
+	l.spendOnPage(&answer.Outcome)
+	l.sendPage(c, answer)
+}
+
+func (l *leader) spendOnPage(page *command.Outcome) {
+	if len(page.Tuples) > 0 {
+		l.spendOnCopy(int(page.Count), len(page.Tuples))
 	}
+}
+
+// sendPage refuses a page whose space was dropped while it waited.
+func (l *leader) sendPage(c *call, answer *command.Answer) {
 	if l.machine.Dropped(c.Space) {
 		c.answer(command.SpaceDropped())
 	} else {

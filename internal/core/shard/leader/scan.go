@@ -80,6 +80,7 @@ func (l *leader) readPage(c *call, scan *command.Scan, v *view) {
 		p.fill()
 	}
 	l.fillPage(c, p.pager, queue, fill, func() {
+		l.spendOnPage(&p.page) // The answer may have to wait for the log, while further pages are filled.
 		switch {
 		case v != nil && v.place == nil && before != replacements():
 			c.answer(command.Refuse(command.ErrScanLost))
@@ -110,7 +111,7 @@ func (l *leader) answerScan(c *call, scan *command.Scan, p *scanPage, v *view) {
 	if v != nil {
 		l.noteServed(v, scan.Cursor, &answer)
 	}
-	l.answerPage(c, &answer)
+	l.sendPage(c, &answer)
 }
 
 func (l *leader) noteServed(v *view, cursor []byte, answer *command.Answer) {
