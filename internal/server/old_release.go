@@ -15,7 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
-// refuseRunningOldCluster keeps a folder of release 0.1 or 0.2 as it is while its cluster runs, so that
+// refuseRunningOldCluster keeps a folder of a release before 0.5 as it is while its cluster runs, so that
 // whoever tries to upgrade one node at a time can start the old program again.
 func (s *server) refuseRunningOldCluster(ctx context.Context) error {
 	inquiries, ctx := errgroup.WithContext(ctx)

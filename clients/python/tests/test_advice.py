@@ -37,7 +37,7 @@ class Node:
         return wire.parse(_read(self.connection, size))
 
     def send(self, message):
-        self.connection.sendall(wire.frame(message | {"cluster_version": 3}))
+        self.connection.sendall(wire.frame(message | {"cluster_version": 5}))
 
     def serve(self, last_op, **keys):
         while True:

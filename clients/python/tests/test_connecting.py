@@ -52,7 +52,7 @@ def test_a_redirect_is_followed_if_it_can_be(gateway_up):
     def greet(listener, welcome):
         with listener.accept()[0] as connection:
             connection.recv(4096)
-            connection.sendall(wire.frame(welcome | {"cluster_version": 3}))
+            connection.sendall(wire.frame(welcome | {"cluster_version": 5}))
 
     def address(listener):
         return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -119,10 +119,10 @@ def test_a_node_that_is_slow_to_greet_is_given_longer_each_time():
         opening = pool.submit(dialer.open, address, {})
         with listener.accept()[0] as connection:
             time.sleep(0.6)  # too long for a first try
-            connection.sendall(wire.frame({"cluster": 7, "cluster_version": 3}))
+            connection.sendall(wire.frame({"cluster": 7, "cluster_version": 5}))
             sock, welcome = opening.result()
     sock.close()
-    assert welcome == {"cluster": 7, "cluster_version": 3}
+    assert welcome == {"cluster": 7, "cluster_version": 5}
 
 
 def test_the_space_comes_from_the_environment(shardline_cluster, space, monkeypatch):

@@ -9,7 +9,7 @@ import (
 // discardValues deletes what jobs have put so far, since they are about to run again under the same claims.
 // Jobs that were claimed together have consecutive secrets, and so take one request.
 func (l *loop) discardValues(jobs []*claimed.Job) error {
-	for len(jobs) > 0 && l.space.Session.ClusterVersion() >= wire.Version4 {
+	for len(jobs) > 0 {
 		first, count := jobs[0], 1
 		for count < min(len(jobs), limits.BatchClaims) && jobs[count].ID == (wire.ClaimID{Shard: first.ID.Shard, Secret: first.ID.Secret + uint64(count)}) {
 			count++

@@ -314,7 +314,6 @@ func (l *loop) spaceWasEmptied(err error) bool {
 func (l *loop) nextLease() *wire.Lease {
 	lease := l.Lease
 	lease.Shared = processIsShared()
-	lease.Backstop = lease.Backstop && l.space.Session.ClusterVersion() >= wire.Version5
 	return &lease
 }
 

@@ -213,7 +213,7 @@ func (p *pipeline) sendOutgoing() {
 func (p *pipeline) queue(s *settlement) {
 	p.unflushed = true
 	request := s.request(p.loop.Slots)
-	s.isJoined = !s.isApart && p.loop.space.Session.ClusterVersion() >= wire.Version4 && s.join(&request)
+	s.isJoined = !s.isApart && s.join(&request)
 	p.loop.space.Session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
 }
 

@@ -39,7 +39,7 @@ func TestAnAdvisedSessionMovesWithItsClaimsAndRequests(t *testing.T) {
 
 func TestASessionStaysUnlessTheAdvisedNodeWouldServeIt(t *testing.T) {
 	for name, welcome := range map[string]*wire.Welcome{
-		"out of reach": nil, "full": {ClusterVersion: wire.Version3, Cluster: testCluster, Code: "overloaded"}, "another cluster's": {ClusterVersion: wire.Version3, Cluster: testCluster + 1},
+		"out of reach": nil, "full": {ClusterVersion: wire.OldestVersion, Cluster: testCluster, Code: "overloaded"}, "another cluster's": {ClusterVersion: wire.OldestVersion, Cluster: testCluster + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
@@ -57,7 +57,7 @@ func TestASessionFailsOverToANodeThatItWasToldOfLater(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, all *nodes, _ *Session, n *node) {
 		n.advise("new:1", false)
 		all.answer(func(addr string) *wire.Welcome {
-			return map[string]*wire.Welcome{"new:1": {ClusterVersion: wire.Version3, Cluster: testCluster}}[addr]
+			return map[string]*wire.Welcome{"new:1": {ClusterVersion: wire.OldestVersion, Cluster: testCluster}}[addr]
 		})
 		n.crash()
 		require.Equal(t, "new:1", (<-all.accepted).addr)

@@ -30,9 +30,8 @@ type call struct {
 	busy, sent bool
 	// serial orders a session's calls by their start.
 	serial uint64
-	// sentOn is the first connection that carried it, and sentVersion the cluster's version then.
-	sentOn      *connection
-	sentVersion uint32
+	// sentOn is the first connection that carried it.
+	sentOn *connection
 	// orphan is set when nobody waits for the reply.
 	orphan bool
 	// delivers is set on a call of Take, and undelivered once that has won tuples which it may have to undo.
@@ -257,7 +256,7 @@ func (s *Session) send(c *call) {
 	}
 	at := now()
 	if !c.sent {
-		c.sent, c.sentOn, c.sentVersion = true, s.conn, s.version
+		c.sent, c.sentOn = true, s.conn
 		s.bound = s.bound || c.request.Op.Writes() || c.request.Op == wire.OpAdmin
 		c.request.Stamp = s.stamps.next(at)
 		s.wide.prepare(&c.request, at)

@@ -19,17 +19,10 @@ type transposing struct {
 
 var transposings = sync.Pool{New: func() any { return new(transposing) }}
 
-// takesColumns is false until the first write, before which a session may still move to an older cluster.
-func (s *Session) takesColumns() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.bound && s.version >= wire.Version4
-}
-
 // withColumns returns a copy of a request that has column blocks where they pay, or else the request.
 // A named request keeps its rows, since its retry by another process must have the same bytes.
 func (s *Session) withColumns(request *wire.Request) *wire.Request {
-	if len(request.Tuples) < leastTransposedBytes || request.Name != "" || !s.takesColumns() {
+	if len(request.Tuples) < leastTransposedBytes || request.Name != "" {
 		return request
 	}
 	t := transposings.Get().(*transposing)

@@ -171,7 +171,7 @@ func TestLearnedAddresses(t *testing.T) {
 	for _, fixed := range []bool{false, true} {
 		inBubble(t, func(t *testing.T, all *nodes) {
 			all.answer(func(string) *wire.Welcome {
-				return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster, Addrs: []string{"b:1"}}
+				return &wire.Welcome{ClusterVersion: wire.OldestVersion, Cluster: testCluster, Addrs: []string{"b:1"}}
 			})
 			s, err := Dial(t.Context(), Config{Addrs: []string{"a:1"}, Dial: all.dial, FixedAddrs: fixed})
 			require.NoError(t, err)
@@ -192,7 +192,7 @@ func TestRedirectIsFollowedIfItCanBe(t *testing.T) {
 				if addr != "a:1" && !test.gatewaysUp {
 					return nil
 				}
-				return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster, Addrs: []string{"g1:1", "g2:1"}, Redirect: addr == "a:1"}
+				return &wire.Welcome{ClusterVersion: wire.OldestVersion, Cluster: testCluster, Addrs: []string{"g1:1", "g2:1"}, Redirect: addr == "a:1"}
 			})
 			s, err := Dial(t.Context(), Config{Addrs: []string{"a:1"}, Dial: all.dial, FixedAddrs: test.fixed})
 			require.NoError(t, err, name)
@@ -208,7 +208,7 @@ func TestAFullNodeNamesOthers(t *testing.T) {
 			if addr == "a:1" {
 				return &wire.Welcome{Code: string(errcode.Overloaded), Cluster: testCluster, Addrs: []string{"b:1"}}
 			}
-			return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster}
+			return &wire.Welcome{ClusterVersion: wire.OldestVersion, Cluster: testCluster}
 		})
 		s, err := Dial(t.Context(), Config{Addrs: []string{"a:1"}, Dial: all.dial})
 		require.NoError(t, err)
@@ -235,7 +235,7 @@ func TestNeverMovesToAnotherCluster(t *testing.T) {
 		done := begin(t.Context(), s, out)
 		n.expect(wire.OpOut)
 		all.answer(func(string) *wire.Welcome {
-			return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster + 1}
+			return &wire.Welcome{ClusterVersion: wire.OldestVersion, Cluster: testCluster + 1}
 		})
 		n.crash()
 		requireCode(t, errcode.OutcomeUnknown, (<-done).err)
@@ -266,7 +266,7 @@ func TestFollowsAConnectionFileToNewAddresses(t *testing.T) {
 	require.NoError(t, err)
 	script(t, config, func(t *testing.T, all *nodes, _ *Session, n *node) {
 		all.answer(func(addr string) *wire.Welcome {
-			return map[string]*wire.Welcome{"new:1": {ClusterVersion: wire.Version3, Cluster: testCluster}}[addr]
+			return map[string]*wire.Welcome{"new:1": {ClusterVersion: wire.OldestVersion, Cluster: testCluster}}[addr]
 		})
 		n.crash()
 		synctest.Wait()
@@ -382,25 +382,14 @@ func TestResolveOrder(t *testing.T) {
 	requireCode(t, errcode.Invalid, err)
 }
 
-func TestAClusterBelowVersion3IsRefused(t *testing.T) {
+func TestAClusterOfAnOldVersionIsRefused(t *testing.T) {
 	inBubble(t, func(t *testing.T, all *nodes) {
-		config := Config{Addrs: twoNodes.Addrs, Dial: all.dial}
-		all.answer(func(string) *wire.Welcome { return &wire.Welcome{Cluster: testCluster, ClusterVersion: wire.Version2} })
-		_, err := Dial(t.Context(), config)
-		requireCode(t, errcode.Version, err)
-		require.ErrorContains(t, err, "upgrade the cluster")
-
 		all.answer(func(string) *wire.Welcome {
-			return &wire.Welcome{Cluster: testCluster, ClusterVersion: wire.Version2, Shards: 1}
+			return &wire.Welcome{Cluster: testCluster, ClusterVersion: wire.Version4, Shards: 1}
 		})
-		_, err = Dial(t.Context(), config)
-		requireCode(t, errcode.Unavailable, err)
-		require.ErrorContains(t, err, "remove those that are gone")
-
-		config.Operator = true
-		s, err := Dial(t.Context(), config)
-		require.NoError(t, err)
-		require.NoError(t, s.Close())
+		_, err := Dial(t.Context(), Config{Addrs: twoNodes.Addrs, Dial: all.dial})
+		requireCode(t, errcode.Version, err)
+		require.ErrorContains(t, err, "upgrade every node")
 	})
 }
 

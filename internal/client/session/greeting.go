@@ -67,7 +67,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello, wait
 	if !keep() {
 		err = fmt.Errorf("%w: %w", errNoGreeting, attempt.Err())
 	} else if err == nil {
-		err = s.checkVersion(welcome)
+		err = checkVersion(welcome)
 	}
 	if err != nil {
 		_ = raw.Close()
@@ -139,16 +139,11 @@ func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {
 	return &welcome, nil
 }
 
-// checkVersion refuses a cluster that cannot undo a take. An operator may still use one whose nodes are
-// recent, since it may be waiting for the removal of a member.
-func (s *Session) checkVersion(welcome *wire.Welcome) error {
-	switch {
-	case welcome.ClusterVersion >= wire.Version3:
-	case welcome.Shards == 0:
-		return errcode.New(errcode.Version, "this node runs release 0.1 or 0.2; upgrade the cluster, or use that release's library and commands")
-	case !s.config.Operator:
-		return errcode.New(errcode.Unavailable, "the cluster is still at version %d; start all its nodes with the new program, or remove those that are gone",
-			wire.OrVersion1(welcome.ClusterVersion))
+// checkVersion refuses a cluster that is too old for this library.
+func checkVersion(welcome *wire.Welcome) error {
+	if welcome.ClusterVersion < wire.OldestVersion {
+		return errcode.New(errcode.Version, "the cluster has version %d, and this program needs %d; upgrade every node to release 0.5 or later, "+
+			"or use the library and commands of the cluster's release", wire.OrVersion1(welcome.ClusterVersion), wire.OldestVersion)
 	}
 	return nil
 }

@@ -15,8 +15,7 @@ func (s *Session) inquires(c *call, reply *wire.Reply) bool {
 		s.end(c, errMissedItsSpace)
 	case request.IsInquiry():
 		s.end(c, wire.ErrDroppedMeanwhile)
-	case errcode.Code(reply.Code) == errcode.NoSpace && c.sentOn != s.conn && request.Op.OutlastsItsSpace() && !c.orphan &&
-		s.version >= wire.Version4 && request.LeavesTrace(c.sentVersion):
+	case errcode.Code(reply.Code) == errcode.NoSpace && c.sentOn != s.conn && request.Op.OutlastsItsSpace() && !c.orphan && request.LeavesTrace():
 		request.Check = true
 		s.send(c)
 	default:

@@ -17,7 +17,7 @@ func holdClaims(t *testing.T, s *Session, n *node, count int) {
 		claims[i].Secret = 1<<63 + uint64(i)
 	}
 	done := begin(t.Context(), s, wire.Request{Op: wire.OpClaim})
-	n.reply(n.expect(wire.OpClaim), wire.Reply{Claims: claims, ClusterVersion: wire.Version3})
+	n.reply(n.expect(wire.OpClaim), wire.Reply{Claims: claims, ClusterVersion: wire.OldestVersion})
 	require.NoError(t, (<-done).err)
 	for _, claim := range claims {
 		s.HandOn(claim)

@@ -66,7 +66,7 @@ func inBubble(t *testing.T, test func(t *testing.T, all *nodes)) {
 		epoch = time.Now().Add(-time.Hour)
 		all := &nodes{t: t, accepted: make(chan *node, 1000)}
 		all.answer(func(string) *wire.Welcome {
-			return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster, Stamp: testStamp}
+			return &wire.Welcome{ClusterVersion: wire.OldestVersion, Cluster: testCluster, Stamp: testStamp}
 		})
 		test(t, all)
 		time.Sleep(time.Minute) // on the fake clock: lets delayed pongs end
@@ -84,7 +84,9 @@ func (all *nodes) answer(welcome func(addr string) *wire.Welcome) {
 func (all *nodes) goDown() { all.answer(func(string) *wire.Welcome { return nil }) }
 
 func (all *nodes) comeUp() {
-	all.answer(func(string) *wire.Welcome { return &wire.Welcome{ClusterVersion: wire.Version3, Cluster: testCluster} })
+	all.answer(func(string) *wire.Welcome {
+		return &wire.Welcome{ClusterVersion: wire.OldestVersion, Cluster: testCluster}
+	})
 }
 
 func (all *nodes) dialCount() int {

@@ -32,7 +32,7 @@ func listenAsOtherUser(t *testing.T, host string) (addr string, greeted <-chan b
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			_, err := conn.Read(make([]byte, 1))
 			spoke <- err == nil
-			_, _ = conn.Write(wire.AppendFrame(nil, &wire.Welcome{Version: wire.Version, ClusterVersion: wire.Version3, Cluster: 1}))
+			_, _ = conn.Write(wire.AppendFrame(nil, &wire.Welcome{Version: wire.Version, ClusterVersion: wire.OldestVersion, Cluster: 1}))
 			_, _ = io.Copy(io.Discard, conn)
 			_ = conn.Close()
 		}

@@ -104,9 +104,6 @@ func (s *Session) receive(reply *wire.Reply) {
 
 // conclude applies c's final reply.
 func (s *Session) conclude(c *call, reply *wire.Reply) {
-	if c.sentVersion < wire.Version4 {
-		explainUnknownFeature(&c.request, reply)
-	}
 	request, code := &c.request, errcode.Code(reply.Code)
 	if code == errcode.NoSpace {
 		s.forgetSpaceID(request.Space)

@@ -58,7 +58,7 @@ func TestAnOutThatWasSentTwiceAsksWhetherItRanInADroppedSpace(t *testing.T) {
 			n.expect(wire.OpOut)
 			n.crash()
 			n = <-all.accepted
-			n.reply(n.expect(wire.OpOut), wire.Reply{Code: string(errcode.NoSpace), ClusterVersion: wire.Version4})
+			n.reply(n.expect(wire.OpOut), wire.Reply{Code: string(errcode.NoSpace)})
 			inquiry := n.expect(wire.OpOut)
 			require.True(t, inquiry.IsInquiry())
 			n.reply(inquiry, wire.Reply{Code: string(answer)})
@@ -67,13 +67,13 @@ func TestAnOutThatWasSentTwiceAsksWhetherItRanInADroppedSpace(t *testing.T) {
 	}
 }
 
-func TestAnOutThatWasSentTwiceMayHaveRunInADroppedSpace(t *testing.T) {
+func TestANamedMoveThatWasSentTwiceMayHaveRunInADroppedSpace(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
-		done := begin(t.Context(), s, out)
-		n.expect(wire.OpOut)
+		done := begin(t.Context(), s, wire.Request{Op: wire.OpMove, Name: "move"})
+		n.expect(wire.OpMove)
 		n.crash()
 		n = <-all.accepted
-		n.reply(n.expect(wire.OpOut), wire.Reply{Code: string(errcode.NoSpace)})
+		n.reply(n.expect(wire.OpMove), wire.Reply{Code: string(errcode.NoSpace)})
 		requireCode(t, errcode.OutcomeUnknown, (<-done).err)
 	})
 }

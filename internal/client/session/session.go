@@ -168,7 +168,7 @@ func (s *Session) run(life context.Context, conn *connection) {
 func (s *Session) ClusterVersion() uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return wire.OrVersion1(s.version)
+	return s.version
 }
 
 // SpaceID returns the ID of the named space. It is cached until a request is

@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -192,10 +191,8 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 		reply(struct{}{}, c.vouch(body))
 	case command == admin.RebuildCatalog:
 		reply(nil, errcode.New(errcode.Invalid, admin.UseRecover))
-	case admin.IsRecoveryCommand(command) && c.supports() >= wire.Version4:
+	case admin.IsRecoveryCommand(command):
 		c.recoverer.command(command, body, reply)
-	case command == admin.SetBag && c.version() < wire.Version4:
-		reply(nil, wire.ErrNeedsUpgrade)
 	default:
 		change, err := c.parseChange(command, body)
 		if err != nil {

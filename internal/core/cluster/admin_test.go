@@ -15,7 +15,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -230,20 +229,4 @@ func TestAChoiceThatArrivesLateUndoesNoLaterOne(t *testing.T) {
 			})
 		}
 	}
-}
-
-// A gateway of release 0.4 does not ask again for a bag's setting.
-func TestBagSettingsOfEarlierReleasesMayRace(t *testing.T) {
-	jobs, err := tuple.Append(nil, "job", tuple.Int)
-	require.NoError(t, err)
-	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version4})
-	r.Run(time.Second)
-	var outcomes []error
-	for i, width := range []string{admin.Wide, admin.Ordered} {
-		body, _ := json.Marshal(map[string]any{"space": 1, "pattern": jobs, "width": width})
-		n := r.nodes[i]
-		n.Life().Post(func() { n.Admin(admin.SetBag, body, func(_ []byte, err error) { outcomes = append(outcomes, err) }) })
-	}
-	r.Run(time.Second)
-	require.Equal(t, []error{nil, nil}, outcomes)
 }

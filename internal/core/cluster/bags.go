@@ -7,7 +7,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // ListBag has the catalog list a bag that its home has made wide. It calls done within a few seconds.
@@ -17,8 +16,6 @@ func (c *Cluster) ListBag(space uint64, signature tuple.Signature, done func(err
 	switch err := listing.Check(); {
 	case err != nil:
 		done(err)
-	case c.version() < wire.Version4:
-		done(wire.ErrNeedsUpgrade)
 	case len(c.asks.open) >= maxAsks:
 		done(errBusy)
 	default:

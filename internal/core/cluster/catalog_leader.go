@@ -165,7 +165,7 @@ func (c *Cluster) onAsk(from NodeID, m *ask) {
 	case m.Change != nil && m.Change.Kind == catalog.Raise && c.version() < m.Change.ClusterVersion && !o.amendSettings():
 	case m.Change != nil && m.Change.IsStepOfDrop() && m.Version > c.state.Version:
 		// Either this node is about to have that version, and the ask is repeated, or the asker is a used clone.
-	case m.Change.IsChoice() && o.isOvertaken(m) && !o.isOnlyTry(m.asker(from), m):
+	case m.Change.IsChoice() && o.isOvertaken(m):
 		o.startRead(from, m) // The refusal carries news, which only a confirmed leader may give.
 	case m.Change != nil:
 		same := func(p pendingChange) bool {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A choice may reach the catalog long after its client has given it up, from a node that was frozen or cut off. So its ask
@@ -37,9 +36,4 @@ func (o *catalogLeadership) isOvertaken(m *ask) bool {
 	undoesMade := func(made madeChoice) bool { return made.version > m.Version && m.Change.Undoes(made.change) }
 	return m.Version < o.choices.since || slices.ContainsFunc(o.choices.made, undoesMade) ||
 		slices.ContainsFunc(o.proposed, undoesPending) || slices.ContainsFunc(o.queued, undoesPending)
-}
-
-// isOnlyTry reports whether a choice is from a node that is in touch, but whose release would not ask anew.
-func (o *catalogLeadership) isOnlyTry(asker NodeID, m *ask) bool {
-	return m.Change.Kind == catalog.SetBag && o.isUp(asker) && o.members[asker].supports < wire.Version5
 }

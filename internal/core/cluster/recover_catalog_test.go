@@ -12,7 +12,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // keptCatalog is a cluster of nine with two shards, in which three keepers hold the catalog and nothing else.
@@ -115,19 +114,6 @@ func TestARecoveryKeepsAChangeThatOnlyARemainingLogHas(t *testing.T) {
 	}
 	r.recover(followers[0])
 	r.requireOneCatalog("logged")
-}
-
-func TestALossUnderVersion3IsAcceptedOnceTheRunningNodesAreUpgraded(t *testing.T) {
-	r := foundKeepers(t, cluster.Config{Supports: wire.Version3})
-	old := r.takeBack(func() { r.createSpace(r.others[0], "heard") })
-	for _, n := range r.running() {
-		_, err := r.recovery(old).Run()
-		require.ErrorContains(t, err, "upgrade it first")
-		r.restartAfter(func() { n.config.Supports = wire.Version4 }, n)
-		r.Run(time.Second)
-	}
-	r.recover(old)
-	r.requireOneCatalog("heard")
 }
 
 func TestASoleFounderThatOnceStartedFromAnOlderDiskLeadsTheRebuiltCatalog(t *testing.T) {

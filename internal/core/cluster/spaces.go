@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // parseSpaceChange reads the body of admin.SetSpace into change.
@@ -17,8 +16,6 @@ func (c *Cluster) parseSpaceChange(body []byte, change *catalog.Change) *errcode
 	switch err := json.Unmarshal(body, &asked); {
 	case err != nil:
 		return errcode.New(errcode.Invalid, "the body of %s is malformed: %v", admin.SetSpace, err)
-	case c.version() < wire.Version4:
-		return wire.ErrNeedsUpgrade
 	case asked.MaxBytes == nil && asked.Share == nil:
 		return errcode.New(errcode.Invalid, "give the space's quota in bytes, its share, or both")
 	case asked.MaxBytes != nil && (*asked.MaxBytes < 0 || *asked.MaxBytes > limits.QuotaBytes):
@@ -35,9 +32,6 @@ func (c *Cluster) parsePause(body []byte, change *catalog.Change) (refusal *errc
 	var asked admin.PauseChange
 	if err := json.Unmarshal(body, &asked); err != nil {
 		return errcode.New(errcode.Invalid, "the body of a pause or unpause is malformed: %v", err)
-	}
-	if c.version() < wire.Version4 {
-		return wire.ErrNeedsUpgrade
 	}
 	change.Space = &catalog.Space{Name: asked.Name}
 	change.Pattern, refusal = catalog.PauseText(asked.Pattern)

@@ -17,7 +17,7 @@ import (
 // An older program can still be started on an old copy of a folder. It then hears nothing,
 // because messages between members start with the cluster version.
 //
-// No node that is heard follows less than wire.OldestVersion. So a folder of release 0.1 or 0.2 is marked
+// No node that is heard follows less than wire.OldestVersion. So a folder of a release before 0.5 is marked
 // with that as it is opened, and its catalog is raised that far without waiting for any member.
 
 // supports is the highest cluster version that this node can follow.

@@ -46,7 +46,7 @@ func TestANewClusterHasTheLatestVersionAndRefusesOldNodes(t *testing.T) {
 
 	old := r.add(supporting(wire.OldestVersion))
 	r.within(5*time.Second, "the old node stops", func() bool { return old.err != nil })
-	require.ErrorContains(t, old.err, "this program follows only version 3")
+	require.ErrorContains(t, old.err, "this program follows only version 5")
 	require.Len(t, r.status(r.nodes[0]).Nodes, 3)
 
 	r.nodes[1].runProgram(wire.OldestVersion)
@@ -179,7 +179,7 @@ func TestFoldersOfRelease02AreRaisedWithoutWaitingForADeadMember(t *testing.T) {
 	r.kill(r.nodes...)
 	r.nodes[0].runProgram(wire.LatestVersion)
 	r.nodes[0].runProgram(wire.Version2)
-	require.ErrorContains(t, r.nodes[0].err, "has format 3", "the folder is marked before the node does anything")
+	require.ErrorContains(t, r.nodes[0].err, "has format 5", "the folder is marked before the node does anything")
 
 	r.nodes[0].runProgram(wire.LatestVersion)
 	r.nodes[1].runProgram(wire.LatestVersion)

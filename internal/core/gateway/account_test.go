@@ -17,7 +17,7 @@ import (
 
 // smallRig has the memory of the smallest node.
 func smallRig(t *testing.T) *rig {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	r.gateway = New(r, r.links, r, 64<<20)
 	return r
 }
@@ -167,7 +167,7 @@ func TestSlowCountsAndListingsKeepWithinTheirShare(t *testing.T) {
 }
 
 func TestADefaultNodeHasPlacesForFiveThousandPatterns(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	const patterns = 5000
 	for i := range patterns {
 		p := r.gateway.places.newPlace(nil, fannedBytes(int(r.placement.Shards), len(encode(tuple.String, i, tuple.String))))
@@ -192,7 +192,7 @@ func TestASmallNodeLetsAClientBlockInAllItsSlots(t *testing.T) {
 }
 
 func TestSharesGrowOnlyIntoTheNodesFreeMemory(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	read := func(i int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: encode("reply", i)} }
 	refusesOf := func(id uint64) int {
 		w := r.connect(id)

@@ -38,7 +38,7 @@ func TestANamedInCanBeAcknowledgedToo(t *testing.T) {
 }
 
 func TestAReceiptFreesTheRecordOfALargeTake(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w, large := r.connect(1), found(encode("job", make([]byte, largeHaulBytes)), 0)
 	var last *command.Take
 	for range 2 { // the second replaces the first
@@ -55,7 +55,7 @@ func TestAReceiptFreesTheRecordOfALargeTake(t *testing.T) {
 }
 
 func TestAReceiptFreesTheRecordOfALargeUpdate(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w, state := r.connect(1), encode("state", make([]byte, largeHaulBytes))
 	var last *command.Update
 	for range 2 { // the second replaces the first

@@ -23,14 +23,10 @@ func (o *bagShow) start() {
 	o.afterSync(func() { o.findBagSpan(o.replyBagSpan, func(refusal *command.Outcome) { o.conclude(0, refusal) }) })
 }
 
-// findBagSpan asks the bag's home, if that can have a span.
+// findBagSpan asks the bag's home.
 func (r *Request) findBagSpan(found func(admin.BagSpan), refused func(*command.Outcome)) {
 	view, home := r.gateway.cluster.View(), r.span.Home()
 	span := admin.BagSpan{Width: view.Width(r.Space, r.signature), Shards: []uint32{home}}
-	if view.ClusterVersion < wire.Version4 {
-		found(span)
-		return
-	}
 	r.call(home, &command.Spans{Space: r.Space}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
 			refused(&a.Outcome)
@@ -98,13 +94,7 @@ func (o *bagSet) start() {
 		o.record(o.awaitHome)
 		return
 	}
-	o.afterSync(func() {
-		if o.gateway.cluster.View().ClusterVersion < wire.Version4 {
-			o.fail(wire.ErrNeedsUpgrade)
-		} else {
-			o.checkCap(func() { o.record(func() { o.spreadCap(o.awaitHome) }) })
-		}
-	})
+	o.afterSync(func() { o.checkCap(func() { o.record(func() { o.spreadCap(o.awaitHome) }) }) })
 }
 
 func (o *bagSet) record(next func()) {

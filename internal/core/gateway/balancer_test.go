@@ -22,7 +22,7 @@ func (s seeded) Random() uint64 { return s.source.Uint64() }
 
 func TestClientsThatConnectedTogetherDoNotAllMoveTogether(t *testing.T) {
 	const clients = 100
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	r.gateway.env = seeded{r.gateway.env, rand.NewPCG(1, 2)}
 	var all []*Client
 	for i := range clients {

@@ -7,13 +7,10 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Shards keep column blocks as they come, from cluster version 4 on. The gateway checks those that a
+// Shards keep column blocks as they come. The gateway checks those that a
 // client sends, and makes them for a client that sends rows.
-
-func (p *preparer) shardsKeepColumns() bool { return p.view.ClusterVersion >= wire.Version4 }
 
 // checkColumns returns the first tuple of the block at the start of batch, and how many it has.
 // opens says that they must be routed as rows.
@@ -27,13 +24,13 @@ func (r *router) checkColumns(batch []byte, scratch []tuple.Field) (first []tupl
 		return nil, 0, nil, false, errcode.New(errcode.TooLarge, "as rows, the request is over the limit of %d bytes", limits.RequestBytes)
 	}
 	first = tuple.Fields(batch, scratch)
-	return first, count, batch[size:], constant>>r.placement.KeyField(first)&1 == 0 || !r.preparer.shardsKeepColumns(), nil
+	return first, count, batch[size:], constant>>r.placement.KeyField(first)&1 == 0, nil
 }
 
 // transpose turns a run into columns if that pays. Delayed tuples are stored as rows anyway.
 func (r *router) transpose(run *command.Run) {
 	p := r.preparer
-	if run.Count < uint32(p.transposer.LeastTuples()) || run.Schedule.DelayMillis > 0 || run.Schedule.Member || tuple.StartsWithColumns(run.Tuples) || !p.shardsKeepColumns() {
+	if run.Count < uint32(p.transposer.LeastTuples()) || run.Schedule.DelayMillis > 0 || run.Schedule.Member || tuple.StartsWithColumns(run.Tuples) {
 		return
 	}
 	var rest []byte

@@ -13,30 +13,28 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-func TestShardsGetOnlyTheColumnsThatTheyCanKeep(t *testing.T) {
+func TestShardsGetColumnsThatHaveBeenChecked(t *testing.T) {
 	var rows []byte
 	for i := range 1000 {
 		rows, _ = tuple.Append(rows, "a name that makes rows large", i)
 	}
 	block, _ := new(tuple.Transposer).Append(nil, rows)
-	route := func(version uint32, tuples []byte) ([]byte, error) {
-		p := &preparer{view: topology.NewView(&catalog.State{Shards: 8, ClusterVersion: version})}
+	route := func(tuples []byte) ([]byte, error) {
+		p := &preparer{view: topology.NewView(&catalog.State{Shards: 8, ClusterVersion: wire.LatestVersion})}
 		r, err := p.prepare(&wire.Request{Op: wire.OpOut, Tuples: tuples}, tuple.Placement{Space: 1, Shards: 8})
 		if err != nil {
 			return nil, err
 		}
 		return r.operation.(*out).parcels[0].Runs[0].Tuples, nil
 	}
-	for version, want := range map[uint32][]byte{wire.Version3: rows, wire.Version4: block} {
-		for _, sent := range [][]byte{rows, block} {
-			routed, err := route(version, sent)
-			require.NoError(t, err)
-			require.Equal(t, want, routed)
-		}
+	for _, sent := range [][]byte{rows, block} {
+		routed, err := route(sent)
+		require.NoError(t, err)
+		require.Equal(t, block, routed)
 	}
 
-	_, err := route(wire.Version4, slices.Repeat(block, 140))
+	_, err := route(slices.Repeat(block, 140))
 	require.True(t, errcode.Is(err, errcode.TooLarge), "a few kilobytes stand for over 4 MiB: %v", err)
-	_, err = route(wire.Version4, slices.Concat(block, block[:len(block)-1]))
+	_, err = route(slices.Concat(block, block[:len(block)-1]))
 	require.ErrorContains(t, err, "tuple 1000: a column block is malformed")
 }

@@ -25,7 +25,7 @@ func TestOnlyRequestsThatAnotherNodeMayServeBetterAreToldOfACutOff(t *testing.T)
 		"all but the catalog":              {func(uint32, uint32) bool { return true }, false, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version3)
+			r := newRig(t, wire.LatestVersion)
 			if c.catalogIsDown {
 				r.syncErr = errors.New("no majority")
 			}

@@ -34,13 +34,9 @@ func (r *Request) setDigests(view *topology.View) {
 	}
 	digests := r.digestsAsSent(view)
 	if one := r.withNaNs(goNaN); one != nil {
-		others := slices.Concat(one.digestsAsSent(view), r.withNaNs(pythonNaN).digestsAsSent(view))
-		if view.ClusterVersion >= wire.Version5 { // An older node tries only the digests of the request as it was sent.
-			digests, others = others, digests
-		}
-		digests = append(digests, others...)
+		digests = slices.Concat(one.digestsAsSent(view), r.withNaNs(pythonNaN).digestsAsSent(view), digests)
 	}
-	if r.Op == wire.OpAcknowledge && view.ClusterVersion >= wire.Version5 {
+	if r.Op == wire.OpAcknowledge {
 		digests = append(digests, command.AnyCopy)
 	}
 	r.digest, r.otherDigests = digests[0], digests[1:]

@@ -64,7 +64,7 @@ func TestAMoveKeepsItsDigestWhenItsTargetIsEmptiedOrDropped(t *testing.T) {
 }
 
 func TestAMoveWithoutATargetOnlyRecallsItsAnswer(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	for _, isKnown := range []bool{true, false} {
 		w.send(wire.Request{Op: wire.OpMove, Name: "n", Pattern: encode(tuple.Int), Body: []byte("gone")})

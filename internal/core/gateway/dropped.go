@@ -19,12 +19,11 @@ func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handle
 		return
 	}
 	var call *link.Call
-	version := r.gateway.clusterVersion()
 	r.call(shard, c, func(a *command.Answer) {
 		switch {
 		case a.Outcome.Code != string(errcode.NoSpace) || !call.Repeated() && !r.Cancel:
 			handler(a)
-		case r.canInquire(version) && (r.Name == "" || !r.Cancel): // What a cancel ends may be of any age.
+		case r.LeavesTrace() && (r.Name == "" || !r.Cancel): // What a cancel ends may be of any age.
 			r.call(shard, &command.Inquire{Request: r.identity()}, func(a *command.Answer) {
 				if a.Outcome.Status == command.None {
 					a.Outcome = command.SpaceDropped()
@@ -39,11 +38,6 @@ func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handle
 	call = r.calls[len(r.calls)-1]
 }
 
-// canInquire is for a request that was first sent at this cluster version.
-func (r *Request) canInquire(version uint32) bool {
-	return r.LeavesTrace(version) && r.gateway.clusterVersion() >= wire.Version4
-}
-
 // inquiry is a client's question about a write that it has sent on several connections. It succeeds if no copy has run.
 // The space's keys are gone, so every shard is asked.
 type inquiry struct{ readOnly }
@@ -56,7 +50,7 @@ func newInquiry(r *wire.Request) *Request {
 }
 
 func (o *inquiry) start() {
-	if o.Cancel || !o.canInquire(wire.Version4) {
+	if o.Cancel || !o.LeavesTrace() {
 		o.fail(wire.ErrDroppedMeanwhile)
 		return
 	}

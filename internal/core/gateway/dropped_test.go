@@ -11,7 +11,7 @@ import (
 
 func TestChecksOfWritesTakeTurnsAtAskingEveryShard(t *testing.T) {
 	const checks = 1000
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	for slot := range uint32(checks) {
 		w.send(wire.Request{Op: wire.OpOut, Slot: slot, Tuples: encode(1), Check: true})

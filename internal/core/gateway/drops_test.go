@@ -14,13 +14,13 @@ import (
 
 func TestAnEmptyWhoseNoteIsRepeatedAfterADropSucceeds(t *testing.T) {
 	for code, isDropped := range map[errcode.Code]bool{"": true, errcode.Overloaded: false} {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		r.catalog = func(command string) error {
 			if command != admin.PutSetting {
 				return nil
 			}
 			if isDropped {
-				r.view = topology.NewView(&catalog.State{Shards: 64, LastSpace: 1, ClusterVersion: wire.Version3})
+				r.view = topology.NewView(&catalog.State{Shards: 64, LastSpace: 1, ClusterVersion: wire.LatestVersion})
 			}
 			return errcode.New(errcode.Overloaded, "give it again")
 		}

@@ -48,7 +48,7 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 	if err := r.routeTuples(tuples, wire.Schedule{}, 0); err != nil {
 		return nil, err
 	}
-	if err := r.fanIns.close(r.parcels, r.preparer.view); err != nil {
+	if err := r.fanIns.close(r.parcels); err != nil {
 		return nil, err
 	}
 	for i := range updates {

@@ -15,7 +15,7 @@ import (
 const firstAreaTurn, longestAreaTurn = 250 * time.Millisecond, time.Minute
 
 func (t *openTake) takesEitherArea() bool {
-	return t.OrWaiting && t.Op == wire.OpInp && t.Area == wire.Delayed && t.Name == "" && t.gateway.clusterVersion() >= wire.Version5
+	return t.OrWaiting && t.Op == wire.OpInp && t.Area == wire.Delayed && t.Name == ""
 }
 
 func (t *openTake) changeAreaAfter(turn time.Duration) {

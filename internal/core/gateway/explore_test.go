@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -105,23 +104,6 @@ func TestEachOfManyGatewaysWatchesFewShardsAtOnceAndAllInTurn(t *testing.T) {
 	}
 	require.Len(t, shards, manyShards)
 	require.Equal(t, fanWidth, waiting)
-}
-
-func TestALargeClustersGatewayReportsScatteredClaimsLessOftenButADeathAtOnce(t *testing.T) {
-	const shards = 100
-	r := newWideRig(t)
-	r.showCatalog(make([]catalog.Member, topology.LargeCluster+1))
-	w := r.connect(1)
-	for shard := range uint32(shards) {
-		r.gateway.holds.add(wire.ClaimID{Shard: shard, Secret: 1}, w.client, r.now, uint64(time.Minute.Milliseconds()))
-	}
-	r.pass(longestSpacedGap + 2*holdEvery)
-	require.Len(t, r.holds, shards)
-	r.holds = nil
-	w.client.Close()
-	r.pass(holdEvery + 3*env.TickInterval)
-	require.Len(t, r.holds, shards)
-	require.Equal(t, []uint64{1}, r.holds[0].Orphans)
 }
 
 func TestATakerThatAlwaysMeetsANewPoolReachesEveryShard(t *testing.T) {

@@ -8,10 +8,8 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // fanIns ties the runs of one out or finish to their groups of jobs.
@@ -73,12 +71,9 @@ func (f *fanIns) joins(runs []command.Run, shard uint32, signature tuple.Signatu
 }
 
 // close tells each last job how many members it has.
-func (f *fanIns) close(parcels []command.Parcel, view *topology.View) error {
+func (f *fanIns) close(parcels []command.Parcel) error {
 	if f.open.ID == 0 {
 		return f.err
-	}
-	if view.ClusterVersion < wire.Version4 {
-		return wire.ErrNeedsUpgrade
 	}
 	for _, parcel := range parcels {
 		for i := range parcel.Runs {

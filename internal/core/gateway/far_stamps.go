@@ -25,8 +25,7 @@ func (r *Request) checkClock() {
 func (c *clockCheck) start() {
 	c.unanswered = c.gateway.cluster.View().Shards
 	for shard := range c.unanswered {
-		// An empty report is answered by a leader that has its majority.
-		c.call(shard, &command.Hold{}, c.hear)
+		c.call(shard, &command.CheckLeader{}, c.hear)
 	}
 }
 

@@ -33,7 +33,7 @@ func TestAHeldFirstCopyIsGivenUpWithoutTheLog(t *testing.T) {
 		{Op: wire.OpIn, Pattern: encode("job"), Fresh: true},
 		{Op: wire.OpClaim, Pattern: encode("job"), Fresh: true},
 	} {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		makeRoom, w := r.fillWindow(), r.connect(1)
 		w.send(request)
 		w.expectNoReply()
@@ -50,7 +50,7 @@ func TestOnlyTheLogGivesUpATakeThatAnotherGatewayMayHave(t *testing.T) {
 		"named":                 {Op: wire.OpIn, Pattern: encode("job"), Name: "once", Fresh: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version3)
+			r := newRig(t, wire.LatestVersion)
 			makeRoom, w := r.fillWindow(), r.connect(1)
 			w.send(request)
 			w.cancel()
@@ -72,7 +72,7 @@ func TestOnlyTheLogGivesUpATakeThatAnotherGatewayMayHave(t *testing.T) {
 
 func TestAReplySaysWhetherItsTakeMostlyWaitedForRoom(t *testing.T) {
 	for atShard, isHeldBack := range map[time.Duration]bool{0: true, time.Second: false} {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		makeRoom, w := r.fillWindow(), r.connect(1)
 		w.send(wire.Request{Op: wire.OpIn, Pattern: encode("job")})
 		r.pass(100 * time.Millisecond)

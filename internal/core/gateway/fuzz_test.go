@@ -58,7 +58,7 @@ func FuzzRequest(f *testing.F) {
 	viewAt := func(version uint32) *topology.View {
 		return topology.NewView(&catalog.State{Shards: 8, Spaces: []catalog.Space{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}, ClusterVersion: version})
 	}
-	views := map[bool]*topology.View{false: viewAt(wire.Version3), true: viewAt(wire.Version4)}
+	views := map[bool]*topology.View{false: viewAt(wire.OldestVersion), true: viewAt(wire.LatestVersion)}
 	f.Fuzz(func(t *testing.T, frame []byte, isUpgraded bool) {
 		var asked wire.Request
 		if wire.Decode(frame, &asked) != nil {

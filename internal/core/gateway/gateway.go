@@ -77,10 +77,11 @@ type Gateway struct {
 	merger         merger
 	lingering      lingering
 	prechecks      precheckRate
-	holds          holds
 	shares         [costlyKinds]share
 	// holdings are by shard, and lastConnection is the latest ID that one of their clients got.
-	holdings       []*holdings
+	holdings []*holdings
+	// listedClaims counts those that clients have brought, and that are yet to be reported.
+	listedClaims   int
 	lastConnection uint64
 	// topMerges are the answers to large tops that are yet to be merged.
 	topMerges    []topMerge
@@ -185,7 +186,6 @@ func (g *Gateway) Tick() {
 	g.reads.tick()
 	g.prechecks.tick()
 	g.lingering.tick()
-	g.renewHolds()
 	g.tickHoldings()
 	g.resumeDrops()
 	g.keepAttempts()

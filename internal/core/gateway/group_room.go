@@ -15,7 +15,7 @@ import (
 const roomPatience = time.Second
 
 func (o *out) asksForRoom(shard uint32) bool {
-	return o.hasGroups() && o.canRedirect() && (shard != o.home() || o.gateway.cluster.View().IsListed(o.Space, o.lone))
+	return o.hasGroups() && (shard != o.home() || o.gateway.cluster.View().IsListed(o.Space, o.lone))
 }
 
 // roomCheck is an attempt that waits for answers. It is emptied when it ends, so that its timer holds no tuples.

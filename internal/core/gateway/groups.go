@@ -35,7 +35,6 @@ func (o *settle) check(p *preparer) error {
 	o.setWideBagsApart(p)
 	o.findCandidates()
 	if len(o.groups) == 0 || len(o.groups) > mergedRequestGroups || o.effectBytes() > mergedRequestBytes {
-		p.packer.MarksOrder = p.view.ClusterVersion >= wire.Version5
 		o.packed = o.pack(&p.packer, len(o.candidates))
 	}
 	return nil
@@ -67,7 +66,7 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 	if lone.asked[0].Ending == wire.EndRelease && o.Streak != 0 {
 		lone.asked[0].Ending, lone.asked[0].Error = wire.EndPassOver, command.EncodePassOver(o.Streak, o.Stamp)
 	}
-	if o.Op == wire.OpFail && o.Park && p.view.ClusterVersion >= wire.Version4 {
+	if o.Op == wire.OpFail && o.Park {
 		lone.asked[0].Ending = wire.EndPark
 	}
 	o.groups = append(lone.checked[:0], group{Group: &lone.asked[0], effects: effects})

@@ -10,7 +10,7 @@ import (
 )
 
 // A claim lasts while its worker is connected, so a worker that is too busy to speak keeps its job, and a dead one loses
-// it after one lease. From cluster version 4 on, the gateway keeps each connection's claims here, and reports.go tells
+// it after one lease. The gateway keeps each connection's claims here, and reports.go tells
 // their shards what changes.
 
 // holding is the claims of one connection on one shard.
@@ -46,8 +46,6 @@ type holdings struct {
 	ended        recentEnds
 	reporter
 }
-
-func (g *Gateway) hasHoldings() bool { return g.clusterVersion() >= wire.Version4 }
 
 func (g *Gateway) holdingsOn(shard uint32) *holdings {
 	for next := uint32(len(g.holdings)); next <= shard; next++ {
@@ -99,7 +97,7 @@ func (s *holdings) addWon(c *Client, first, count uint64, isFirstCopy bool) {
 func (s *holdings) addListed(c *Client, secrets []uint64) {
 	h := s.of(c)
 	h.listed = append(h.listed, secrets...)
-	s.gateway.holds.arrivals.waiting += len(secrets)
+	s.gateway.listedClaims += len(secrets)
 	s.enqueue(h)
 }
 
@@ -172,7 +170,7 @@ func (s *holdings) noteEnded(c *Client, secrets []uint64) {
 func (s *holdings) dropListsOfClosed() {
 	for _, h := range slices.Concat(s.open, s.closed) {
 		if len(h.listed) > 0 && !h.client.isOpen() {
-			s.gateway.holds.arrivals.waiting -= len(h.listed)
+			s.gateway.listedClaims -= len(h.listed)
 			h.listed = nil
 			s.drop(h.client.connection)
 		}
@@ -211,7 +209,7 @@ func (c *Client) state() command.ConnectionState {
 }
 
 // HoldsClaims reports whether the client has a claim that is not known to have ended.
-func (c *Client) HoldsClaims() bool { return c.holdings > 0 || c.wasLatelyReported() }
+func (c *Client) HoldsClaims() bool { return c.holdings > 0 }
 
 // mayHold is for a claim that the client has won or listed on this connection. It is false only once that has ended.
 func (c *Client) mayHold(claim wire.ClaimID) bool {
@@ -222,9 +220,9 @@ func (c *Client) mayHold(claim wire.ClaimID) bool {
 			}
 		}
 	}
-	return c.gateway.holds.mayBeInForce(claim)
+	return false
 }
 
 func (g *Gateway) holdsClaims() bool {
-	return g.holds.any() || slices.ContainsFunc(g.holdings, func(s *holdings) bool { return len(s.byConnection) > 0 })
+	return slices.ContainsFunc(g.holdings, func(s *holdings) bool { return len(s.byConnection) > 0 })
 }

@@ -3,10 +3,10 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -66,30 +66,6 @@ func TestALargeTopIsMergedALittleInEachTurn(t *testing.T) {
 	require.Equal(t, batch, w.expectReply().Tuples)
 }
 
-func TestTheClaimsOfADeadBulkWorkerAreReportedALittleInEachTick(t *testing.T) {
-	const claims = 100_000
-	r := newRig(t, wire.Version3)
-	w := r.connect(1)
-	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
-	_, call := expectCall[*command.Take](r)
-	call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Secret: 1, Count: claims, Tuples: encode("job", 1)}})
-	w.expectReply()
-	w.client.Close()
-	reported := 0
-	for range 4 * holdEvery / env.TickInterval {
-		r.pass(env.TickInterval)
-		r.endTurn()
-		inTick := 0
-		for _, hold := range r.holds {
-			inTick += len(hold.Orphans)
-			r.lastHold.answer(status(command.Done))
-		}
-		require.Less(t, inTick, claims/10)
-		reported, r.holds = reported+inTick, nil
-	}
-	require.Equal(t, claims, reported, "a leader that has heard is not told again so soon")
-}
-
 func TestLaterShardsOfALargeTopAreAskedOnlyForWhatCanStillWin(t *testing.T) {
 	const most = 1 << 16
 	r := newRig(t, wire.LatestVersion)
@@ -102,7 +78,7 @@ func TestLaterShardsOfALargeTopAreAskedOnlyForWhatCanStillWin(t *testing.T) {
 	_, call := expectCall[*command.Top](r)
 	r.calls = nil
 	call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Count: most, Tuples: batch}})
-	r.pass(holdEvery)
+	r.pass(250 * time.Millisecond)
 	next, _ := expectCall[*command.Top](r)
 	for score, wanted := range map[float64]bool{1: false, 1.0000001: true, 1e9 - 1: true, 1e9: false} {
 		require.Equal(t, wanted, tuple.MustParsePattern(next.Pattern).Matches(encode(2, score)), score)

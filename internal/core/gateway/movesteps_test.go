@@ -26,8 +26,8 @@ func answerNext[C command.Command](r *rig, outcome command.Outcome) C {
 var doneOutcome = command.Outcome{Status: command.Done}
 
 func startMove(t *testing.T) (*rig, *worker) {
-	r := newRig(t, wire.Version3)
-	r.view = topology.NewView(&catalog.State{Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default"}, {ID: 2, Name: "new"}}, ClusterVersion: wire.Version3})
+	r := newRig(t, wire.LatestVersion)
+	r.view = topology.NewView(&catalog.State{Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default"}, {ID: 2, Name: "new"}}, ClusterVersion: wire.LatestVersion})
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpMove, Pattern: encode("job", tuple.Int), ToSpace: 2})
 	return r, w
@@ -187,7 +187,7 @@ func TestAMoveWaitsForARivalThatOnlyItsOwnShardKnows(t *testing.T) {
 }
 
 func TestARequeueWalksEveryCandidateShard(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w, request := r.connect(1), wire.Request{Op: wire.OpRequeue, Pattern: encode(tuple.Int), Walk: true}
 	for shard := range r.placement.Shards {
 		w.send(request)
@@ -202,7 +202,7 @@ func TestARequeueWalksEveryCandidateShard(t *testing.T) {
 
 func TestTopIsNotRefusedForAShardWhoseLargeTuplesAreNotTheBest(t *testing.T) {
 	for most, code := range map[uint32]errcode.Code{5: "", 9: "", 10: errcode.TooLarge} {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpTop, Pattern: encode(tuple.Int, tuple.Bytes), Max: most})
 		for shard := range int(r.placement.Shards) {
@@ -226,7 +226,7 @@ func TestTopIsNotRefusedForAShardWhoseLargeTuplesAreNotTheBest(t *testing.T) {
 }
 
 func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	r.connect(1).send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToPriority: new(uint8(3)), Name: "steer"})
 	r.hop(func(call *leaderCall) {
 		if call.command.Kind() == command.KindTurn {
@@ -242,7 +242,7 @@ func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
 
 func TestAProbeThatWaitsForAShipmentHasItsEndCarried(t *testing.T) {
 	for _, isFull := range []bool{false, true} {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpInp, Pattern: encode("job", tuple.Int)})
 		_, probe := expectCall[*command.Take](r)
@@ -257,7 +257,7 @@ func TestAProbeThatWaitsForAShipmentHasItsEndCarried(t *testing.T) {
 		require.Equal(t, want, carry)
 		require.Equal(t, source, call.shard)
 		end := &command.Deliver{From: source, First: 5, Messages: []command.Message{(&command.Announcement{Stage: command.Withdrawn}).Message(probe.shard, 1)}}
-		call.answer(command.Answer{Outcome: doneOutcome, Body: command.Append(nil, end, wire.Version3)})
+		call.answer(command.Answer{Outcome: doneOutcome, Body: command.Append(nil, end, wire.LatestVersion)})
 		require.Equal(t, end, answerNext[*command.Deliver](r, command.Outcome{Status: command.Done, Count: 5}))
 		next := answerNext[*command.Carry](r, doneOutcome)
 		require.Equal(t, isFull, next.EndsFrom == 6)

@@ -12,7 +12,7 @@ import (
 
 func TestATakeOutOfPatienceWaitsForItsShardsFirstWord(t *testing.T) {
 	for _, word := range []command.Status{command.Done, command.Dry} {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpIn, Pattern: anyJob, Offers: true, PatienceMillis: 1})
 		_, call := expectCall[*command.Queue](r)
@@ -26,7 +26,7 @@ func TestATakeOutOfPatienceWaitsForItsShardsFirstWord(t *testing.T) {
 }
 
 func TestATakeOnADryShardWaitsUntilItIsOutOfPatience(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpIn, Pattern: anyJob, Offers: true, PatienceMillis: 500})
 	_, call := expectCall[*command.Queue](r)
@@ -39,7 +39,7 @@ func TestATakeOnADryShardWaitsUntilItIsOutOfPatience(t *testing.T) {
 
 func TestANamedTakeOutOfPatienceIsCancelledOnlyOnceItsShardHasSearched(t *testing.T) {
 	for _, word := range []command.Status{command.Done, command.Dry} {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpIn, Name: "poll", Pattern: anyJob, Offers: true, PatienceMillis: 1})
 		expectCall[*command.Take](r)

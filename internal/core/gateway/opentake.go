@@ -311,7 +311,7 @@ func (t *openTake) commit(attempt wire.Attempt) {
 	take := t.takeCommand()
 	take.IfNone, take.Attempt, take.Token = command.Once, attempt.Number, attempt.Reservation
 	if t.Name != "" {
-		if take.Lease != nil && t.gateway.clusterVersion() >= wire.Version5 {
+		if take.Lease != nil {
 			take.Lease.Holder = take.Client
 		}
 		take.Client = 0

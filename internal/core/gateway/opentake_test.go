@@ -67,7 +67,7 @@ func TestANamedTakeThatLosesTheCompareAndSetFollowsTheWinner(t *testing.T) {
 
 func TestANamedTakeThatMayHaveACopyElsewhereTimesOutThroughItsHome(t *testing.T) {
 	cancelled := func(t *testing.T, isFresh bool) (*rig, *worker) {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpIn, Name: "a", Pattern: encode("job", tuple.Any), Fresh: isFresh})
 		_, home := expectCall[*command.Home](r)
@@ -103,7 +103,7 @@ func TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded(t
 	secondAttempt := command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 2, Shard: 9}}
 	for _, code := range []errcode.Code{errcode.DiskFull, errcode.Overloaded} {
 		refused := func(t *testing.T, isFresh bool) (*rig, *worker) {
-			r := newRig(t, wire.Version3)
+			r := newRig(t, wire.LatestVersion)
 			w := r.connect(1)
 			w.send(wire.Request{Op: wire.OpIn, Name: "a", Pattern: encode("job", tuple.Any), Fresh: isFresh})
 			_, home := expectCall[*command.Home](r)

@@ -208,7 +208,6 @@ func (r *Request) lease() (terms wire.Lease) {
 		terms = *r.Lease
 	}
 	terms.Ahead, terms.Holder = terms.Ahead && r.Op == wire.OpSettle, 0
-	terms.Backstop = terms.Backstop && r.gateway.cluster.View().ClusterVersion >= wire.Version5
 	return terms
 }
 

@@ -23,7 +23,7 @@ func TestAnOutIsToldOfNoSpaceOnlyIfNoneOfItHasRun(t *testing.T) {
 		"resent to another leader": {first: dropped, isResent: true, want: errcode.OutcomeUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version3)
+			r := newRig(t, wire.LatestVersion)
 			w := r.connect(1)
 			w.send(wire.Request{Op: wire.OpOut, Tuples: slices.Concat(encode("a"), encode("b"))})
 			_, first := expectCall[*command.Out](r)
@@ -34,6 +34,10 @@ func TestAnOutIsToldOfNoSpaceOnlyIfNoneOfItHasRun(t *testing.T) {
 				_, second = expectCall[*command.Out](r)
 			}
 			second.answer(dropped)
+			if c.isResent {
+				_, inquiry := expectCall[*command.Inquire](r)
+				inquiry.answer(command.Answer{Outcome: command.Refuse(wire.ErrDroppedMeanwhile)})
+			}
 			require.EqualValues(t, c.want, w.expectReply().Code)
 		})
 	}
@@ -42,7 +46,7 @@ func TestAnOutIsToldOfNoSpaceOnlyIfNoneOfItHasRun(t *testing.T) {
 func TestShardsAreAskedWhetherAnEarlierCopyRanInADroppedSpace(t *testing.T) {
 	missed, ran := status(command.None), command.Answer{Outcome: command.Refuse(wire.ErrDroppedMeanwhile)}
 	for want, answer := range map[errcode.Code]command.Answer{errcode.NoSpace: missed, errcode.OutcomeUnknown: ran} {
-		r := newRig(t, wire.Version4)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpOut, Tuples: encode("a")})
 		_, call := expectCall[*command.Out](r)
@@ -54,7 +58,7 @@ func TestShardsAreAskedWhetherAnEarlierCopyRanInADroppedSpace(t *testing.T) {
 		require.EqualValues(t, want, w.expectReply().Code)
 	}
 	for want, last := range map[errcode.Code]command.Answer{"": missed, errcode.OutcomeUnknown: ran} {
-		r := newRig(t, wire.Version4)
+		r := newRig(t, wire.LatestVersion)
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpOut, Tuples: encode("a"), Check: true})
 		for range r.View().Shards - 1 {

@@ -102,7 +102,7 @@ func (o *scan) scanFrom(cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
 	rows := command.Scan{Query: o.query(), Cursor: cursor, Max: o.batch(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
 	var page command.Command = &rows
-	if o.Columns && o.gateway.cluster.View().ClusterVersion >= wire.Version4 {
+	if o.Columns {
 		page = &command.ScanColumns{Scan: rows}
 	}
 	o.call(o.walk.shard, page, func(a *command.Answer) {

@@ -48,7 +48,7 @@ func (r *Request) passesOverPaused() bool {
 }
 
 func (r *Request) probesOnlyForJobs() bool {
-	return r.Op == wire.OpRdp && r.ForJobs && r.gateway.clusterVersion() >= wire.Version5
+	return r.Op == wire.OpRdp && r.ForJobs
 }
 
 // notePause keeps a worker from taking a paused bag for an empty one.
@@ -58,7 +58,4 @@ func (r *Request) notePause(reply *wire.Reply) {
 		return
 	}
 	reply.Message = "timed out while a bag that the pattern matches is paused; nothing was changed"
-	if r.client.resends && !r.client.knowsPauses { // A Python loop of release 0.3 would end as idle at a time-out.
-		reply.Code = string(errcode.Unavailable)
-	}
 }

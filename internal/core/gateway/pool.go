@@ -359,7 +359,7 @@ func (p *reservationPool) hurryIfPassedOver(t *openTake) {
 	if t.sawMatchAt == 0 {
 		t.sawMatchAt = now
 	}
-	if now-t.sawMatchAt < passedOverAfter || p.hurriedAt > t.sawMatchAt || p.key.isForJobs || g.clusterVersion() < wire.Version5 {
+	if now-t.sawMatchAt < passedOverAfter || p.hurriedAt > t.sawMatchAt || p.key.isForJobs {
 		return
 	}
 	p.hurriedAt = now

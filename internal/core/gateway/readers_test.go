@@ -12,7 +12,7 @@ import (
 
 func TestAScansViewIsReportedUntilItEndsOrItsClientLeaves(t *testing.T) {
 	for _, leaves := range []bool{true, false} {
-		r := newRig(t, wire.Version3)
+		r := newRig(t, wire.LatestVersion)
 		w, job := r.connect(1), encode("job", 1)
 		w.send(wire.Request{Op: wire.OpScan, Pattern: anyJob})
 		_, call := expectCall[*command.Scan](r)

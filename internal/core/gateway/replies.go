@@ -71,18 +71,12 @@ func (r *Request) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
 		return nil
 	}
 	r.client.hasClaimed = true
-	claims, now, lease := make([]wire.ClaimID, outcome.Count), r.gateway.env.Now(), r.lease()
+	claims := make([]wire.ClaimID, outcome.Count)
 	for i := range claims {
 		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}
 	}
-	switch {
-	case lease.Detached:
-	case r.gateway.hasHoldings():
+	if !r.lease().Detached {
 		r.gateway.holdingsOn(shard).addWon(r.client, outcome.Secret, outcome.Count, r.isFirstCopy)
-	default:
-		for _, claim := range claims {
-			r.gateway.holds.add(claim, r.client, now, lease.Millis)
-		}
 	}
 	return claims
 }

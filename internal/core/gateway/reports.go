@@ -156,7 +156,7 @@ func (s *holdings) takeTurn(h *holding) []uint64 {
 		return cutTurn(&h.untold)
 	}
 	secrets := cutTurn(&h.listed)
-	s.gateway.holds.arrivals.waiting -= len(secrets)
+	s.gateway.listedClaims -= len(secrets)
 	for _, secret := range secrets {
 		h.claims.add(secret, 1, command.ClaimListed)
 	}

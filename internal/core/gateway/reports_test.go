@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -47,7 +48,7 @@ func requireTold(t *testing.T, told []command.Holding, count int, state command.
 
 func TestAClaimIsReportedOnceToEachLeaderAndOnceAtItsConnectionsEnd(t *testing.T) {
 	const count = 20_000
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.win(1, count)
 	requireTold(t, r.lead(7, 5*time.Second), count, command.ConnectionOpen, command.ClaimKnown)
@@ -62,7 +63,7 @@ func TestAClaimIsReportedOnceToEachLeaderAndOnceAtItsConnectionsEnd(t *testing.T
 }
 
 func TestASlowLeaderGetsNoFurtherReportsAndADeafGatewayStopsItsHeartbeats(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.win(1, 20_000)
 	r.lead(7, time.Second)
@@ -74,7 +75,7 @@ func TestASlowLeaderGetsNoFurtherReportsAndADeafGatewayStopsItsHeartbeats(t *tes
 }
 
 func TestAJobThatEndsSoonIsNeverReported(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpFinish, Claim: &w.win(1, 1)[0]})
 	_, call := expectCall[*command.Settle](r)
@@ -85,7 +86,7 @@ func TestAJobThatEndsSoonIsNeverReported(t *testing.T) {
 }
 
 func TestAHangUpAfterAMoveIsReportedAsThat(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.win(1, 1)
 	r.lead(7, time.Second)
@@ -95,7 +96,7 @@ func TestAHangUpAfterAMoveIsReportedAsThat(t *testing.T) {
 }
 
 func TestAHeartbeatTellsOfClaimsThatOthersHaveEnded(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	claims := w.win(1, 2)
 	r.lead(7, time.Second)
@@ -108,7 +109,7 @@ func TestAHeartbeatTellsOfClaimsThatOthersHaveEnded(t *testing.T) {
 }
 
 func TestALongListOfClaimsIsReportedByPartsAndPassedByShortOnes(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	long := make([]wire.ClaimID, 5*queuedPerTick)
 	for i := range long {
 		long[i].Secret = uint64(i + 2)
@@ -122,11 +123,11 @@ func TestALongListOfClaimsIsReportedByPartsAndPassedByShortOnes(t *testing.T) {
 
 	requireTold(t, r.lead(7, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimListed)
 	requireTold(t, r.lead(9, time.Second), len(long)+1, command.ConnectionOpen, command.ClaimKnown)
-	require.Zero(t, r.gateway.holds.arrivals.waiting)
+	require.Zero(t, r.gateway.listedClaims)
 }
 
 func TestHeartbeatsNameAClientWhoseRetriedClaimIsHeldBack(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	r.isBusy = true
 	var last *worker
 	for id := uint64(1); r.links.HeldCalls() == 0; id++ {
@@ -145,7 +146,7 @@ func TestHeartbeatsNameAClientWhoseRetriedClaimIsHeldBack(t *testing.T) {
 }
 
 func TestAClaimThatAnotherConnectionHasEndedIsKnownAsThatAtOnce(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w, other := r.connect(1), r.connect(3)
 	claims := w.win(1, 2)
 	other.send(wire.Request{Op: wire.OpFinish, Claim: &claims[0]})
@@ -170,7 +171,7 @@ func TestADeadWorkerIsReportedPromptlyBehindACrowd(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, wire.Version4)
+			r := newRig(t, wire.LatestVersion)
 			crowd := []*worker{r.connect(1)}
 			crowd[0].win(1<<30, machines*slots)
 			for i := range uint64(machines) {
@@ -190,7 +191,7 @@ func TestADeadWorkerIsReportedPromptlyBehindACrowd(t *testing.T) {
 }
 
 func TestAConnectionThatWasNotSeenToCloseIsReportedAsLost(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.win(1, 1)
 	r.lead(7, time.Second)
@@ -207,4 +208,43 @@ func TestAHangUpAfterAnEvacuationIsReportedAsAMove(t *testing.T) {
 	(&Balancer{gateway: r.gateway}).Evacuate([]string{"elsewhere"})
 	w.client.Close()
 	requireTold(t, r.lead(7, time.Second), 1, command.ConnectionSentAway, command.ClaimKnown)
+}
+
+func TestAHangUpAfterAdviceToMoveIsReportedAsThatOnlyForAWhile(t *testing.T) {
+	unreachable := func(r *rig, w *worker) {
+		elsewhere := encode("elsewhere", 1)
+		r.servers[r.shardOf(elsewhere)].Close()
+		w.send(wire.Request{Op: wire.OpRd, Pattern: elsewhere})
+		r.lead(7, unreachableAfter+2*moveEvery)
+		require.True(t, w.expectReply().Move)
+	}
+	for name, c := range map[string]struct {
+		before func(*rig, *worker)
+		state  command.ConnectionState
+	}{
+		"it leaves a node that cannot reach a shard": {func(r *rig, w *worker) {
+			unreachable(r, w)
+			r.lead(7, time.Second)
+		}, command.ConnectionSentAway},
+		"it stays, and dies later": {func(r *rig, w *worker) {
+			unreachable(r, w)
+			w.cancel()
+			r.lead(7, leavesWithin+heartbeatEvery)
+		}, command.ConnectionClosed},
+		"it follows the balancer": {func(r *rig, w *worker) {
+			balancer := NewBalancer(r.gateway)
+			balancer.moves = []move{{w.client, "other:7400"}}
+			balancer.Tick(func(topology.Census) {})
+			r.lead(7, 5*time.Second) // This is the longest trial of the advised node.
+		}, command.ConnectionSentAway},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, wire.LatestVersion)
+			w := r.connect(1)
+			w.win(5, 1)
+			c.before(r, w)
+			w.client.Close()
+			requireTold(t, r.lead(7, time.Second), 1, c.state, command.ClaimKnown)
+		})
+	}
 }

@@ -18,7 +18,7 @@ type retry struct {
 }
 
 func (r *Request) noteIfRetry(call *link.Call) {
-	if r.Op == wire.OpClaim && !r.isFirstCopy && call.Unsent() && r.gateway.hasHoldings() {
+	if r.Op == wire.OpClaim && !r.isFirstCopy && call.Unsent() {
 		s := r.gateway.holdingsOn(call.Shard())
 		s.retries = append(s.retries, retry{r.client.id, call})
 	}

@@ -31,12 +31,8 @@ type rig struct {
 	gateway   *Gateway
 	// calls have reached a leader and have not been expected yet.
 	calls []*leaderCall
-	// holds are the reports on claims, which are kept apart and never answered.
-	holds []*command.Hold
-	// lastHold is the call of the latest report, for the tests that do answer.
-	lastHold *leaderCall
-	// holdCalls are the calls of all reports.
-	holdCalls []*leaderCall
+	// leaderChecks are kept apart, and answered only by the tests that care.
+	leaderChecks []*leaderCall
 	// isBusy keeps the leaders from answering fences.
 	isBusy bool
 	// reports, heartbeats and the calls that wait for a span to change are kept apart too.
@@ -100,9 +96,8 @@ func (l rigLeader) Serve(ticket link.Ticket, _ consensus.TermAttestation, encode
 		l.rig.heartbeats = append(l.rig.heartbeats, call)
 	} else if spans, ok := c.(*command.Spans); ok && spans.Wait {
 		l.rig.spanWatches = append(l.rig.spanWatches, call)
-	} else if hold, ok := c.(*command.Hold); ok {
-		l.rig.holds, l.rig.lastHold = append(l.rig.holds, hold), call
-		l.rig.holdCalls = append(l.rig.holdCalls, l.rig.lastHold)
+	} else if c.Kind() == command.KindCheckLeader {
+		l.rig.leaderChecks = append(l.rig.leaderChecks, call)
 	} else if standby, ok := c.(*command.Standby); ok && standby.IsFence() && !l.rig.isBusy {
 		ticket.Answer(command.NodeLoad{}.Answer())
 	} else {

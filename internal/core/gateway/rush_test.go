@@ -10,7 +10,7 @@ import (
 )
 
 func TestANodeWithFarTooManyClientsPassesNewOnesOnForAWhile(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	for i := range rushMoves {
 		r.connect(uint64(i + 1)).client.roamer = roamer{listens: true}
 	}
@@ -31,7 +31,7 @@ func TestANodeWithFarTooManyClientsPassesNewOnesOnForAWhile(t *testing.T) {
 	order(rushMoves)
 	require.True(t, greet(booting).Redirect)
 	require.Equal(t, "other:7400", greet(booting).Addrs[0])
-	require.False(t, greet(wire.Hello{Machine: "old", ClusterVersion: wire.Version4}).Redirect)
+	require.False(t, greet(wire.Hello{Machine: "old", ClusterVersion: wire.LatestVersion}).Redirect)
 	require.False(t, greet(wire.Hello{}).Redirect, "it follows no advice")
 
 	r.now += rushLength

@@ -28,7 +28,7 @@ func (o *spaceList) start() {
 	}
 	o.run(func(body []byte) {
 		var spaces []admin.Space
-		if !query.Sizes || o.gateway.clusterVersion() < wire.Version4 || json.Unmarshal(body, &spaces) != nil {
+		if !query.Sizes || json.Unmarshal(body, &spaces) != nil {
 			o.reply(&wire.Reply{Body: body})
 			return
 		}

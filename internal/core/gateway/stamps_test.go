@@ -13,11 +13,11 @@ import (
 )
 
 func TestAWriteWithAFarStampIsNotRun(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w, far := r.connect(1), r.gateway.latestStamp()+1
 	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: far})
 	r.endTurn()
-	for _, call := range r.holdCalls {
+	for _, call := range r.leaderChecks {
 		call.answer(status(command.Done))
 	}
 	require.EqualValues(t, errcode.OutcomeUnknown, w.expectReply().Code)
@@ -29,16 +29,16 @@ func TestAWriteWithAFarStampIsNotRun(t *testing.T) {
 }
 
 func TestAFarStampRunsOnceALeadersClockExplainsIt(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w, far := r.connect(1), 2*r.gateway.latestStamp()
 	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: far})
 	r.expectNoCall()
-	r.holdCalls[0].answer(status(command.Done))
+	r.leaderChecks[0].answer(status(command.Done))
 	r.expectNoCall()
 
 	r.links.Clock.Observe(far)
-	r.holdCalls[1].answer(status(command.Done))
-	r.holdCalls[2].answer(status(command.Done))
+	r.leaderChecks[1].answer(status(command.Done))
+	r.leaderChecks[2].answer(status(command.Done))
 	out, call := expectCall[*command.Out](r)
 	require.Equal(t, far, out.Stamp)
 	r.expectNoCall()
@@ -48,7 +48,7 @@ func TestAFarStampRunsOnceALeadersClockExplainsIt(t *testing.T) {
 }
 
 func TestAWaitingOpenTakeKeepsARecordOfItsNextAttempt(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Int), Stamp: r.links.Clock.Now(), Attempt: &wire.Attempt{Number: 2, Shard: 9}})
 	take, call := expectCall[*command.Take](r)

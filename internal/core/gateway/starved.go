@@ -29,7 +29,7 @@ func (p *reservationPool) tellIfStarved(sparing uint32) {
 // noteVainPoll does the same for a worker that polls, once its probe has found no job.
 func (r *Request) noteVainPoll(reply *wire.Reply) {
 	g := r.gateway
-	if !r.ForJobs || r.Op != wire.OpRdp || reply.Code != "" || reply.Count > 0 || !g.hasHoldings() {
+	if !r.ForJobs || r.Op != wire.OpRdp || reply.Code != "" || reply.Count > 0 {
 		return
 	}
 	key := r.queryKey()

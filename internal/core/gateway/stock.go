@@ -201,7 +201,6 @@ func (s *stockTable) hasJobs(k *stock) bool {
 // poke asks a shard to show that it is answering.
 func (s *stockTable) poke(k *stock) {
 	if k.poked == nil || !k.poked.Waiting() {
-		// An empty report is answered by a leader that has its majority.
-		k.poked = s.gateway.links.Call(k.shard, &command.Hold{}, func(*command.Answer) { k.answeredAt = s.gateway.env.Now() })
+		k.poked = s.gateway.links.Call(k.shard, &command.CheckLeader{}, func(*command.Answer) { k.answeredAt = s.gateway.env.Now() })
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A stock table keeps a call waiting at each shard, which is answered when the shard's highest priority changes, or its
@@ -116,16 +115,13 @@ func (s *stockTable) moveWatch() {
 
 func (s *stockTable) askSupply(k *stock) {
 	g, u := s.gateway, &k.urgency
-	urgency := command.Urgency{Query: s.key.query(), Known: u.priority}
-	var asked command.Command = &urgency
-	if k.isCounted = g.clusterVersion() >= wire.Version4; k.isCounted {
-		asked = &command.Supply{Urgency: urgency, Jobs: k.counted}
-	}
+	asked := &command.Supply{Urgency: command.Urgency{Query: s.key.query(), Known: u.priority}, Jobs: k.counted}
+	k.isCounted = true
 	k.call = g.links.Call(k.shard, asked, func(a *command.Answer) {
 		s.urgentShards[u.priority]--
 		u.priority, u.jobs, u.diverted, u.heardAt = a.Outcome.Priority, a.Stock, 0, g.env.Now()
 		s.urgentShards[u.priority]++
-		if k.isCounted && u.priority == 0 {
+		if u.priority == 0 {
 			s.hearCount(k, a.Stock)
 		}
 		if a.Outcome.Status == command.Done {

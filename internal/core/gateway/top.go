@@ -37,7 +37,7 @@ func (o *top) check(p *preparer) error {
 		return errcode.New(errcode.Invalid, "field %d has the type %s, and only an int or a float can rank; fields count from 0", o.Field, fields[o.Field].Kind)
 	}
 	o.patterns = []*tuple.Pattern{o.pattern}
-	return o.checkNumbers(p.view.ClusterVersion)
+	return o.checkNumbers()
 }
 
 func (o *top) most() int { return int(cmp.Or(o.Max, 1)) }

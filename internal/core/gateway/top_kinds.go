@@ -13,7 +13,7 @@ import (
 // A sum may become a float at any time. So a top with Numbers has each shard search all mixes of ints and floats as of one instant.
 
 // checkNumbers gives the top a pattern for each mix, and the one that covers them, if it can join them.
-func (o *top) checkNumbers(version uint32) (err error) {
+func (o *top) checkNumbers() (err error) {
 	own := o.pattern.Fields
 	if o.Numbers>>len(own) != 0 || bits.OnesCount64(o.Numbers) > wire.MostNumbers {
 		return errcode.New(errcode.Invalid, "numbers must name at most %d fields of the pattern", wire.MostNumbers)
@@ -40,7 +40,7 @@ func (o *top) checkNumbers(version uint32) (err error) {
 		}
 		cover[i] = tuple.Field{Kind: tuple.Any, Wild: true}
 	}
-	if len(either) == 0 || version < wire.Version5 || o.placement.SplitsNumbers || len(mixes)*len(o.Pattern) > limits.BatchBytes {
+	if len(either) == 0 || o.placement.SplitsNumbers || len(mixes)*len(o.Pattern) > limits.BatchBytes {
 		return nil
 	}
 	for _, mix := range mixes[1:] {

@@ -59,7 +59,7 @@ func (s *stockTable) tourShard() (shard uint32, ok bool) {
 		t.turn++
 		t.shard = s.span.At(t.turn % s.span.Len())
 		// Either call is answered by a leader that has its majority. A shard that has claims has workers, and needs no visit.
-		var question command.Command = &command.Hold{}
+		var question command.Command = &command.CheckLeader{}
 		if s.isWholeBag {
 			question = &command.Count{Query: s.key.query()}
 		}

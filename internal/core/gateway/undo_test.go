@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnUndoGoesToTheShardOfTheLastAttemptWithNoAcknowledgementBeforeIt(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w, request := r.connect(1), wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Bytes), Stamp: 5, Attempt: &wire.Attempt{Number: 2, Shard: 9}}
 	w.send(request)
 	take, call := expectCall[*command.Take](r)
@@ -36,7 +36,7 @@ func TestAnUndoGoesToTheShardOfTheLastAttemptWithNoAcknowledgementBeforeIt(t *te
 }
 
 func TestAnUndoGoesOnWithoutItsClient(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	for connections := range 2 {
 		w := r.connect(1)
 		w.send(wire.Request{Op: wire.OpUndo, Pattern: encode("job", 1)})
@@ -51,7 +51,7 @@ func TestAnUndoGoesOnWithoutItsClient(t *testing.T) {
 }
 
 func TestATakeNamedAfterAnUndoMakesThatFirst(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	pattern := encode("job", tuple.Int)
 	name := undoid.Of(7, &wire.Request{Space: 1, Pattern: pattern, Slot: 2, Seq: 4, Stamp: 5, Kept: 6})
 	w := r.connect(1)

@@ -69,8 +69,6 @@ func (o *valueRequest) start() {
 		o.shard = o.placement.Hash(wire.Append(nil, &command.Request{Client: o.client.id, Slot: o.Slot, Seq: o.Seq}))
 	}
 	switch request := command.RequestOf(o.command); {
-	case o.gateway.clusterVersion() < wire.Version4:
-		o.fail(wire.ErrNeedsUpgrade)
 	case o.Op == wire.OpGetPiece && !o.Check && o.Value.Size > limits.UncachedBytes:
 		o.inTurn(valuePiece, o.send)
 	case o.Op == wire.OpValues:
@@ -95,7 +93,7 @@ func (o *valueRequest) send() { o.call(o.shard, o.command, o.answered) }
 
 func (o *valueRequest) answered(a *command.Answer) {
 	switch {
-	case a.Outcome.Code == string(errcode.DiskFull) && o.Op == wire.OpPutPiece && o.ForClaim != nil && o.gateway.clusterVersion() >= wire.Version5:
+	case a.Outcome.Code == string(errcode.DiskFull) && o.Op == wire.OpPutPiece && o.ForClaim != nil:
 		refusal := a.Outcome
 		waits := &command.PutWaits{Space: o.Space, Serial: o.Value.Serial, Piece: o.Value.Piece}
 		o.call(o.Value.Shard, waits, func(*command.Answer) { o.conclude(o.shard, &refusal) })

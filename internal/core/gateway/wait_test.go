@@ -10,7 +10,7 @@ import (
 )
 
 func TestAWaitLooksForItsStagesAndTheirLoadsInOneProbe(t *testing.T) {
-	r := newRig(t, wire.Version3)
+	r := newRig(t, wire.LatestVersion)
 	w := r.connect(1)
 	w.send(wire.Request{Op: wire.OpWait, Pattern: encode("score"), After: wire.Templates{encode("dock")}})
 	r.endTurn()

@@ -77,10 +77,6 @@ func (o *watch) check(*preparer) error {
 
 func (o *watch) start() {
 	g := o.gateway
-	if g.clusterVersion() < wire.Version4 {
-		o.fail(wire.ErrNeedsUpgrade)
-		return
-	}
 	o.reportAt = g.env.Now() + longestPage
 	o.follower = g.spans.Follow(o.watchedSpan(), func(span.Span) { o.markDue() })
 	o.markDue()
@@ -219,10 +215,7 @@ func (o *watch) collect(part *watchPart, page *watchPage) {
 // joins gives a part its pull, or ends the request.
 func (o *watch) joins(part *watchPart) bool {
 	bytes := uint32(min(max(pulledBytes/len(o.parts), leastPulledBytes), limits.BatchBytes))
-	key := pullKey{space: o.Space, tenure: part.At.Tenure, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.text, position: string(part.Position)}
-	if o.gateway.clusterVersion() >= wire.Version5 {
-		key.numbers = o.Numbers
-	}
+	key := pullKey{space: o.Space, tenure: part.At.Tenure, shard: part.Shard, max: o.most(), bytes: bytes, pattern: o.text, position: string(part.Position), numbers: o.Numbers}
 	if part.pull, part.place, part.isOwn = o.gateway.joinPull(key, o); part.pull == nil {
 		o.fail(errCrowded)
 	}

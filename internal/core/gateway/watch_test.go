@@ -34,7 +34,7 @@ func (r *rig) beginWatch(request wire.Request, client, entries uint64) *worker {
 }
 
 func TestReadersShareOneCallThatWaits(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	readers := []*worker{r.beginWatch(watchOfHits, 1, 1)}
 	_, pull := expectCall[*command.Follow](r)
 	readers = append(readers, r.beginWatch(watchOfHits, 2, 2), r.beginWatch(watchOfHits, 3, 3))
@@ -60,7 +60,7 @@ func TestReadersShareOneCallThatWaits(t *testing.T) {
 }
 
 func TestANewWatchSharesNoEarlierAnswer(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	first := r.beginWatch(watchOfHits, 1, 1)
 	_, pull := expectCall[*command.Follow](r)
 	pull.answer(followed(1, encode("hit", 1)))
@@ -72,7 +72,7 @@ func TestANewWatchSharesNoEarlierAnswer(t *testing.T) {
 }
 
 func TestWatchesThatFillTheirMemoryAreRefused(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	r.gateway.memory = pullShare
 	first := r.beginWatch(watchOfHits, 1, 1)
 	expectCall[*command.Follow](r)
@@ -82,18 +82,8 @@ func TestWatchesThatFillTheirMemoryAreRefused(t *testing.T) {
 	r.beginWatch(other, 3, 1).expectNoReply()
 }
 
-func TestWatchesAndCapsNeedVersion4(t *testing.T) {
-	r := newRig(t, wire.Version3)
-	w := r.connect(1)
-	for _, request := range []wire.Request{watchOfHits, {Op: wire.OpSetBag, Pattern: watchOfHits.Pattern, Body: []byte(`{"keep":1}`)}} {
-		w.send(request)
-		require.EqualValues(t, errcode.Version, w.expectReply().Code)
-		r.expectNoCall()
-	}
-}
-
 func TestAClientWhoseWatchesFillTheirMemoryGetsNoOtherRefused(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	r.gateway.memory = pullShare * 8 * shardBytesHeld
 	heavy := r.connect(1)
 	for slot := range 9 {

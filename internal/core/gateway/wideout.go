@@ -55,7 +55,7 @@ type stripeKey struct {
 // loneSignature returns that of all the out's tuples but its last jobs, or nil if they have several, or a key, or cannot be in a wide bag.
 // Every gateway judges that alike.
 func (o *out) loneSignature(p *preparer) (lone tuple.Signature) {
-	if len(o.parcels) != 1 || o.Area != wire.Waiting || p.view.ClusterVersion < wire.Version4 {
+	if len(o.parcels) != 1 || o.Area != wire.Waiting {
 		return nil
 	}
 	var (
@@ -99,24 +99,19 @@ func (o *out) startWide() {
 }
 
 func (o *out) entersAttempts() bool {
-	return o.Name != "" && len(o.Tuples) >= spreadBytes && (!o.hasGroups() || o.canRedirect())
+	return o.Name != "" && len(o.Tuples) >= spreadBytes
 }
-
-func (o *out) canRedirect() bool { return o.gateway.clusterVersion() >= wire.Version5 }
 
 // enterAfter asks for a name's next attempt on this shard. The last one is 0, or has missed.
 func (o *out) enterAfter(last, shard uint32) {
 	request := o.identity()
-	if request.Attempt = last; o.canRedirect() {
-		o.callHome(&command.Redirect{Request: request, Shard: shard})
-	} else {
-		o.callHome(&command.Advance{Request: request, Shard: shard})
-	}
+	request.Attempt = last
+	o.callHome(&command.Redirect{Request: request, Shard: shard})
 }
 
 // goOnAfterMiss tries one more part at most, since all may be full. The client decides whether to try further.
 func (o *out) goOnAfterMiss(number uint32) {
-	if o.entersAttempts() && o.canRedirect() && !o.wasRedirected && o.isFull(o.home()) {
+	if o.entersAttempts() && !o.wasRedirected && o.isFull(o.home()) {
 		if shard, _ := o.nextShard(); !o.isFull(shard) && shard != o.home() {
 			o.wasRedirected = true
 			o.enterAfter(number, shard)
@@ -177,7 +172,7 @@ func (o *out) isFull(shard uint32) bool {
 
 // mayFindRoom reports whether a new request for these tuples would go to a shard that is not known to be full.
 func (o *out) mayFindRoom(hint *wire.Attempt) bool {
-	if o.entersAttempts() && o.canRedirect() {
+	if o.entersAttempts() {
 		shard, isWide := o.nextShard()
 		return isWide && !o.isFull(shard)
 	}
@@ -206,7 +201,7 @@ func (o *out) callHome(c command.Command) {
 
 // hint names the shard for the client's next out of this bag, or is nil if that is narrow.
 func (o *out) hint() *wire.Attempt {
-	if o.Name != "" || o.hasGroups() && o.gateway.clusterVersion() < wire.Version5 {
+	if o.Name != "" {
 		return nil
 	}
 	switch shard, isWide := o.nextShard(); {

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnOutThatMissesGoesToItsHome(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w, job := r.connect(1), encode("job", 1)
 	home := r.shardOf(job)
 	part := (home + 1) % r.placement.Shards
@@ -27,19 +27,17 @@ func TestAnOutThatMissesGoesToItsHome(t *testing.T) {
 	require.Empty(t, w.expectReply().Code)
 }
 
-func TestAnOutOfSeveralSignaturesOrAnOlderClusterIgnoresItsAttempt(t *testing.T) {
+func TestAnOutOfSeveralSignaturesIgnoresItsAttempt(t *testing.T) {
 	job := encode("job", 1)
-	for version, tuples := range map[uint32][]byte{wire.Version3: job, wire.Version4: slices.Concat(job, encode("job", 1.5))} {
-		r := newRig(t, version)
-		r.connect(1).send(wire.Request{Op: wire.OpOut, Tuples: tuples, Attempt: &wire.Attempt{Number: 1, Shard: r.shardOf(job) ^ 1}})
-		out, call := expectCall[*command.Out](r)
-		require.Zero(t, out.Attempt)
-		require.Equal(t, out.Parcel.Shard, call.shard)
-	}
+	r, tuples := newRig(t, wire.LatestVersion), slices.Concat(job, encode("job", 1.5))
+	r.connect(1).send(wire.Request{Op: wire.OpOut, Tuples: tuples, Attempt: &wire.Attempt{Number: 1, Shard: r.shardOf(job) ^ 1}})
+	out, call := expectCall[*command.Out](r)
+	require.Zero(t, out.Attempt)
+	require.Equal(t, out.Parcel.Shard, call.shard)
 }
 
 func TestANamedOutFollowsItsHomeRecordAtAGatewayThatTakesTheBagForNarrow(t *testing.T) {
-	r := newRig(t, wire.Version4)
+	r := newRig(t, wire.LatestVersion)
 	w, job := r.connect(1), encode("job", 1)
 	part := r.shardOf(job) ^ 1
 	w.send(wire.Request{Op: wire.OpOut, Tuples: job, Name: "load"})
@@ -57,9 +55,9 @@ func TestAFinishSetsAWideBagsTuplesApartUnlessItUpdatesThatBag(t *testing.T) {
 	signature := tuple.AppendSignature(nil, tuple.Fields(result, nil))
 	add := wire.Update{Kind: wire.Add, Pattern: encode("result", tuple.Int), Field: 1, Operand: encode(1), Initial: result}
 	for _, updates := range [][]wire.Update{nil, {add}} {
-		r := newRig(t, wire.Version4)
+		r := newRig(t, wire.LatestVersion)
 		r.view = topology.NewView(&catalog.State{
-			Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default", JoinsNumbers: true}}, ClusterVersion: wire.Version4,
+			Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default", JoinsNumbers: true}}, ClusterVersion: wire.LatestVersion,
 			Bags: []catalog.Bag{{Space: 1, Signature: signature, Token: 1}},
 		})
 		tuples := slices.Concat(result, encode("result", 1.5), result) // The float has the same home, and is narrow.

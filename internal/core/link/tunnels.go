@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/topology"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Two leaders may be out of each other's reach through any one relay, while a gateway between them reaches both. That can carry
@@ -12,7 +11,7 @@ import (
 // neighbour. Its batches for such a relay are wrapped in others, and what the relay forwards to it comes back the same way.
 // models/tunnels.pml checks this.
 
-// isTunnel marks a batch whose body is another. It needs cluster version 5.
+// isTunnel marks a batch whose body is another.
 const isTunnel = isMemo | isEcho
 
 const (
@@ -29,7 +28,7 @@ type tunnel struct {
 
 func (l *Links) echoThroughTunnels(s *stream, echo header) {
 	first := l.router.Neighbour()
-	if l.forGateway || first == 0 || first == s.leader.node || l.routeSilence(s) < tunnelAfter*l.timeoutScale() || l.clusterVersion() < wire.Version5 {
+	if l.forGateway || first == 0 || first == s.leader.node || l.routeSilence(s) < tunnelAfter*l.timeoutScale() {
 		return
 	}
 	echo.Flags, echo.Far = echo.Flags|isForRelay, s.leader.node

@@ -4,7 +4,6 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // spaceBags indexes the catalog's records of one space's bags.
@@ -50,7 +49,7 @@ func (v *View) Width(space uint64, signature tuple.Signature) string {
 func (v *View) ChosenWidth(space uint64, signature tuple.Signature) string {
 	bags := v.bags[space]
 	own := bags.records[string(signature)].Width
-	if own == "" && len(bags.orderedFamilies) > 0 && v.ClusterVersion >= wire.Version5 && bags.orderedFamilies[string(signature.AppendFamily(nil))] {
+	if own == "" && len(bags.orderedFamilies) > 0 && bags.orderedFamilies[string(signature.AppendFamily(nil))] {
 		return admin.Ordered
 	}
 	return own

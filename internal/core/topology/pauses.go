@@ -22,5 +22,5 @@ func (v *View) Pauses() map[uint64][]*tuple.Pattern { return v.pauses }
 
 // MeetsPause reports whether some bag that a pattern could match is paused.
 func (v *View) MeetsPause(space uint64, pattern *tuple.Pattern) bool {
-	return slices.ContainsFunc(v.pauses[space], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused, v.ClusterVersion).Meets(pattern) })
+	return slices.ContainsFunc(v.pauses[space], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused).Meets(pattern) })
 }

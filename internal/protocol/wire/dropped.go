@@ -12,7 +12,5 @@ var ErrDroppedMeanwhile = errcode.New(errcode.OutcomeUnknown, "the space was dro
 // IsInquiry reports whether r only asks if its earlier copies ran before their space was dropped.
 func (r *Request) IsInquiry() bool { return r.Check && r.Op.OutlastsItsSpace() }
 
-// LeavesTrace reports whether a shard remembers that r has run even after its space is gone, if r was first sent at this cluster version.
-func (r *Request) LeavesTrace(version uint32) bool {
-	return r.Name == "" || r.Op != OpMove && version >= Version4
-}
+// LeavesTrace reports whether a shard remembers that r has run even after its space is gone.
+func (r *Request) LeavesTrace() bool { return r.Name == "" || r.Op != OpMove }

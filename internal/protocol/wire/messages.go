@@ -36,7 +36,7 @@ type Hello struct {
 	Resends bool `msg:"resends,omitempty"`
 	// Receipts asks for Reply.Receipt.
 	Receipts bool `msg:"receipts,omitempty"`
-	// Pauses says that the client knows Reply.Paused.
+	// Pauses says that the client knows Reply.Paused. Only nodes of release 0.5 read it.
 	Pauses bool `msg:"pauses,omitempty"`
 	// Confirms says that the client follows each unnamed take of a group's members with an OpUndo, if only one that keeps them all.
 	Confirms bool `msg:"confirms,omitempty"`

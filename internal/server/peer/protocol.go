@@ -32,18 +32,17 @@ const (
 	receiptDelay  = 400 * time.Millisecond
 )
 
-// The bytes that a listener sends. Releases before 0.4 send only the first, and read any as that.
+// The bytes that a listener sends.
 const (
 	receiptByte = iota
 	pulseByte
-	// progressByte is a receipt to release 0.4.
 	progressByte
 )
 
 // greeting is JSON, so that every version can read every other's.
 type greeting struct {
 	Version int `json:"version"`
-	// Addr is the sender's advertised address. Listeners before release 0.4 leave it out.
+	// Addr is the sender's advertised address.
 	Addr string   `json:"addr,omitempty"`
 	Lane env.Lane `json:"lane,omitempty"`
 	// To is the address that was dialled.

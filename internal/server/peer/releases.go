@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"time"
 
@@ -10,24 +11,24 @@ import (
 	"github.com/shardline/shardline/internal/sys/dial"
 )
 
-// UpgradeAdvice says how to get from release 0.1 or 0.2 to this one.
-const UpgradeAdvice = "to upgrade from release 0.1 or 0.2, stop every node, and then start them all with the new program"
+// UpgradeAdvice says how to get from a release before 0.5 to this one.
+const UpgradeAdvice = "to upgrade from a release before 0.5, stop every node, and then start them all with the new program; " +
+	"or upgrade to 0.5 first, until `shardline status` shows cluster version 5"
 
 // inquiryTime bounds RunsEarlierRelease. A machine that is switched off delays a start by that much.
 const inquiryTime = 3 * time.Second
 
-// isFromOldRelease reports whether a dialler runs release 0.1 or 0.2, which do not say what they have dialled.
-func (g greeting) isFromOldRelease() bool { return g.To == "" }
+func (g greeting) isFromOldRelease() bool { return g.Supports < wire.OldestVersion }
+
+var errOldRelease = errors.New("release 0.6 cannot run beside a release before 0.5; " + UpgradeAdvice)
 
 // refuseOldRelease returns what to tell such a node, whose log shows it.
 func (m *Mesh) refuseOldRelease(addr string) string {
-	m.oldReleaseNotes.Do(func() {
-		m.config.Log.Error("refusing a node that runs release 0.1 or 0.2; "+UpgradeAdvice, "node", addr)
-	})
-	return "this node cannot run beside one of release 0.1 or 0.2; " + UpgradeAdvice
+	m.oldReleaseNotes.Do(func() { m.config.Log.Error("refusing a node", "node", addr, "error", errOldRelease) })
+	return errOldRelease.Error()
 }
 
-// RunsEarlierRelease reports whether a node of a release before 0.4 answers at addr. Its greeting
+// RunsEarlierRelease reports whether a node of a release before 0.6 answers at addr. Its greeting
 // has no address, so every release answers with a refusal, and keeps no link.
 func RunsEarlierRelease(ctx context.Context, config Config, addr string) bool {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTime)
@@ -45,5 +46,5 @@ func RunsEarlierRelease(ctx context.Context, config Config, addr string) bool {
 		return false
 	}
 	answer, err := readGreeting(conn)
-	return err == nil && answer.Version == Version && answer.Supports == 0
+	return err == nil && answer.Version == Version && answer.Supports <= wire.OldestVersion
 }

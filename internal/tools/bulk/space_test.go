@@ -21,7 +21,7 @@ func timeOutAllButLast(conn net.Conn) {
 	reader := bufio.NewReader(conn)
 	_, _ = io.CopyN(io.Discard, reader, int64(len(wire.ClientPreamble)))
 	_, _ = wire.ReadFrame(reader, limits.FrameBytes)
-	_, _ = conn.Write(wire.AppendFrame(nil, &wire.Welcome{Cluster: 1, ClusterVersion: wire.Version3}))
+	_, _ = conn.Write(wire.AppendFrame(nil, &wire.Welcome{Cluster: 1, ClusterVersion: wire.OldestVersion}))
 	for takes := 0; ; {
 		var request wire.Request
 		if body, err := wire.ReadFrame(reader, limits.FrameBytes); err != nil || wire.Decode(body, &request) != nil {

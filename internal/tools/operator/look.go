@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/shardline/shardline/internal/core/cluster/recovery"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -81,7 +80,7 @@ func (r Recovery) look() (l *look, err error) {
 		}
 	}
 	if len(reports) == 0 {
-		return nil, explain(r.Addrs[0], l.failures[r.Addrs[0]])
+		return nil, fmt.Errorf("%s: %w", r.Addrs[0], l.failures[r.Addrs[0]])
 	}
 	if l.Survey, err = recovery.NewSurvey(reports); err != nil {
 		return nil, err
@@ -96,7 +95,7 @@ func (r Recovery) look() (l *look, err error) {
 func (l *look) refuseRunningAbsentees() error {
 	for _, member := range l.Catalog.Members {
 		if err := l.failures[member.Addr]; err != nil && l.Node(member.ID) == nil && !isSilence(err) {
-			return explain(member.Addr, err)
+			return fmt.Errorf("%s: %w", member.Addr, err)
 		}
 	}
 	for _, n := range l.Nodes {
@@ -112,13 +111,6 @@ func (l *look) refuseRunningAbsentees() error {
 
 func isSilence(err error) bool {
 	return slices.Contains([]errcode.Code{errcode.Unavailable, errcode.Timeout, errcode.OutcomeUnknown}, errcode.From(err).Code)
-}
-
-func explain(addr string, err error) error {
-	if errors.Is(err, &errcode.Error{Code: errcode.Invalid}) && strings.Contains(err.Error(), admin.InspectNode) { // It does not know the command.
-		return errcode.New(errcode.Version, "%s runs an older program; upgrade it first", addr)
-	}
-	return fmt.Errorf("%s: %w", addr, err)
 }
 
 // dialed returns the addresses of the Nodes.

@@ -82,7 +82,7 @@ func (r Recovery) Run() (Findings, error) {
 		inspection := recovery.Inspection{Listing: first.Listing()}
 		return found, cmp.Or(r.askAll(first, first.Nodes, admin.InspectNode, func(int) (request, reply any) { return inspection, nil }), ErrNeedsConsent)
 	}
-	if err := cmp.Or(refuseUnlisted(first.Survey), first.RefuseOversized()); err != nil {
+	if err := refuseUnlisted(first.Survey); err != nil {
 		return found, err
 	}
 	r.Addrs = first.dialed()

@@ -33,7 +33,7 @@ var anyJob = encode("job", tuple.Int)
 func playLeaseScript(t *testing.T, replicas int, script func(*leaseScript)) {
 	t.Helper()
 	playLeaseScriptFrom(t, wire.LatestVersion, replicas, script)
-	playLeaseScriptFrom(t, wire.Version3, replicas, script)
+	playLeaseScriptFrom(t, wire.OldestVersion, replicas, script)
 }
 
 func playLeaseScriptFrom(t *testing.T, version uint32, replicas int, script func(*leaseScript)) {
@@ -135,20 +135,14 @@ func TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway(t *testing.T) {
 			l.other.Kill()
 			l.replaceLeader(claim.Shard)
 			l.pass(4 * testLease)
-			if versionAt(l.first) == wire.Version3 {
-				l.expectEndBetween(4*testLease, 2*limits.LostGatewayLeases*testLease)
-			} else { // The old connection's number shows that it says nothing of the worker, so the six leases run from the death.
-				l.expectEndBetween(2*testLease, (2*limits.LostGatewayLeases-3)*testLease)
-			}
+			// The old connection's number shows that it says nothing of the worker, so the six leases run from the death.
+			l.expectEndBetween(2*testLease, (2*limits.LostGatewayLeases-3)*testLease)
 		},
 		"the worker dies before the old gateway sees that end": func(l *leaseScript, _ wire.ClaimID) {
 			l.worker.conn.up = l.Now() + 2*testLease
 			l.worker.moveTo(l.other)
 			l.pass(testLease)
 			l.worker.die()
-			if versionAt(l.first) == wire.Version3 { // No number reaches the shard, which waits for the old connection's end.
-				l.pass(testLease)
-			}
 			l.expectOneLease()
 		},
 		"the worker has no numbers, and dies before the old gateway sees that end": func(l *leaseScript, _ wire.ClaimID) {
@@ -322,7 +316,7 @@ func TestAClaimFromBeforeAnUpgradeKeepsItsLeases(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playLeaseScriptFrom(t, wire.Version3, 3, func(l *leaseScript) {
+			playLeaseScriptFrom(t, wire.OldestVersion, 3, func(l *leaseScript) {
 				last := l.servers[1]
 				for _, v := range l.servers {
 					if v != last {

@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
-func TestFoldersOnWhichTheLastReleaseAcceptedALossOpenWhole(t *testing.T) {
+func TestFoldersOnWhichRelease03AcceptedALossOpenWhole(t *testing.T) {
 	released, present := build(t, release03.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	f.mustRun(released, "out", `("before", 1)`)
@@ -34,8 +34,11 @@ func TestFoldersOnWhichTheLastReleaseAcceptedALossOpenWhole(t *testing.T) {
 	f.mustRun(released, "space", "create", "later")
 	f.mustRun(released, "out", `("after", 1)`)
 
-	require.NoError(t, f.replace(0, present))
-	require.NoError(t, f.replace(1, present))
+	f.Kill(0)
+	f.Kill(1)
+	f.install(present)
+	require.NoError(t, f.Restart(t.Context(), 0))
+	require.NoError(t, f.Restart(t.Context(), 1))
 	f.mustRun(present, "out", `("upgraded", 1)`)
 	require.Equal(t, "3\n", f.mustRun(present, "count", `(?string, 1)`))
 	f.mustRun(present, "space", "empty", "later")

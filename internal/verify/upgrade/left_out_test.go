@@ -10,7 +10,7 @@ import (
 )
 
 func TestNodesOfTheLastReleaseThatARecoveryLeftOutConfirmNothing(t *testing.T) {
-	released, present := build(t, release03.source(t), "./cmd/shardline"), clustertest.Binary(t)
+	released, present := build(t, lastRelease.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	for node := range f.Addrs() {
 		f.Kill(node)

@@ -1,8 +1,11 @@
 package upgrade
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -11,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
@@ -34,6 +38,8 @@ func upgradeStopped(t *testing.T, from release) {
 	}
 	f.mustRun(released, out...)
 
+	f.requireRefusal("upgrade every node to release 0.5 or later", present, "count", `("job", ?int)`)
+	f.checkNewNodeStaysOut(present, released)
 	require.ErrorContains(t, f.replace(0, present), "stop every node")
 	f.install(released)
 	require.NoError(t, f.Restart(t.Context(), 0), "the refusal has left the folder to its release")
@@ -66,10 +72,33 @@ func upgradeStopped(t *testing.T, from release) {
 	require.NoError(t, f.replace(2, present))
 	f.awaitLatestVersion(present)
 	c.finish()
-	f.checkRulesInAnOldSpace(present)
-	if from.version == wire.Version2 {
-		f.requireRefusal("release 0.2; upgrade them", released, "count", `("job", ?int)`)
+	if from.version < wire.Version4 {
+		f.checkRulesInAnOldSpace(present)
 	}
+	if from.version > wire.Version1 {
+		f.requireRefusal("releases before 0.5; upgrade them", released, "count", `("job", ?int)`)
+	}
+}
+
+// checkNewNodeStaysOut starts a node on an empty folder, beside a cluster that it cannot follow.
+func (f *fleet) checkNewNodeStaysOut(present, released string) {
+	t := f.t
+	addr, err := localcluster.FreeAddr()
+	require.NoError(t, err)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	node := exec.CommandContext(ctx, present, "serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", addr, "--join", f.Addrs()[0])
+	node.Stderr = log
+	require.NoError(t, node.Start())
+	require.Eventually(t, func() bool {
+		text, _ := os.ReadFile(log.Name()) // This asks again.
+		return strings.Contains(string(text), "stop every node")
+	}, maxWait, poll, "a new node is told what to do")
+	stop()
+	_ = node.Wait() // It was killed.
+	require.NoError(t, log.Close())
+	require.NotContains(t, f.mustRun(released, "status"), addr)
 }
 
 func (f *fleet) checkRulesInAnOldSpace(program string) {

@@ -19,10 +19,10 @@ type release struct {
 }
 
 var (
-	// oldReleases are upgraded with all nodes stopped, and rollingReleases one node at a time.
-	oldReleases     = []release{{"0.1", "b6b8831", wire.Version1}, {"0.2", "b09b0e1", wire.Version2}}
-	rollingReleases = []release{release03, {"0.4", "5b892d3d", wire.Version4}}
-	release03       = release{"0.3", "05dc9b3", wire.Version3}
+	// oldReleases are upgraded with all nodes stopped, and lastRelease one node at a time.
+	oldReleases = []release{{"0.1", "b6b8831", wire.Version1}, {"0.2", "b09b0e1", wire.Version2}, release03, {"0.4", "5b892d3d", wire.Version4}}
+	release03   = release{"0.3", "05dc9b3", wire.Version3}
+	lastRelease = release{"0.5", "2ac66ff3", wire.Version5}
 )
 
 const checkout = "../../.."

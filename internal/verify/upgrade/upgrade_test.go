@@ -12,29 +12,16 @@ import (
 )
 
 func TestARollingUpgrade(t *testing.T) {
-	for _, from := range rollingReleases {
-		t.Run(from.name, func(t *testing.T) { upgradeInTurn(t, from) })
-	}
-}
-
-func upgradeInTurn(t *testing.T, from release) {
-	source := from.source(t)
+	source := lastRelease.source(t)
 	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	c := startCampaign(t, f.Addrs(), 0, map[string]string{"released": source, "present": absolute(t, checkout)})
 	c.startWorker("released command", source, "sh", "testdata/worker.sh", released)
 	c.startWorker("present command", source, "sh", "testdata/worker.sh", present)
 	c.awaitProgress("on the release")
-	if from.version < wire.Version4 {
-		f.requireRefusal(wire.ErrNeedsUpgrade.Message, present, "bag", "show", `("job", ?int)`) // A new node can answer this.
-		f.requireNewFeaturesRefused(present)
-	}
 
 	require.NoError(t, f.replace(0, present))
 	c.awaitProgress("with one node upgraded")
-	if from.version < wire.Version4 {
-		f.requireNewFeaturesRefused(present)
-	}
 	f.requireEachNodeListsClaims()
 	require.NoError(t, f.replace(1, present))
 	c.awaitProgress("with two nodes upgraded")
@@ -50,7 +37,7 @@ func upgradeInTurn(t *testing.T, from release) {
 	require.NoError(t, f.replace(1, released))
 	c.awaitProgress("after one node went back")
 	require.NoError(t, f.replace(2, present))
-	require.Equal(t, from.version, holder.ClusterVersion())
+	require.Equal(t, lastRelease.version, holder.ClusterVersion())
 	require.NoError(t, f.replace(1, present))
 	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.LatestVersion }, maxWait, poll, "a connected client learns of the raise")
 	c.awaitProgress("at the latest version")

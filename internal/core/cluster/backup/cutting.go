@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A freeze lasts for one round trip. Its usual limits leave ample room for nearRoundTrip.
@@ -65,9 +64,6 @@ func (k *cutting) measure(step orderStep, echoesLeft int, next func()) {
 	began := k.s.node.Awake()
 	k.round(step, nil, func() {
 		k.slack = min(k.slack, max(k.s.node.Awake()-began-nearRoundTrip, 0))
-		if k.s.node.View().ClusterVersion < wire.Version5 {
-			k.slack = 0
-		}
 		if k.slack > 0 && echoesLeft > 0 {
 			k.measure(stepEcho, echoesLeft-1, next)
 		} else {

@@ -12,7 +12,7 @@ const (
 	stepRead              // Shard, Number → Chunk
 	stepKeep
 	stepEnd
-	stepEcho // It needs cluster version 5.
+	stepEcho
 )
 
 // Order goes from the node that a backup's client uses to one that has its shards.
@@ -26,7 +26,7 @@ type Order struct {
 	Number uint64
 	// Origin and Holder are set, from cluster version 3 on, if the order and its reply go through another node.
 	Origin, Holder uint64
-	// SlackMillis is how much longer than usual the step may take. It needs cluster version 5.
+	// SlackMillis is how much longer than usual the step may take.
 	SlackMillis uint32 `msg:",omitempty"`
 }
 

@@ -12,7 +12,7 @@ func OpensInFirstRelease(disk vfs.FS, dir string) bool {
 	return err == nil && me.Joined && me.Marked < wire.Version2
 }
 
-// MembersUnderOldRelease returns the addresses of a cluster whose other nodes may still run release 0.1 or 0.2,
+// MembersUnderOldRelease returns the addresses of a cluster whose other nodes may still run a release before 0.5,
 // and nil for any other folder. It changes nothing, and leaves damage for the node to report.
 func MembersUnderOldRelease(disk vfs.FS, dir string) (addrs []string) {
 	f := &Folder{FS: disk, Dir: dir}

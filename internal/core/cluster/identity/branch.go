@@ -117,9 +117,7 @@ func (g *Gate) onTestimony(addr string, e envelope.Header, m *testimony) {
 		g.noteOwnBranchAt(m.Dialed)
 	case g.mayFollow(addr) && g.hasNoHistoryBeside(b):
 		g.follow(m)
-	case m.Version == 0:
-		g.supersedeOldCaller(addr, e)
-	default:
+	case m.Version != 0:
 		g.noteLaterBranch(addr, e.From, m)
 	}
 }

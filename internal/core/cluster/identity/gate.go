@@ -63,14 +63,12 @@ type Gate struct {
 	leftOut   leftOut
 	// following is set once the identity on disk is ahead of me, and the node is about to restart with it.
 	following bool
-	// oldCallers has the first start with which each node of another branch has called at cluster version 3.
-	oldCallers map[NodeID]consensus.Start
 }
 
 // NewGate returns the gate of a node that starts with this identity and catalog.
 // It changes the branch in me when the node settles.
 func NewGate(e env.Env, node Node, me *folder.Identity, state *catalog.State, peers *liveness.Peers, log *slog.Logger) *Gate {
-	g := &Gate{env: e, node: node, me: me, peers: peers, log: log, oldCallers: map[NodeID]consensus.Start{}}
+	g := &Gate{env: e, node: node, me: me, peers: peers, log: log}
 	g.leftOut.rehearsal, g.leftOut.returning = me.Rehearsal, state != nil
 	if me.Copy != nil {
 		g.settler = newSettler(g, state)
@@ -93,7 +91,6 @@ func (g *Gate) Admit(addr string, msg []byte) (e envelope.Header, body []byte, a
 	case g.receiveBranching(addr, e, body):
 	case e.Branch != 0 && g.me.Cluster != 0 && e.Branch != g.me.BranchID():
 		g.noteStranger(addr, "it belongs to another cluster, or to a copy of this one")
-		g.noteOldCaller(addr, e, s, uint32(msg[0]))
 		if e.Kind != envelope.Stranger {
 			g.env.Send(addr, env.Fast, g.Seal(envelope.Stranger, 0, 0)[envelope.StampBytes:])
 		}

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
-	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // The nodes that a recovery has left out may come back with a majority of some shard, and clients know their addresses.
@@ -164,27 +162,4 @@ func (g *Gate) saveRehearsal() {
 		}
 		g.me.Rehearsal = me.Rehearsal
 	})
-}
-
-// A node of release 0.3 knows nothing of this. So a recovered node that it calls as its member tells it, in its
-// own branch, that it has been superseded. It restarts with its data, and its replicas wait to be vouched
-// for, which no recovered node does. That is done once, or a node without replicas would restart for ever.
-
-func (g *Gate) noteOldCaller(addr string, e envelope.Header, s envelope.Stamp, version uint32) {
-	state := g.node.Catalog()
-	if version != wire.Version3 || e.To == 0 || state == nil || state.ClusterVersion <= version || catalog.Base(state.Version) == 0 {
-		return
-	}
-	if first, known := g.oldCallers[e.From]; !known || first == s.From {
-		g.oldCallers[e.From] = s.From
-		g.askForBranch(addr) // Only a node of this cluster answers, and that shows its release.
-	}
-}
-
-func (g *Gate) supersedeOldCaller(addr string, e envelope.Header) {
-	if start, called := g.oldCallers[e.From]; called {
-		msg := envelope.Header{Kind: envelope.Refused, Branch: e.Branch, From: g.me.ID, To: e.From}.AppendTo(nil)
-		envelope.Stamp{To: start + 1}.Put(msg, wire.Version3)
-		g.env.Send(addr, env.Fast, msg)
-	}
 }

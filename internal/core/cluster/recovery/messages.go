@@ -30,7 +30,7 @@ type Report struct {
 	Logged   [][]byte            `json:"logged,omitempty"`
 	Holdings []consensus.Holding `json:"holdings"`
 	Contents
-	// Listing is the last that the node was given. TakesParts is false before release 0.5; see EntryOrder.Parts.
+	// Listing is the last that the node was given. TakesParts is always set, since `recover` of release 0.5 asks for that.
 	Listing    *folder.Listing `json:"listing,omitempty"`
 	TakesParts bool            `json:"takes_parts,omitempty"`
 	// These are by group: the last replica that the node has deleted as removed, and the term of the leader that it believes in.

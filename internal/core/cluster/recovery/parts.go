@@ -3,9 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -24,13 +22,4 @@ func (o EntryOrder) Parts() (parts []EntryOrder) {
 		parts = append(parts, part)
 	}
 	return parts
-}
-
-// RefuseOversized fails if one of the Nodes could be paused, but not take the order that ends its pause.
-func (s *Survey) RefuseOversized() error {
-	old := slices.IndexFunc(s.Nodes, func(r *Report) bool { return !r.TakesParts })
-	if old >= 0 && len(wire.Append(nil, s.Catalog))+spareBytes > partBytes {
-		return errcode.New(errcode.Version, "%s runs an older program, which cannot recover so large a catalog; upgrade it first", s.Nodes[old].Member.Addr)
-	}
-	return nil
 }

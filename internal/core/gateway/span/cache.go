@@ -9,7 +9,6 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // lingerTicks is how long a home's waiting call outlasts its last use, since the next is seldom far off.
@@ -182,7 +181,7 @@ func (h *home) ask() {
 		h.hangUp()
 		h.asking, h.askingNext = h.askingNext, nil
 		h.call = links.Call(h.shard, &command.Spans{Space: h.space}, h.answered)
-	case h.call == nil && h.linger > 0 && links.View().ClusterVersion >= wire.Version4 && !links.View().WasSpace(h.space):
+	case h.call == nil && h.linger > 0 && !links.View().WasSpace(h.space):
 		h.call = links.Call(h.shard, &command.Spans{Space: h.space, Epoch: h.epoch, Wait: true}, h.answered)
 	}
 }

@@ -113,10 +113,6 @@ type Answer struct {
 	Later      [][]byte `msg:"later,omitempty"`
 	Claims     []uint64 `msg:"l,omitempty"`
 	Body       []byte   `msg:"b,omitempty,zerocopy"`
-	// Moved are the Claims and Orphans of a Hold whose workers another gateway has taken over.
-	Moved []uint64 `msg:"moved,omitempty"`
-	// Stayed are the Claims of a Hold whose workers have since been called dead by every other gateway that had them.
-	Stayed []uint64 `msg:"stayed,omitempty"`
 	// Noticed says that a Settle's last Dry notice was sent after these claims had taken effect. It may have been
 	// sent before they committed, so the Settle's own shard must be read anew.
 	Noticed bool `msg:"n,omitempty"`

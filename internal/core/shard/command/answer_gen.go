@@ -11,8 +11,8 @@ import (
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -70,49 +70,41 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Moved == nil {
+	if z.Noticed == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Stayed == nil {
+	if z.Stalled == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Noticed == false {
+	if z.Expects == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Stalled == false {
+	if z.Spared == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Expects == false {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Spared == false {
+	if z.Versions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Others == nil {
+	if z.Epoch == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Versions == nil {
+	if z.Wide == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Epoch == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x800000
-	}
-	if z.Wide == nil {
-		zb0001Len--
-		zb0001Mask |= 0x1000000
-	}
 	if z.Shown == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -203,70 +195,54 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Body)
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "moved"
-			o = append(o, 0xa5, 0x6d, 0x6f, 0x76, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moved)))
-			for za0003 := range z.Moved {
-				o = msgp.AppendUint64(o, z.Moved[za0003])
-			}
-		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
-			// string "stayed"
-			o = append(o, 0xa6, 0x73, 0x74, 0x61, 0x79, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Stayed)))
-			for za0004 := range z.Stayed {
-				o = msgp.AppendUint64(o, z.Stayed[za0004])
-			}
-		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendBool(o, z.Noticed)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "stalled"
 			o = append(o, 0xa7, 0x73, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Stalled)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "expects"
 			o = append(o, 0xa7, 0x65, 0x78, 0x70, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendBool(o, z.Expects)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "spared"
 			o = append(o, 0xa6, 0x73, 0x70, 0x61, 0x72, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Spared)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "others"
 			o = append(o, 0xa6, 0x6f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
-			for za0005 := range z.Others {
-				o, err = z.Others[za0005].MarshalMsg(o)
+			for za0003 := range z.Others {
+				o, err = z.Others[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0005)
+					err = msgp.WrapError(err, "Others", za0003)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
-			for za0006 := range z.Versions {
+			for za0004 := range z.Versions {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Versions[za0006].Tail)
-				o = msgp.AppendUint64(o, z.Versions[za0006].Live)
+				o = msgp.AppendUint64(o, z.Versions[za0004].Tail)
+				o = msgp.AppendUint64(o, z.Versions[za0004].Live)
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "epoch"
 			o = append(o, 0xa5, 0x65, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendUint64(o, z.Epoch)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "wide"
 			o = append(o, 0xa4, 0x77, 0x69, 0x64, 0x65)
 			if z.Wide == nil {
@@ -279,7 +255,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "shown"
 			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
 			if z.Shown == nil {
@@ -430,44 +406,6 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
-		case "moved":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moved")
-				return
-			}
-			if cap(z.Moved) >= int(zb0004) {
-				z.Moved = (z.Moved)[:zb0004]
-			} else {
-				z.Moved = make([]uint64, zb0004)
-			}
-			for za0003 := range z.Moved {
-				z.Moved[za0003], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Moved", za0003)
-					return
-				}
-			}
-		case "stayed":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stayed")
-				return
-			}
-			if cap(z.Stayed) >= int(zb0005) {
-				z.Stayed = (z.Stayed)[:zb0005]
-			} else {
-				z.Stayed = make([]uint64, zb0005)
-			}
-			for za0004 := range z.Stayed {
-				z.Stayed[za0004], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Stayed", za0004)
-					return
-				}
-			}
 		case "n":
 			z.Noticed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -493,55 +431,55 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "others":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Others")
 				return
 			}
-			if cap(z.Others) >= int(zb0006) {
-				z.Others = (z.Others)[:zb0006]
+			if cap(z.Others) >= int(zb0004) {
+				z.Others = (z.Others)[:zb0004]
 			} else {
-				z.Others = make([]Outcome, zb0006)
+				z.Others = make([]Outcome, zb0004)
 			}
-			for za0005 := range z.Others {
-				bts, err = z.Others[za0005].UnmarshalMsg(bts)
+			for za0003 := range z.Others {
+				bts, err = z.Others[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0005)
+					err = msgp.WrapError(err, "Others", za0003)
 					return
 				}
 			}
 		case "v":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Versions")
 				return
 			}
-			if cap(z.Versions) >= int(zb0007) {
-				z.Versions = (z.Versions)[:zb0007]
+			if cap(z.Versions) >= int(zb0005) {
+				z.Versions = (z.Versions)[:zb0005]
 			} else {
-				z.Versions = make([]BagVersion, zb0007)
+				z.Versions = make([]BagVersion, zb0005)
 			}
-			for za0006 := range z.Versions {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0004 := range z.Versions {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0006)
+					err = msgp.WrapError(err, "Versions", za0004)
 					return
 				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 					return
 				}
-				z.Versions[za0006].Tail, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Versions[za0004].Tail, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0006, "Tail")
+					err = msgp.WrapError(err, "Versions", za0004, "Tail")
 					return
 				}
-				z.Versions[za0006].Live, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Versions[za0004].Live, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0006, "Live")
+					err = msgp.WrapError(err, "Versions", za0004, "Live")
 					return
 				}
 			}
@@ -603,9 +541,9 @@ func (z *Answer) Msgsize() (s int) {
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Stayed) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
-	for za0005 := range z.Others {
-		s += z.Others[za0005].Msgsize()
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Others {
+		s += z.Others[za0003].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize + (len(z.Versions) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + msgp.Uint64Size + 5
 	if z.Wide == nil {

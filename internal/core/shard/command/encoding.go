@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A command is its kind and an array of its fields. A log entry holds those
+// A command is its kind and an array of its fields, both in MessagePack, so a kind from 128 on takes two bytes. A log entry holds those
 // bytes as the caller sent them, and then the leader's Decision or a nil. A command of version 1
 // is a map, so the first byte tells the two apart. A call has versionTag and
 // the version before its kind. Those two bytes are not logged.
@@ -24,14 +24,25 @@ func untag(call []byte) (version uint32, encoded []byte) {
 	return 0, call
 }
 
-func isV1(encoded []byte) bool { return encoded[0] > 0x7f }
+func isV1(encoded []byte) bool { return encoded[0] > 0x7f && msgp.NextType(encoded) == msgp.MapType }
 
 // Append encodes a call in a cluster version.
 func Append(dst []byte, c Command, version uint32) []byte {
 	return appendArray(append(dst, versionTag, byte(version)), c)
 }
 
-func appendArray(dst []byte, c Command) []byte { return wire.Append(append(dst, byte(c.Kind())), c) }
+func appendArray(dst []byte, c Command) []byte {
+	return wire.Append(msgp.AppendUint8(dst, uint8(c.Kind())), c)
+}
+
+// cutKind splits a command into a known kind and its fields.
+func cutKind(encoded []byte) (_ Kind, fields []byte, err error) {
+	kind, fields, err := msgp.ReadUint8Bytes(encoded)
+	if err == nil && kinds[kind].empty == nil {
+		err = fmt.Errorf("unknown command %d", kind)
+	}
+	return Kind(kind), fields, err
+}
 
 // VersionOf returns the cluster version that an encoded call proves.
 func VersionOf(call []byte) uint32 {
@@ -55,14 +66,12 @@ func AppendLogged(dst []byte, c *Logged, call []byte) []byte {
 // Decode returns the call that encoded starts with, and what follows it.
 func Decode(encoded []byte) (c Command, rest []byte, err error) {
 	_, encoded = untag(encoded)
-	switch {
-	case len(encoded) == 0:
-		return nil, nil, msgp.ErrShortBytes
-	case encoded[0] >= Kinds || kinds[encoded[0]].empty == nil:
-		return nil, nil, fmt.Errorf("unknown command %d", encoded[0])
+	kind, fields, err := cutKind(encoded)
+	if err != nil {
+		return nil, nil, err
 	}
-	c = kinds[encoded[0]].empty()
-	rest, err = c.UnmarshalMsg(encoded[1:])
+	c = kinds[kind].empty()
+	rest, err = c.UnmarshalMsg(fields)
 	return c, rest, err
 }
 
@@ -75,7 +84,7 @@ func decodeV1(encoded []byte) (logged Logged, rest []byte, err error) {
 }
 
 // Decoder reads the commands of log entries into memory that it reuses.
-type Decoder struct{ commands [KindRead]Command }
+type Decoder struct{ commands [Kinds]Command }
 
 // Next decodes the first of an entry's commands over c, and returns the others. The command is
 // valid until the next call.
@@ -84,8 +93,11 @@ func (d *Decoder) Next(c *Logged, encoded []byte) (rest []byte, err error) {
 		*c, rest, err = decodeV1(encoded)
 		return rest, err
 	}
-	kind := Kind(encoded[0])
-	if kind >= KindRead || kinds[kind].empty == nil {
+	kind, fields, err := cutKind(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if !kind.IsLogged() {
 		return nil, fmt.Errorf("unknown command %d", kind)
 	}
 	if d.commands[kind] == nil {
@@ -93,7 +105,7 @@ func (d *Decoder) Next(c *Logged, encoded []byte) (rest []byte, err error) {
 	}
 	c.Command = d.commands[kind]
 	forgetOptions(c.Command)
-	if rest, err = c.Command.UnmarshalMsg(encoded[1:]); err != nil {
+	if rest, err = c.Command.UnmarshalMsg(fields); err != nil {
 		return nil, err
 	}
 	if msgp.IsNil(rest) {

@@ -29,7 +29,7 @@ func oneOfEachInVersion1() []Command {
 		&Delivered{27, 28}, &Expire{Charged: []uint64{29}}, &Keep{request}, &Forget{30}, &Drop{31}, &Mark{query, 32},
 		&Acknowledge{request}, &Index{33, wire.Parked, bytes, 34}, &Version{2},
 		&Read{query, Probe, false}, &Watch{query, true, false}, &Watch{query, false, true}, &Recheck{35, 36}, &Reserve{query},
-		&Decline{37}, &Count{query, bytes}, &Scan{query, bytes, 38, true}, &Hold{[]uint64{39}, []uint64{40}, true}, &Home{request}, &Inspect{},
+		&Decline{37}, &Count{query, bytes}, &Scan{query, bytes, 38, true}, &CheckLeader{}, &Home{request}, &Inspect{},
 	}
 }
 
@@ -48,7 +48,7 @@ func TestACallProvesItsVersionAndEndsWhereItShould(t *testing.T) {
 func TestALoggedCommandMeansTheSameInVersion1(t *testing.T) {
 	text, err := os.ReadFile("testdata/version1.hex")
 	require.NoError(t, err)
-	commands := slices.DeleteFunc(oneOfEachInVersion1(), func(c Command) bool { return c.Kind() >= KindRead })
+	commands := slices.DeleteFunc(oneOfEachInVersion1(), func(c Command) bool { return !c.Kind().IsLogged() })
 	lines := strings.Fields(string(text))
 	require.Len(t, lines, len(commands))
 	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6, 0, nil}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10, 0}}}
@@ -112,8 +112,8 @@ func fill(v reflect.Value, n int) {
 
 func TestNoKindOfCommandKeepsAFieldOfTheOneBefore(t *testing.T) {
 	var decoder Decoder
-	for _, kind := range kinds[:KindRead] {
-		for n := 1; n >= 0 && kind.empty != nil; n-- {
+	for number, kind := range kinds {
+		for n := 1; n >= 0 && kind.empty != nil && Kind(number).IsLogged(); n-- {
 			c := kind.empty()
 			fill(reflect.ValueOf(c).Elem(), n)
 			entry := AppendLogged(nil, &Logged{Command: c}, nil)
@@ -123,4 +123,37 @@ func TestNoKindOfCommandKeepsAFieldOfTheOneBefore(t *testing.T) {
 			assert.Equal(t, entry, AppendLogged(nil, &decoded, nil), "%T needs a case in forgetOptions", c)
 		}
 	}
+}
+
+// highKind stands for a command whose kind does not fit in one byte of MessagePack.
+type highKind struct {
+	Drop
+	kind Kind
+}
+
+func (c *highKind) Kind() Kind { return c.kind }
+
+func TestEveryFreeKindCanBeSentAndThoseOfTheLogCanBeReplayed(t *testing.T) {
+	loggable := 0
+	for number := 128; number < Kinds; number++ {
+		kind := Kind(number)
+		if kinds[kind].empty != nil {
+			continue
+		}
+		kinds[kind].empty = func() Command { return &highKind{kind: kind} }
+		t.Cleanup(func() { kinds[kind].empty = nil })
+		sent := &highKind{Drop{7}, kind}
+		call := Append(nil, sent, wire.Version6)
+		received, _, err := Decode(call)
+		require.NoError(t, err)
+		require.Equal(t, sent, received)
+
+		var logged Logged
+		_, err = new(Decoder).Next(&logged, AppendLogged(nil, &Logged{Command: sent}, call))
+		if require.Equal(t, kind.IsLogged(), err == nil, "kind %d: %v", kind, err); err == nil {
+			require.Equal(t, sent, logged.Command)
+			loggable++
+		}
+	}
+	require.Positive(t, loggable)
 }

@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Held Inspect HeldCursor HeldJob Activity shown3 shown4
+//msgp:tuple Held Inspect HeldCursor HeldJob Activity Shown
 
 // Held is never logged. It lists up to Max claims on matching jobs, oldest first, as Answer.Shown
 // with the jobs in Outcome.Tuples. Answer.Cursor is an encoded HeldCursor, or empty at the end.
@@ -30,19 +30,14 @@ type HeldCursor struct {
 // Inspect answers with an admin.Bags as JSON.
 type Inspect struct{}
 
-// shown3 is a Shown as cluster version 3 sends it.
-type shown3 struct {
+// Shown is what a leader says of its claims, for display.
+type Shown struct {
+	// Description answers a Describe.
+	Description *Description
+	// Followed comes with the answer to a Follow.
+	Followed *Followed
 	Held     []HeldJob
 	Activity []Activity
-}
-
-// shown4 is a Shown as later versions send it.
-type shown4 struct {
-	Description *Description
-	Followed    *Followed
-	Held        []HeldJob
-	Activity    []Activity
-	AtVersion3  bool `msg:"-"`
 }
 
 // HeldJob is a claim, and the ID of the client that made it. That ID never reaches another client.

@@ -412,120 +412,7 @@ func (z Inspect) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *shown3) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-	for za0001 := range z.Held {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Held[za0001].Holding.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Held", za0001, "Holding")
-			return
-		}
-		o = msgp.AppendUint64(o, z.Held[za0001].Client)
-		o = msgp.AppendBytes(o, z.Held[za0001].Tuple)
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Activity)))
-	for za0002 := range z.Activity {
-		o, err = z.Activity[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Activity", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *shown3) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Held")
-		return
-	}
-	if cap(z.Held) >= int(zb0002) {
-		z.Held = (z.Held)[:zb0002]
-	} else {
-		z.Held = make([]HeldJob, zb0002)
-	}
-	for za0001 := range z.Held {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Held", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		bts, err = z.Held[za0001].Holding.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Held", za0001, "Holding")
-			return
-		}
-		z.Held[za0001].Client, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Held", za0001, "Client")
-			return
-		}
-		z.Held[za0001].Tuple, bts, err = msgp.ReadBytesBytes(bts, z.Held[za0001].Tuple)
-		if err != nil {
-			err = msgp.WrapError(err, "Held", za0001, "Tuple")
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Activity")
-		return
-	}
-	if cap(z.Activity) >= int(zb0004) {
-		z.Activity = (z.Activity)[:zb0004]
-	} else {
-		z.Activity = make([]Activity, zb0004)
-	}
-	for za0002 := range z.Activity {
-		bts, err = z.Activity[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Activity", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *shown3) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Held {
-		s += 1 + z.Held[za0001].Holding.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Held[za0001].Tuple)
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Activity {
-		s += z.Activity[za0002].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *shown4) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Shown) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
@@ -571,7 +458,7 @@ func (z *shown4) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *shown4) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Shown) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -675,7 +562,7 @@ func (z *shown4) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *shown4) Msgsize() (s int) {
+func (z *Shown) Msgsize() (s int) {
 	s = 1
 	if z.Description == nil {
 		s += msgp.NilSize

@@ -2,13 +2,16 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 
-// Kind tells which type a command has. The values are stored, and are below Kinds.
+// Kind tells which type a command has. The values are stored.
 type Kind uint8
 
 // Kinds is the size of a table that has a row for each Kind.
-const Kinds = 128
+const Kinds = 256
 
-// The kinds. Those from 64 on are never logged.
+// IsLogged reports whether a log may hold commands of the kind.
+func (k Kind) IsLogged() bool { return k < 64 || k >= 128 && k < 192 }
+
+// The kinds. Those from 64 to 127 and from 192 on are never logged. Those from 128 on need cluster version 6.
 const (
 	KindOut         Kind = 1
 	KindTake        Kind = 2
@@ -78,7 +81,7 @@ const (
 	KindDecline     Kind = 68
 	KindCount       Kind = 69
 	KindScan        Kind = 70
-	KindHold        Kind = 71
+	KindCheckLeader Kind = 71
 	KindHome        Kind = 72
 	KindInspect     Kind = 73
 	KindBagVersions Kind = 74
@@ -87,7 +90,6 @@ const (
 	KindInquire     Kind = 77
 	KindHeartbeat   Kind = 78
 	KindReport      Kind = 79
-	KindUrgency     Kind = 80
 	KindSupply      Kind = 81
 	KindFindTake    Kind = 82
 	KindWatchJobs   Kind = 83
@@ -112,7 +114,6 @@ const (
 	KindSeek        Kind = 104
 	KindQueue       Kind = 110
 	KindMeasure     Kind = 124
-	KindBook        Kind = 125
 	KindDescribe    Kind = 106
 	KindFollow      Kind = 107
 
@@ -199,7 +200,7 @@ var kinds = [Kinds]struct {
 	KindCount:       {empty[Count], wire.Version1},
 	KindScanColumns: {empty[ScanColumns], wire.Version4},
 	KindScan:        {empty[Scan], wire.Version1},
-	KindHold:        {empty[Hold], wire.Version1},
+	KindCheckLeader: {empty[CheckLeader], wire.Version1},
 	KindHome:        {empty[Home], wire.Version1},
 	KindInspect:     {empty[Inspect], wire.Version1},
 	KindBagVersions: {empty[BagVersions], wire.Version2},
@@ -215,7 +216,6 @@ var kinds = [Kinds]struct {
 	KindCheckRoom:   {empty[CheckRoom], wire.Version5},
 	KindFindNotes:   {empty[FindNotes], wire.Version5},
 	KindStarved:     {empty[Starved], wire.Version4},
-	KindUrgency:     {empty[Urgency], wire.Version2},
 	KindSupply:      {empty[Supply], wire.Version4},
 	KindShip:        {empty[Ship], wire.Version3},
 	KindArrivals:    {empty[Arrivals], wire.Version3},
@@ -232,7 +232,6 @@ var kinds = [Kinds]struct {
 	KindTopOfEach:   {empty[TopOfEach], wire.Version5},
 	KindQueue:       {empty[Queue], wire.Version3},
 	KindMeasure:     {empty[Measure], wire.Version4},
-	KindBook:        {empty[Book], wire.Version4},
 	KindDescribe:    {empty[Describe], wire.Version4},
 	KindFollow:      {empty[Follow], wire.Version4},
 

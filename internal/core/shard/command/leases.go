@@ -2,21 +2,13 @@ package command
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple Renew Hold Expire Elapse Usage
+//msgp:tuple Renew Expire Elapse Usage
 
 // Renew proves that a claim is in force. With Alone, the claim is no longer shared.
 type Renew struct {
 	Request
 	Claim uint64
 	Alone bool
-}
-
-// Hold says that the workers of Claims are connected and those of Orphans are gone. It
-// answers with the claims that have ended. From cluster version 4 on, new claims are in a Report instead.
-type Hold struct {
-	Claims, Orphans []uint64
-	// Moved says that the Orphans' workers left for another gateway, and so may be alive.
-	Moved bool
 }
 
 // Expire counts a failed try for each claim in Charged. The workers of Orphans are gone,
@@ -43,6 +35,5 @@ const UsageSteps = 40
 //revive:disable:exported
 
 func (*Renew) Kind() Kind  { return KindRenew }
-func (*Hold) Kind() Kind   { return KindHold }
 func (*Expire) Kind() Kind { return KindExpire }
 func (*Elapse) Kind() Kind { return KindElapse }

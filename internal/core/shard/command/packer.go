@@ -12,9 +12,6 @@ import (
 // they are compressed, logged, delivered and stored together. The zero Packer is ready for use,
 // and it reuses its memory from one Settle to the next.
 type Packer struct {
-	// MarksOrder has it set Follows, which needs cluster version 5.
-	MarksOrder bool
-
 	settle  *Settle
 	shard   uint32
 	parcels []packing
@@ -73,7 +70,7 @@ func (p *Packer) AddGroup(ending wire.Ending, claims []uint64, reason string, ef
 		// The operands of one update have one pattern, and so keep their order anyway.
 		added := joint.Updates[len(joint.Updates)-int(share.Updates):]
 		for u := range added {
-			added[u].Follows = p.MarksOrder && u > 0 && len(own.Updates) > 1
+			added[u].Follows = u > 0 && len(own.Updates) > 1
 		}
 		p.shares = share.append(p.shares)
 	}

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-//msgp:tuple CountOn Measure Book Size Booking Booked Total FindTake
+//msgp:tuple CountOn Measure Size Booking Booked Total FindTake
 
 // CountOn counts about so many more Bytes of the tuples that a space had before cluster version 4.
 type CountOn struct {
@@ -20,13 +20,6 @@ type CountOn struct {
 
 // Measure is answered with the shard's Sizes, or with Missed until its leader enforces the quotas of that version of the Catalog.
 type Measure struct{ Catalog uint64 }
-
-// Book tells the leader of shard 0 how much of each space a shard holds, or is about to. The answer is the Sizes that
-// the other shards have booked.
-type Book struct {
-	Shard uint32
-	Sizes Sizes
-}
 
 // Booking takes the place of Book, and is logged if it changes anything. Its Sizes have every space that the shard knows
 // to have a quota, even an empty one. The answer's Body is a Booked. If a later Booking has come, the answer is Missed,
@@ -89,10 +82,6 @@ func NotesOn(space uint64) uint64 { return space | 1<<63 }
 // UnderWayTo is the Space of the third Size. Its Bytes are the part of the first whose tuples are not known to be stored yet.
 func UnderWayTo(space uint64) uint64 { return space | 1<<62 }
 
-// PostedTo is the Space of a fourth Size that a Book has. Its Bytes are the tuples that the shard has passed on, which are left
-// out of the first, since a leader of release 0.4 would hold them against claims. Its Ahead stands in for that of the second.
-func PostedTo(space uint64) uint64 { return NotesOn(UnderWayTo(space)) }
-
 // Sizes are of different spaces. As an answer, they are its Body.
 type Sizes []Size
 
@@ -102,7 +91,7 @@ type Size struct {
 	Bytes     int64
 	IsPartial bool
 	// Ahead is the part of a booking that no write has asked for yet.
-	// From cluster version 5, it is negative in the answer to a Measure if the shard has booked too little.
+	// It is negative in the answer to a Measure if the shard has booked too little.
 	Ahead int64
 }
 
@@ -110,6 +99,5 @@ type Size struct {
 
 func (*CountOn) Kind() Kind  { return KindCountOn }
 func (*Measure) Kind() Kind  { return KindMeasure }
-func (*Book) Kind() Kind     { return KindBook }
 func (*Booking) Kind() Kind  { return KindBooking }
 func (*FindTake) Kind() Kind { return KindFindTake }

@@ -3,10 +3,10 @@ package command
 import (
 	"encoding/json"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -27,9 +27,9 @@ func emptyMessages() map[string]message {
 		"hello": new(wire.Hello), "welcome": new(wire.Welcome), "request": new(wire.Request), "reply": new(wire.Reply),
 		"answer": new(Answer), "decision": new(Decision),
 	}
-	for kind := byte(1); kind <= math.MaxInt8; kind++ {
-		if c, _, _ := Decode([]byte{kind}); c != nil {
-			all[fmt.Sprintf("command %03d", kind)] = c
+	for number, kind := range kinds {
+		if kind.empty != nil {
+			all[fmt.Sprintf("command %03d", number)] = kind.empty()
 		}
 	}
 	return all
@@ -65,6 +65,50 @@ func number(v reflect.Value, last *uint64, depth int) {
 	}
 }
 
+// oldestRunning is the release whose nodes and libraries may run beside this one. Of earlier ones, only the logs are read.
+const oldestRunning = "testdata/messages-0.5.json"
+
+// That release knows these, but sends them only at cluster versions that this one does not serve.
+var (
+	unsentCommands   = []string{"command 080", "command 125"}
+	unsentAnswerKeys = []string{"moved", "stayed"}
+)
+
+// asSentNow returns a released message as this release must send it, or nil if it need not know it.
+func asSentNow(t *testing.T, path, name string, encoded []byte) []byte {
+	var kind Kind
+	_, notCommand := fmt.Sscanf(name, "command %d", &kind)
+	switch {
+	case name == "decision" || notCommand == nil && kind.IsLogged():
+	case path < oldestRunning || slices.Contains(unsentCommands, name):
+		return nil
+	case kind == KindCheckLeader: // Its lists are always empty.
+		return msgp.AppendBool(msgp.AppendArrayHeader(msgp.AppendArrayHeader(msgp.AppendArrayHeader(nil, 3), 0), 0), false)
+	case name == "answer":
+		return withoutKeys(t, encoded, unsentAnswerKeys)
+	}
+	return encoded
+}
+
+func withoutKeys(t *testing.T, encoded []byte, keys []string) []byte {
+	var kept []byte
+	count, rest, err := msgp.ReadMapHeaderBytes(encoded)
+	require.NoError(t, err)
+	for len(rest) > 0 {
+		key, value, err := msgp.ReadStringBytes(rest)
+		require.NoError(t, err)
+		next, err := msgp.Skip(value)
+		require.NoError(t, err)
+		if slices.Contains(keys, key) {
+			count--
+		} else {
+			kept = append(kept, rest[:len(rest)-len(next)]...)
+		}
+		rest = next
+	}
+	return append(msgp.AppendMapHeader(nil, count), kept...)
+}
+
 // At a release, SAVE_MESSAGES=testdata/messages-RELEASE.json adds its file. No such file ever changes.
 func TestTheMessagesOfEachReleaseKeepTheirBytes(t *testing.T) {
 	if path := os.Getenv("SAVE_MESSAGES"); path != "" {
@@ -86,6 +130,9 @@ func TestTheMessagesOfEachReleaseKeepTheirBytes(t *testing.T) {
 		require.NoError(t, json.Unmarshal(text, &released))
 		present := emptyMessages()
 		for name, encoded := range released {
+			if encoded = asSentNow(t, path, name, encoded); encoded == nil {
+				continue
+			}
 			require.Contains(t, present, name, path)
 			_, err := present[name].UnmarshalMsg(encoded)
 			require.NoError(t, err, "%s of %s", name, path)

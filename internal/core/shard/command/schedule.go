@@ -17,15 +17,15 @@ type Promote struct {
 // leader's calendar at that moment. Both count milliseconds.
 type ShardTime struct{ Now, Wall uint64 }
 
-// Urgency is never logged. It waits until the highest priority among the matches is not Known, and
-// answers with that as Outcome.Priority, and with about how many have it as Stock. While that
-// priority is above 0, it answers soon in any case.
+// Urgency is the part of a Supply that asks about priorities.
 type Urgency struct {
 	Query
 	Known uint8
 }
 
-// Supply is an Urgency that also answers once the matches of priority 0 are the highest, and their number IsFarFrom Jobs.
+// Supply is never logged. It waits until the highest priority among the matches is not Known, and answers with that as
+// Outcome.Priority, and with about how many have it as Stock. While that priority is above 0, it answers soon in any case.
+// It also answers once the matches of priority 0 are the highest, and their number IsFarFrom Jobs.
 type Supply struct {
 	Urgency
 	Jobs uint64
@@ -55,5 +55,4 @@ type SpaceKey struct {
 //revive:disable:exported
 
 func (*Promote) Kind() Kind { return KindPromote }
-func (*Urgency) Kind() Kind { return KindUrgency }
 func (*Supply) Kind() Kind  { return KindSupply }

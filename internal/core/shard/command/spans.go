@@ -97,7 +97,7 @@ type PartReport struct {
 	// NeedsPart asks for a draining part, for an undo. IsIdle says that the part has long been empty.
 	NeedsPart bool `msg:"u,omitempty"`
 	IsIdle    bool `msg:"i,omitempty"`
-	// Jobs counts the last period's finishes that have posted to the Bag. Release 0.4 gives no Bag, and counts all that have posted to the home.
+	// Jobs counts the last period's finishes that have posted to the Bag.
 	Jobs uint64 `msg:"j,omitempty"`
 }
 

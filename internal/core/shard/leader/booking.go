@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // This is how a leader books room for its spaces (quotas.go). A shard that grows books a little ahead, so that most writes do not wait.
@@ -84,8 +83,7 @@ func (l *leader) bookIfDue() {
 				if held := max(0, q.least(0)-max(0, underWay.Bytes-underWay.Silent)); !all.isEarly || held >= q.heldElsewhere {
 					q.heldElsewhere, q.heldAt = held, q.confirmedAt
 				}
-				// Before version 5, a new leader of shard 0 says that it is early by a partial total.
-				if isEarly := all.isEarly || total.IsPartial && all.view.ClusterVersion < wire.Version5; !isEarly || l.refusesClaims(q) {
+				if !all.isEarly || l.refusesClaims(q) {
 					l.resumeClaims(q)
 				}
 				l.endWaits(q)
@@ -120,9 +118,6 @@ func (q *quota) mayBook(own, bytes int64) bool {
 // book gives done no totals if this leader has been replaced.
 func (l *leader) book(sizes command.Sizes, done func([]command.Total)) *link.Call {
 	all := &l.quotas
-	if all.view.ClusterVersion < wire.Version5 {
-		return l.bookInMemory(sizes, done)
-	}
 	all.serial++
 	booking := &command.Booking{Shard: l.shard, Term: all.term, Serial: all.serial, Sizes: sizes}
 	return l.host.links.Call(bookingShard, booking, func(a *command.Answer) {
@@ -139,35 +134,6 @@ func (l *leader) book(sizes command.Sizes, done func([]command.Total)) *link.Cal
 // passLaterTerm has this leader book above a term that it has heard of, if it then proves to lead all the same.
 // That term is from before a restore.
 func (l *leader) passLaterTerm(term uint64) { l.afterBarrier(l.newCall(&command.Booking{Term: term})) }
-
-// bookInMemory is book before cluster version 5. It adds all other spaces, so that a new quota finds their sizes known.
-func (l *leader) bookInMemory(sizes command.Sizes, done func([]command.Total)) *link.Call {
-	unlimited := slices.DeleteFunc(l.sizes(), func(size command.Size) bool { return l.quotas.bySpace[size.Space] != nil })
-	book := &command.Book{Shard: l.shard, Sizes: unlimited}
-	for three := range slices.Chunk(sizes, 3) {
-		room, notes := three[0], three[1]
-		posted := command.Size{Space: command.PostedTo(room.Space), Bytes: l.quotas.bySpace[room.Space].postedBytes, Ahead: notes.Ahead}
-		room.Bytes, notes.Ahead = room.Bytes-posted.Bytes, 0
-		book.Sizes = append(book.Sizes, room, notes, three[2], posted)
-	}
-	return l.host.links.Call(bookingShard, book, func(a *command.Answer) {
-		var others command.Sizes
-		_, _ = others.UnmarshalMsg(a.Body) // a leader has encoded it, or has sent none
-		elsewhere := map[uint64]command.Size{}
-		for _, size := range others {
-			elsewhere[size.Space] = size
-		}
-		totals := make([]command.Total, len(sizes))
-		for i, own := range sizes {
-			totals[i] = command.Total{Bytes: elsewhere[own.Space].Bytes, Ahead: elsewhere[own.Space].Ahead, IsPartial: a.Outcome.Status != command.Done}
-		}
-		for i := 0; i < len(sizes); i += 3 {
-			posted := elsewhere[command.PostedTo(sizes[i].Space)]
-			totals[i].Bytes, totals[i+1].Ahead = totals[i].Bytes+posted.Bytes, posted.Ahead
-		}
-		done(totals)
-	})
-}
 
 func (l *leader) stopBooking() {
 	l.withdrawAll(l.quotas.finding)

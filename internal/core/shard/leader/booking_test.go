@@ -38,31 +38,6 @@ func TestClaimsStayRefusedWhileShardZeroChangesItsLeader(t *testing.T) {
 	require.Equal(t, command.Done, claim(), "claims go by the shards that are up")
 }
 
-// A leader of release 0.4 reads only the size under the space's own ID.
-func TestAnEarlierReleaseCountsMovedTuplesOnce(t *testing.T) {
-	const target = space + 1
-	w, job := newWideRigAt(t, 1, 2, wire.Version4), encode("large", make([]byte, 8000))
-	out := func() command.Command {
-		return w.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: job}}}})
-	}
-	w.at(1, out())
-	w.limit(target, wire.Version4)
-	w.at(0, &command.Book{Shard: 2})
-	w.pass(time.Second)
-	move := command.NewMove(tuple.Placement{Space: target, Shards: 1}, nil)
-	moved := w.at(1, w.request(&command.Ship{Take: command.Take{Pattern: job, IfNone: command.Probe, Move: move}}))
-	w.pass(500 * time.Millisecond)
-	require.Equal(t, command.Done, moved.Outcome.Status)
-
-	var sizes command.Sizes
-	require.NoError(t, wire.Decode(w.at(0, &command.Book{Shard: 2}).Body, &sizes))
-	booked := map[uint64]int64{}
-	for _, size := range sizes {
-		booked[size.Space] = size.Bytes
-	}
-	require.InDelta(t, len(job), booked[target], 200)
-}
-
 func TestANewLeaderHoldsClaimsUntilItKnowsTheSize(t *testing.T) {
 	for _, elected := range [][]uint32{{1}, {0, 1}} {
 		w := newWideRig(t, 1, 2)

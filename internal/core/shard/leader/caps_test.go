@@ -142,14 +142,19 @@ func TestTopIsExactWhileBetterTuplesPushItsMatchesOut(t *testing.T) {
 
 func TestNobodyClaimsFromACappedBag(t *testing.T) {
 	r := newRig(t, 1)
-	claims := r.startCampaign(3, 1)
-	signature, _ := tuple.MustParsePattern(anyJobTuple).Signature()
-	bag := command.Bag{Space: space, Signature: signature}
-	require.True(t, r.do(&command.Describe{Bag: bag}).Shown.Description.HasJobs)
+	r.startCampaign(2, 0)
+	bagOf := func(pattern []byte) command.Bag {
+		signature, _ := tuple.MustParsePattern(pattern).Signature()
+		return command.Bag{Space: space, Signature: signature}
+	}
+	bag, other := bagOf(anyJobTuple), query{"a", -1}.pattern()
+	r.do(r.request(outOf(item{"a", 1, 1})))
+	claim := r.do(r.request(&command.Take{Pattern: other, IfNone: command.Probe, Lease: new(wire.Lease)})).Outcome.Secret
+	require.True(t, r.do(&command.Describe{Bag: bagOf(other)}).Shown.Description.HasJobs)
 
 	r.do(&command.SetCap{Bag: bag, Cap: command.Cap{Serial: 1, Keep: 5, Field: 1}})
 	require.Equal(t, command.Refused, r.claim(1).Outcome.Status)
-	finished := r.do(r.request(finishAndClaim(claims[0], anyJobTuple))).Outcome
+	finished := r.do(r.request(finishAndClaim(claim, anyJobTuple))).Outcome
 	require.Equal(t, command.Done, finished.Status)
 	require.Zero(t, finished.Count)
 
@@ -212,7 +217,6 @@ func TestALargeCapKeepsLittleInMemoryAndBehavesLikeTheModel(t *testing.T) {
 	t.Parallel()
 	page := threshold.Of(4096, 2)
 	r, keep := newRig(t, 1), 6*page
-	r.reach(wire.Version5)
 	r.do(keepLowest(1, keep))
 	var model []item
 	take := func(most int) {

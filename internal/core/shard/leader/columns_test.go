@@ -8,13 +8,11 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestEntriesOfColumnsAreWeighedByTheirTuples(t *testing.T) {
 	const count, writes = 50_000, 3
 	r := newRig(t, 1)
-	r.reach(wire.Version4)
 	var rows []byte
 	for n := range count {
 		rows = append(rows, encode("cell", 1<<20+n, 7)...)

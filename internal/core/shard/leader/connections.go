@@ -149,8 +149,7 @@ func (l *leader) noteClosed(t *timer, gateway topology.NodeID, h *command.Holdin
 	if i := t.findAttachment(h.Connection); i >= 0 {
 		t.detach(i)
 	}
-	w := &t.worker
-	w.holders = slices.DeleteFunc(w.holders, func(other holder) bool { return other.gateway == gateway || other.last < t.followedAt })
+	t.holders = slices.DeleteFunc(t.holders, func(other holder) bool { return other.gateway == gateway || other.last < t.followedAt })
 	if latest.Follows(key) {
 		return
 	}
@@ -164,7 +163,7 @@ func (l *leader) noteClosed(t *timer, gateway topology.NodeID, h *command.Holdin
 			t.unheardUntil = deadline
 		}
 	}
-	for _, other := range w.holders {
+	for _, other := range t.holders {
 		deadline = max(deadline, other.last+limits.LostGatewayLeases*t.lease())
 	}
 	if mayBeLatest {
@@ -185,7 +184,7 @@ func (l *leader) noteClosed(t *timer, gateway topology.NodeID, h *command.Holdin
 func (t *timer) passOnLatest(now time.Duration) {
 	switch {
 	case t.narrow(now):
-	case len(t.worker.holders) > 0: // They have no ID, so the next end counts.
+	case len(t.holders) > 0: // They have no ID, so the next end counts.
 		t.standing.Latest = command.FirstConnection
 	default:
 		t.standing.Latest, t.orphaned = t.standing.Latest.Ended(), true

@@ -117,11 +117,6 @@ func TestOnlyTheEndOfTheLatestConnectionMeansThatTheWorkerIsGone(t *testing.T) {
 			a.restart()
 			a.report(closed, known, claim)
 		}, six},
-		"a gateway from before the upgrade calls it dead": {func(a, b *gatewayRig, claim uint64) {
-			b.report(open, listed, claim)
-			a.restart()
-			require.Equal(a.t, []uint64{claim}, a.do(&command.Hold{Orphans: []uint64{claim}}).Moved)
-		}, six},
 		"an abandoned connection comes and goes": {func(a, b *gatewayRig, claim uint64) {
 			b.number = 0
 			a.pass(beatGap, beatGap)

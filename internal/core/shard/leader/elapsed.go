@@ -64,18 +64,6 @@ func (l *leader) noteUsage(t *timer, entry *command.Elapse) {
 	}
 }
 
-// logSignsOfLife takes back the logged use of leases that have just restarted. That cannot wait for the
-// next check, since a worker's node may be this one, and then both are lost together.
-func (l *leader) logSignsOfLife(secrets []uint64) {
-	var entry command.Elapse
-	for _, secret := range secrets {
-		if t := l.leases.timers[secret]; t != nil && t.noted.LeaseLeft > 0 {
-			l.noteUsage(t, &entry)
-		}
-	}
-	l.logUsages(&entry)
-}
-
 func (l *leader) logUsages(entry *command.Elapse) {
 	for from := 0; from < len(entry.Claims); from += expiriesAtOnce {
 		to := min(from+expiriesAtOnce, len(entry.Claims))

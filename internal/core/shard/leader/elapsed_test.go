@@ -22,7 +22,9 @@ func TestASignOfLifeToARestartedLeaderCountsWithTheNext(t *testing.T) {
 		sign     func(r *rig, claim uint64) command.Command
 	}{
 		"renewal": {true, lease, func(r *rig, claim uint64) command.Command { return r.request(&command.Renew{Claim: claim}) }},
-		"return":  {false, limits.LostGatewayLeases * lease, func(_ *rig, claim uint64) command.Command { return &command.Hold{Claims: []uint64{claim}} }},
+		"return": {false, limits.LostGatewayLeases * lease, func(r *rig, claim uint64) command.Command {
+			return (&gatewayRig{rig: r, connection: 2}).report(command.ConnectionOpen, command.ClaimListed, claim)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
@@ -57,7 +59,6 @@ func TestALeaderGoesOnFromTheTimeThatItsCheckpointHas(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
-			r.reach(wire.Version5)
 			r.startCampaign(2, 0)
 			for range 2 {
 				r.do(r.request(&command.Take{Pattern: anyJob.pattern(), IfNone: command.Probe, Lease: &terms}))

@@ -47,8 +47,7 @@ type expecting struct {
 // awaitsShipment reports whether a call that has no match must not be told so yet.
 func (l *leader) awaitsShipment(c *call) bool {
 	expected := l.machine.ExpectedShipments()
-	// Before version 5, a shipment's messages may be behind a delivery that waits for the Seek.
-	if len(expected) == 0 || !c.mayAwaitMatch() || c.isSeek && l.machine.Version() < wire.Version5 {
+	if len(expected) == 0 || !c.mayAwaitMatch() {
 		return false
 	}
 	if c.lastAwaited == 0 {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -57,7 +56,7 @@ func (l *leader) markTakenApplied(c *call, r result) {
 // recountGroups logs Recount once for each RecountBase, and then for each step. A shard that has lost writes does so before it serves a call.
 func (l *leader) recountGroups() {
 	view := l.host.links.View()
-	if view == nil || view.ClusterVersion < wire.Version5 {
+	if view == nil {
 		return
 	}
 	base := view.RecountBase()

@@ -73,6 +73,7 @@ func init() {
 		command.KindDropView:    {applied: l.viewDropped},
 		command.KindTop:         {serve: l.confirm, confirmed: typed(l.top)},
 		command.KindHeld:        {serve: l.confirm, confirmed: l.queueHeld},
+		command.KindCheckLeader: {serve: l.confirm, confirmed: func(_ *leader, c *call) { c.answer(command.Outcome{Status: command.Done}) }},
 		command.KindInspect:     {serve: l.confirm, confirmed: l.inspect},
 
 		// Finishes and their outboxes
@@ -83,7 +84,6 @@ func init() {
 
 		// Leases
 		command.KindRenew:     {serve: typed(l.serveRenew), confirmed: typed(l.answerRenew)},
-		command.KindHold:      {serve: typed(l.serveHold), confirmed: typed(l.answerHold)},
 		command.KindHeartbeat: {serve: typed(l.serveHeartbeat)},
 		command.KindReport:    {serve: typed(l.serveReport), confirmed: l.answerReport},
 		command.KindHurry:     {serve: l.serveHurry},
@@ -93,7 +93,6 @@ func init() {
 		command.KindElapse:    {applied: l.leaseCommandApplied},
 
 		// Priorities, delays and moves
-		command.KindUrgency:  {serve: l.serveUrgency},
 		command.KindSupply:   {serve: l.serveUrgency},
 		command.KindPromote:  {applied: l.promoted},
 		command.KindTurn:     {serve: typed(l.serveTurn)},
@@ -129,7 +128,6 @@ func init() {
 
 		// Quotas
 		command.KindMeasure:  {serve: l.confirm, confirmed: typed(l.answerMeasure)},
-		command.KindBook:     {serve: l.confirm, confirmed: typed(l.serveBook)},
 		command.KindFindTake: {serve: l.confirm, confirmed: typed(l.findTake)},
 		command.KindBooking:  {serve: typed(l.serveBooking), confirmed: typed(l.bookingConfirmed), applied: l.bookingApplied},
 		// Large values

@@ -144,7 +144,7 @@ func (l *leader) answerHeld(c *call, asked *command.Held, list *listing) {
 	} else if len(rest) > 0 {
 		at.Until = rest[len(rest)-1].stamp
 	}
-	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{AtVersion3: l.logVersion() < wire.Version4}}
+	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{}}
 	page, more := &answer.Outcome, func() bool { return len(rest) > 0 && rest[0].stamp <= at.Until }
 	budget := pageBudget
 	for ; more() && budget > 0 && page.Count < uint64(asked.Max) && len(page.Tuples) < limits.BatchBytes; rest = rest[1:] {

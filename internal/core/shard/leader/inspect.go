@@ -209,7 +209,7 @@ func (l *leader) report(x *inspection) {
 		report.Outbox += posted - delivered
 	}
 	body, _ := json.Marshal(report) // plain data
-	shown := &command.Shown{Activity: l.inspectActivity(report.Bags), AtVersion3: l.logVersion() < wire.Version4}
+	shown := &command.Shown{Activity: l.inspectActivity(report.Bags)}
 	for _, caller := range x.callers {
 		caller.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body, Shown: shown})
 	}

@@ -87,8 +87,6 @@ func (c *call) useGroupsPattern() {
 		query = &asked.Query
 	case *command.Supply:
 		query = &asked.Query
-	case *command.Urgency:
-		query = &asked.Query
 	default:
 		return
 	}

@@ -86,10 +86,10 @@ type timer struct {
 	place int
 	// A timer that is not running starts again at the next check.
 	running, orphaned, expiring bool
-	// attachments and standing are explained in connections.go, and worker in holders.go.
+	// attachments and standing are explained in connections.go, and holders in holders.go.
 	attachments []attachment
 	standing    command.Standing
-	worker      whereabouts
+	holders     []holder
 	// followedAt is when the worker was last known to have left its earlier connections. Up to unheardUntil,
 	// it may have one that has not been reported to this leader.
 	followedAt, unheardUntil time.Duration

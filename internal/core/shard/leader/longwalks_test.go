@@ -192,11 +192,11 @@ func TestManyClaimsAreTimedAndEndedALittleInEachTurn(t *testing.T) {
 
 func TestTheTimersOfADroppedSpaceGoInLaterTurns(t *testing.T) {
 	r := newRig(t, 1)
-	held := &command.Hold{Claims: r.startCampaign(3, 3)}
-	require.Empty(t, r.do(held).Claims)
+	claims, g := r.startCampaign(3, 3), &gatewayRig{rig: r, connection: 2}
+	report := g.report(command.ConnectionClosed, command.ClaimKnown, claims...)
 	r.do(&command.Drop{Space: space})
 	require.Equal(t, 3, r.host.Timers())
-	require.Equal(t, held.Claims, r.do(held).Claims, "the gateway is told that they have ended")
+	require.Equal(t, []uint64{2, claims[0], 2, claims[1], 2, claims[2]}, r.do(report).Claims, "the gateway is told that they have ended")
 	logged := len(r.log)
 	r.pass(2*limits.LostGatewayLeases*limits.DefaultLease, time.Second/2)
 	require.Len(t, r.log, logged)

@@ -40,7 +40,7 @@ type mendingCall struct {
 
 func (l *leader) tickMending() {
 	base, view := l.machine.Respanned(), l.host.links.View()
-	if base == l.machine.ValuesMended() || l.mending != nil && l.mending.base == base || view == nil || view.ClusterVersion < wire.Version5 {
+	if base == l.machine.ValuesMended() || l.mending != nil && l.mending.base == base || view == nil {
 		return
 	}
 	l.stopMending()

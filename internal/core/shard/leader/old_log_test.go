@@ -17,7 +17,7 @@ func TestAnOldLogIsRaisedAheadOfACommandThatItsLeaderMakes(t *testing.T) {
 	r.startCampaign(1, 1)
 	before := len(r.loggedKinds())
 	r.restartFromVersion(wire.Version2)
-	r.pass(10*limits.DefaultLease, 250*time.Millisecond)
+	r.pass(limits.SpareTime+10*limits.DefaultLease, 250*time.Millisecond)
 	require.Len(t, r.keysOf("job"), 1)
 	require.Equal(t, command.KindVersion, r.loggedKinds()[before], "a command was logged ahead of its version")
 }

@@ -26,17 +26,15 @@ type pausedBags struct {
 	// patterns has only the spaces with paused bags.
 	patterns map[uint64][]*tuple.Pattern
 	view     *topology.View
-	// version is the cluster version by which the patterns are read.
-	version uint32
 }
 
 // hides reports whether a bag is paused. p may be nil.
 func (p *pausedBags) hides(bag store.BagKey) bool {
-	return p != nil && slices.ContainsFunc(p.patterns[bag.Space()], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused, p.version).Has(bag.Signature()) })
+	return p != nil && slices.ContainsFunc(p.patterns[bag.Space()], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused).Has(bag.Signature()) })
 }
 
 func (p *pausedBags) meet(space uint64, pattern *tuple.Pattern) bool {
-	return slices.ContainsFunc(p.patterns[space], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused, p.version).Meets(pattern) })
+	return slices.ContainsFunc(p.patterns[space], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused).Meets(pattern) })
 }
 
 func (p *pausedBags) adopt(pause command.Pause) {
@@ -49,7 +47,7 @@ func (p *pausedBags) adopt(pause command.Pause) {
 }
 
 func (l *leader) inheritPauses() {
-	l.paused = pausedBags{copies: map[uint64]command.Pause{}, patterns: map[uint64][]*tuple.Pattern{}, version: l.logVersion()}
+	l.paused = pausedBags{copies: map[uint64]command.Pause{}, patterns: map[uint64][]*tuple.Pattern{}}
 	for _, pause := range l.machine.Pauses() {
 		l.paused.adopt(pause)
 	}
@@ -62,12 +60,7 @@ func (l *leader) followPauses() {
 	if view == p.view {
 		return
 	}
-	if p.view = view; view.ClusterVersion > p.version {
-		p.version = view.ClusterVersion
-		for _, space := range slices.Sorted(maps.Keys(p.patterns)) {
-			l.regroupClaims(space)
-		}
-	}
+	p.view = view
 	for _, space := range slices.Concat(slices.Sorted(maps.Keys(p.patterns)), slices.Sorted(maps.Keys(view.Pauses()))) {
 		if pause := command.NewPause(space, view.ClusterID, view.Version, view.Pauses()[space]); pause.Patterns != p.copies[space].Patterns && pause.Replaces(p.copies[space]) {
 			l.servePause(l.newCall(pause), pause)

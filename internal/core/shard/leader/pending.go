@@ -14,15 +14,9 @@ type updates struct {
 	creations
 	pendingRoom
 	conversions conversions
-	// requests are the calls whose request is pending. runs and deliveries wait for messages that are running here.
-	requests   []waitingCall
-	runs       []*call
-	deliveries []heldDelivery
-}
-
-type heldDelivery struct {
-	call    *call
-	outcome command.Outcome
+	// requests are the calls whose request is pending. runs wait for messages that are running here.
+	requests []waitingCall
+	runs     []*call
 }
 
 // awaitsPending keeps a call that has been applied without an outcome, if its request is pending.
@@ -34,31 +28,19 @@ func (l *leader) awaitsPending(c *call) bool {
 	return true
 }
 
-// confirmDelivery answers a Deliver. Before version 5 a sender knows of no running messages, so the answer waits for them.
+// confirmDelivery answers a Deliver, with the numbers of its messages that are still running.
 func (l *leader) confirmDelivery(c *call, outcome command.Outcome) {
-	if d := (heldDelivery{c, outcome}); !l.releasesDelivery(d) {
-		c.ticket.Await(c)
-		l.updates.deliveries = append(l.updates.deliveries, d)
+	if c.withdrawn {
+		c.answer(command.Outcome{Status: command.Cancelled})
+		return
 	}
-}
-
-func (l *leader) releasesDelivery(d heldDelivery) bool {
-	running := l.machine.RunningFrom(d.call.Command.(*command.Deliver).From)
-	stored, _ := slices.BinarySearch(running, d.outcome.Count+1)
-	switch {
-	case d.call.withdrawn:
-		d.call.answer(command.Outcome{Status: command.Cancelled})
-	case stored > 0 && l.machine.Version() < wire.Version5:
-		return false
-	default:
-		l.answerWrite(d.call, &command.Answer{Outcome: d.outcome, Claims: running[:stored]})
-	}
-	return true
+	running := l.machine.RunningFrom(c.Command.(*command.Deliver).From)
+	stored, _ := slices.BinarySearch(running, outcome.Count+1)
+	l.answerWrite(c, &command.Answer{Outcome: outcome, Claims: running[:stored]})
 }
 
 // followPending goes on with the calls whose updates are no longer pending.
 func (l *leader) followPending() {
-	l.updates.deliveries = slices.DeleteFunc(l.updates.deliveries, l.releasesDelivery)
 	l.updates.runs = slices.DeleteFunc(l.updates.runs, l.answersRuns)
 	l.updates.requests = slices.DeleteFunc(l.updates.requests, func(c waitingCall) bool { return l.releasesRequest(c.call) })
 	l.followPendingRoom()

@@ -17,7 +17,7 @@ import (
 
 // ofOneFinish marks updates as a gateway does.
 func ofOneFinish(updates ...wire.Update) []wire.Update {
-	packer := command.Packer{MarksOrder: true}
+	packer := command.Packer{}
 	packer.Begin(0, 1)
 	packer.AddRequest(command.Request{Space: space}, 0, true)
 	packer.AddGroup(wire.EndFinish, []uint64{1}, "", []command.Parcel{{Updates: updates}})
@@ -158,19 +158,6 @@ func TestAnUpdateWaitsForAShipmentThatMayBringItsMatch(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestInVersion4ADeliveryWaitsForItsUpdatesAndNoUpdateForAShipment(t *testing.T) {
-	w := newWideRigAt(t, 1, 2, wire.Version4)
-	coming := command.Announcement{Stage: command.Coming, Shipment: 9, Pattern: anyA}
-	for shard := range uint32(2) {
-		w.at(shard, &command.Deliver{From: 5, First: 1, Messages: []command.Message{coming.Message(shard, space)}})
-	}
-	require.Equal(t, []item{{"a", 1, 1}}, itemsOf(w.at(0, w.updating(adding(1, 1, 0)))))
-
-	w.shards[1].frozen = true
-	message := command.Seal(space, &command.Parcel{Updates: []wire.Update{adding(2, 1, 0)}})
-	require.Equal(t, command.Undecided, w.at(0, &command.Deliver{From: 5, First: 2, Messages: []command.Message{message}}).Outcome.Status)
 }
 
 func TestPendingUpdatesHaveABoundThatHoldsUpNoOthers(t *testing.T) {

@@ -6,17 +6,10 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A move, or an out of groups, passes tuples on to other shards. The sender goes on booking those until their receiver does.
-
-// booksPosted is false while a leader of an earlier release may enforce quotas, since that would count arrived members twice.
-func booksPosted(view *topology.View) bool {
-	return view != nil && view.ClusterVersion >= wire.Version5
-}
 
 // postedRoom is the size of a space's tuples in the messages up to a receipt.
 type postedRoom struct {
@@ -87,7 +80,7 @@ func (l *leader) arrivedBytes(q *quota) (bytes int64) {
 // askReceivers finds out whether what has arrived is booked there. Until then it counts twice, and writes near the limit wait.
 func (l *leader) askReceivers(q *quota) {
 	// Below this size, any write up to the whole quota fits all the same.
-	if !booksPosted(l.quotas.view) || q.fits(q.most(l.ownSize(q)), q.limit) || l.arrivedBytes(q) == 0 {
+	if q.fits(q.most(l.ownSize(q)), q.limit) || l.arrivedBytes(q) == 0 {
 		return
 	}
 	for _, p := range q.posted {

@@ -19,10 +19,6 @@ func (l *leader) servesPutBack(c *call) bool {
 		return false
 	}
 	all := &l.quotas
-	if all.view.ClusterVersion < wire.Version5 {
-		l.serveOut(c, out)
-		return true
-	}
 	find := &command.FindTake{Space: out.Space, Name: wire.TakeOfPutBack(out.Name)}
 	for _, run := range out.Parcel.Runs {
 		find.Sum += command.SumOfRows(run.Tuples)

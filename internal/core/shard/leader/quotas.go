@@ -331,7 +331,7 @@ func (l *leader) resumeClaims(q *quota) {
 
 // noteSizes follows each call that is applied while some space has a quota.
 func (l *leader) noteSizes(c *call, outcome *command.Outcome) {
-	if out, isOut := c.Command.(*command.Out); isOut && c.quota != nil && booksPosted(l.quotas.view) {
+	if out, isOut := c.Command.(*command.Out); isOut && c.quota != nil {
 		c.quota.notePosted(out, outcome.Receipts)
 	}
 	if take, isTake := c.Command.(*command.Take); isTake && take.Move != nil && outcome.Status == command.Done && l.quotas.bySpace[take.Move.Space] != nil {
@@ -355,15 +355,13 @@ func (l *leader) followQuotas() {
 	if view == all.view {
 		return
 	}
-	before, bookedPosted := all.bySpace, booksPosted(all.view)
+	before := all.bySpace
 	all.view, all.bySpace, all.isDue = view, map[uint64]*quota{}, true
 	for _, space := range view.SpacesWithQuotas() {
 		q := before[space.ID]
 		if q == nil {
 			q = &quota{space: space.ID, name: space.Name, elsewhere: command.Total{IsPartial: true}, standIns: map[uint64]*standIn{}}
 			q.isUnsized, q.followedAt = view.Shards > 1, l.now()
-		}
-		if booksPosted(view) && (before[space.ID] == nil || !bookedPosted) {
 			l.inheritPosted(q)
 		}
 		q.limit, all.bySpace[space.ID] = space.MaxBytes, q

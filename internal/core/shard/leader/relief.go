@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A node whose disk stays full asks every shard for its stuck jobs (stuck_jobs.go). If their values are what
@@ -39,7 +38,7 @@ type relief struct {
 func (h *Host) RelieveDisk(lack uint64) (takenBack int) {
 	r, view := &h.relief, h.links.View()
 	switch {
-	case lack == 0 || view == nil || view.ClusterVersion < wire.Version5:
+	case lack == 0 || view == nil:
 		h.beginReliefStep(lack, reliefGap)
 	case h.env.Now() < r.next:
 	case lack+leastGain < r.lack:

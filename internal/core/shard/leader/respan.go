@@ -4,7 +4,6 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // respanning is a Respan that has been proposed and not applied. Reads wait for it, since the spans may lack a part.
@@ -16,7 +15,7 @@ type respanning struct {
 // followRecovery logs Respan once for each generation of the catalog. A shard that has lost writes has a new leader, which does so first of all.
 func (l *leader) followRecovery() {
 	view := l.host.links.View()
-	if view == nil || view.ClusterVersion < wire.Version4 || l.respanning.isPending {
+	if view == nil || l.respanning.isPending {
 		return
 	}
 	base := catalog.Base(view.Version)

@@ -6,12 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestAFullShardTakesPartInARecount(t *testing.T) {
 	r := newRig(t, 1)
-	r.reach(wire.Version5)
 	r.diskFull = true
 	stage := (&command.Recount{Base: 1, Shards: farShard + 1, Stage: 1}).Message(0)
 	coming := (&command.Announcement{Stage: command.Coming, Shipment: 8, Pattern: anyItem}).Message(0, space)

@@ -49,7 +49,7 @@ func TestANewLeaderTakesNoWriteUnderAnOlderCatalogThanItsShardHasLogged(t *testi
 
 func TestAShardThatAnOlderReleaseRecoveredAndRestoredCountsItsGroupsAgain(t *testing.T) {
 	for _, base := range []uint64{0, 1 << 40} {
-		w := newWideRigAt(t, 1, 1, wire.Version4)
+		w := newWideRigAt(t, 1, 1, wire.LatestVersion)
 		respan := &command.Logged{Command: &command.Respan{Base: base, Shards: 1}}
 		w.shards[0].log = append(w.shards[0].log, command.AppendLogged(machine.BeginEntry(nil, 0), respan, nil))
 		w.close()

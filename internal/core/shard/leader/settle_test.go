@@ -143,7 +143,7 @@ func jobs(numbers ...int64) (items []item) {
 
 // startCampaign stores jobs numbered from 0, and returns the secrets of claims on the first of them.
 func (r *rig) startCampaign(stored, claimed int) (claims []uint64) {
-	r.do(r.request(&command.Renew{Alone: true})) // raises the log to version 2
+	r.do(r.request(&command.Renew{Alone: true})) // This logs the version.
 	for n := range int64(stored) {
 		r.send(r.request(outOf(jobNumber(n))))
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A silent worker may be behind a cut link, and still at work. While other jobs wait, nobody gains if its own come back.
@@ -91,10 +90,8 @@ func swapOut[T any](list []*T, i int) []*T {
 // spareIfDue begins to spare a claim whose lease has run out, or goes on where an earlier leader has begun.
 func (l *leader) spareIfDue(t *timer) {
 	lease, until := t.claim.Lease(), t.standing.SparedUntil
-	// A gateway from before cluster version 4 cannot say how a connection has ended.
-	mayHaveClosed := until == command.NotSpared || t.orphaned && !t.standing.Latest.HasEnded()
 	if t.spared != nil || t.leaseEnd() > l.leases.horizon || lease.Millis != 0 || lease.Detached || t.claim.Bag().Priority() > 0 ||
-		mayHaveClosed || l.logVersion() < wire.Version4 {
+		until == command.NotSpared {
 		return
 	}
 	s := &l.leases.sparing

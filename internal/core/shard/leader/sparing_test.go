@@ -15,7 +15,6 @@ import (
 func newSparingRig(t *testing.T, jobs int) *rig {
 	t.Helper()
 	r := newRig(t, 1)
-	r.reach(wire.Version4)
 	r.startCampaign(jobs, 0)
 	return r
 }
@@ -117,7 +116,6 @@ func TestASparedJobThatGrowsTooOldLosesNoTry(t *testing.T) {
 
 func TestABackstopDoesNotEndASparedClaim(t *testing.T) {
 	r := newSparingRig(t, 1)
-	r.reach(wire.Version5)
 	r.loseWorker(wire.Lease{Shared: true, MaxAgeMillis: 30_000, Backstop: true})
 	r.requireClaimLasts(limits.DefaultLease + limits.SpareTime)
 }

@@ -123,11 +123,8 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 	l.standBy(c.ticket, standby)
 }
 
-// stalledHomes returns the shards to which an out of groups would post members that have to wait. Gateways before version 5 cannot stand by for those.
+// stalledHomes returns the shards to which an out of groups would post members that have to wait.
 func (l *leader) stalledHomes(out *command.Out) []uint32 {
-	if l.logVersion() < wire.Version5 {
-		return nil
-	}
 	return slices.DeleteFunc(out.Parcel.OtherHomes(l.shard), func(shard uint32) bool { return l.stalledBytes(l.sender(shard)) == 0 })
 }
 
@@ -205,14 +202,14 @@ func (l *leader) answerCarry(c *call, carry *command.Carry) {
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
 	if carry.EndsFrom > 0 {
 		if end := l.machine.NextEnd(s.shard, carry.EndsFrom); end != nil {
-			answer.Body = command.Append(nil, end, wire.Version3)
+			answer.Body = command.Append(nil, end, wire.OldestVersion)
 		}
 	} else if _, posted := l.machine.Outbox(s.shard); s.stall.on && s.arrived < posted {
 		delivery := l.machine.Delivery(s.shard, s.arrived, deliveryBytes)
 		if carry.Arrived+1 < delivery.First { // See sendSkip. If the count is only out of date, a skip changes nothing.
 			delivery.Messages = nil
 		}
-		answer.Body = command.Append(nil, delivery, wire.Version3)
+		answer.Body = command.Append(nil, delivery, wire.OldestVersion)
 	}
 	c.ticket.Answer(&answer)
 }

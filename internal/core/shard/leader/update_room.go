@@ -19,7 +19,7 @@ import (
 const roomMoment = 2 * env.TickInterval
 
 func (l *leader) goesOnWithoutRoom(since time.Duration) bool {
-	return l.logVersion() >= wire.Version5 && l.now()-since >= roomMoment*l.quotas.view.TimeoutScale()
+	return l.now()-since >= roomMoment*l.quotas.view.TimeoutScale()
 }
 
 // awaitsRoom sees a call that is about to be logged, and reports whether it has taken the call over. Only now is it
@@ -42,9 +42,7 @@ func (l *leader) awaitsRoom(c *call) bool {
 	default:
 		return false
 	}
-	if l.logVersion() >= wire.Version5 {
-		c.LimitGrowth(c.quotaBytes)
-	}
+	c.LimitGrowth(c.quotaBytes)
 	return false
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // A gateway keeps a Supply call at each shard of an open pattern or wide bag that its workers claim by, so that it can send them
-// where the jobs are. Before cluster version 4 that is an Urgency. The answer is only a guess, and needs no read barrier.
+// where the jobs are. The answer is only a guess, and needs no read barrier.
 
 // urgencyCheckEvery is how often those calls are looked at. An answer above priority 0 is repeated as often.
 const urgencyCheckEvery = 100 * time.Millisecond
@@ -52,19 +52,16 @@ func (l *leader) urgency(c *call) (answer command.Answer, ready bool) {
 		return command.Answer{Outcome: command.SpaceDropped()}, true
 	}
 	answer.Outcome.Status = command.Done
-	supply, counts := c.Command.(*command.Supply)
-	if counts && g.pattern.Selective() || counts && g.bag == "" || g.present.mayOutrank(&g.query, 0) {
+	supply := c.Command.(*command.Supply)
+	if g.pattern.Selective() || g.bag == "" || g.present.mayOutrank(&g.query, 0) {
 		if g.present.findAny(&g.query, l.store, &budget) != nil {
 			bag := g.present.leads[0].bag
 			answer.Outcome.Priority, answer.Stock = bag.Priority(), l.store.Bag(bag).Live
-		} else if counts && !g.present.exhausted() {
+		} else if !g.present.exhausted() {
 			answer.Stock = supply.Jobs // The search goes on at the next check.
 		}
-	} else if counts {
+	} else {
 		answer.Stock = l.store.Bag(g.bag).Live
 	}
-	if counts {
-		return answer, answer.Outcome.Priority > 0 || supply.Known > 0 || command.IsFarFrom(answer.Stock, supply.Jobs)
-	}
-	return answer, answer.Outcome.Priority > 0 || c.Command.(*command.Urgency).Known > 0
+	return answer, answer.Outcome.Priority > 0 || supply.Known > 0 || command.IsFarFrom(answer.Stock, supply.Jobs)
 }

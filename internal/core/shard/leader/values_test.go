@@ -26,7 +26,6 @@ func TestAFullDiskRefusesPiecesAndStillDeletesValues(t *testing.T) {
 
 func TestAReferenceWithAWrongSizeDeletesNothing(t *testing.T) {
 	r := newRig(t, 1)
-	r.reach(wire.Version5)
 	stored := wire.Value{Serial: r.do(r.request(&command.BeginPut{Data: []byte("pose")})).Outcome.Count, Size: 4, Hash: make([]byte, 32)}
 	r.do(r.request(&command.SealPut{Value: stored}))
 	damaged := stored
@@ -37,7 +36,6 @@ func TestAReferenceWithAWrongSizeDeletesNothing(t *testing.T) {
 
 func TestAJobGoesOnPuttingAtTheShardsLimit(t *testing.T) {
 	r := newRig(t, 1)
-	r.reach(wire.Version5)
 	r.do(r.request(outOf(item{"a", 1, 1})))
 	claim := r.do(r.request(&command.Take{Pattern: anyItem, Lease: &wire.Lease{Millis: 3600_000}})).Outcome.Secret
 	begin := func(claim *uint64) string { return r.do(r.request(&command.BeginPut{Claim: claim})).Outcome.Code }

@@ -13,7 +13,7 @@ func (l *leader) followClusterVersion() {
 }
 
 // reachVersion logs Version, unless an earlier entry has this version or a later one. It precedes every
-// proposal, so a log that release 0.1 or 0.2 has left is raised before anything is added to it.
+// proposal, so a log that a release before 0.5 has left is raised before anything is added to it.
 func (l *leader) reachVersion(version uint32) {
 	if version = max(version, wire.OldestVersion); version > l.logVersion() {
 		l.log.version = version

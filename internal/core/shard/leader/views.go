@@ -104,7 +104,7 @@ func (l *leader) useView(name command.ViewName) *view {
 // openView goes on with a view that this leader has not had. It is logged if it could gain copies, and the disks have room for those.
 func (l *leader) openView(name command.ViewName, next func(*view)) {
 	opening := &command.OpenView{Name: name}
-	if name.Area == wire.Waiting && l.logVersion() >= command.Needs(opening) && !l.host.diskFull(l.shard) {
+	if name.Area == wire.Waiting && !l.host.diskFull(l.shard) {
 		l.views.opening = append(l.views.opening, next)
 		l.proposeOwn(opening)
 		return

@@ -83,11 +83,11 @@ var steeredPatterns = [][]byte{
 }
 
 func TestAScanBesideSteeringSeesEachTupleOnce(t *testing.T) {
-	scanBesideSteering(t, wire.Version3, func(*steered) {})
+	scanBesideSteering(t, func(*steered) {})
 }
 
 func TestAScanBesideSteeringOutlivesRestarts(t *testing.T) {
-	scanBesideSteering(t, wire.Version4, func(s *steered) {
+	scanBesideSteering(t, func(s *steered) {
 		if s.random.IntN(4) == 0 {
 			s.restart()
 		}
@@ -96,7 +96,6 @@ func TestAScanBesideSteeringOutlivesRestarts(t *testing.T) {
 
 func TestAScanLeavesNothingInTheStore(t *testing.T) {
 	s := newSteered(t, 1, 30)
-	s.reach(wire.Version4)
 	entries := len(s.log)
 	require.Len(t, s.allItems(), 90)
 	require.Len(t, s.log, entries, "a scan of one page needs no entry")
@@ -114,10 +113,9 @@ func TestAScanLeavesNothingInTheStore(t *testing.T) {
 	require.False(t, s.shard.HasRecord(0, "v", "w"))
 }
 
-func scanBesideSteering(t *testing.T, version uint32, betweenPages func(*steered)) {
+func scanBesideSteering(t *testing.T, betweenPages func(*steered)) {
 	for seed := range uint64(24) {
 		s, pattern := newSteered(t, seed, 60), steeredPatterns[seed%4]
-		s.reach(version)
 		scan := command.Scan{Query: queryOf(pattern), Max: 9, Split: seed%8 < 4}
 		var seen []item
 		for rest := [][]byte{nil}; len(rest) > 0; {
@@ -196,6 +194,13 @@ func TestACountSeesEachJobOnceWhileJobsFallDueAndAreClaimed(t *testing.T) {
 	}
 }
 
+// scanUnlogged reads a page while the disk is full, so that only this leader has the scan's view.
+func (s *steered) scanUnlogged(scan *command.Scan) *command.Answer {
+	s.diskFull = true
+	defer func() { s.diskFull = false }()
+	return s.do(scan)
+}
+
 func TestAScanOutlivesItsLeaderUnlessMatchesWereReplaced(t *testing.T) {
 	for name, test := range map[string]struct {
 		pattern   []byte
@@ -213,7 +218,7 @@ func TestAScanOutlivesItsLeaderUnlessMatchesWereReplaced(t *testing.T) {
 		s := newSteered(t, 1, 30)
 		scan := command.Scan{Query: queryOf(test.pattern), Max: 9}
 		s.do(s.request(addOne("b", 2)))
-		scan.Cursor = s.do(&scan).Cursor
+		scan.Cursor = s.scanUnlogged(&scan).Cursor
 		s.do(s.request(test.meanwhile))
 		s.checkpoint()
 		s.restart()
@@ -363,7 +368,7 @@ func TestAScanOutlivesItsLeaderIfOnlyOtherTuplesOfItsBagWereReplaced(t *testing.
 		s := newSteered(t, 1, 257)
 		s.do(s.request(outOf(item{"b", 1000, 7})))
 		scan := command.Scan{Query: queryOf(encode("b", tuple.Int, 0)), Max: 9}
-		scan.Cursor = s.do(&scan).Cursor
+		scan.Cursor = s.scanUnlogged(&scan).Cursor
 		test.meanwhile(s)
 		s.checkpoint()
 		s.restart()
@@ -386,7 +391,7 @@ func TestAScanOutlivesItsLeaderBesideCountersThatItCannotMatch(t *testing.T) {
 		s := newSteered(t, 1, 30)
 		s.do(s.request(outOf(item{"b", 1000, 7})))
 		scan := command.Scan{Query: queryOf(test.pattern), Max: 9}
-		scan.Cursor = s.do(&scan).Cursor
+		scan.Cursor = s.scanUnlogged(&scan).Cursor
 		if test.moved != nil {
 			require.NotZero(t, s.do(s.request(moveTo(1, test.moved, 1))).Outcome.Count)
 		}
@@ -406,7 +411,6 @@ func TestAMoveDoesNotWaitForAPileOfUnfinishedScans(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
 			r.raiseVersion()
-			r.reach(wire.Version4)
 			for key := range 3 {
 				large := encode("a", key, bytes.Repeat([]byte{1}, 6000))
 				r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: large}}}}))

@@ -135,11 +135,10 @@ func TestAClaimLastsWhileHeldAndOneLeaseMore(t *testing.T) {
 	claim.Lease = &wire.Lease{Millis: 1000}
 	secret := r.do(r.request(claim)).Outcome.Secret
 	next := r.do(r.request(claim))
-	for range 100 {
-		r.do(&command.Hold{Claims: []uint64{secret}})
-		r.pass(250*time.Millisecond, env.TickInterval)
-	}
-	r.do(&command.Hold{Orphans: []uint64{secret}})
+	g := &gatewayRig{rig: r, connection: 2}
+	g.report(command.ConnectionOpen, command.ClaimKnown, secret)
+	g.beatFor(25 * time.Second)
+	g.report(command.ConnectionClosed, command.ClaimKnown, secret)
 	r.pass(900*time.Millisecond, env.TickInterval)
 	require.Equal(t, command.Undecided, next.Outcome.Status)
 

@@ -148,7 +148,7 @@ func (l *leader) tickWidening() {
 	w, view := &l.widening, l.host.links.View()
 	grown := w.grown
 	w.grown = nil
-	if view == nil || view.ClusterVersion < wire.Version4 {
+	if view == nil {
 		clear(w.inflows)
 		return
 	}
@@ -195,8 +195,8 @@ func (l *leader) measurePaces() {
 	for bag, in := range w.inflows {
 		var jobs uint64
 		for shard, tuples := range in.fromShards {
-			own, all := partID{bag: bag, shard: shard}, partID{bag: keyOf(command.Bag{}), shard: shard} // Release 0.4 names no bag.
-			jobs += min(tuples, cmp.Or(w.jobsFrom[own], w.jobsFromBefore[own], w.jobsFrom[all], w.jobsFromBefore[all]))
+			part := partID{bag: bag, shard: shard}
+			jobs += min(tuples, cmp.Or(w.jobsFrom[part], w.jobsFromBefore[part]))
 		}
 		if jobs >= least {
 			w.paces[bag] = pace{before[bag].streak + jobs/least, l.machine.FinishedIn(bag)}

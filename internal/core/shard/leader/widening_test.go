@@ -45,7 +45,7 @@ func newPolicyRig(t *testing.T) *policyRig {
 func (p *policyRig) choose(width string) {
 	p.record.Width = width
 	p.view = topology.NewView(&catalog.State{
-		Shards: uint32(len(p.shards)), ClusterVersion: wire.Version4,
+		Shards: uint32(len(p.shards)), ClusterVersion: wire.LatestVersion,
 		Spaces: []catalog.Space{{ID: space, Name: "default", Width: admin.Auto}}, Bags: []catalog.Bag{p.record},
 	})
 }

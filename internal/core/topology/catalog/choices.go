@@ -1,7 +1,5 @@
 package catalog
 
-import "github.com/shardline/shardline/internal/protocol/wire"
-
 // IsChoice reports whether c is an owner's choice for a space or a bag, which a later one may replace.
 func (c *Change) IsChoice() bool {
 	return c != nil && (c.Kind == SetSpace || c.Kind == Pause || c.Kind == Unpause || c.Kind == SetBag)
@@ -15,7 +13,7 @@ func (c *Change) Undoes(other *Change) bool {
 	case c.Kind == SetSpace && other.Kind == SetSpace:
 		return c.Space.Name == other.Space.Name && (differ(c.MaxBytes, other.MaxBytes) || differ(c.Share, other.Share))
 	case c.Kind == Pause && other.Kind == Unpause, c.Kind == Unpause && other.Kind == Pause:
-		return c.Space.Name == other.Space.Name && PausedBags(PausedPattern(c.Pattern), wire.LatestVersion).Meets(PausedPattern(other.Pattern))
+		return c.Space.Name == other.Space.Name && PausedBags(PausedPattern(c.Pattern)).Meets(PausedPattern(other.Pattern))
 	default:
 		return false
 	}

@@ -33,14 +33,16 @@ func PausedPattern(text string) *tuple.Pattern {
 }
 
 // PausedBags returns the bags that a pause covers. A sum goes from bag to bag of its family as floats come.
-func PausedBags(pattern *tuple.Pattern, clusterVersion uint32) tuple.BagSet {
-	return tuple.BagSet{Pattern: pattern, JoinsNumbers: clusterVersion >= wire.Version5}
+func PausedBags(pattern *tuple.Pattern) tuple.BagSet {
+	return tuple.BagSet{Pattern: pattern, JoinsNumbers: true}
 }
 
 func (s *State) changePauses(space *Space, c *Change) *errcode.Error {
 	switch {
 	case c.Kind == Unpause:
-		return space.unpause(PausedBags(PausedPattern(c.Pattern), s.ClusterVersion))
+		bags := PausedBags(PausedPattern(c.Pattern))
+		bags.JoinsNumbers = s.ClusterVersion >= wire.Version5 // An old log must give what it gave.
+		return space.unpause(bags)
 	case c.Kind != Pause || slices.Contains(space.Paused, c.Pattern):
 		return nil
 	case len(space.Paused) >= limits.SpacePauses:

@@ -25,16 +25,6 @@ var shortcutBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestAJobClaimedByAFinishLastsUntilItsWorkerHasSeenIt", "the claim has run out"},
 	},
 	{
-		Name:  "former-gateway-believed",
-		edits: []edit{{"internal/core/shard/leader/holders.go", "if len(w.holders) == 0 && w.calledDead && ", "if "}},
-		test:  goTest{"./internal/verify/sim", "TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway", "the claim lasted"},
-	},
-	{
-		Name:  "gateway-forgets-the-takeover",
-		edits: []edit{{"internal/core/gateway/holds.go", "holder.moved = true", ""}},
-		test:  goTest{"./internal/verify/sim", "TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway", "the claim lasted"},
-	},
-	{
 		Name:  "any-connections-end-counts",
 		edits: []edit{{"internal/core/shard/leader/connections.go", "if latest.Follows(key) {", "if latest = key; false {"}},
 		test:  goTest{"./internal/core/shard/leader", "TestOnlyTheEndOfTheLatestConnectionMeansThatTheWorkerIsGone", "the claim ended early"},

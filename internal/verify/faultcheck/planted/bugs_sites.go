@@ -13,7 +13,7 @@ var siteBugs = []Bug{
 	},
 	{
 		Name:  "new-leader-spares-nobody",
-		edits: []edit{{sparingFile, "until == command.NotSpared ||", "until >= command.NotSpared ||"}},
+		edits: []edit{{sparingFile, "until == command.NotSpared {", "until >= command.NotSpared {"}},
 		test:  goTest{"./internal/core/shard/leader", "TestHowLongASilentWorkersClaimLasts", "the claim ended early"},
 	},
 	{

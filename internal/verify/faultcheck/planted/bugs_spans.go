@@ -152,12 +152,12 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "update-passes-an-earlier-one-of-its-finish",
-		edits: []edit{{"internal/core/shard/command/packer.go", "p.MarksOrder && u > 0", "false"}},
+		edits: []edit{{"internal/core/shard/command/packer.go", "Follows = u > 0", "Follows = false"}},
 		test:  goTest{"./internal/verify/sim", "TestPendingUpdates", "ran out of order"},
 	},
 	{
 		Name:  "pending-update-holds-up-later-messages",
-		edits: []edit{{leaderDir + "pending.go", "stored > 0 && l.machine.Version() < wire.Version5", "stored > 0"}},
+		edits: []edit{{leaderDir + "pending.go", "\tl.answerWrite(c, &command.Answer{Outcome: outcome, Claims:", "\tif stored > 0 {\nreturn\n}\nl.answerWrite(c, &command.Answer{Outcome: outcome, Claims:"}},
 		test:  leaderTest("TestAPendingUpdateHoldsUpOnlyItsOwnFinish"),
 	},
 }

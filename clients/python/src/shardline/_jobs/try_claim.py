@@ -52,13 +52,7 @@ class TryClaim:
             )
             try:
                 return (yield from steps)[0]
-            except Timeout as timeout:
-                # Before cluster version 5, a probe cannot pass over paused bags.
-                if timeout.paused and seen.get("paused"):
-                    return None
-                if not self._left():
-                    raise
-            except (OutcomeUnknown, Unavailable):  # The engine releases a job that comes late.
+            except (Timeout, OutcomeUnknown, Unavailable):  # The engine releases a late job.
                 if not self._left():
                     raise
             patience *= 2

@@ -49,8 +49,6 @@ class Call(Generic[T]):
     resent = False
     # The full shards that an out has passed over.
     refusals = 0
-    # The cluster's version when the call got its slot.
-    sent_version = 0
     given_up = False
     # It has been cancelled only so that another blocked call can have its slot for a while.
     yields_slot = False

@@ -301,7 +301,7 @@ class Dialer:
         if (version := welcome.get("cluster_version", 1)) < wire.OLDEST_CLUSTER_VERSION:
             raise errors.VersionMismatch(
                 f"the cluster has version {version}, and this library needs "
-                f"{wire.OLDEST_CLUSTER_VERSION}; upgrade every node to release 0.3 or later"
+                f"{wire.OLDEST_CLUSTER_VERSION}; upgrade every node to release 0.5 or later"
             )
         self.cluster = welcome.get("cluster")
 

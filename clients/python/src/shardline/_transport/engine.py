@@ -20,7 +20,6 @@ from . import claim_lists, wire
 from . import undo as _undo
 from .call import Call, ignore
 from .clock import Clock
-from .features import explain_unknown_feature
 from .holdings import Holdings, Then
 from .slot_queue import SlotQueue
 from .stream import Stream
@@ -375,7 +374,6 @@ class Engine:
             self._large_answers.pop(slot, None)
             self._seq += 1
             request["slot"], request["seq"], request["stamp"] = slot, self._seq, self._stamp()
-            call.sent_version = self.cluster_version
             if self._hints and request["op"] in wire.TAKES and "name" not in request:
                 hint, expiry = self._hints.pop(_hint_key(request), (None, 0.0))
                 if hint is not None and request["op"] == wire.CLAIM:  # the node judges its age
@@ -421,8 +419,6 @@ class Engine:
     # From a final reply to the caller.
 
     def _answered(self, call: Call[Any], reply: Message) -> None:
-        if call.sent_version < wire.FEATURES_CLUSTER_VERSION:
-            explain_unknown_feature(call.request, reply)
         request, code = call.request, reply.get("code")
         if request["op"] == wire.UNDO and code == "overloaded":
             self.clock.after(_UNDO_AGAIN_AFTER, partial(self._send_again, call))
@@ -483,12 +479,8 @@ class Engine:
 
     def _inquire(self, call: Call[Any]) -> None:
         """Asks whether a copy on an earlier connection ran before its space was dropped."""
-        version = call.sent_version if "name" in call.request else self.cluster_version
-        if version >= wire.INQUIRY_CLUSTER_VERSION:
-            call.request["check"] = True
-            self._send(call)
-        else:
-            self._end(call, errors.OutcomeUnknown(_DROPPED_MEANWHILE))
+        call.request["check"] = True
+        self._send(call)
 
     def _end_inquiry(self, call: Call[Any], *, may_have_run: bool) -> None:
         if may_have_run:

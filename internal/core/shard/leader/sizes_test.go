@@ -14,7 +14,6 @@ import (
 
 func TestASpacesSizeOutlivesACheckpoint(t *testing.T) {
 	r, row := newRig(t, 1), encode("a", 1)
-	r.reach(wire.Version4)
 	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: row}}}}))
 	r.checkpoint()
 	r.restart()
