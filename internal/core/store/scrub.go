@@ -87,7 +87,7 @@ func (d *disk) listTables() (tables []scrubbedTable) {
 }
 
 func (d *disk) checkTable(path string) error {
-	file, err := d.fs.Open(path)
+	file, err := d.options.FS.Open(path)
 	if err != nil {
 		return err
 	}
