@@ -52,6 +52,7 @@ func sharedAddrs(t testing.TB) []string {
 			shared.cluster, shared.err = localcluster.Start(ctx, options)
 		}
 	})
+	clustertest.KeepOnFailure(t, shared.dir)
 	require.NoError(t, shared.err)
 	return shared.cluster.Addrs()
 }

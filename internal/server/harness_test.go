@@ -110,6 +110,9 @@ func (f *fixture) mustRefuse(args ...string) string {
 
 // background runs the program until the test ends.
 func (f *fixture) background(command *exec.Cmd) *exec.Cmd {
+	if command.Stderr == nil {
+		command.Stderr = f.t.Output()
+	}
 	require.NoError(f.t, command.Start())
 	f.t.Cleanup(func() {
 		_ = command.Process.Kill()

@@ -14,6 +14,8 @@ from proxy import Proxy
 from shardline._jobs.process_jobs import neighbours
 from support import ROOT
 
+pytest_plugins = ["failures"]
+
 
 @pytest.fixture(autouse=True)
 def no_neighbours():

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 	"github.com/shardline/shardline/internal/verify/faultcheck/load"
 	"github.com/shardline/shardline/internal/verify/faultcheck/rig"
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
@@ -47,13 +48,14 @@ func TestShortForm(t *testing.T) {
 			}
 			dir, err := os.MkdirTemp("", "faultcheck-")
 			require.NoError(t, err)
+			clustertest.KeepOnFailure(t, dir)
 			v, err := Run(t.Context(), Options{
 				Dir: dir, Faults: c.faults, MaxStall: verdict.Bound,
 				Load: load.Config{Wide: i == wideCluster, Clients: 6, JobsPerSecond: 100, OpsPerSecond: 300, OpenTakers: 32, DeepTuples: 8000, Workers: workers, Program: []string{command, "shardline"}},
 				Rig:  rig.Config{Binary: node, Nodes: c.nodes, Shards: c.shards, Replicas: c.replicas, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second, SmallThresholds: i == smallCluster},
 			}, t.Output())
 			require.NoError(t, err)
-			require.Empty(t, v.Broken(), "the evidence is in %s", dir)
+			require.Empty(t, v.Broken(), "the nodes' folders are in %s", dir)
 			require.NoError(t, os.RemoveAll(dir))
 		})
 	}

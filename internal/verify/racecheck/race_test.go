@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 // Each benchmark starts three nodes of its own program, and checks every answer.
@@ -32,6 +34,7 @@ func TestNodesAndClientsHaveNoDataRace(t *testing.T) {
 	for _, workload := range workloads {
 		t.Run(workload, func(t *testing.T) {
 			dir := t.TempDir()
+			clustertest.KeepOnFailure(t, dir)
 			args := "bench " + strings.Replace(workload+" ", " ", " --workers 64 --shards 8 --duration 3s --json ", 1) // its own flags win
 			bench := exec.CommandContext(t.Context(), binary, append(strings.Fields(args), "--data", dir)...)
 			// The nodes inherit this, and each process that sees a race writes a file.

@@ -26,7 +26,7 @@ const (
 // build keeps one binary per checkout in the user's cache. `go build` leaves it
 // alone when it is up to date, so the test packages share one link.
 var build = sync.OnceValues(func() (string, error) {
-	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	module, err := goMod()
 	if err != nil {
 		return "", fmt.Errorf("go env: %w", err)
 	}
@@ -34,7 +34,7 @@ var build = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	dir := filepath.Join(cache, "shardline-test", fmt.Sprintf("%.8x", sha256.Sum256(goMod)))
+	dir := filepath.Join(cache, "shardline-test", fmt.Sprintf("%.8x", sha256.Sum256(module)))
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
@@ -66,7 +66,7 @@ func Binary(t testing.TB) string {
 	return binary
 }
 
-// Start runs a cluster until the test ends, and shows the nodes' logs if it failed.
+// Start runs a cluster until the test ends, and shows and keeps the nodes' logs if it failed.
 // It fills in Binary, Dir and MemoryDir.
 func Start(t testing.TB, o localcluster.Options) *localcluster.Cluster {
 	t.Helper()
@@ -80,6 +80,7 @@ func Start(t testing.TB, o localcluster.Options) *localcluster.Cluster {
 	if o.MemoryDir == "" {
 		o.MemoryDir = filepath.Join(o.Dir, "memory")
 	}
+	KeepOnFailure(t, o.Dir)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, o)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 	"github.com/shardline/shardline/internal/verify/faultcheck"
 	"github.com/shardline/shardline/internal/verify/faultcheck/rig"
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
@@ -51,6 +52,7 @@ func startWith(t *testing.T, config rig.Config) *cluster {
 	t.Parallel()
 	v := verdict.New(t.Output())
 	config.Binary, config.Dir, config.Shards, config.Replicas, config.Hold = nodeBinary, t.TempDir(), shards, 3, time.Second
+	clustertest.KeepOnFailure(t, config.Dir)
 	r, err := rig.Start(t.Context(), config, v, verdict.NewStalls(v, verdict.Bound))
 	require.NoError(t, err)
 	t.Cleanup(func() {
