@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -154,30 +155,25 @@ func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
 	return moved, err
 }
 
-// Cancel removes every waiting or delayed match, and returns how many. Claimed jobs run on,
+// Cancel removes every match that is waiting or delayed when it begins, and returns how many. Claimed jobs run on,
 // and parked ones stay. It is safe to repeat.
 func (c *Client) Cancel(ctx context.Context, p Pattern) (removed int, err error) {
-	// Delayed matches go first, so that none escapes by falling due.
-	areas := []wire.Area{wire.Delayed, wire.Waiting}
-	for space := uint64(0); len(areas) > 0 && err == nil; {
-		var reply wire.Reply
-		request := wire.Request{Op: wire.OpInp, Space: space, Area: areas[0], Max: limits.BatchTuples, Discard: true, OrWaiting: areas[0] == wire.Delayed}
-		reply, err = c.match(ctx, &request, p, nil)
+	var space uint64 // The steps stay in the space that has answered the first.
+	count, err := session.CancelMatches(func(request *wire.Request) (wire.Reply, error) {
+		request.Space = space
+		reply, err := c.match(ctx, request, p, nil)
 		space = request.Space
-		if reply.Count == 0 {
-			areas = areas[1:]
-		}
-		removed += int(reply.Count)
-	}
-	if err != nil && removed > 0 {
+		return reply, err
+	})
+	if removed = int(count); err != nil && removed > 0 {
 		// The error's own code could promise that nothing changed.
 		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after removing %d tuples: %v", removed, errcode.OfLaterStep(err)), ctx.Err())
 	}
 	return removed, err
 }
 
-// Move gives every waiting match the priority of [WithPriority], or puts it in the space of [ToSpace], or
-// both, and returns how many it changed. It ends when none is left to change. Each tuple moves exactly
+// Move gives every match that is waiting when it begins the priority of [WithPriority], or puts it in the
+// space of [ToSpace], or both, and returns how many it changed. Each tuple moves exactly
 // once, so a call that was cut short can be repeated. If it fails after moving some, the error is [ErrOutcomeUnknown].
 func (c *Client) Move(ctx context.Context, p Pattern, opts ...Option) (int, error) {
 	o := gather(opts)

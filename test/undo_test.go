@@ -54,7 +54,7 @@ func TestTheErrorOfATakeThatWasCutOffFetchesItsTuple(t *testing.T) {
 func TestACancelThatWasCutOffIsNotUndone(t *testing.T) {
 	s, jobs := newSpace(t, nil), sl.Pattern{"job", sl.Int}
 	s.out("job", 1)
-	canceller, line, _ := s.loseAnswer("job", func(ctx context.Context, s *space) error {
+	canceller, line, _ := s.loseAnswer("walked", func(ctx context.Context, s *space) error {
 		_, err := s.Cancel(ctx, jobs)
 		return err
 	})

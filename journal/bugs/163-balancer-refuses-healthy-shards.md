@@ -12,3 +12,5 @@ since it also passes on a node that is stopping, cut off or has not joined. An o
 **Test.** `server.TestHAProxyServesTheShardsThatStillHaveALeader`.
 
 **Cost.** A second check of each node every second. A node that has lost sight of a leader stays ready for 2 s more.
+
+The fallback was replaced by [2210](2210-balancer-trusts-a-dead-node.md).

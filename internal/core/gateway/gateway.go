@@ -94,8 +94,6 @@ type Gateway struct {
 	acceptTime   acceptTime
 	cutOff       cutOffWatch
 	carriers     []*carrier
-	// turns are those of the running moves, by their encoded command.Turn.
-	turns map[string]*grantedTurn
 	// standbys are in the order in which their clients are sent elsewhere, as one was at standbyMovedAt.
 	standbys       []*standby
 	standbyMovedAt time.Duration
@@ -137,7 +135,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, starved: map[queryKey]bool{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		fleets: fleets{}, directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
-		turns: map[string]*grantedTurn{}, tickedAt: e.Now(),
+		tickedAt: e.Now(),
 	}
 	g.NoteFreeMemory(memory)
 	g.places.queueLimit = queuedTurns * (memory / 4)

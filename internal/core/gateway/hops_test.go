@@ -153,27 +153,6 @@ func TestProbesLogMarksFromTheStartOnlyWhileOthersHaveNeededThem(t *testing.T) {
 	require.Zero(t, marksOf(movingShards{}))
 }
 
-func TestAMoveOverAllShardsGetsItsTurnInOneHop(t *testing.T) {
-	for _, hasRival := range []bool{false, true} {
-		r := newRig(t, wire.LatestVersion)
-		r.connect(1).send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToPriority: new(uint8(1))})
-		turns := slices.Repeat([]command.Outcome{doneOutcome}, 64)
-		if hasRival {
-			turns[command.TurnShard].Status = command.Missed
-		}
-		if answerOwnTurns(r, turns...); !hasRival {
-			expectCall[*command.Reserve](r)
-			continue
-		}
-		_, ends := answerOwnTurns(r, turns...)
-		require.True(t, ends)
-		r.pass(6 * turnPoll)
-		_, call := expectCall[*command.Turn](r)
-		require.EqualValues(t, command.TurnShard, call.shard, "rivals line up at one shard")
-		r.expectNoCall()
-	}
-}
-
 func TestRequestsThatNeedEveryShardAskThemAllAtOnce(t *testing.T) {
 	defer func(usual int) { fanWidth = usual }(fanWidth)
 	fanWidth = 5

@@ -38,14 +38,6 @@ func (t *openTake) probeEarly() {
 	})
 }
 
-// forgetEarlyProbe is for a move that has to wait for a rival, whose tuples it is then to move too.
-func (s *moveSteps) forgetEarlyProbe() {
-	if t, ok := s.operation.(*openTake); ok {
-		t.seat.leave()
-		t.sawNone = false
-	}
-}
-
 // shipmentGrace is how long a named move's shipment may go on after its time-out.
 const shipmentGrace = 3 * time.Second
 

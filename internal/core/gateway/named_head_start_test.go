@@ -18,16 +18,14 @@ func TestANamedTakeFindsNoneWhileItLearnsOfEarlierAttempts(t *testing.T) {
 		hops    int
 	}{
 		{wire.Request{Op: wire.OpInp}, command.Outcome{Status: command.Missed}, 3},
-		{wire.Request{Op: wire.OpMove, ToPriority: new(uint8(1))}, command.Outcome{Status: command.Missed}, 4},
-		{wire.Request{Op: wire.OpMove, ToPriority: new(uint8(1))}, command.Outcome{Status: command.Done, Count: 5}, 3},
+		{wire.Request{Op: wire.OpMove, ToPriority: new(uint8(1))}, command.Outcome{Status: command.Missed}, 3},
+		{wire.Request{Op: wire.OpMove, ToPriority: new(uint8(1))}, command.Outcome{Status: command.Done, Count: 5}, 2},
 	} {
 		w, shards := newRig(t, wire.LatestVersion).connect(1), &watchedShards{matchAt: noShard}
 		c.request.Name, c.request.Pattern = "a", encode(tuple.Int)
 		w.send(c.request)
 		hops, reply := w.hopsToReply(func(call *leaderCall) {
 			switch asked := call.command.(type) {
-			case *command.Turn:
-				call.answer(status(command.Done))
 			case *command.Home:
 				call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 1, Shard: 7}})
 			case *command.Take:
@@ -55,7 +53,7 @@ func TestATimeOutClosesANamedShipmentOnlyOnceItHasStalled(t *testing.T) {
 			isClosed := false
 			serve := func(call *leaderCall) {
 				switch asked := call.command.(type) {
-				case *command.Turn, *command.Home:
+				case *command.Home:
 					call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 1, Shard: 7}})
 				case *command.Ship:
 					if asked.Name != "" {

@@ -119,8 +119,6 @@ type Request struct {
 	move *command.Move
 	// askedArea is the client's Area, which an open take replaces with the one that it takes from.
 	askedArea wire.Area
-	// steps are a move's, from cluster version 3 on.
-	steps *moveSteps
 	// digest covers a named request's arguments. If a shard refuses it, the request runs again with each of otherDigests.
 	digest       uint64
 	otherDigests []uint64

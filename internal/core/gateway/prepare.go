@@ -88,6 +88,8 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	switch {
 	case recallsMove(from):
 		r = bind(new(moveRecall), from)
+	case goesInSteps(from, p.view):
+		r = bind(newStepOperation(from), from)
 	case walksParked(from):
 		r = bind(new(requeueStep), from)
 	case from.Op == wire.OpWait && from.Judging != nil:
@@ -110,7 +112,6 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 		}
 	}
 	r.setDigests(p.view)
-	p.addMoveSteps(r)
 	return r, r.operation.check(p)
 }
 

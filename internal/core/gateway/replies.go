@@ -146,7 +146,7 @@ func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 		again.digest, again.otherDigests = r.otherDigests[0], r.otherDigests[1:]
 		r.end()
 		r.client.run(again)
-	case r.steps != nil && r.steps.holdsBack(reply):
+	case r.awaitsArrivals(reply):
 	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
 		r.end()
 		r.client.run(newClaimReads(r, reply, notice))

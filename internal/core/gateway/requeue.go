@@ -6,7 +6,7 @@ import (
 )
 
 // requeueStep is one request of a requeue that walks from shard to shard. Its cursor is
-// like a scan's, and names the one shard that decides the request. See leader/requeue.go.
+// like a scan's, and names the one shard that decides the request. From cluster version 6 on, a new requeue goes as steps.go says.
 type requeueStep struct {
 	Request
 	walk walk

@@ -81,9 +81,6 @@ func (r *Request) runAs(o operation) {
 	next := bind(o, r.Request)
 	next.placement, next.route, next.move, next.askedArea = r.placement, r.route, r.move, r.askedArea
 	next.digest, next.otherDigests, next.isFirstCopy = r.digest, r.otherDigests, r.isFirstCopy && len(r.calls) == 0
-	if next.steps = r.steps; r.steps != nil {
-		r.steps.operation = o
-	}
 	r.end()
 	r.client.run(next)
 }

@@ -255,6 +255,7 @@ func TestCountAndTopAskTheSpanAndNoMore(t *testing.T) {
 func TestAWalkVisitsEachPartOnceWhileTheSpanChanges(t *testing.T) {
 	for op, kind := range map[wire.Op]command.Kind{wire.OpScan: command.KindScan, wire.OpRequeue: command.KindRequeue} {
 		r := newSpanRig(t)
+		r.view = topology.NewView(&catalog.State{Shards: 64, Spaces: []catalog.Space{{ID: 1}}, ClusterVersion: wire.Version5}) // A later requeue goes in steps.
 		r.respan(r.part(1), r.part(2), r.part(3))
 		var visited []uint32
 		for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {

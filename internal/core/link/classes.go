@@ -84,7 +84,7 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Plain, mayPark: true}
 	case *command.Ship:
 		return demandOfTake(&c.Take)
-	case *command.Requeue:
+	case *command.Requeue, *command.Step:
 		return demand{cost: cost, class: Bulk, mayPark: true}
 	default:
 		return demand{}

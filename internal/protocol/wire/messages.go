@@ -93,7 +93,7 @@ const (
 	OpAcknowledge               // a named take's, claim's or update's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
 	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
 	OpTop                       // Pattern, Field, Lowest, Max → Tuples (the best first), Count
-	OpMove                      // Pattern, Max, ToSpace, ToPriority → Count waiting matches moved; 0 is "none"
+	OpMove                      // Pattern, Max, ToSpace, ToPriority, Walk, Cursor → Count waiting matches moved, Cursor, Walked; without Walk, 0 is "none"
 	OpHeld                      // Pattern, Max, Cursor → Tuples (claimed matches), Count, Held, Space, Cursor (empty at the end)
 	OpUndo                      // the next Seq in an unnamed take's slot, with its Stamp, Pattern and Attempt; Kept → Count tuples stored again
 	OpBag                       // Pattern → Body (an admin.BagSpan), Changed (the catalog lists it as wide)
@@ -191,8 +191,8 @@ type Request struct {
 	Numbers uint64 `msg:"numbers,omitempty"`
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`
-	// Walk makes an OpRequeue go on from Cursor, and pass over the jobs that are parked again behind it. The reply
-	// has the next Cursor, or Walked.
+	// Walk makes an OpRequeue go on from Cursor, and pass over the matches that come in behind it. The reply has the next Cursor,
+	// or Walked. From cluster version 6 on, it does the same for an OpMove, and makes an OpInp with OrWaiting a whole cancel.
 	Walk bool `msg:"walk,omitempty"`
 	// Alone, in an OpRenew, clears the claim's Lease.Shared.
 	Alone bool `msg:"alone,omitempty"`
@@ -446,7 +446,7 @@ type Reply struct {
 	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
 	// Each part is scanned to its own end, and several may be at once.
 	Later [][]byte `msg:"later,omitempty"`
-	// Walked ends a requeue that has Walk.
+	// Walked ends the requests that have Walk.
 	Walked bool `msg:"walked,omitempty"`
 	// FromLoad says that a move has changed nothing because of its StopAtLoads.
 	FromLoad bool `msg:"from_load,omitempty"`

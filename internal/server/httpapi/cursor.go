@@ -28,7 +28,7 @@ func readWatchCursor(m *members, r *wire.Request) {
 	}
 }
 
-// readWalk lets a requeue that has a cursor walk the parked jobs. The first is the empty string.
+// readWalk lets a move, cancel or requeue that has a cursor go on from there. The first is the empty string.
 func readWalk(m *members, r *wire.Request) {
 	r.Walk = m.raw("cursor") != nil
 	readCursor(m, r)

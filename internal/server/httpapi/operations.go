@@ -51,9 +51,9 @@ var operations = map[string]operation{
 	"held":        {wire.OpHeld, readers{readPattern, readMax, defaultMax(defaultPage), readCursor, ignoreID}, printer.replyHeld},
 	"take_back":   {wire.OpSettle, readers{readTakenBack, readID}, printer.replyEmpty},
 	"parked":      {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
-	"requeue":     {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, printer.replyRequeued},
-	"move":        {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyMoved},
-	"cancel":      {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples)}, printer.replyCancelled},
+	"requeue":     {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, replyChanged("requeued")},
+	"move":        {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, replyChanged("moved")},
+	"cancel":      {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples), readWalk}, replyChanged("removed")},
 	"wait":        {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyWaited},
 	"bag":         {wire.OpBag, readers{readPattern, ignoreID}, printer.replyBody},
 	"set_bag":     {wire.OpSetBag, readers{readPattern, readBagSettings}, printer.replyBody},
@@ -137,18 +137,19 @@ func (o operation) serve(x *exchange) error {
 }
 
 // serveCancel removes a batch of delayed matches, so that none escapes by falling due, or else
-// a batch of waiting ones. Nothing is put back after a hang-up.
+// a batch of waiting ones. With a cursor, the gateway sees to both. Nothing is put back after a hang-up.
 func (o operation) serveCancel(ctx context.Context, x *exchange, request *wire.Request) error {
 	request.Discard = true
 	waiting := *request
-	waiting.Area, request.OrWaiting = wire.Waiting, true
+	waiting.Area, waiting.Walk, request.OrWaiting = wire.Waiting, false, true
 	d, err := x.callInSpace(ctx, request)
-	if err == nil && d.Count == 0 {
+	if err == nil && !d.Walked && d.EndsWalk() {
 		d, err = x.callInSpace(ctx, &waiting)
 	}
 	if err != nil {
 		return err
 	}
+	d.Cursor = wire.PinCursor(request.Space, d.Cursor)
 	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, &d.Reply) })
 }
 

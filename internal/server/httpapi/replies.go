@@ -59,28 +59,12 @@ func (printer) replyCounts(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 
 func (printer) replyBody(_ *wire.Request, reply *wire.Reply) json.RawMessage { return reply.Body }
 
-func (printer) replyCancelled(_ *wire.Request, reply *wire.Reply) json.RawMessage {
-	return fmt.Appendf(nil, `{"removed":%d}`, reply.Count)
-}
-
-func (printer) replyMoved(_ *wire.Request, reply *wire.Reply) json.RawMessage {
-	return fmt.Appendf(nil, `{"moved":%d}`, reply.Count)
-}
-
 func (p printer) replyPage(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return append(p.appendTuples(append(beginPage(reply), `"tuples":`...), reply.Tuples), '}')
 }
 
 func (p printer) replyParked(request *wire.Request, reply *wire.Reply) json.RawMessage {
 	return append(p.appendJobs(append(beginPage(reply), `"jobs":[`...), request, reply), "]}"...)
-}
-
-func (printer) replyRequeued(request *wire.Request, reply *wire.Reply) json.RawMessage {
-	opening := []byte("{")
-	if request.Walk {
-		opening = beginPage(reply)
-	}
-	return fmt.Appendf(opening, `"requeued":%d}`, reply.Count)
 }
 
 // begin starts a body with room for the reply's tuples, whose JSON is seldom over half as long again.
@@ -137,4 +121,19 @@ func (p printer) appendTuples(dst, batch []byte) []byte {
 		}
 	}
 	return append(dst, ']')
+}
+
+// replyChanged returns the printer of a move, cancel or requeue, which gives its count under this name.
+func replyChanged(name string) func(printer, *wire.Request, *wire.Reply) json.RawMessage {
+	return func(_ printer, request *wire.Request, reply *wire.Reply) json.RawMessage {
+		opening := []byte("{")
+		switch {
+		case !request.Walk:
+		case len(reply.Cursor) == 0 && !reply.EndsWalk(): // Before cluster version 6, each request starts afresh.
+			opening = []byte(`{"cursor":"",`)
+		default:
+			opening = beginPage(reply)
+		}
+		return fmt.Appendf(opening, `%q:%d}`, name, reply.Count)
+	}
 }

@@ -60,13 +60,17 @@ func (s Space) Scan(ctx context.Context, area wire.Area, pattern []byte) iter.Se
 	return session.Pages(ctx, wire.Request{Area: area, Pattern: pattern}, s.Start)
 }
 
-// RemoveAll takes and discards matches until there is none, and counts them. With the waiting ones go the
-// delayed ones, and those go first, so that none escapes by falling due.
-func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (removed uint64, err error) {
+// RemoveAll discards an area's matches, and counts them. With the waiting ones go the delayed ones.
+func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (removed uint64, _ error) {
 	if area == wire.Waiting {
-		if removed, err = s.RemoveAll(ctx, wire.Delayed, pattern); err != nil {
-			return removed, err
-		}
+		return session.CancelMatches(func(request *wire.Request) (wire.Reply, error) {
+			request.Pattern = pattern
+			reply, err := s.Call(ctx, *request)
+			if reply.Count > 0 && s.AfterBatch != nil {
+				s.AfterBatch()
+			}
+			return reply, err
+		})
 	}
 	var takers sync.WaitGroup
 	var taken atomic.Uint64
@@ -74,7 +78,7 @@ func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (r
 	for i := range errs {
 		takers.Go(func() {
 			for {
-				reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples, Discard: true, OrWaiting: area == wire.Delayed})
+				reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples, Discard: true})
 				if err != nil || reply.Count == 0 {
 					errs[i] = err
 					return
@@ -88,5 +92,5 @@ func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (r
 	takers.Wait()
 	// Any other error would promise that nothing changed.
 	unknown := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, &errcode.Error{Code: errcode.OutcomeUnknown}) })
-	return removed + taken.Load(), cmp.Or(errs[max(unknown, 0)], cmp.Or(errs...))
+	return taken.Load(), cmp.Or(errs[max(unknown, 0)], cmp.Or(errs...))
 }

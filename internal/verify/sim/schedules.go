@@ -39,8 +39,12 @@ func (s *simulation) startSchedules(t *world.Task, c *client) {
 		s.bagOf(s.schedules.elsewhere, example)
 		s.pinOrder(t, s.space, example)
 	}
+	var steering wire.Request
 	s.actor(s.newClient(), func(t *world.Task, c *client) {
-		s.move(t, c, wire.Request{Space: s.space, Pattern: encode("job", tuple.Int), ToPriority: new(s.somePriority())})
+		if len(steering.Cursor) == 0 {
+			steering = wire.Request{Space: s.space, Pattern: encode("job", tuple.Int), ToPriority: new(s.somePriority()), Walk: s.Chance(0.5)}
+		}
+		steering.Cursor = s.move(t, c, steering).Cursor
 		t.Sleep(0, time.Second)
 	})
 	s.actor(s.newClient(), func(t *world.Task, c *client) {
@@ -59,14 +63,27 @@ func (s *simulation) someSchedule() wire.Schedule {
 	return wire.Schedule{Priority: s.somePriority(), DelayMillis: world.Pick[uint64](s.World, 0, 0, 1, 400)}
 }
 
-func (s *simulation) move(t *world.Task, c *client, request wire.Request) uint64 {
+func (s *simulation) move(t *world.Task, c *client, request wire.Request) *wire.Reply {
 	request.Op, request.Max = wire.OpMove, 3
 	reply := c.insist(t, request)
 	if reply.Code != "" {
 		s.unexpected("a move", reply)
 	}
 	s.counts["tuples moved"] += int(reply.Count)
-	return reply.Count
+	return reply
+}
+
+// moveInSteps is for matches that nobody else touches, so its counts must add up.
+func (s *simulation) moveInSteps(t *world.Task, c *client, request wire.Request) {
+	waiting, moved := c.do(t, wire.Request{Op: wire.OpCount, Space: request.Space, Pattern: request.Pattern}).Count, uint64(0)
+	for request.Walk = true; ; t.Sleep(0, s.Net.Latency) {
+		reply := s.move(t, c, request)
+		if moved, request.Cursor = moved+reply.Count, reply.Cursor; reply.EndsWalk() {
+			break
+		}
+	}
+	s.require(moved == waiting, "a move has miscounted", func() string { return fmt.Sprint(moved, " of ", waiting) })
+	s.counts["moves in steps"]++
 }
 
 // writeUrgent stores tuples at nearly the same time, and returns their priorities, highest first.
@@ -114,7 +131,12 @@ func (s *simulation) moveAwayAndBack(t *world.Task, c *client) {
 	priorities := s.writeUrgent(t, c)
 	for _, way := range [][2]uint64{{s.space, s.schedules.elsewhere}, {s.schedules.elsewhere, s.space}} {
 		s.followMovedTuple(t, c, way[0], way[1])
-		for s.move(t, c, wire.Request{Space: way[0], ToSpace: way[1], Pattern: anyUrgent}) > 0 {
+		request := wire.Request{Space: way[0], ToSpace: way[1], Pattern: anyUrgent}
+		if s.Chance(0.5) {
+			s.moveInSteps(t, c, request)
+			continue
+		}
+		for s.move(t, c, request).Count > 0 {
 			t.Sleep(0, s.Net.Latency)
 		}
 	}

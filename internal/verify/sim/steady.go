@@ -27,7 +27,7 @@ func (s *simulation) startSteady(t *world.Task, c *client) {
 	s.insistOnAll(t, c, outs)
 	s.actor(s.newClient(), func(t *world.Task, c *client) {
 		request := wire.Request{Space: s.space, Pattern: steadyPattern(s.someSteady()), ToPriority: new(s.somePriority())}
-		for s.move(t, c, request) > 0 {
+		for s.move(t, c, request).Count > 0 {
 			t.Sleep(0, s.Net.Latency)
 		}
 	})

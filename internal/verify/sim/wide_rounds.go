@@ -164,7 +164,7 @@ func (s *simulation) outlastDraining(t *world.Task, c *client) {
 }
 
 func (s *simulation) moveAll(t *world.Task, c *client, from, to uint64, pattern []byte) {
-	for s.move(t, c, wire.Request{Space: from, ToSpace: to, Pattern: pattern}) > 0 {
+	for s.move(t, c, wire.Request{Space: from, ToSpace: to, Pattern: pattern}).Count > 0 {
 		t.Sleep(0, s.Net.Latency)
 	}
 }

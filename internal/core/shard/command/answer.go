@@ -73,6 +73,12 @@ type Outcome struct {
 	ParkedGroups []uint32 `msg:"parked,omitempty"`
 }
 
+// LeavesNameOpen reports whether a named request with this outcome may still run when it is repeated.
+func (o *Outcome) LeavesNameOpen() bool {
+	code := errcode.Code(o.Code)
+	return o.Status == Cancelled || o.Status == Undecided || o.Status == FromLoad || code == errcode.DiskFull || code == errcode.Overloaded
+}
+
 // Rows returns the tuples as rows.
 func (o *Outcome) Rows() []byte {
 	if o.MixedBytes > 0 {

@@ -113,6 +113,8 @@ const (
 	KindPartReport  Kind = 103
 	KindSeek        Kind = 104
 	KindQueue       Kind = 110
+	KindStep        Kind = 113
+	KindScout       Kind = 114
 	KindMeasure     Kind = 124
 	KindDescribe    Kind = 106
 	KindFollow      Kind = 107
@@ -234,6 +236,9 @@ var kinds = [Kinds]struct {
 	KindMeasure:     {empty[Measure], wire.Version4},
 	KindDescribe:    {empty[Describe], wire.Version4},
 	KindFollow:      {empty[Follow], wire.Version4},
+
+	KindStep:  {empty[Step], wire.Version6},
+	KindScout: {empty[Scout], wire.Version6},
 
 	KindFollowNumbers: {empty[FollowNumbers], wire.Version5},
 

@@ -34,6 +34,8 @@ type expecting struct {
 	groups   []*group
 	isListed map[*group]bool
 	inserts  uint64
+	// walks wait to begin. See steps.go.
+	walks []*call
 	// At remindAt, the shipments up to the serial `overdue` get reminders.
 	remindAt  time.Duration
 	overdue   uint64
@@ -46,6 +48,14 @@ type expecting struct {
 
 // awaitsShipment reports whether a call that has no match must not be told so yet.
 func (l *leader) awaitsShipment(c *call) bool {
+	awaits := len(l.machine.ExpectedShipments()) > 0 && l.expectsShipment(c, c.group.space, c.group.pattern)
+	if awaits {
+		l.listExpecting(c.group)
+	}
+	return awaits
+}
+
+func (l *leader) expectsShipment(c *call, space uint64, pattern *tuple.Pattern) bool {
 	expected := l.machine.ExpectedShipments()
 	if len(expected) == 0 || !c.mayAwaitMatch() {
 		return false
@@ -53,19 +63,15 @@ func (l *leader) awaitsShipment(c *call) bool {
 	if c.lastAwaited == 0 {
 		c.lastAwaited = expected[len(expected)-1].Serial
 	}
-	g := c.group
 	awaits := false
 	for _, e := range expected {
-		if e.Serial <= c.lastAwaited && e.MayBring(g.space, g.pattern) {
+		if e.Serial <= c.lastAwaited && e.MayBring(space, pattern) {
 			awaits = true
 			if e.Serial > l.expecting.late {
 				break
 			}
 			l.tellOfOverdue(c, e.From)
 		}
-	}
-	if awaits {
-		l.listExpecting(g)
 	}
 	return awaits
 }
@@ -106,7 +112,11 @@ func (l *leader) wakeExpecting() {
 	for _, g := range l.expecting.groups {
 		l.wake(g)
 	}
-	l.expecting.groups, l.expecting.isListed = nil, nil
+	walks := l.expecting.walks
+	l.expecting.groups, l.expecting.isListed, l.expecting.walks = nil, nil, nil
+	for _, c := range walks {
+		l.startWalk(c)
+	}
 }
 
 // wakeExpectingIfStored lets the probes find a match that has come in another way.

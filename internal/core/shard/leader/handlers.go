@@ -95,7 +95,9 @@ func init() {
 		// Priorities, delays and moves
 		command.KindSupply:   {serve: l.serveUrgency},
 		command.KindPromote:  {applied: l.promoted},
-		command.KindTurn:     {serve: typed(l.serveTurn)},
+		command.KindStep:     {serve: typed(l.serveStep)},
+		command.KindScout:    {serve: l.confirm, confirmed: typed(l.scout)},
+		command.KindTurn:     {serve: l.grantTurn},
 		command.KindShip:     {serve: typed(l.serveShip)},
 		command.KindAbandon:  {serve: l.propose},
 		command.KindArrivals: {serve: l.confirm, confirmed: l.awaitArrivals},

@@ -134,7 +134,7 @@ func (l *leader) mayNeedDisk(c *call) bool {
 	case c.Kind == command.KindPutPiece || c.Kind == command.KindDropPieces || c.Kind == command.KindDeleteValue:
 		return true
 	case p == nil || len(p.Spans) == 0:
-	case len(p.More) > 0 || c.requeueing != nil:
+	case len(p.More) > 0 || c.step.walks():
 		return true
 	case c.Kind == command.KindUpdate:
 		// An update has a pick in a bag of few tuples only if those are large or on disk.

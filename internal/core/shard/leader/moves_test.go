@@ -39,46 +39,6 @@ func TestTheRetryOfAMoveThatAFullTargetRefusedLearnsWhy(t *testing.T) {
 	require.EqualValues(t, errcode.DiskFull, r.do(retry).Outcome.Code)
 }
 
-func TestRivalMovesTakeTurns(t *testing.T) {
-	r := newRig(t, 1)
-	low, high := encode("job", tuple.Where(tuple.Int).Lt(5)), encode("job", tuple.Where(tuple.Int).Ge(5))
-	all := encode(tuple.Any, tuple.Int)
-	within := func(pattern []byte, priority uint8) command.Turn {
-		return command.Turn{From: 1, To: 1, Pattern: pattern, Priority: &priority}
-	}
-	mayGo := func(turn command.Turn) bool { return r.do(&turn).Outcome.Status == command.Done }
-	first, rival := within(low, 3), within(all, 5)
-	require.True(t, mayGo(first))
-	require.True(t, mayGo(within(encode("job", 2), 3)), "it has the same target")
-	require.True(t, mayGo(within(high, 4)), "it has other matches")
-	require.True(t, mayGo(command.Turn{From: 2, To: 3, Pattern: all}), "it has other spaces")
-	require.False(t, mayGo(command.Turn{From: 3, To: 2, Pattern: low}))
-	for range 5 {
-		require.False(t, mayGo(rival))
-		r.now += time.Second
-		require.True(t, mayGo(first))
-	}
-	first.Ends = true
-	r.do(&first)
-	require.True(t, mayGo(rival))
-	require.False(t, mayGo(within(low, 3)))
-	r.now += 4 * time.Second
-	require.True(t, mayGo(within(low, 3)), "a silent move has kept its turn")
-}
-
-func TestOnlyAMoveThatClosesACircleWaits(t *testing.T) {
-	r := newRig(t, 1)
-	mayGo := func(from, to uint64) bool {
-		return r.do(&command.Turn{From: from, To: to, Pattern: anyItem, Priority: new(uint8(5))}).Outcome.Status == command.Done
-	}
-	require.True(t, mayGo(1, 2))
-	require.True(t, mayGo(1, 1), "another priority in a feeder's source")
-	require.True(t, mayGo(2, 2), "another priority in its target")
-	require.True(t, mayGo(2, 3), "the next stage of a chain")
-	require.False(t, mayGo(3, 1))
-	require.True(t, mayGo(1, 2))
-}
-
 func TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain(t *testing.T) {
 	for seed := range uint64(8) {
 		r := newRig(t, seed)

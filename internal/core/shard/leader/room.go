@@ -56,7 +56,7 @@ func (l *leader) withholdRedirect(c *call) { c.DiskFull = !l.admitsEmptyRecord(c
 
 // withholdMove refuses a move, since that leaves its tuples' old copies behind, among others that stay.
 func (l *leader) withholdMove(c *call, asked *command.Take) {
-	c.DiskFull = c.DiskFull || asked.Move != nil
+	c.DiskFull = c.DiskFull || asked.Move != nil && !asked.Move.Discards()
 }
 
 func (l *leader) withholdEffects(c *call, asked *command.Settle) {

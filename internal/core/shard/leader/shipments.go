@@ -2,7 +2,6 @@ package leader
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -10,7 +9,8 @@ import (
 )
 
 // This is a source's part in a shipment (machine/shipments.go). Between its two entries the Take waits here for its
-// announcements to arrive. Time decides only when a shipment is abandoned, after which its Take announces it anew.
+// announcements to arrive. It keeps its tuples for as long as that takes. A shipment is abandoned only if its Take has
+// ended or has no tuples, or if a target is down. The Take announces it anew when it can go on.
 
 // shipping is the state of a Take that a Ship has become.
 type shipping struct {
@@ -18,30 +18,38 @@ type shipping struct {
 	stopsAtLoads bool
 	// refusal is set if the target's quota has no room for a match.
 	refusal string
-	// tries counts the entries that have only announced it.
-	tries int
-	// awaited are the messages that it waits for.
-	awaited []command.Receipt
+	// outages counts the times that it was abandoned for a target that was down.
+	outages int
+	// awaited are the messages that it has waited for since announcedAt.
+	awaited     []command.Receipt
+	announcedAt time.Duration
 	// toldOf is the stalled sender that its gateway knows of, or nil.
 	toldOf *sender
-	// held keeps its tuples until heldUntil, since others might belong on other shards. It may be nil.
-	held      *reservation
-	heldUntil time.Duration
+	// held keeps its tuples, since others might belong on other shards. It may be nil.
+	held *reservation
 }
 
 type shipments struct {
 	// searching are the moves of any kind that have found a part of their batches, and waiting have announced theirs.
 	searching, waiting []*call
-	// endsAt is when each is abandoned. One that an earlier leader has announced has no time left.
-	endsAt map[uint64]time.Duration
+	// takes has the call of each shipment that is to go on. One that an earlier leader has announced has none.
+	takes map[uint64]*call
+	// abandoned has those whose Abandon is in the log.
+	abandoned map[uint64]bool
 }
 
-// mostDoublings bounds how far a shipment's time grows with its tries.
+// mostDoublings bounds how far a shipment's patience with silent targets grows.
 const mostDoublings = 6
+
+func (l *leader) awaitArrivals(c *call) {
+	l.awaitDelivery(c, &command.Outcome{Status: command.Done, Receipts: l.machine.MovedTo(c.Space)}, nil, 0)
+}
+
+func (l *leader) grantTurn(c *call) { c.answer(command.Outcome{Status: command.Done}) }
 
 func (l *leader) serveShip(c *call, asked *command.Ship) {
 	take := l.newCall(&asked.Take)
-	take.ticket, take.arrival = c.ticket, c.arrival
+	take.ticket, take.arrival, take.step = c.ticket, c.arrival, c.step
 	take.shipping = &shipping{shipment: l.host.env.Random() | 1, stopsAtLoads: asked.StopsAtLoads, refusal: c.refusal}
 	take.ticket.Await(take)
 	l.serveTake(take)
@@ -66,7 +74,7 @@ func (l *leader) awaitsAnnouncements(c *call, outcome *command.Outcome) bool {
 	if outcome.Status != command.Undecided || len(outcome.Receipts) == 0 {
 		return false
 	}
-	s.awaited, s.held, s.heldUntil, c.held = outcome.Receipts, c.held, l.now()+offerTime, nil
+	s.awaited, s.held, s.announcedAt, c.held = outcome.Receipts, c.held, l.now(), nil
 	if held := s.held; held != nil { // a hand-off has none
 		delete(l.waiters.picking, c.attemptID())
 		for _, part := range held.more { // they are gathered again
@@ -74,9 +82,8 @@ func (l *leader) awaitsAnnouncements(c *call, outcome *command.Outcome) bool {
 		}
 		held.take, held.more = nil, nil
 	}
-	// A shard that is down must not keep the probes of the others waiting, and a slow one must not stop the move for good.
-	l.shipments.endsAt[s.shipment] = l.now() + stalledAfter*l.host.links.View().TimeoutScale()<<min(s.tries, mostDoublings)
-	s.tries++
+	l.shipments.takes[s.shipment] = c
+	delete(l.shipments.abandoned, s.shipment)
 	for _, receipt := range s.awaited {
 		l.markDue(l.sender(receipt.Shard))
 	}
@@ -87,7 +94,7 @@ func (l *leader) awaitsAnnouncements(c *call, outcome *command.Outcome) bool {
 // stopShipping has the next tick abandon whatever a call that is ending has announced and not sent.
 func (l *leader) stopShipping(c *call) {
 	if c.shipping != nil {
-		delete(l.shipments.endsAt, c.shipping.shipment)
+		delete(l.shipments.takes, c.shipping.shipment)
 	}
 }
 
@@ -98,11 +105,11 @@ func (l *leader) followShipments() {
 
 func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 	s := c.shipping
-	var isOnItsWay, isFull bool
+	var isOnItsWay, isFull, isDown bool
 	var stalled *sender
 	for _, receipt := range s.awaited {
 		if to := l.sender(receipt.Shard); to.arrived < receipt.Position {
-			isOnItsWay, isFull = true, isFull || to.isFull
+			isOnItsWay, isFull, isDown = true, isFull || to.isFull, isDown || l.countsAsDown(to, s)
 			if to.stall.on {
 				stalled = to
 			}
@@ -112,7 +119,11 @@ func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 		c.ticket.AnswerStalled(stalled.shard)
 	}
 	s.toldOf = stalled
-	if c.withdrawn || isFull || stalled != nil || l.now() >= s.heldUntil {
+	if isDown && l.shipments.takes[s.shipment] != nil { // It must not keep takers waiting, nor the probes of the other targets.
+		s.outages++
+		l.stopShipping(c)
+	}
+	if c.withdrawn || isFull || isDown {
 		l.release(s.held)
 		s.held = nil
 	}
@@ -127,24 +138,44 @@ func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 		for _, receipt := range s.awaited {
 			l.logArrivals(l.sender(receipt.Shard))
 		}
-		if held := s.held; held != nil {
-			s.held = nil
-			l.grant(c, held)
-		} else {
-			l.enqueue(c)
-		}
+		l.shipOn(c)
 	}
 	return true
+}
+
+// countsAsDown reports whether a target has lately been silent, or has stored nothing that it was sent. One that is only
+// slow does neither. The patience doubles with each outage, since a gateway may be carrying what this node cannot deliver.
+func (l *leader) countsAsDown(to *sender, s *shipping) bool {
+	outage := l.host.links.Silence(to.shard)
+	if to.stall.isRefused {
+		outage = l.now() - to.stall.since
+	}
+	return min(outage, l.now()-s.announcedAt) >= stalledAfter*l.host.links.View().TimeoutScale()<<min(s.outages, mostDoublings)
+}
+
+// shipOn logs a Take again, whose announcements have arrived.
+func (l *leader) shipOn(c *call) {
+	held := c.shipping.held
+	switch c.shipping.held = nil; {
+	case c.step.walks():
+		l.propose(c)
+	case held != nil:
+		l.grant(c, held)
+	default:
+		l.enqueue(c)
+	}
 }
 
 func (l *leader) tickShipments() {
 	l.tickFillings()
 	l.followShipments()
-	announced, endsAt := l.machine.Shipments(), l.shipments.endsAt
-	maps.DeleteFunc(endsAt, func(shipment uint64, _ time.Duration) bool { return !slices.Contains(announced, shipment) })
+	announced, all := l.machine.Shipments(), &l.shipments
+	maps.DeleteFunc(all.abandoned, func(shipment uint64, _ bool) bool { return !slices.Contains(announced, shipment) })
+	// A Take in the queue may be waiting for another shipment, which waits for it in turn.
+	maps.DeleteFunc(all.takes, func(_ uint64, c *call) bool { return c.place != nil && c.filling == nil || c.withdrawn })
 	for _, shipment := range announced {
-		if l.now() >= endsAt[shipment] {
-			endsAt[shipment] = math.MaxInt64
+		if all.takes[shipment] == nil && !all.abandoned[shipment] {
+			all.abandoned[shipment] = true
 			l.proposeOwn(&command.Abandon{Shipment: shipment})
 		}
 	}

@@ -285,7 +285,7 @@ func TestAShipmentIsWithdrawnAsSoonAsItsCallIsAnswered(t *testing.T) {
 	r.far.down = true
 	move := shipAll(r, false)
 	first := r.do(move)
-	r.pass(600*time.Millisecond, env.TickInterval) // The tuples are free again, so the twin announces them too.
+	r.do(r.request(someItems())) // The twin announces these.
 	twin := r.do(move)
 	r.far.down = false
 	r.pass(10*env.TickInterval, env.TickInterval)

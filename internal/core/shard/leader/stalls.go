@@ -29,6 +29,8 @@ type stall struct {
 	// since is when the sender became active, or one of its own deliveries last arrived.
 	since time.Duration
 	on    bool
+	// isRefused is set once the shard has answered a delivery without storing it.
+	isRefused bool
 	// bytes is the size of the messages up to number `counted` that had not arrived when it was last reset.
 	bytes   int
 	counted uint64

@@ -127,7 +127,7 @@ func (m *Machine) leavesTrace(kind command.Kind) bool {
 // slot's record, if the outcome went there.
 func (m *Machine) record(c *command.Request, slot *slotRecord, outcome *command.Outcome) *slotRecord {
 	switch {
-	case c.Name != "" && closesName(outcome):
+	case c.Name != "" && !outcome.LeavesNameOpen():
 		if outcome.Attempt = c.Attempt; outcome.Secret != 0 {
 			m.countCopy(c, outcome)
 		}
@@ -136,12 +136,6 @@ func (m *Machine) record(c *command.Request, slot *slotRecord, outcome *command.
 		return m.recordSlot(c, slot, outcome)
 	}
 	return nil
-}
-
-func closesName(outcome *command.Outcome) bool {
-	code := errcode.Code(outcome.Code)
-	return outcome.Status != command.Cancelled && outcome.Status != command.Undecided && outcome.Status != command.FromLoad &&
-		code != errcode.DiskFull && code != errcode.Overloaded
 }
 
 func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *command.Outcome) *slotRecord {

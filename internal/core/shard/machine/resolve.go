@@ -116,7 +116,7 @@ func (m *Machine) recordPending(p *Pending, outcome command.Outcome) {
 	earlier, slot := m.decided(p.Request)
 	if earlier.Status == command.Undecided {
 		m.recordWithTrace(p.Request, slot, &outcome, command.KindUpdate)
-	} else if p.Request.Name != "" && m.named(namePrefix, p.Request).Status == command.Undecided && closesName(&outcome) {
+	} else if p.Request.Name != "" && m.named(namePrefix, p.Request).Status == command.Undecided && !outcome.LeavesNameOpen() {
 		m.countCopy(p.Request, &outcome)
 		m.record(p.Request, nil, &outcome)
 	}

@@ -79,6 +79,9 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	}
 	switch {
 	case haul.Count == 0:
+	case c.Move.Discards():
+		m.tallyRemoval(bag, haul.Count)
+		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Move != nil:
 		return m.move(bag, c.Move, &haul)
 	case c.Requeue:

@@ -47,11 +47,8 @@ var steeringBugs = []Bug{
 		flags: []string{"--workloads=groups"}, breaks: early,
 	},
 	{
-		Name: "tuple-escapes-a-cancel-by-falling-due",
-		edits: []edit{{
-			"internal/tools/bulk/space.go", "if removed, err = s.RemoveAll(ctx, wire.Delayed, pattern); err != nil {",
-			"defer func() { n, _ := s.RemoveAll(ctx, wire.Delayed, pattern); removed += n }()\nif false {",
-		}},
+		Name:  "tuple-escapes-a-cancel-by-falling-due",
+		edits: []edit{{gatewayDir + "steps.go", "IsDelayed: r.Op == wire.OpInp}", "IsDelayed: false}"}},
 		flags: []string{"--workloads=delays"}, breaks: notLinearizable,
 	},
 	{
@@ -63,7 +60,8 @@ var steeringBugs = []Bug{
 		Name: "move-ends-before-its-tuples-arrive-under-load",
 		edits: []edit{
 			{machineDir + "move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
-			{"internal/core/shard/leader/moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
+			{leaderDir + "shipments.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
+			{leaderDir + "steps.go", "if next.IsDone && s.take.Ships() {", "if false {"},
 		},
 		// The announcement waits out a slow or failed target. Only a slow link between two leaders delays the tuples more than a count.
 		faults: "slow-links", flags: []string{"--workloads=moves", "--ops=20000"}, breaks: lost,
@@ -75,7 +73,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "move-ends-after-one-batch",
-		edits: []edit{{"internal/client/session/move.go", "moved += int(reply.Count)", "moved += int(reply.Count)\nbreak"}},
+		edits: []edit{{"internal/client/session/move.go", "reply.EndsWalk() {\n\t\t\tbreak", "reply.EndsWalk() || moved > 0 {\nbreak"}},
 		flags: []string{"--workloads=moves"}, breaks: notLinearizable,
 	},
 	{

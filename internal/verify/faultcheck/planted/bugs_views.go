@@ -51,12 +51,12 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "move-finds-none-before-its-tuples-arrive",
-		edits: []edit{{"internal/core/shard/leader/moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""}},
+		edits: []edit{{leaderDir + "shipments.go", ", Receipts: l.machine.MovedTo(c.Space)", ""}},
 		test:  goTest{leaderTests, "TestArrivalsWaitsForTheBatchesOfEarlierMoves", "Not equal"},
 	},
 	{
 		Name:  "requeue-chases-jobs-that-are-parked-again",
-		edits: []edit{{"internal/core/shard/leader/requeue.go", "r.tail = r.shard.Bag(r.at.bag).Tail", "r.tail = math.MaxUint64"}},
+		edits: []edit{{leaderDir + "steps.go", "s.tail = s.shard.Bag(s.at.bag).Tail", "s.tail = math.MaxUint64"}},
 		test:  goTest{leaderTests, "TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain", "is not less than"},
 	},
 }

@@ -367,8 +367,9 @@ def requeue(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
 def move(
     space: str, pattern: Fields, priority: int | None, to_space: str | None, timeout: float | None
 ) -> Steps[int]:
-    """Move one batch after another, until none is left."""
+    """Move the matches that are waiting now."""
     request: Message = {"op": wire.MOVE, "pattern": encode_pattern(pattern), "max": _MOVED_AT_ONCE}
+    request["walk"] = True
     if priority is not None:
         request["to_priority"] = _schedule.check_priority(priority)
     batches = _Batches(space)
@@ -401,8 +402,10 @@ def cancel(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     batches = _Batches(space)
     with Progress("tuples were removed") as removed:
         with suppress(VersionMismatch):  # such a cluster has no delays
-            delayed = request | {"area": wire.DELAYED, "or_waiting": True}
-            yield from _repeat(batches, delayed, timeout, removed)
+            delayed = request | {"area": wire.DELAYED, "or_waiting": True, "walk": True}
+            last = yield from _repeat(batches, delayed, timeout, removed)
+            if last.get("walked"):  # From cluster version 6 on, that covers the waiting ones too.
+                return removed.count
         yield from _repeat(batches, request, timeout, removed)
     return removed.count
 
@@ -417,15 +420,17 @@ def drop_parked(space: str, pattern: Fields, timeout: float | None) -> Steps[int
 def _repeat(
     batches: _Batches, request: Message, timeout: float | None, done: Progress
 ) -> Steps[Message]:
-    """Make a request again and again, and return the first reply that has no tuple."""
+    """Repeat a request from each cursor that it gets, and return its last reply."""
     while True:
         call = batches.call(request, lambda reply: reply)
         call.timeout = None if timeout is None else seconds("timeout", timeout)
         call.discards = True
         reply: Message = yield call
-        if not reply.get("count"):
+        done.count += reply.get("count", 0)
+        if reply.get("cursor"):
+            request = request | {"cursor": reply["cursor"]}
+        elif reply.get("walked") or not reply.get("count"):
             return reply
-        done.count += reply["count"]
 
 
 def scan(space: str, pattern: Fields, area: int) -> Call[Message]:

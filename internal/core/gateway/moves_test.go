@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,16 +35,12 @@ func startMove(t *testing.T) (*rig, *worker) {
 func TestAMoveFindsNoneOnlyOnceEarlierBatchesHaveArrived(t *testing.T) {
 	for _, arrives := range []bool{true, false} {
 		r, w := startMove(t)
-		answerNext[*command.Turn](r, doneOutcome)
-		answerOwnTurns(r, doneOutcome, doneOutcome)
 		answerNext[*command.Ship](r, command.Outcome{Status: command.None})
 		r.endTurn()
-		require.Len(t, r.calls, 4)
+		require.Len(t, r.calls, 1)
 		w.expectNoReply()
 		for _, call := range r.calls {
-			if turn, ok := call.command.(*command.Turn); ok {
-				require.True(t, turn.Ends)
-			} else if require.Equal(t, &command.Arrivals{Space: 2}, call.command); arrives {
+			if require.Equal(t, &command.Arrivals{Space: 2}, call.command); arrives {
 				call.answer(status(command.Done))
 				require.Empty(t, w.expectReply().Code)
 			} else {
@@ -56,134 +51,16 @@ func TestAMoveFindsNoneOnlyOnceEarlierBatchesHaveArrived(t *testing.T) {
 	}
 }
 
-func TestAMoveWithoutNeighboursAsksForItsTurnOnceASecond(t *testing.T) {
-	r, w := startMove(t)
-	for range 2 {
-		answerNext[*command.Turn](r, doneOutcome)
-		answerOwnTurns(r, doneOutcome, doneOutcome)
-		for batch := range 3 {
-			answerNext[*command.Ship](r, command.Outcome{Status: command.Done, Count: 5})
-			require.EqualValues(t, 5, w.expectReply().Count)
-			if batch == 2 {
-				r.pass(turnTrust)
-			}
-			w.send(wire.Request{Op: wire.OpMove, Pattern: encode("job", tuple.Int), ToSpace: 2})
-		}
-	}
-}
-
 func TestACancelEndsAnOpenMoveThatWaitsForItsTarget(t *testing.T) {
 	r, _ := startMove(t)
-	answerNext[*command.Turn](r, doneOutcome)
-	answerOwnTurns(r, doneOutcome, doneOutcome)
 	expectCall[*command.Ship](r)
 	w := r.connect(2)
 	w.send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToSpace: 2, Attempt: &wire.Attempt{Number: 1, Shard: 7}})
-	answerOwnTurns(r, slices.Repeat([]command.Outcome{doneOutcome}, 64)...)
 	expectCall[*command.Ship](r)
 	w.cancel()
 	closing := answerNext[*command.Close](r, command.Outcome{Status: command.Missed})
 	require.EqualValues(t, 1, closing.Attempt)
 	require.EqualValues(t, errcode.Timeout, w.expectReply().Code)
-}
-
-// answerRound answers the turns of startMove. Its own two shards name one neighbour each.
-func answerRound(r *rig, neighbours ...*command.Turn) (asked *command.Turn) {
-	r.t.Helper()
-	asked = answerNext[*command.Turn](r, doneOutcome)
-	for _, neighbour := range neighbours {
-		_, call := expectCall[*command.Turn](r)
-		call.answer(command.Answer{Outcome: doneOutcome, Body: wire.Append(nil, &command.Turns{neighbour})})
-	}
-	return asked
-}
-
-func TestAMoveWaitsForACircleThatNoOneShardSees(t *testing.T) {
-	move := func(from, to uint64, isRunning bool, upstream ...*command.Turn) *command.Turn {
-		return &command.Turn{From: from, To: to, Pattern: encode("job", tuple.Int), IsRunning: isRunning, Upstream: upstream}
-	}
-	r, w := startMove(t)
-	stepsBack := func() {
-		_, ends := answerOwnTurns(r, doneOutcome, doneOutcome, doneOutcome)
-		require.True(t, ends)
-		r.expectNoCall()
-		r.pass(6 * turnPoll)
-	}
-	goes := func() {
-		answerNext[*command.Ship](r, command.Outcome{Status: command.Done, Count: 1})
-		w.expectReply()
-		w.send(wire.Request{Op: wire.OpMove, Pattern: encode("job", tuple.Int), ToSpace: 2})
-	}
-	answerRound(r, move(3, 1, false), move(2, 3, false))
-	stepsBack()
-	answerRound(r, move(3, 1, false), move(2, 9, false))
-	answerRound(r, move(3, 1, false), move(2, 3, false)) // which had not been listed the first time
-	stepsBack()
-
-	answerRound(r, move(4, 1, true), move(2, 3, true))
-	answerRound(r, move(4, 1, true), move(2, 3, true))
-	goes()
-	asked := answerRound(r, move(4, 1, true), move(2, 4, false))
-	require.True(t, asked.IsRunning)
-	require.Len(t, asked.Upstream, 1)
-	goes() // a new move does not displace it
-	answerRound(r, move(4, 1, true, move(3, 4, true)), move(2, 3, true))
-	stepsBack()
-}
-
-func TestAMoveWaitsForItsTurnButNotForASilentLeader(t *testing.T) {
-	r, _ := startMove(t)
-	answerNext[*command.Turn](r, command.Outcome{Status: command.Missed})
-	r.pass(2 * turnPoll)
-	for shard := range uint32(mostSilentLeaders) {
-		_, call := expectCall[*command.Turn](r)
-		require.Equal(t, shard, call.shard)
-		r.expectNoCall()
-		r.pass(turnTimeout)
-	}
-	answerOwnTurns(r, doneOutcome, doneOutcome)
-	expectCall[*command.Ship](r)
-}
-
-func TestAMoveWaitsForItsTurnAtTheNextShardWhileTheFirstIsSilent(t *testing.T) {
-	r, _ := startMove(t)
-	expectCall[*command.Turn](r)
-	r.pass(turnTimeout + turnPoll)
-	answerNext[*command.Turn](r, command.Outcome{Status: command.Missed})
-	r.pass(2 * turnPoll)
-	answerNext[*command.Turn](r, doneOutcome)
-	answerOwnTurns(r, doneOutcome, doneOutcome)
-	expectCall[*command.Ship](r)
-}
-
-// answerOwnTurns answers the calls to a move's source and target, and returns them.
-func answerOwnTurns(r *rig, outcomes ...command.Outcome) (shards []uint32, ends bool) {
-	r.t.Helper()
-	for _, outcome := range outcomes {
-		turn, call := expectCall[*command.Turn](r)
-		shards, ends = append(shards, call.shard), turn.Ends
-		call.answer(command.Answer{Outcome: outcome})
-	}
-	return shards, ends
-}
-
-func TestAMoveWaitsForARivalThatOnlyItsOwnShardKnows(t *testing.T) {
-	r, _ := startMove(t)
-	answerNext[*command.Turn](r, doneOutcome)
-	shards, _ := answerOwnTurns(r, doneOutcome, command.Outcome{Status: command.Missed})
-	source, _ := (&tuple.Placement{Space: 1, Shards: 64}).Candidates(tuple.MustParsePattern(encode("job", tuple.Int)))
-	require.Contains(t, shards, source[0])
-	_, ends := answerOwnTurns(r, doneOutcome, doneOutcome, doneOutcome)
-	require.True(t, ends, "two moves that each have one turn would wait for ever")
-	r.expectNoCall()
-
-	r.pass(6 * turnPoll)
-	answerNext[*command.Turn](r, doneOutcome)
-	answerOwnTurns(r, doneOutcome)
-	expectCall[*command.Turn](r)
-	r.expectNoCall()
-	r.pass(turnTimeout + turnPoll)
-	expectCall[*command.Ship](r)
 }
 
 func TestARequeueWalksEveryCandidateShard(t *testing.T) {
@@ -228,16 +105,17 @@ func TestTopIsNotRefusedForAShardWhoseLargeTuplesAreNotTheBest(t *testing.T) {
 func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
 	r := newRig(t, wire.LatestVersion)
 	r.connect(1).send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToPriority: new(uint8(3)), Name: "steer"})
-	r.hop(func(call *leaderCall) {
-		if call.command.Kind() == command.KindTurn {
-			call.answer(status(command.Done))
-		}
-	})
-	first := answerNext[*command.Home](r, command.Refuse(errcode.New(errcode.IDMismatch, "other arguments")))
-	r.endTurn()
-	r.calls = slices.DeleteFunc(r.calls, func(call *leaderCall) bool { return call.command.Kind() == command.KindWatch })
-	second, _ := expectCall[*command.Home](r)
-	require.NotEqual(t, first.Digest, second.Digest)
+	var digests []uint64
+	for range 2 {
+		r.hop(func(call *leaderCall) {
+			if home, ok := call.command.(*command.Home); ok {
+				digests = append(digests, home.Digest)
+				call.answer(command.Answer{Outcome: command.Refuse(errcode.New(errcode.IDMismatch, "other arguments"))})
+			}
+		})
+	}
+	require.Len(t, digests, 2)
+	require.NotEqual(t, digests[0], digests[1])
 }
 
 func TestAProbeThatWaitsForAShipmentHasItsEndCarried(t *testing.T) {

@@ -1,0 +1,321 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A move, cancel or requeue with Walk runs on all its shards at once. Its first request only scouts, and answers with a
+// cursor that has a place for each shard with matches. Every further request is a step, which takes a batch on each of them.
+//
+// The cursor alone decides which shards a step asks, and each records its part under the request's ID. So any copy, at any
+// gateway, adds up the same parts. It answers only once all of them are final. models/steps.pml checks this.
+
+const (
+	// progressMark starts a cursor that holds a command.Progress. That of an older requeue starts with a zero.
+	progressMark = 0xff
+	// stepBytes bounds the tuples that one step takes, though each of its shards may take one.
+	stepBytes = 16 << 20
+	// progressBytes bounds the shards' cursors in a client's, each of which has a tuple's first field.
+	progressBytes = 256 << 10
+	// scoutPoll is how often a scout looks whether it waits only for silent shards.
+	scoutPoll = 100 * time.Millisecond
+)
+
+// goesInSteps reports whether a request is a scouting or a step.
+func goesInSteps(r *wire.Request, view *topology.View) bool {
+	isCancel := r.Op == wire.OpInp && r.Area == wire.Delayed && r.OrWaiting
+	if !r.Walk || r.Op != wire.OpMove && r.Op != wire.OpRequeue && !isCancel {
+		return false
+	}
+	if len(r.Cursor) > 0 {
+		return r.Cursor[0] == progressMark || r.Op != wire.OpRequeue
+	}
+	return view.ClusterVersion >= wire.Version6 && r.Attempt == nil
+}
+
+func newStepOperation(r *wire.Request) operation {
+	if len(r.Cursor) == 0 {
+		return new(scouting)
+	}
+	return new(step)
+}
+
+// stepFrom returns the request's command for one shard.
+func (r *Request) stepFrom(place command.Place) command.Step {
+	take := r.takeCommand()
+	if take.Area = r.areaAt(place); r.Op == wire.OpInp {
+		take.Move = command.Discard()
+	}
+	return command.Step{Ship: command.Ship{Take: *take, StopsAtLoads: r.StopAtLoads}, From: place}
+}
+
+func (r *Request) areaAt(place command.Place) wire.Area {
+	if r.Op == wire.OpInp && !place.IsDelayed {
+		return wire.Waiting
+	}
+	return r.takenArea()
+}
+
+func (r *Request) firstPlace(shard uint32) command.Place {
+	return command.Place{Shard: shard, IsDelayed: r.Op == wire.OpInp}
+}
+
+// progress is the places of the shards that a request knows of, and how many tuples it has changed.
+type progress struct {
+	places map[uint32]command.Place
+	count  uint64
+}
+
+func (p *progress) hear(shard uint32, a *command.Answer) {
+	if a.Outcome.Status == command.Done {
+		p.count += a.Outcome.Count
+	}
+	var next command.Place
+	if _, err := next.UnmarshalMsg(a.Cursor); err == nil { // Otherwise the answer has none.
+		p.places[shard] = next
+	}
+}
+
+// unfinished returns, in order, the places of the shards that are not done.
+func (p *progress) unfinished() []command.Place {
+	places := slices.SortedFunc(maps.Values(p.places), func(a, b command.Place) int { return cmp.Compare(a.Shard, b.Shard) })
+	return slices.DeleteFunc(places, func(place command.Place) bool { return place.IsDone })
+}
+
+// reply has the shards whose cursors do not fit begin their areas again. The first keeps its own, so the steps get on.
+func (p *progress) reply() *wire.Reply {
+	places, bytes := p.unfinished(), 0
+	if len(places) == 0 {
+		return &wire.Reply{Count: p.count, Walked: true}
+	}
+	for i := range places {
+		if bytes > progressBytes {
+			places[i].Cursor = nil
+		}
+		bytes += len(places[i].Cursor)
+	}
+	return &wire.Reply{Count: p.count, Cursor: wire.Append([]byte{progressMark}, &command.Progress{Places: places})}
+}
+
+// duePlaces returns those that the next step goes on from. Silent shards come last, so that they hold up no other.
+// A cancel leaves members of groups until all delayed matches have gone, since removing them would start their last jobs.
+func duePlaces(places []command.Place) []command.Place {
+	due := slices.Clone(places)
+	if slices.ContainsFunc(places, func(p command.Place) bool { return p.IsDelayed }) {
+		due = slices.DeleteFunc(due, func(p command.Place) bool { return p.HasNotes && !p.IsDelayed })
+	}
+	if slices.ContainsFunc(due, func(p command.Place) bool { return !p.IsSilent }) {
+		due = slices.DeleteFunc(due, func(p command.Place) bool { return p.IsSilent })
+	}
+	return due
+}
+
+// scouting is the first request, which finds the shards that have matches.
+type scouting struct {
+	readOnly
+	// progress has a silent place for each shard that has been asked and has yet to answer.
+	progress progress
+	shards   sweep
+}
+
+func (o *scouting) start() {
+	if o.Cancel {
+		o.cancel()
+		return
+	}
+	o.progress.places = map[uint32]command.Place{}
+	o.shards = sweep{request: &o.Request, span: o.knownSpan(), isSmall: true, done: func() { o.reply(o.progress.reply()) }}
+	o.shards.ask = func(shard uint32) {
+		o.ask(shard, func(a *command.Answer) {
+			o.shards.hear(shard, a)
+			o.shards.advance()
+		})
+	}
+	o.shards.start()
+	o.after(scoutPoll, o.passOverSilent)
+}
+
+func (o *scouting) ask(shard uint32, next link.Handler) {
+	place := o.firstPlace(shard)
+	place.IsSilent = true
+	o.progress.places[shard] = place
+	o.call(shard, &command.Scout{Step: o.stepFrom(place)}, func(a *command.Answer) {
+		if a.Outcome.Status != command.Done {
+			o.conclude(shard, &a.Outcome)
+			return
+		}
+		o.progress.hear(shard, a)
+		next(a)
+	})
+}
+
+// passOverSilent lets the steps begin while some shards are down. A silent home may know of further parts, so
+// it first asks all the shards where those could be.
+func (o *scouting) passOverSilent() {
+	isStuck := o.gateway.links.IsStuck
+	awaitsOnlySilent := func() bool {
+		return o.calledAny(isStuck) && !o.calledAny(func(shard uint32) bool { return !isStuck(shard) })
+	}
+	if awaitsOnlySilent() {
+		for shard := range o.placement.Shards {
+			if _, isAsked := o.progress.places[shard]; !isAsked && (o.span.Has(shard) || len(o.span.Homes()) > 0) {
+				o.ask(shard, func(*command.Answer) {})
+			}
+		}
+	}
+	isLive := func(p command.Place) bool { return !p.IsSilent }
+	if awaitsOnlySilent() && slices.ContainsFunc(duePlaces(o.progress.unfinished()), isLive) {
+		o.reply(o.progress.reply())
+	} else {
+		o.after(scoutPoll, o.passOverSilent)
+	}
+}
+
+// step is a later request, which takes a batch on each shard that is due.
+type step struct {
+	Request
+	progress progress
+	// pending has the shards whose parts are not known yet.
+	pending map[uint32]bool
+	// failures has the parts that were cancelled or refused, and so changed nothing.
+	failures map[uint32]command.Outcome
+	fan      *fanOut
+}
+
+var errStepCursor = errcode.New(errcode.Invalid, "the cursor does not come from an earlier reply to this operation")
+
+func (o *step) check(*preparer) error {
+	var cursor command.Progress
+	if _, err := cursor.UnmarshalMsg(o.Cursor[1:]); err != nil || o.Cursor[0] != progressMark || len(cursor.Places) == 0 {
+		return errStepCursor
+	}
+	o.progress.places, o.pending, o.failures = map[uint32]command.Place{}, map[uint32]bool{}, map[uint32]command.Outcome{}
+	for _, place := range cursor.Places {
+		if !o.mayReach(place) {
+			return errStepCursor
+		}
+		o.progress.places[place.Shard] = place
+	}
+	due := duePlaces(o.progress.unfinished())
+	for _, place := range due[:min(len(due), int(max(o.Max, 1)))] {
+		o.pending[place.Shard] = true
+	}
+	return nil
+}
+
+func (o *step) mayReach(place command.Place) bool {
+	if place.Shard >= o.placement.Shards || place.IsDone || place.IsDelayed && o.Op != wire.OpInp {
+		return false
+	}
+	if len(place.Cursor) == 0 {
+		return true
+	}
+	at, ok := command.ReadCursor(place.Cursor)
+	area := o.areaAt(place)
+	return ok && at.Area.Whole() == area.Whole() && !area.Excludes(at.Area.Priority()) && o.pattern.Admits(at.Signature)
+}
+
+// start may have to wait for news of the cluster version, since another node can have made the cursor.
+func (o *step) start() {
+	switch {
+	case o.Cancel:
+		o.cancel()
+	case o.gateway.clusterVersion() < wire.Version6:
+		o.after(scoutPoll, func() {
+			if !o.Cancel {
+				o.start()
+			}
+		})
+	default:
+		shards := slices.Sorted(maps.Keys(o.pending))
+		count := uint32(len(shards))
+		o.fan = o.gateway.fanOutWide(len(o.Pattern), len(shards), func(i int) {
+			asked := o.stepFrom(o.progress.places[shards[i]])
+			asked.Request, asked.Max, asked.Bytes = partOf(o.identity()), max(o.Max, 1)/count, min(stepBytes/count, limits.BatchBytes)
+			o.ask(shards[i], &asked)
+		})
+	}
+}
+
+// partOf identifies a shard's part of a step. Attempt 0 would be turned away by the home of a wide bag.
+func partOf(r command.Request) command.Request {
+	r.Attempt = 1
+	return r
+}
+
+func (o *step) leave() {
+	if o.fan != nil {
+		o.fan.Stop()
+	}
+}
+
+// cancel is logged on every shard whose part is not known.
+func (o *step) cancel() {
+	if o.isUnsent() {
+		o.timeOut()
+		return
+	}
+	o.leave()
+	o.withdrawCalls()
+	o.closeParts(&command.Close{Request: partOf(o.identity()), Ending: command.Cancelled})
+}
+
+func (o *step) closeParts(ending *command.Close) {
+	for _, shard := range slices.Sorted(maps.Keys(o.pending)) {
+		o.ask(shard, ending)
+	}
+}
+
+func (o *step) ask(shard uint32, c command.Command) {
+	o.callWrite(shard, c, func(a *command.Answer) {
+		switch a.Outcome.Status {
+		case command.Done, command.None, command.Missed:
+			o.progress.hear(shard, a)
+		default:
+			o.failures[shard] = a.Outcome
+		}
+		if delete(o.pending, shard); len(o.pending) == 0 {
+			o.sumUp()
+		} else if o.fan != nil {
+			o.fan.Advance()
+		}
+	})
+}
+
+// sumUp passes a failure on only if no shard has changed anything. Otherwise the failed parts keep their places,
+// and the next step meets the failure again. A name must first be closed there, or a repeat would count more.
+func (o *step) sumUp() {
+	failed := slices.Sorted(maps.Keys(o.failures))
+	for _, shard := range failed {
+		switch failure := o.failures[shard]; {
+		case failure.Code == string(errcode.OutcomeUnknown):
+			o.conclude(shard, &failure)
+			return
+		case o.progress.count == 0:
+		case failure.Code == string(errcode.IDMismatch):
+			o.fail(errcode.New(errcode.OutcomeUnknown, "only some shards made this step: %s", failure.Message))
+			return
+		case o.Name != "" && failure.LeavesNameOpen():
+			o.pending[shard] = true
+			delete(o.failures, shard)
+		}
+	}
+	switch {
+	case len(o.pending) > 0:
+		o.closeParts(&command.Close{Request: partOf(o.namedIdentity()), Ending: command.Missed})
+	case len(failed) > 0 && o.progress.count == 0:
+		o.conclude(failed[0], new(o.failures[failed[0]]))
+	default:
+		o.reply(o.progress.reply())
+	}
+}
