@@ -64,7 +64,7 @@ func TestACancelEndsAnOpenMoveThatWaitsForItsTarget(t *testing.T) {
 }
 
 func TestARequeueWalksEveryCandidateShard(t *testing.T) {
-	r := newRig(t, wire.LatestVersion)
+	r := newRig(t, wire.Version5)
 	w, request := r.connect(1), wire.Request{Op: wire.OpRequeue, Pattern: encode(tuple.Int), Walk: true}
 	for shard := range r.placement.Shards {
 		w.send(request)

@@ -72,7 +72,7 @@ func (f *feed) anyPattern() []byte {
 	return encode(world.Pick[any](f.s.World, feedNames[0], feedNames[1], tuple.String), tuple.Int, world.Pick[any](f.s.World, tuple.Int, 0, 1))
 }
 
-// move keeps to one priority for a while, since rival moves wait for each other.
+// move keeps to one priority for a while, so that its batches change many tuples.
 func (f *feed) move(t *world.Task, c *client) {
 	request := wire.Request{Op: wire.OpMove, Space: f.s.space, Pattern: f.anyPattern(), Max: 9, ToPriority: new(uint8(f.s.Now() / (7 * time.Second) % 3))}
 	f.s.counts["watched tuples moved"] += int(c.do(t, request).Count)
