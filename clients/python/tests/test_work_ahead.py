@@ -2,10 +2,12 @@
 
 import ctypes
 import itertools
+import json
 import os
 import signal
 import threading
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
@@ -18,6 +20,8 @@ from shardline._transport.call import Call, ignore
 from support import eventually
 
 JOB = ("job", int)
+# A campaign's only slot works ahead only if it is asked to. This is as deep as any loop goes.
+AHEAD = {"ahead": 2048}
 
 
 def load(space, count):
@@ -37,7 +41,7 @@ def working(space, function, **options):
     """Run a loop on another thread, until it ends or the block does."""
     own = shardline.connect(space._client.target.addresses, space=space.name)
     with ThreadPoolExecutor() as threads, own:
-        loop = threads.submit(own.work, function, *JOB, **options)
+        loop = threads.submit(own.work, function, *JOB, **AHEAD | options)
         yield loop
     with suppress(shardline.Closed):
         loop.result()
@@ -73,16 +77,52 @@ def settles(proxy):
 
 def test_short_jobs_travel_in_batches(behind_proxy, proxy, space):
     load(space, 5000)
-    behind_proxy.work(note, *JOB, until_done=True)
+    behind_proxy.work(note, *JOB, until_done=True, **AHEAD)
     assert results(space) == list(range(5000))
     assert proxy.requests.qsize() < 2500
 
 
 @pytest.mark.parametrize("options", [{"ahead": 0}, {"tries": 1}, {"max_age": 60}])
 def test_working_ahead_can_be_off(behind_proxy, proxy, space, options):
-    load(space, 50)
-    behind_proxy.work(note, *JOB, until_done=True, **options)
+    load(space, 1001)
+    space.claim(*JOB)
+    behind_proxy.work(note, *JOB, limit=1000, **options)
     assert settles(proxy) == []
+
+
+def test_a_slot_works_ahead_once_it_has_company(behind_proxy, proxy, space):
+    load(space, 3001)
+    space.claim(*JOB)
+    behind_proxy.work(note, *JOB, limit=3000)
+    assert settles(proxy)
+
+
+@pytest.mark.parametrize("options", [{}, {"batch": 1}])
+def test_a_campaign_s_only_slot_stores_each_result_first(space, options):
+    url = f"http://{space._client.target.addresses[0]}/v1/spaces/{space.name}/count"
+
+    def dock(job):
+        with urllib.request.urlopen(url, b'{"pattern": ["result", {"any": "int"}]}') as answer:
+            (job[0] if options else job).out("result", json.load(answer)["waiting"])
+
+    load(space, 300)
+    space.work(dock, *JOB, until_done=True, **options)
+    assert results(space) == list(range(300))
+
+
+def test_a_job_that_is_taken_back_is_stopped(space, tmp_path):
+    def dock(job):
+        with suppress(FileExistsError):
+            (tmp_path / "hung").mkdir()
+            time.sleep(600)
+        note(job)
+
+    load(space, 1)
+    with working(space, dock, until_done=True, tries=1) as loop:
+        eventually((tmp_path / "hung").exists)
+        space.take_back(space.held(*JOB))
+        loop.result(timeout=60)
+    assert results(space) == [0]
 
 
 def test_ahead_limits_the_unstarted_jobs(behind_proxy, proxy, space):
@@ -166,7 +206,7 @@ def test_a_paused_worker_s_child_starts_no_stale_job(space, spawn):
                 print("awake")
             job.out("result", job.tuple[1], job.reads[0][1])
         space.out("version", 1)
-        space.work(dock, "job", int, reads=[("version", int)], until_done=True)
+        space.work(dock, "job", int, reads=[("version", int)], until_done=True, ahead=2048)
     """)
     paused = int(worker.stdout.readline())
     eventually(lambda: "T" in os.popen(f"ps -o stat= -p {paused}").read())
@@ -199,7 +239,7 @@ def test_a_job_may_take_the_one_behind_it(space):
         note(job)
 
     load(space, 3000)
-    space.work(dock, *JOB, until_done=True, tries=2)
+    space.work(dock, *JOB, until_done=True, tries=2, **AHEAD)
     assert results(space) == list(range(3000))
 
 
@@ -214,7 +254,7 @@ def test_a_job_s_own_calls_see_what_earlier_jobs_wrote(space):
 
     earlier = []
     load(space, 1000)
-    space.work(dock, *JOB, until_done=True)
+    space.work(dock, *JOB, until_done=True, **AHEAD)
     assert space.count("seen", True).waiting == 20
 
 
@@ -265,7 +305,7 @@ def test_reconnecting_loses_and_repeats_nothing(behind_proxy, proxy, space, tmp_
     replies, gate = itertools.count(), Gate(-1, tmp_path)
     proxy.on_reply = on_reply
     load(space, 1500)
-    behind_proxy.work(gate, *JOB, until_done=True)
+    behind_proxy.work(gate, *JOB, until_done=True, **AHEAD)
     assert results(space) == list(range(1500))
     assert proxy.connections > 1
 
@@ -342,7 +382,7 @@ def test_a_job_s_own_call_waits_for_a_result_that_is_held(space, look):
 
     space.out("licence")
     load(space, 2)
-    space.work(dock, *JOB, setup=lambda: __import__("pyarrow.parquet"), until_done=True)
+    space.work(dock, *JOB, setup=lambda: __import__("pyarrow.parquet"), until_done=True, **AHEAD)
     assert space.read("seen", bool) == ("seen", True)
 
 
@@ -356,7 +396,7 @@ def test_on_finish_hears_of_a_refusal_inside_a_batch(behind_proxy, proxy, space)
 
     heard, lost, proxy.answer = [], [], take_one_back
     load(space, 3000)
-    behind_proxy.work(note, *JOB, until_done=True, on_finish=heard.append)
+    behind_proxy.work(note, *JOB, until_done=True, on_finish=heard.append, **AHEAD)
     stored = sorted(finish.tuple[1] for finish in heard if finish.error is None)
     assert stored == results(space), "a refused finish was reported as stored"
     assert [type(finish.error) for finish in heard if finish.error] == [shardline.ClaimLost]
