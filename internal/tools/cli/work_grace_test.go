@@ -125,7 +125,7 @@ func eachSlotSeesItsResults(grace string) func(*shell) {
 		s.add(slices.Repeat([]string{"a"}, 30)...)
 		program := s.script(`unset SHARDLINE_GATE; ran=ran.$SHARDLINE_SLOT; touch $ran
 [ $(shardline count "('result', $SHARDLINE_SLOT)") -eq $(wc -l < $ran) ] && echo >> $ran && echo "('result', $SHARDLINE_SLOT)"`)
-		require.Contains(s, s.ok("work", jobs, "--until-done", "-j", "3", "--signal-grace", grace, "--", program), "30 jobs finished, 0 failed (0 parked), 0 handed back")
+		require.Contains(s, s.ok("work", jobs, "--until-done", "-j", "3", "--ahead", "0", "--signal-grace", grace, "--", program), "30 jobs finished, 0 failed (0 parked), 0 handed back")
 	}
 }
 

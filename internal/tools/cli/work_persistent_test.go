@@ -32,6 +32,9 @@ func (c child) arguments(start string, flags ...string) []string {
 
 func (c child) work(flags ...string) *process { return c.start(c.arguments("", flags...)...) }
 
+// workAhead is work for a slot that goes on at once, though it may be the only one.
+func (c child) workAhead(flags ...string) *process { return c.work(append(flags, "--ahead")...) }
+
 // add writes a job for each deed, numbered from 0.
 func (s *shell) add(deeds ...string) {
 	var lines strings.Builder
@@ -211,13 +214,13 @@ func flagsForResults(c child) {
 func childsReadsSeeEarlierResults(c child) {
 	c.ok("out", `("steps", 0)`)
 	c.add(slices.Concat(amid("ok"), slices.Repeat([]string{"step"}, 20), amid("ok"))...)
-	c.work("--until-done", "--read", `("steps", ?int)`, "--keep-max", "steps:1").exits(0)
+	c.workAhead("--until-done", "--read", `("steps", ?int)`, "--keep-max", "steps:1").exits(0)
 	c.prints(`("steps", 20)`, "scan", `("steps", ?)`)
 }
 
 func largeJob(c child) {
 	c.add(slices.Concat(amid(strings.Repeat("C", 1_000_000)), amid(strings.Repeat("N", 1_000_000)))...)
-	require.Contains(c, c.work("--until-done").exits(0), "6002 jobs finished, 0 failed")
+	require.Contains(c, c.workAhead("--until-done").exits(0), "6002 jobs finished, 0 failed")
 }
 
 func largeResults(c child) {
@@ -299,7 +302,7 @@ func drains(c child) {
 
 func heldEndingsGoBack(c child) {
 	c.add("hold", "hold and fail", "hold", "wait")
-	worker := c.work("--signal-grace", "1h")
+	worker := c.workAhead("--signal-grace", "1h")
 	c.awaitFile("waiting")
 	require.Contains(c, worker.signal(syscall.SIGTERM).exits(0), "4 handed back")
 	c.isUntouched(4)
@@ -307,7 +310,7 @@ func heldEndingsGoBack(c child) {
 
 func slowJobKeepsNoOthers(c child) {
 	c.add(amid("wait")...)
-	worker := c.work("--until-done")
+	worker := c.workAhead("--until-done")
 	c.awaitFile("waiting")
 	c.untilPrints(`"claimed":1,`, "count", jobs, "--json")
 	c.write("go", "")
@@ -320,13 +323,13 @@ func slowJobKeepsNoOthers(c child) {
 
 func childFindsQueuedJobs(c child) {
 	c.add(amid("take the next")...)
-	require.Contains(c, c.work("--until-done").exits(0), "3000 jobs finished, 0 failed")
+	require.Contains(c, c.workAhead("--until-done").exits(0), "3000 jobs finished, 0 failed")
 	c.counts(`("result", 1001)`, 0, 0, 0)
 }
 
 func childSeesEarlierResults(c child) {
 	c.add(slices.Concat(amid("look"), []string{"look and hold", "look and hold"}, amid("look"))...)
-	c.work("--until-done", "--signal-grace", "500ms").exits(0)
+	c.workAhead("--until-done", "--signal-grace", "500ms").exits(0)
 	c.prints(strings.TrimSpace(strings.Repeat("(\"missed\", 0)\n", 4)), "scan", `("missed", ?int)`)
 }
 
