@@ -57,7 +57,7 @@ and 1,024 launches took seconds. A signal to the program's ID alone reached none
 
 ## A witness that never runs
 
-Commit b5bf5571 tried a witness again, on Linux, for scripts. It was [taken out](open/928-group-signal-stores-half-a-job.md). It differs from the old one in four ways:
+Commit b5bf5571 tried a witness again, on Linux, for scripts. It was [taken out](bugs/928-group-signal-stores-half-a-job.md). It differs from the old one in four ways:
 
 - It is traced by the worker, and so stops before its first instruction. It needs no descriptor and almost no memory. The program is not traced.
 - Signals stay pending in it, and `PTRACE_PEEKSIGINFO` names their senders. That tells a scheduler from a script's own `kill 0`, so the job can go back at once, whether or not the worker is ever signalled.

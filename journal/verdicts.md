@@ -95,3 +95,5 @@ with an error, but from other workers than expected. The only wrong verdicts wer
 - In a fleet, bad jobs that a broken worker had passed over can lose their evidence when its marks are refuted. If they are then last, the workers end with an error.
 - Marks need cluster version 3. Before it, a worker knows only the jobs that it has failed itself.
 - A Python loop whose jobs run in a pool of processes does not see their failures. It ends with an error only if its last 8 new jobs are all parked, or its last 3 and 7 more of their bag after them.
+
+[Only a sound process blames a job](sound-processes.md) has the rules that come before these verdicts.

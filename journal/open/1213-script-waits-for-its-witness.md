@@ -1,6 +1,6 @@
 # 1213 and 1216. What a witness in the group costs
 
-Both come from the fix of [928](928-group-signal-stores-half-a-job.md), which stays because a wrong result is worse. These ways out were argued, and not built.
+Both come from the fix of [928](../bugs/928-group-signal-stores-half-a-job.md), which stays because a wrong result is worse. These ways out were argued, and not built.
 
 **1213.** A script that waits until it is alone in its group never ends. A signal to a group reaches only its members, and `pgrep -g` lists every member, so any witness has this.
 

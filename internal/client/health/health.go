@@ -89,6 +89,7 @@ type Record struct {
 	longestRun       time.Duration
 	streak           streak
 	evidence
+	retries
 }
 
 // streak is what has happened since the worker last finished a job.
@@ -131,6 +132,7 @@ func (r *Record) Finished(s Success) {
 		}
 	}
 	r.runs++
+	r.finished++
 	r.provenRuns, r.longestRun, r.streak = r.runs, max(r.longestRun, s.Took), streak{}
 }
 
@@ -264,11 +266,15 @@ func (r *Record) observe(c *Census, times int) (stalled bool) {
 		s.progressAt = c.At
 	}
 	s.unfinished = unfinished
-	maxWait := provenTimeout
+	return r.isAlone(c, times) || c.At.Sub(s.progressAt) >= r.patience()
+}
+
+// patience is how long other workers may go without finishing a job before this one stops counting on them.
+func (r *Record) patience() time.Duration {
 	if r.provenRuns == 0 {
-		maxWait = unprovenTimeout
+		return max(unprovenTimeout, 2*r.longestRun)
 	}
-	return r.isAlone(c, times) || c.At.Sub(s.progressAt) >= max(maxWait, 2*r.longestRun)
+	return max(provenTimeout, 2*r.longestRun)
 }
 
 func (r *Record) isAlone(c *Census, times int) bool {

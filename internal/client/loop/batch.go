@@ -197,6 +197,9 @@ func firstParts(jobs []*claimed.Job) (parts [][]*claimed.Job) {
 
 // runPart ends the claims of some jobs, and adds the others to the parts.
 func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error) {
+	if b.leavesToOthers(jobs[0]) { // A job that has failed is a part by itself.
+		return verdict, b.leaveToOthers(jobs[0])
+	}
 	switch err := b.beforeAged(func(ctx context.Context) error { return b.ready(ctx, jobs) }); {
 	case errors.Is(err, errReadsWait):
 		b.unready = append(b.unready, jobs...)
@@ -216,7 +219,7 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 	if run.took = clock() - run.started; err != nil {
 		b.meter.waste(run.took)
 		switch isRepeated := errors.Is(err, ErrRunAgain); {
-		case len(jobs) > 1 && (isRepeated || b.isChargeable(err)) && b.discardValues(jobs) != nil:
+		case (isRepeated || len(jobs) > 1 && b.isChargeable(err)) && b.discardValues(jobs) != nil:
 			b.ahead.handBack(jobs...)
 			return verdict, nil
 		case isRepeated:

@@ -116,6 +116,10 @@ func (c *chain) makeReady() bool {
 		c.fault = c.returnUnstarted(c.job)
 		return false
 	}
+	if c.leavesToOthers(c.job) {
+		c.fault = c.leaveToOthers(c.job)
+		return false
+	}
 	if err := c.beforeAged(c.awaitAdmission); err != nil {
 		c.fault = c.giveUp(c.job, err)
 		return false

@@ -74,7 +74,13 @@ func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdi
 	if !verdict.CostsTry {
 		return verdict, l.passOver(claim, cause, verdict)
 	}
-	return verdict, l.failAfterGrace(claim, run, cause, l.delay(max(l.backOff(claim), verdict.Delay)))
+	return verdict, l.countTry(claim, run, cause, verdict.Delay)
+}
+
+// countTry fails a job, and delays its next try for at least this long.
+func (l *loop) countTry(claim *claimed.Job, run jobRun, cause error, delay time.Duration) error {
+	l.health.Charged(hashJob(claim.Tuple), claim.Failures+1)
+	return l.failAfterGrace(claim, run, cause, l.delay(max(l.backOff(claim), delay)))
 }
 
 // endPanicked ends the claim of a job whose panic will end the loop, so that no streak can form. A worker that has done no

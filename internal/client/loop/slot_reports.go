@@ -70,37 +70,37 @@ func (l *loop) startSlotReports() (stop func()) {
 	return func() { cancel(); reporter.Wait() }
 }
 
-// reportSlots reports nothing of a loop that ends at once.
+// reportSlots makes its first report at once, so that other workers know where a retry can go.
 func (l *loop) reportSlots(reporting context.Context) {
-	report, busy, idle, samples := wire.SlotReport{Loop: rand.Uint32(), IsFirst: true}, 0, 0.0, 0
+	report, busy, idle, samples := wire.SlotReport{Loop: rand.Uint32()}, 0, 0.0, 0
 	send := func(patience context.Context, report wire.SlotReport, limit time.Duration) {
 		ctx, cancel := context.WithTimeout(patience, limit)
 		defer cancel()
-		_, _ = l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpPing, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)}) // it is only for display
+		_, _ = l.space.callAtOnce(ctx, &wire.Request{Op: wire.OpPing, Pattern: l.jobs.Encoded, Body: wire.Append(nil, &report)}) // the next report makes up for a lost one
 	}
 	var toldBusy float64
-	var toldAt, toldRunning time.Duration
+	var toldRunning time.Duration
+	toldAt, isFirst := clock(), true
+	send(reporting, wire.SlotReport{Loop: report.Loop, IsFirst: true, Slots: l.idleSlots(0)}, samplesInReport*sampleEvery)
 	for pace.Sleep(reporting, sampleEvery) {
 		nowBusy, running := l.meter.sample()
 		busy, idle, samples = busy+nowBusy, idle+l.idleSlots(nowBusy), samples+1
 		// The node of a new connection has yet to hear of the loop.
 		age := l.space.Session.ConnectionAge()
-		hasMoved := !report.IsFirst && age > 0 && age < clock()-toldAt
-		if hasMoved || samples == samplesInReport || report.IsFirst && samples == samplesInFirstReport {
+		hasMoved := age > 0 && age < clock()-toldAt
+		if hasMoved || samples == samplesInReport || isFirst && samples == samplesInFirstReport {
 			report.Busy, report.RunningMillis = float64(busy)/float64(samples), delayMillis(running)
 			report.Slots = report.Busy + idle/float64(samples)
 			change := math.Abs(report.Busy-toldBusy) + float64(l.meter.wasted.Load())/float64(samplesInReport*sampleEvery)
 			hasChanged := change >= notableShare*float64(l.Slots) || (running-toldRunning).Abs() >= notableAge*time.Duration(l.Slots)
-			if report.IsFirst || hasMoved || hasChanged || clock()-toldAt >= longestSilence {
+			if isFirst || hasMoved || hasChanged || clock()-toldAt >= longestSilence {
 				report.WastedMillis = delayMillis(time.Duration(l.meter.wasted.Swap(0)))
 				toldBusy, toldRunning, toldAt = report.Busy, running, clock()
 				send(reporting, report, samplesInReport*sampleEvery)
 			}
-			report.IsFirst, busy, idle, samples = false, 0, 0, 0
+			isFirst, busy, idle, samples = false, 0, 0, 0
 		}
 	}
-	if !report.IsFirst {
-		wasted := time.Duration(l.meter.wasted.Load())
-		send(l.ending, wire.SlotReport{Loop: report.Loop, IsLast: true, WastedMillis: delayMillis(wasted)}, lastReportWait)
-	}
+	wasted := time.Duration(l.meter.wasted.Load())
+	send(l.ending, wire.SlotReport{Loop: report.Loop, IsLast: true, WastedMillis: delayMillis(wasted)}, lastReportWait)
 }

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
 
@@ -17,8 +18,15 @@ func hashJob(job []any) uint64 {
 	return maphash.Bytes(jobSeed, encoded)
 }
 
-// chargeInSlot is charge, except that a failure costs nothing if its slot seems to be at fault.
+// chargeInSlot is charge, except that a failure costs nothing if its process or its slot seems to be at fault.
 func (l *loop) chargeInSlot(claim *claimed.Job, slot int, run jobRun, cause error) (health.Verdict, error) {
+	if unblamed, ok := errors.AsType[unblamedError](cause); ok {
+		l.report(claim, JobReleased, unblamed.error)
+		return health.Verdict{}, l.returnUnstarted(claim)
+	}
+	if _, ok := errors.AsType[elsewhereError](cause); ok {
+		return health.Verdict{}, l.countTry(claim, run, cause, 0)
+	}
 	verdict, doubted := l.slotHealth.Failed(slot, run.took, hashJob(claim.Tuple))
 	if !doubted {
 		return l.charge(claim, run, cause)

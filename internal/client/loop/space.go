@@ -18,13 +18,16 @@ type Space struct {
 	Name    string
 	// pipelines belong to the loops that work ahead on this connection.
 	pipelines *pipelineSet
+	listing   *listing
 }
 
 // NewSpace returns the first space of a connection.
-func NewSpace(s *session.Session, name string) *Space { return &Space{s, name, new(pipelineSet)} }
+func NewSpace(s *session.Session, name string) *Space {
+	return &Space{s, name, new(pipelineSet), new(listing)}
+}
 
 // Other returns another space on the same connection.
-func (s *Space) Other(name string) *Space { return &Space{s.Session, name, s.pipelines} }
+func (s *Space) Other(name string) *Space { return &Space{s.Session, name, s.pipelines, s.listing} }
 
 // Call runs a request on the space, and leaves the space's ID in it. A later page or batch brings the first
 // one's ID, so that it fails if the space was emptied meanwhile.

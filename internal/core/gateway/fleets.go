@@ -13,7 +13,7 @@ import (
 
 // A gateway keeps running sums of what its workers report, so showing them costs the same for any number of workers.
 
-// Reports are only for display, so those beyond these bounds are left out.
+// Reports only serve displays and the choice of a worker for a retry, so those beyond these bounds are left out.
 const mostFleets, mostLoopsOfClient, fleetPatternBytes = 256, 256, 512
 
 // A loop reports every 70 s or sooner, so one that has not for frozenAfter does no work.

@@ -97,17 +97,6 @@ func TestDroppedJobsDoNotShowThatAWorkerIsBroken(t *testing.T) {
 	}})
 }
 
-func TestAResultThatIsStillToComeIsNotLost(t *testing.T) {
-	forgetsWait := func(before string) func(*shell) {
-		return func(s *shell) {
-			s.add("a")
-			s.start("work", jobs, "--until-done", "--tries", "1", "--", s.script(before+`(sleep 600; echo "('result', $2)") &`)).exits(5)
-			require.Contains(s, s.ok("parked", "list", jobs), "could still print results")
-		}
-	}
-	runAll(t, map[string]func(*shell){"a forgotten wait": forgetsWait(""), "after another result": forgetsWait(`echo "('result', -1)"; `)})
-}
-
 func TestEmptyingASpaceDoesNotFinishItsCampaign(t *testing.T) {
 	runAll(t, map[string]func(*shell){"space empty": func(s *shell) {
 		s.add("a")

@@ -70,7 +70,7 @@ func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfte
 	case errors.Is(err, shardline.ErrNoJobs):
 		flags.explain(cmd, pattern, true)
 		return withNoJobsExit(err)
-	case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, shardline.ErrJobsLeft):
+	case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, shardline.ErrJobsLeft) || errors.Is(err, worker.ErrBackground):
 		err = exitError{exitFailed, err}
 	case errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit):
 		err = nil

@@ -16,6 +16,14 @@ func TestASignalToAProgramsGroup(t *testing.T) {
 		"SIGTERM":                        groupSignalHandsBack(),
 		"SIGTERM, ahead":                 groupSignalHandsBack("--ahead"),
 		"SIGTERM, to a persistent child": groupSignalReplacesAChild,
+		"SIGTERM, under a tight limit on processes": func(s *shell) {
+			s.add("a")
+			program := s.script(trapsAndWaits)
+			// The limit is wide enough for one program, but not for all the slots.
+			worker := s.command("bash", "-c", `ulimit -u 7000 && exec shardline "$@"`, "bash", "work", jobs, "--until-done", "--jobs", "1000", "--", program).start()
+			s.signalGroup("TERM")
+			require.Contains(s, worker.exits(0), "1 job finished, 0 failed (0 parked), 1 handed back")
+		},
 		"another signal is harmless": func(s *shell) {
 			s.add("a")
 			worker := s.start("work", jobs, "--until-done", "--", s.script(`trap 'exit 0' USR1; echo $$ > group; while :; do sleep 0.02; done`))
@@ -80,12 +88,15 @@ echo '{"type": "done", "n": 1, "outs": [["result", '$part']]}' >&3; read job <&3
 	s.prints(`("result", 2)`, "scan", childResults)
 }
 
+// trapsAndWaits ends with half its results if its first run is stopped.
+const trapsAndWaits = `trap 'exit 0' TERM; echo '("result", 1)'
+[ -e group ] || { echo $$ > group; while :; do sleep 0.02; done; }; echo '("result", 2)'`
+
 // groupSignalHandsBack never signals the worker, so only the job's second run may count.
 func groupSignalHandsBack(flags ...string) func(*shell) {
 	return func(s *shell) {
 		s.add("a")
-		program := s.script(`trap 'exit 0' TERM; echo '("result", 1)'
-[ -e group ] || { echo $$ > group; while :; do sleep 0.02; done; }; echo '("result", 2)'`)
+		program := s.script(trapsAndWaits)
 		worker := s.start(append(append([]string{"work", jobs, "--until-done", "--tries", "1"}, flags...), "--", program)...)
 		s.signalGroup("TERM")
 		require.Contains(s, worker.exits(0), "1 job finished, 0 failed (0 parked), 1 handed back")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tinylib/msgp/msgp"
@@ -41,6 +42,9 @@ func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]lo
 	} else {
 		err = w.errorOf(s, m)
 	}
+	if isJobsFailure(err) && !c.noteFailure(len(jobs)) {
+		return nil, w.runAgainInNewChild(c, jobs, err)
+	}
 	if _, isCrash := errors.AsType[*jobFailure](err); (isCrash || m != nil && m.Type == "fail") && len(jobs) > (w.Loop.Batches.Size+1)/2 {
 		cause, _, _ := strings.Cut(err.Error(), "\n")
 		_, _ = fmt.Fprintf(w.Log, "shardline: a batch of %d jobs failed, and is run again in halves: %s\n", len(jobs), cause)
@@ -48,6 +52,11 @@ func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]lo
 	if err != nil {
 		return nil, err
 	}
+	// A child that fails jobs one by one shows that it is sound by finishing any of them.
+	if c.hasJustFailed && !slices.ContainsFunc(said, func(j batchJob) bool { return !isJobsFailure(j.failure) }) {
+		return nil, w.runAgainInNewChild(c, jobs, said[0].failure)
+	}
+	c.hasJustFailed = said[len(said)-1].failure != nil
 	answers := make([]loop.Answer, len(jobs))
 	for i, job := range jobs {
 		if answers[i].Err = said[i].failure; said[i].failure == nil {
@@ -59,8 +68,8 @@ func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]lo
 
 // awaitBatch takes in the messages about the last batch's jobs, and returns the answer to the batch itself.
 func (w *worker) awaitBatch(ctx context.Context, c *child, jobs []batchJob) (*workmsg.Message, error) {
-	for n, deadline := c.sent-int64(len(jobs)), deadlineAfter(w.TimeLimit); ; {
-		m, err := c.receive(ctx, deadline)
+	for n, limit := c.sent-int64(len(jobs)), w.clock.countDown(w.TimeLimit); ; {
+		m, err := c.receiveWithin(ctx, limit)
 		switch {
 		case errors.Is(err, errLate):
 			err = timeLimit(w.TimeLimit)

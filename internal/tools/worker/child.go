@@ -50,11 +50,13 @@ type child struct {
 
 	witness witness.Witness
 	// dismissWitness may be called many times. isWitnessAsked holds for all that has been read from the socket.
-	dismissWitness func() syscall.Signal
+	dismissWitness func() string
 	isWitnessAsked bool
 
 	// mayQueue is the child's word that it follows start_by_ms, and isLeaving that it takes no more jobs.
 	mayQueue, isLeaving bool
+	// hasJustFailed is set if the child's last run has failed. A retired child only answers the jobs that it has been sent; see blame.go.
+	hasJustFailed, isRetired bool
 	// sent and answered are the numbers of the last such jobs. queued counts those that the loop has yet to call the handler for.
 	sent, answered, queued int64
 	// lastUnqueued is the number of the last job that was sent without a time to start by.
@@ -71,7 +73,7 @@ type child struct {
 	listeners []chan struct{}
 }
 
-func (w *worker) startChild(slot int, isWitnessed bool) (*child, error) {
+func (w *worker) startChild(slot int) (*child, error) {
 	own, other, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -79,7 +81,8 @@ func (w *worker) startChild(slot int, isWitnessed bool) (*child, error) {
 	defer other.Close()
 	life, terminate := context.WithCancel(context.Background())
 	c := &child{socket: own, terminate: terminate, exited: make(chan struct{}), gone: make(chan struct{})}
-	cmd, log := w.command(life, slot, nil), w.Log
+	cmd, scratch := w.command(life, slot, nil)
+	log := w.Log
 	if w.Loop.Record {
 		cmd.Env = append(cmd.Env, "SHARDLINE_RECORDING=1")
 	} else if w.Launcher != nil {
@@ -94,11 +97,12 @@ func (w *worker) startChild(slot int, isWitnessed bool) (*child, error) {
 		if log == io.Discard {
 			cmd.Stderr = os.Stderr
 		}
-		started, c.witness, err = w.startProgram(cmd, c.output, isWitnessed)
+		started, c.witness, err = w.startProgram(cmd, c.output)
 	}
 	if err != nil {
 		terminate()
 		c.socket.close()
+		process.RemoveScratch(scratch)
 		return nil, err
 	}
 	c.pid, c.dismissWitness = cmd.Process.Pid, sync.OnceValue(c.witness.Dismiss)
@@ -109,6 +113,7 @@ func (w *worker) startChild(slot int, isWitnessed bool) (*child, error) {
 		c.socket.wake()
 		c.dismissWitness()
 		started.End(life.Err() != nil || !c.state.Success())
+		process.RemoveScratch(scratch)
 		close(c.gone)
 	}()
 	return c, nil
@@ -124,7 +129,7 @@ func isClosed(channel <-chan struct{}) bool {
 }
 
 // takesJobs reports whether the child is still there for another job.
-func (c *child) takesJobs() bool { return !c.isLeaving && !isClosed(c.exited) }
+func (c *child) takesJobs() bool { return !c.isLeaving && !c.isRetired && !isClosed(c.exited) }
 
 // isWriting reports whether the socket has yet to take some of what was sent.
 func (c *child) isWriting() bool { return c.writing != nil && !isClosed(c.writing) }
@@ -221,6 +226,15 @@ func (c *child) receive(ctx context.Context, deadline time.Time) (*workmsg.Messa
 			return nil, err
 		}
 		if m, err := c.next(); m != nil || err != nil {
+			return m, err
+		}
+	}
+}
+
+// receiveWithin is receive for a limit that a suspension of the worker extends.
+func (c *child) receiveWithin(ctx context.Context, limit countdown) (*workmsg.Message, error) {
+	for {
+		if m, err := c.receive(ctx, limit.deadline()); !errors.Is(err, errLate) || limit.isUp() {
 			return m, err
 		}
 	}

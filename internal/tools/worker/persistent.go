@@ -15,7 +15,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/workmsg"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/worker/process"
-	"github.com/shardline/shardline/internal/tools/worker/witness"
 )
 
 // This file is the worker's side of docs/reference/persistent.md.
@@ -36,15 +35,12 @@ func (w *worker) provideChild(ctx context.Context, s *slot) error {
 		}
 		s.dismissChild(process.KillGrace)
 	}
-	c, err := w.startChild(s.inLoop.Load().Index, w.hasWitnesses)
-	if errors.Is(err, witness.ErrNotStarted) {
-		c, err = w.startChild(s.inLoop.Load().Index, false)
-	}
+	c, err := w.startChild(s.inLoop.Load().Index)
 	if err != nil {
 		return err
 	}
 	s.child.Store(c)
-	m, err := c.receive(ctx, deadlineAfter(w.StartLimit))
+	m, err := c.receiveWithin(ctx, w.clock.countDown(w.StartLimit))
 	switch {
 	case err == nil && m.Type == "ready" && w.Loop.Batches.Size > 0 && !m.Batch:
 		err = errors.New("with --batch, its ready must say batch")
@@ -64,13 +60,6 @@ func (w *worker) provideChild(ctx context.Context, s *slot) error {
 		return c.brokenStart(fmt.Sprintf("has not said in %v that it is ready", w.StartLimit))
 	}
 	return breach(err)
-}
-
-func deadlineAfter(limit time.Duration) (deadline time.Time) {
-	if limit > 0 {
-		deadline = time.Now().Add(limit)
-	}
-	return deadline
 }
 
 func (c *child) brokenStart(what string) error {
@@ -109,9 +98,12 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 	n := s.send(c, job)
 	m, err := w.awaitAnswer(ctx, s, n)
 	if err != nil {
-		return nil, w.endWithoutAnswer(ctx, s, n, 1, err)
+		return nil, c.unlessUnsound(w.endWithoutAnswer(ctx, s, n, 1, err))
 	}
 	if err := w.errorOf(s, m); err != nil {
+		return nil, c.unlessUnsound(err)
+	}
+	if err := c.unlessFinal(ctx, m.Error); err != nil {
 		return nil, err
 	}
 	f := w.finishOfAnswer(job, readAnswer(m))
@@ -130,7 +122,7 @@ func (w *worker) errorOf(s *slot, m *workmsg.Message) error {
 		s.inLoop.Load().Defer()
 	}
 	if c := s.child.Load(); m.Type == "done" || m.Type == "fail" {
-		if signal := c.outsideStop(); signal != 0 { // Its later answers would have no witness.
+		if signal := c.outsideStop(); signal != "" { // Its later answers would have no witness.
 			c.isLeaving = true
 			s.unqueue()
 			if s.inLoop.Load().Defer(); m.Type == "done" {
@@ -154,7 +146,7 @@ func failureOf(m *workmsg.Message) error {
 	if errcode.Code(m.Code) == errcode.TooLarge {
 		return errcode.New(errcode.TooLarge, "%s", m.Error)
 	}
-	return errors.New(cmp.Or(m.Error, "its child gave no reason"))
+	return failAnswer(cmp.Or(m.Error, "its child gave no reason"))
 }
 
 // send gives the child a job, unless that was queued, and queues further ones. It returns the job's number.
@@ -183,9 +175,10 @@ func (s *slot) unqueue() {
 
 // awaitAnswer returns the done, fail, release or skip of job n.
 func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Message, error) {
-	c, limit := s.child.Load(), deadlineAfter(w.TimeLimit)
+	c, limit := s.child.Load(), w.clock.countDown(w.TimeLimit)
 	for {
-		deadline, queueExpiresFirst := limit, c.queued > 0 && (limit.IsZero() || c.startBy.Before(limit))
+		deadline := limit.deadline()
+		queueExpiresFirst := c.queued > 0 && (deadline.IsZero() || c.startBy.Before(deadline))
 		if queueExpiresFirst {
 			deadline = c.startBy
 		}
@@ -193,6 +186,8 @@ func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Me
 		switch {
 		case errors.Is(err, errLate) && queueExpiresFirst:
 			s.unqueue()
+			continue
+		case errors.Is(err, errLate) && !limit.isUp():
 			continue
 		case errors.Is(err, errLate):
 			return nil, timeLimit(w.TimeLimit)
@@ -211,10 +206,13 @@ func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Me
 			s.unqueue()
 		}
 		// An earlier answer is for a job that has been handed back.
-		if m.N == n {
+		switch {
+		case m.N == n:
 			return m, nil
-		} else if m.Last {
+		case m.Last:
 			return nil, loop.ErrNotStarted
+		case m.Type == "fail":
+			c.hasJustFailed = true
 		}
 	}
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os/exec"
+	"os"
 	"syscall"
-	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/loop"
@@ -17,7 +15,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/tools/worker/process"
-	"github.com/shardline/shardline/internal/tools/worker/witness"
 )
 
 // ClaimVariable has the ID of a program's claim, under which it puts large values.
@@ -26,10 +23,7 @@ const ClaimVariable = "SHARDLINE_CLAIM"
 // runProgram is the handler that runs the program on one job, and turns its output into effects.
 func (w *worker) runProgram(ctx context.Context, _ []any) (loop.Results, error) {
 	job, _ := loop.JobOf(ctx)
-	made, err := w.run(ctx, w.hasWitnesses)
-	if errors.Is(err, witness.ErrNotStarted) {
-		made, err = w.run(ctx, false)
-	}
+	made, err := w.run(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +36,7 @@ func (w *worker) runProgram(ctx context.Context, _ []any) (loop.Results, error) 
 }
 
 // run runs the program in a session that does not outlive it, and returns its results.
-func (w *worker) run(working context.Context, isWitnessed bool) (made []shardline.Tuple, err error) {
+func (w *worker) run(working context.Context) (made []shardline.Tuple, err error) {
 	ctx, cancel := context.WithCancelCause(working)
 	defer cancel(nil)
 	job, slot := loop.JobOf(ctx)
@@ -54,44 +48,58 @@ func (w *worker) run(working context.Context, isWitnessed bool) (made []shardlin
 	if err != nil {
 		return nil, err
 	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, loop.Abort(err)
+	}
+	defer reader.Close()
+	defer writer.Close()
 	stderr, err := process.NewErrorOutput(w.Log)
 	if err != nil {
 		return nil, loop.Abort(err)
 	}
-	stdout := &cappedOutput{stop: cancel}
-	cmd := w.command(ctx, slot, arguments)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, fmt.Sprint("SHARDLINE_FAILURES=", job.Failures), ClaimVariable+"="+job.Handle().String()), stdout, stderr.Pipe
+	cmd, scratch := w.command(ctx, slot, arguments)
+	defer process.RemoveScratch(scratch)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, fmt.Sprint("SHARDLINE_FAILURES=", job.Failures), ClaimVariable+"="+job.Handle().String()), writer, stderr.Pipe
 	cmd.Env = append(cmd.Env, spaceVariable+job.Terms.SpaceName)
-	started, itsWitness, err := w.startProgram(cmd, stderr, isWitnessed)
-	switch {
+	started, itsWitness, err := w.startProgram(cmd, stderr)
+	switch _ = writer.Close(); {
 	case errors.Is(err, syscall.E2BIG):
 		return nil, errors.New("its fields are too long to be a program's arguments")
 	case err != nil:
 		return nil, loop.Abort(err)
 	}
+	stdout, outputEnded := &cappedOutput{stop: cancel}, make(chan struct{})
+	go func() {
+		defer close(outputEnded)
+		_, _ = process.Copy(stdout, reader) // Only closing the pipe makes this fail.
+	}()
 	if w.TimeLimit > 0 { // a burst of starts can take seconds, which are not the program's
-		timer := time.AfterFunc(w.TimeLimit, func() {
-			if !started.HasExited() { // The worker may have been suspended.
+		limit := w.clock.countDown(w.TimeLimit)
+		go func() {
+			if limit.await(ctx) && (!started.HasExited() || w.Background == WaitForBackground && !isClosed(outputEnded)) {
 				cancel(timeLimit(w.TimeLimit))
 			}
-		})
-		defer timer.Stop()
+		}()
 	}
 	err = cmd.Wait()
+	hasBackground := err == nil && !w.awaitOutput(ctx, outputEnded)
+	_ = reader.Close()
+	<-outputEnded
 	outsideStop := itsWitness.Dismiss()
 	// A program that traps a signal may exit with any code, so what it printed counts only if nobody has stopped it.
 	stop := context.Cause(ctx)
 	if stop == nil {
 		w.slots[slot].inLoop.Load().Defer()
 	}
-	started.End(err != nil || stop != nil || outsideStop != 0)
+	started.End(err != nil || stop != nil || outsideStop != "" || hasBackground)
 	switch {
 	case stop != nil:
 		err = stop
-	case outsideStop != 0 && (err == nil || errors.Is(err, exec.ErrWaitDelay)):
+	case outsideStop != "" && err == nil:
 		err = stoppedFromOutside(outsideStop)
-	case errors.Is(err, exec.ErrWaitDelay):
-		err = errors.New("it ended while a process that it started could still print results; wait for that, or send its output to /dev/null")
+	case hasBackground && w.Background == "":
+		return nil, loop.Abort(ErrBackground)
 	case err == nil:
 		made, err = w.Results.Read(fields, stdout.text)
 	}
@@ -136,6 +144,3 @@ func (o *cappedOutput) Write(b []byte) (int, error) {
 	}
 	return len(b), nil
 }
-
-// ReadFrom is what package exec calls with the program's pipe.
-func (o *cappedOutput) ReadFrom(pipe io.Reader) (int64, error) { return process.Copy(o, pipe) }

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -22,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/cores"
 	"github.com/shardline/shardline/internal/tools/worker/process"
 	"github.com/shardline/shardline/internal/tools/worker/results"
 )
@@ -52,6 +52,7 @@ type Config struct {
 	Schedule wire.Schedule
 	// TimeLimit bounds one job, and StartLimit the start of a persistent child. 0 is no limit.
 	TimeLimit, StartLimit time.Duration
+	Background            Background
 	// Log gets the programs' error output and a line for each job that did not finish, unless there is a Launcher.
 	Log      io.Writer
 	Launcher *Launcher
@@ -74,8 +75,10 @@ type worker struct {
 	hasAnswer  atomic.Bool
 	unreadJobs atomic.Int64
 
-	hasWitnesses    bool
-	unwitnessedOnce sync.Once
+	// gpuEnvs has the variables for each of the GPUs.
+	gpuEnvs       [][]string
+	clock         awakeClock
+	noScratchOnce sync.Once
 
 	mu     sync.Mutex
 	totals Totals
@@ -97,6 +100,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	connection, space := session.Of(client)
 	c.Env = append(slices.Clip(c.Env), client.ClusterEnv(), spaceVariable+strings.Join(c.Loop.Spaces, ","))
 	c.Loop.HasUnseenReads = !c.Persistent
+	c.Env = append(c.Env, threadEnv(cores.Count(), c.Loop.Slots)...)
 	w := &worker{Config: c, slots: make([]slot, c.Loop.Slots)}
 	for _, name := range c.Loop.Spaces {
 		w.clients = append(w.clients, client.Space(name))
@@ -104,10 +108,12 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	if w.path, err = exec.LookPath(c.Command[0]); err != nil {
 		return totals, err
 	}
-	if w.GPUs, err = resolveGPUs(c.GPUs); err != nil {
+	if w.gpuEnvs, err = gpuEnvs(c.GPUs); err != nil {
 		return totals, err
 	}
-	w.hasWitnesses = w.wantsWitnesses()
+	ticking, stopClock := context.WithCancel(context.Background())
+	defer stopClock()
+	go w.clock.run(ticking)
 	if w.guard, err = process.StartGuard(c.GuardCommand); err != nil {
 		return totals, err
 	}
@@ -175,25 +181,21 @@ func (w *worker) awaitVisible(ctx context.Context, q gate.Question) error {
 	return nil
 }
 
-// command returns the program of a slot, which is stopped when ctx ends.
-func (w *worker) command(ctx context.Context, slot int, arguments []string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, w.path, slices.Concat(w.Command[1:], arguments)...)
+// command returns the program of a slot, which is stopped when ctx ends. The caller removes its scratch folder.
+func (w *worker) command(ctx context.Context, slot int, arguments []string) (cmd *exec.Cmd, scratch string) {
+	scratch, err := w.guard.NewScratch()
+	if err != nil { // Many programs need none.
+		w.noScratchOnce.Do(func() {
+			_, _ = fmt.Fprintf(w.Log, "shardline: $%s does not exist; set TMPDIR to a folder with room: %v\n", process.ScratchVariable, err)
+		})
+	}
+	cmd = exec.CommandContext(ctx, w.path, slices.Concat(w.Command[1:], arguments)...)
 	cmd.Args[0] = w.Command[0]
-	cmd.Env = append(slices.Clip(w.Env), fmt.Sprint("SHARDLINE_SLOT=", slot), w.gate.Env(slot))
-	if len(w.GPUs) > 0 {
-		cmd.Env = append(cmd.Env, visibleDevices+"="+w.GPUs[slot%len(w.GPUs)])
+	cmd.Env = append(slices.Clip(w.Env), fmt.Sprint("SHARDLINE_SLOT=", slot), w.gate.Env(slot), process.ScratchVariable+"="+scratch)
+	if len(w.gpuEnvs) > 0 {
+		cmd.Env = append(cmd.Env, w.gpuEnvs[slot%len(w.gpuEnvs)]...)
 	}
-	return cmd
-}
-
-// start runs a command, which is the only one to write to output from then on.
-func (w *worker) start(cmd *exec.Cmd, output *process.ErrorOutput) (*process.Session, error) {
-	defer output.Pipe.Close()
-	started, err := w.guard.Start(cmd, w.Persistent)
-	if errors.Is(err, syscall.ENOEXEC) {
-		err = fmt.Errorf("%w; a script starts with a line such as #!/bin/sh", err)
-	}
-	return started, err
+	return cmd, scratch
 }
 
 // compareShapes logs the results of other workers that have another shape. It is only a hint, so it keeps its own errors.

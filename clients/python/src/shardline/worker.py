@@ -22,7 +22,11 @@ def main() -> None:
     add("--addr", help="nodes, separated by commas (default $SHARDLINE_ADDR)")
     add("--space", help="the space to serve (default $SHARDLINE_SPACE)")
     add("--credentials", help="connection file (default $SHARDLINE_CREDENTIALS)")
-    add("--processes", type=int, help="how many calls run at once (default 1)")
+    add(
+        "--processes",
+        type=lambda text: text if text == "auto" else int(text),
+        help="how many calls run at once, or auto for one on each core (default 1)",
+    )
     add("--gpus", type=lambda text: text.split(","), help="a device for each process, such as 0,1")
     add("--time-limit", type=float, help="seconds after which a call counts as a crash")
     add("--idle-timeout", type=float, help="exit after so many seconds without a call")

@@ -120,6 +120,13 @@ func TestABackstopDoesNotEndASparedClaim(t *testing.T) {
 	r.requireClaimLasts(limits.DefaultLease + limits.SpareTime)
 }
 
+func TestABackstopCostsNoTry(t *testing.T) {
+	r := newSparingRig(t, 1)
+	r.claimAtGateway(wire.Lease{Shared: true, MaxAgeMillis: 5000, Backstop: true})
+	r.requireClaimLasts(5 * time.Second)
+	require.Equal(t, []wire.Note{{Losses: 1}}, r.claim(1).Outcome.Notes)
+}
+
 func TestAJobDoesNotAgeWhileItsResultsFindNoRoom(t *testing.T) {
 	r := newSparingRig(t, 1)
 	claim, _ := r.claimAtGateway(wire.Lease{MaxAgeMillis: 5000})

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,10 +36,16 @@ const sweepEvery = 200 * time.Millisecond
 type Guard struct {
 	process *exec.Cmd
 	news    io.WriteCloser
+	// Scratch folders are in tempDir, and their names begin with scratchPrefix.
+	tempDir, scratchPrefix string
 }
 
 // StartGuard runs a command that calls [RunGuard] on its standard input.
 func StartGuard(command []string) (*Guard, error) {
+	tempDir, err := filepath.Abs(os.TempDir())
+	if err != nil {
+		return nil, err
+	}
 	process := exec.Command(command[0], command[1:]...)
 	process.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of reach of signals to the worker's group
 	news, err := process.StdinPipe()
@@ -47,7 +55,9 @@ func StartGuard(command []string) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting the process that stops the programs of a killed worker: %w", err)
 	}
-	return &Guard{process, news}, nil
+	g := &Guard{process, news, tempDir, newScratchPrefix()}
+	_, _ = fmt.Fprintln(news, g.scratchPrefix) // the worker can do without a guard
+	return g, nil
 }
 
 // start runs a program, and has the guard watch its session.
@@ -84,6 +94,7 @@ func (g *Guard) Stop() {
 }
 
 // RunGuard kills the members of each session that news says has ended, and of all when news itself ends.
+// It then removes the scratch folders, whose prefix is the first line.
 func RunGuard(news io.Reader) {
 	var mu sync.Mutex
 	running, ended := map[int]bool{}, map[int]bool{}
@@ -106,7 +117,10 @@ func RunGuard(news io.Reader) {
 		killSessions(ended)
 		clear(ended)
 	}
-	for lines := bufio.NewScanner(news); lines.Scan(); {
+	lines := bufio.NewScanner(news)
+	lines.Scan()
+	defer removeAllScratch(lines.Text())
+	for lines.Scan() {
 		number, label, _ := strings.Cut(lines.Text(), " ")
 		label, scope, _ := strings.Cut(label, " ")
 		leader, _ := strconv.Atoi(number) // the worker wrote it

@@ -32,6 +32,7 @@ func TestTheGuardStopsOnlyProgramsThatTheWorkerWasStarting(t *testing.T) {
 			require.NoError(t, err)
 
 			var news strings.Builder
+			fmt.Fprintln(&news, newScratchPrefix())
 			for _, leader := range c.news {
 				fmt.Fprintln(&news, leader, label)
 			}

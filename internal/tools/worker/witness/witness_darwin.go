@@ -1,21 +1,6 @@
 package witness
 
-import (
-	"os/exec"
-	"syscall"
-)
+import "os/exec"
 
-// IsSupported is false here, since a process cannot fork a sibling.
-const IsSupported = false
-
-// HasRoom is always false here.
-func HasRoom(int) bool { return false }
-
-// Start starts nothing here.
-func Start(*exec.Cmd, func() error) (Witness, error) { return 0, ErrNotStarted }
-
-// HasSeenNothing is always true here.
-func (Witness) HasSeenNothing() bool { return true }
-
-// Dismiss has nothing to report here.
-func (Witness) Dismiss() syscall.Signal { return 0 }
+// Start has a command run with a witness, and calls start, which must start it. The program has no standard input.
+func Start(program *exec.Cmd, start func() error) (Witness, error) { return StartEcho(program, start) }

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple, NoReturn, TypeVar
 
 from .._jobs.claims import parse_claim_id
@@ -11,6 +12,7 @@ from .._transport.lifecycle import Client
 from .._transport.wire import Message
 from .._values import new_transfer
 from ..errors import Invalid, ShardlineError
+from .scratch import Scratch
 
 if TYPE_CHECKING:
     from .._values.transfer import Source
@@ -25,6 +27,12 @@ class NeedsNewChild(Exception):
 class InSlot:
     slot: int = 0
     """The number of this process among those of its `space.work`, from 0."""
+    _scratch: ClassVar[Scratch] = Scratch()
+
+    @property
+    def scratch(self) -> Path:
+        """An empty folder for this try. Its files are removed when the try ends or is stopped."""
+        return self._scratch.folder()
 
 
 class WorkJob(Results, InSlot):
@@ -46,6 +54,8 @@ class WorkJob(Results, InSlot):
     _client: ClassVar[Client]
     # Whether this process must make way for a new one after the present job.
     _is_childs_last: ClassVar[bool] = False
+    # The failure that the job's results report. It may run elsewhere before they are stored.
+    _reported_failure = ""
 
     def __init__(
         self,

@@ -6,6 +6,7 @@ import json
 import math
 import sys
 from collections.abc import Iterable
+from typing import Literal
 
 from .._files.program import duration, field_to_json, pattern_to_json
 from .._jobs.campaign import Options
@@ -22,7 +23,7 @@ _PAST_MAX_AGE_SECONDS = 5.0
 
 def work_arguments(
     options: Options,
-    processes: int | None,
+    processes: int | Literal["auto"] | None,
     time_limit: float | None,
     ahead: int | None,
     grace: float | None,
@@ -50,7 +51,9 @@ def work_arguments(
         "record": bool(record),
         "batch": None if batch is None else positive("batch", batch, _LARGEST_BATCH),
         "batch-wait": None if batch_wait is None else duration(seconds("batch_wait", batch_wait)),
-        "jobs": positive("processes", processes, _MOST_PROCESSES),
+        "jobs": "auto"
+        if processes == "auto"
+        else positive("processes", processes, _MOST_PROCESSES),
         "ahead": ahead and positive("ahead", ahead, sys.maxsize),
         "limit": None if options.limit > sys.maxsize else options.limit,
         "time-limit": None if limit == math.inf else duration(limit),

@@ -2,48 +2,27 @@ package starter
 
 import (
 	"os"
-	"strconv"
 	"syscall"
 	"unsafe"
 )
 
 const (
-	// Name and Flag are a starter's first arguments. The program's path and all its arguments follow. The witness keeps the name.
-	Name, Flag = "job-witness", "--start-program"
-	// Failed ends the report of a starter that could not become its program. The report is the witness's ID, on descriptor 0.
-	Failed = "!"
-	// Dismissal has a witness exit with 0. It is the last of all pending signals to be delivered.
+	// Flag asks for a witness that is forked.
+	Flag = "--start-program"
+	// Dismissal has that witness exit with 0. It is the last of all pending signals to be delivered.
 	Dismissal = syscall.Signal(64)
 )
 
 const setMask, maskBytes = 2, 8
 
-func init() {
-	if len(os.Args) > 3 && os.Args[0] == Name && os.Args[1] == Flag {
-		become(os.Args[2], os.Args[3:])
-		syscall.Exit(1)
-	}
-}
+func init() { takeOver(Flag, forkWitness) }
 
-// become returns only if it has failed. It must run on the main thread, which has the signal for its parent's death.
-func become(path string, arguments []string) {
-	report, _, errno := syscall.RawSyscall(syscall.SYS_FCNTL, 0, syscall.F_DUPFD_CLOEXEC, 0)
-	null, err := syscall.Open(os.DevNull, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
-	if errno != 0 || err != nil || syscall.Dup3(null, 0, 0) != nil {
-		return
-	}
-	w := &watch{report: report, leader: uintptr(syscall.Getpid()), name: []byte(Name + "\x00"), all: ^uint64(0)}
+func forkWitness(report int) (id int) {
+	w := &watch{report: uintptr(report), leader: uintptr(syscall.Getpid()), name: []byte(Name + "\x00"), all: ^uint64(0)}
 	for _, argument := range os.Args[1:] {
 		w.arguments = append(w.arguments, unsafe.Slice(unsafe.StringData(argument), len(argument)))
 	}
-	id := w.fork()
-	if id == 0 {
-		return
-	}
-	if _, err := syscall.Write(int(report), []byte(strconv.Itoa(id))); err == nil {
-		_ = syscall.Exec(path, arguments, syscall.Environ()) // The worker meets the error again when it tries the program alone.
-		_, _ = syscall.Write(int(report), []byte(Failed))
-	}
+	return w.fork()
 }
 
 // watch is all the memory that a witness uses. A forked process lacks the runtime's threads, so it may neither allocate nor grow its stack.
