@@ -184,3 +184,12 @@ def test_active_learning_is_exact_despite_kills(trio, monkeypatch, tmp_path):
         assert len(list(space.values())) == len(stored) + 3, "only the models come on top"
         best = space.top("best3", str, float, limit=10_000)
         assert sorted((t[:0:-1] for t in best), reverse=True) == expected_best
+
+
+def test_every_shell_script_stops_when_a_member_of_a_pipeline_fails():
+    files = chain(*map(ROOT.glob, ["docs/**/*.md", "examples/**/*.sh", "deploy/*/*.s*"]))
+    starts = r"^#!.*sh\n(?:#.*\n|\n)*(.*)"
+    first_lines = {
+        (file.name, line) for file in files for line in re.findall(starts, file.read_text(), re.M)
+    }
+    assert {line for _, line in first_lines} == {"set -euo pipefail"}, first_lines
