@@ -16,6 +16,8 @@ const (
 	refused
 	// unanswered runs ended, but their machines went off before the results were stored.
 	unanswered
+	// cancelled runs were cut short by their workers, since their claims had been lost.
+	cancelled
 	// killed and stopped runs were under way when their machines went, without notice or with it.
 	killed
 	stopped
@@ -26,19 +28,29 @@ const (
 
 // run is one try of a job in one slot.
 type run struct {
-	Job  int64
-	Site int
-	Kind kind
-	Fate fate
-	// Length is what the job needs. A busy load generator lets it end later. Reported is when its fate was known.
+	Job    int64
+	Site   int
+	Kind   kind
+	Health health
+	Fate   fate
+	// Length is what the job needs on a healthy machine. A busy load generator lets it end later. Reported is when its fate was known.
 	Length, Start, End, Reported time.Duration
+}
+
+// timeSpent is the slot time of some machines, in seconds.
+type timeSpent struct {
+	paid, idle, overrun float64
+	onRuns              [fates]float64
 }
 
 // paidLife is the time for which a machine was on.
 type paidLife struct {
 	Site, Slots int
 	Kind        kind
+	Health      health
 	From, To    time.Duration
+	// WasPreempted is false if its worker ended by itself, or with the benchmark.
+	WasPreempted bool
 }
 
 // step is the resolution of all figures over time.
@@ -76,25 +88,47 @@ func (s series) seconds(from, to time.Duration) (sum float64) {
 	return sum
 }
 
-// siteAccount is where the time of one site went, or that of one kind of machine.
+// siteAccount is where the time of one site went, or that of one kind of machine, or of the healthy or sick ones.
 type siteAccount struct {
 	Site
 	paid, overrun series
 	spent         [fates]series
+	// useful is the seconds that its counted jobs need on a healthy machine.
+	useful float64
 	// finishes counts the stored runs by step.
 	finishes []int64
 	// cutRuns counts the complete runs that overlapped the site's cut, and cutLosses those that did not count.
 	cutRuns, cutLosses int64
 }
 
+// spentBetween adds up some accounts between two multiples of step.
+func spentBetween(sites []*siteAccount, from, to time.Duration) (t timeSpent) {
+	for _, s := range sites {
+		paid := s.paid.seconds(from, to)
+		t.paid, t.idle, t.overrun = t.paid+paid, t.idle+paid, t.overrun+s.overrun.seconds(from, to)
+		for f := range fates {
+			seconds := s.spent[f].seconds(from, to)
+			t.onRuns[f], t.idle = t.onRuns[f]+seconds, t.idle-seconds
+		}
+	}
+	return t
+}
+
 // account is where the fleet's time went.
 type account struct {
 	sites  []*siteAccount
 	byKind [kinds]*siteAccount
+	// byHealth has the healthy machines, and then the sick ones.
+	byHealth [2]*siteAccount
 	// doubtful has the complete runs that were not confirmed, by job. One of them may have been stored all the same.
 	doubtful map[int64][]run
 	// runs counts the booked ones.
 	runs [fates]int64
+	// preempted counts the machines that were taken away, and machineSeconds is the time for which all were on.
+	preempted      int64
+	machineSeconds float64
+	// lastOff is when the last machine went off, and longestJob is what the longest counted job needs.
+	lastOff, longestJob time.Duration
 }
 
 func newAccount(c *Config) *account {
@@ -112,12 +146,23 @@ func newAccount(c *Config) *account {
 	for k := range kinds {
 		a.byKind[k] = open(Site{})
 	}
+	a.byHealth = [...]*siteAccount{open(Site{}), open(Site{})}
 	return a
 }
 
+// partsOf returns the accounts that a machine's time goes into.
+func (a *account) partsOf(site int, k kind, h health) [3]*siteAccount {
+	return [...]*siteAccount{a.sites[site], a.byKind[k], a.byHealth[min(h, 1)]}
+}
+
 func (a *account) addLife(l paidLife) {
-	a.sites[l.Site].paid.add(l.From, l.To, int64(l.Slots))
-	a.byKind[l.Kind].paid.add(l.From, l.To, int64(l.Slots))
+	for _, s := range a.partsOf(l.Site, l.Kind, l.Health) {
+		s.paid.add(l.From, l.To, int64(l.Slots))
+	}
+	a.machineSeconds, a.lastOff = a.machineSeconds+(l.To-l.From).Seconds(), max(a.lastOff, l.To)
+	if l.WasPreempted {
+		a.preempted++
+	}
 }
 
 func (a *account) addRun(r run) {
@@ -144,13 +189,20 @@ func (a *account) settle(hasUnconfirmedResults func(job int64) bool) {
 
 func (a *account) book(r run) {
 	a.runs[r.Fate]++
-	a.sites[r.Site].book(r)
-	a.byKind[r.Kind].book(r)
+	if r.Fate == stored {
+		a.longestJob = max(a.longestJob, r.Length)
+	}
+	for _, s := range a.partsOf(r.Site, r.Kind, r.Health) {
+		s.book(r)
+	}
 }
 
 func (s *siteAccount) book(r run) {
 	s.spent[r.Fate].add(r.Start, r.End, 1)
-	s.overrun.add(r.Start+r.Length, r.End, 1)
+	s.overrun.add(r.Start+r.Health.stretch(r.Length), r.End, 1)
+	if r.Fate == stored && int(r.End/step) < len(s.paid) {
+		s.useful += r.Length.Seconds()
+	}
 	if i := int(r.Reported / step); r.Fate == stored && i < len(s.finishes) {
 		s.finishes[i]++
 	}

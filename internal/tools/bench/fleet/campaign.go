@@ -28,7 +28,10 @@ type campaign struct {
 	*Config
 	client *shardline.Client
 	audit  screen.Audit
-	loaded int64
+	// loaded counts the jobs that have been written, and due those that may be by now.
+	loaded, due int64
+	// parked counts the jobs that were found parked at the end.
+	parked int64
 }
 
 // mostJobs is what the fleet could do with no slot ever idle, and enough more for loops to claim ahead.
@@ -39,6 +42,10 @@ func (c *campaign) mostJobs() int64 {
 func (c *campaign) prepare(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
+	if c.due = c.mostJobs(); c.isWhole() {
+		c.due = c.jobsOfStep()
+		group.Go(func() error { return c.client.Out(ctx, shardline.Tuple(loadingPattern)) })
+	}
 	group.Go(func() error { return c.restock(ctx) })
 	for key := range c.Keys {
 		group.Go(func() error { return c.setParam(ctx, key) })
@@ -54,7 +61,7 @@ func (c *campaign) restock(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(loaders)
-	for end := min(done+c.Stock, c.mostJobs()); c.loaded < end; {
+	for end := min(done+c.Stock, c.due); c.loaded < end; {
 		first, next := c.loaded, min(c.loaded+c.BatchJobs(), end)
 		c.loaded = next
 		group.Go(func() error {
@@ -78,7 +85,7 @@ func (c *campaign) setParam(ctx context.Context, key int) error {
 	})
 }
 
-// takeUnfinished empties the bag, and waits for the jobs of dead machines to come back to it.
+// takeUnfinished empties the bag, parked jobs included, and waits for the jobs of dead machines to come back to it.
 func (c *campaign) takeUnfinished(ctx context.Context) error {
 	for {
 		var left shardline.Counts
@@ -93,7 +100,10 @@ func (c *campaign) takeUnfinished(ctx context.Context) error {
 		case err != nil || left == shardline.Counts{}:
 			return err
 		case left.Parked > 0:
-			return fmt.Errorf("%d healthy jobs were parked", left.Parked)
+			c.parked += left.Parked
+			if _, err := c.client.Requeue(ctx, screen.JobPattern); err != nil {
+				return err
+			}
 		case !c.waitAsWorker(ctx):
 			return errors.Join(fmt.Errorf("%d jobs are still claimed, though every machine is off", left.Claimed), context.Cause(ctx))
 		}

@@ -27,6 +27,8 @@ type Config struct {
 	// Boot is the time within which the machines start.
 	Boot       time.Duration
 	Preemption Preemption
+	// SlowPercent of the machines run their jobs at a fifth of their speed, and HungPercent never end one.
+	SlowPercent, HungPercent float64
 	// PythonMachines of the machines run a real space.work with the interpreter Python, and CommandMachines a real "shardline work".
 	PythonMachines, CommandMachines int
 	Python                          string
@@ -41,6 +43,8 @@ type Config struct {
 	ParamChange time.Duration
 	Collectors  int
 	Keyed       bool
+	// Steps divides a whole campaign. The jobs of each are loaded once the results of the one before are in.
+	Steps int
 	// Stock is the most jobs that the bag holds. With 0, that follows from Slots.
 	Stock int64
 
@@ -64,19 +68,26 @@ type Work struct {
 	screen.Campaign
 	// The figures cover the time from WarmUp to Duration.
 	WarmUp, Duration time.Duration
+	// PerSlot makes the run a whole campaign, with this much work for each slot. Its workers run until
+	// the campaign is over, and Duration is when the run gives up on that.
+	PerSlot time.Duration
+	// IsHeld replaces every lost machine of a whole campaign. Otherwise one is replaced only while jobs are waiting.
+	IsHeld bool
 	// MaxWait bounds each wait that follows.
 	MaxWait time.Duration
-	// Jobs have log-normal lengths, with this mean and sigma.
-	JobLength time.Duration
-	Sigma     float64
+	// Jobs have log-normal lengths, with this mean and sigma, less those outside the bounds. A LongestJob of 0 is none.
+	JobLength, ShortestJob, LongestJob time.Duration
+	Sigma                              float64
 	// ParamBytes is added to each parameter.
 	ParamBytes int
 }
 
 // Preemption takes machines away in waves.
 type Preemption struct {
-	// Percent of the machines go in all, and NoticedPercent of those are told first.
-	Percent, NoticedPercent float64
+	// Percent of the machines go in all. Of those, NoticedPercent are told first, and CrashedPercent close their connections. The others vanish.
+	Percent, NoticedPercent, CrashedPercent float64
+	// Lifetime stands in for Percent. Waves then keep coming, so that a machine lives this long on average.
+	Lifetime time.Duration
 	// The waves divide the time from From to To evenly. With zeros, that is from the end of the boot to the end of the run.
 	Waves    int
 	From, To time.Duration
@@ -121,17 +132,31 @@ func invalid(format string, args ...any) error { return errcode.New(errcode.Inva
 
 const mostSlots, mostMachineSlots, mostShare, mostParamBytes = 100_000_000, 10_000, 1000, 1_000_000
 
+// By default a run lasts usualDuration, and a whole campaign is given patience times its work as well.
+const usualDuration, patience = time.Minute, 4
+
+// mostLifetimes bounds the plan, which has every machine that a run may need.
+const mostLifetimes = 1000
+
 func (c *Config) isOutside() bool { return c.Outside.Space != "" }
 
+// isWhole reports whether the run is a whole campaign, and not a stretch of an endless one.
+func (w *Work) isWhole() bool { return w.PerSlot > 0 }
+
 func (c *Config) complete() error {
+	expected := cmp.Or(c.PerSlot, c.Duration, usualDuration)
+	if c.Duration == 0 && c.isWhole() {
+		c.Duration = (patience*c.PerSlot + c.Boot + usualDuration).Truncate(step)
+	}
+	c.Duration = cmp.Or(c.Duration, usualDuration)
 	if len(c.Sites) == 0 {
 		c.Sites = []Site{{Share: 1}}
 	}
 	if c.Fault.Kind != "" {
-		c.Fault.At = cmp.Or(c.Fault.At, c.Duration/3)
+		c.Fault.At = cmp.Or(c.Fault.At, expected/3)
 	}
 	if c.Join > 0 {
-		c.JoinAt = cmp.Or(c.JoinAt, c.Duration/3)
+		c.JoinAt = cmp.Or(c.JoinAt, expected/3)
 	}
 	c.Stock = cmp.Or(c.Stock, max(leastStock, 10*int64(c.Slots)))
 	return cmp.Or(c.Cluster.Complete(), c.check())
@@ -140,6 +165,7 @@ func (c *Config) complete() error {
 func (c *Config) check() error {
 	p, f := c.Preemption, c.Fault
 	isPercent := func(x float64) bool { return x >= 0 && x <= 100 }
+	areShares := func(a, b float64) bool { return isPercent(a) && isPercent(b) && isPercent(a+b) }
 	isWithinRun := func(at, length time.Duration) bool { return at >= 0 && length >= 0 && length < c.Duration-at }
 	switch {
 	case runtime.GOOS != "linux":
@@ -150,14 +176,22 @@ func (c *Config) check() error {
 		return invalid("--machine-slots must each be from 1 to %d", mostMachineSlots)
 	case c.Collectors < 1 || p.Waves < 1:
 		return invalid("--collectors and --waves must be at least 1")
-	case min(c.Processes, c.Join, c.PythonMachines, c.CommandMachines) < 0 || c.Stock < 0 || min(c.ParamChange, p.Notice, p.Grace, p.ReplaceAfter) < 0:
+	case min(c.Processes, c.Join, c.PythonMachines, c.CommandMachines) < 0 || c.Stock < 0 || min(c.ParamChange, c.PerSlot, p.Notice, p.Grace, p.ReplaceAfter, p.Lifetime) < 0:
 		return invalid("no count or time can be negative")
 	case c.JobLength < time.Millisecond || !(c.Sigma >= 0 && c.Sigma <= 3):
 		return invalid("--job-length must be at least 1ms, and --sigma from 0 to 3")
+	case c.ShortestJob > c.JobLength || cmp.Or(c.LongestJob, never) < c.JobLength:
+		return invalid("--job-length must be from --shortest-job to --longest-job")
 	case c.Keys < 1 || c.Keys > screen.Params || c.ParamBytes < 0 || c.ParamBytes > mostParamBytes:
 		return invalid("--params must be from 1 to %d, and --param-bytes from 0 to %d", screen.Params, mostParamBytes)
-	case !isPercent(p.Percent) || !isPercent(p.NoticedPercent):
-		return invalid("--preempt and --noticed must be from 0 to 100")
+	case !isPercent(p.Percent) || !areShares(p.NoticedPercent, p.CrashedPercent) || !areShares(c.SlowPercent, c.HungPercent):
+		return invalid("--preempt must be from 0 to 100, and so must the sums of --noticed and --crashed, and of --slow and --hung")
+	case p.Lifetime > 0 && (p.Percent > 0 || p.Lifetime < c.Duration/mostLifetimes):
+		return invalid("--lifetime stands in for --preempt, and must be at least 1/%d of --duration", mostLifetimes)
+	case c.Steps < 1 || !c.isWhole() && (c.Steps > 1 || c.IsHeld):
+		return invalid("--steps must be at least 1, and it and --hold need --work")
+	case c.isWhole() && c.WarmUp > 0:
+		return invalid("a whole campaign leaves nothing out, so --work cannot go with --warm-up")
 	case c.Interval <= 0 || c.Interval%step != 0 || c.Duration%step != 0 || c.WarmUp%step != 0:
 		return invalid("--duration, --warm-up and --interval must be multiples of %v", step)
 	case !isWithinRun(c.WarmUp, 0) || !isWithinRun(c.Boot, 0):

@@ -2,7 +2,7 @@
 //
 // One process owns the cluster, the campaign and the account. Others simulate the machines, each with a worker
 // on the public library, and report every run of a job. bench/build-fleet.sh builds this package into
-// release 0.3, so it may use only what that release has, or what the script copies.
+// release 0.5, so it may use only what that release has, or what the script copies.
 package fleet
 
 import (
@@ -45,6 +45,9 @@ type trial struct {
 	start          time.Time
 	// These are the nodes' metrics at the start, after the warm-up and at the end. The last two are nil if the nodes did not say.
 	atStart, whenWarm, atEnd map[string]float64
+
+	// ends has the end of each step of a whole campaign.
+	ends []ending
 
 	mu      sync.Mutex
 	account *account
@@ -158,6 +161,9 @@ func (t *trial) run(ctx context.Context) (bench.Report, error) {
 	if counted := t.account.runs[stored]; err == nil && counted != done {
 		err = fmt.Errorf("%d jobs have results, but %d runs were stored", done, counted)
 	}
+	if err == nil && t.parked > 0 {
+		err = fmt.Errorf("%d healthy jobs were parked; each of the others counted once or was left", t.parked)
+	}
 	if cause := context.Cause(ctx); !errors.Is(err, cause) {
 		err = cmp.Or(cause, err)
 	}
@@ -205,36 +211,59 @@ func (t *trial) work(ctx context.Context) error {
 			return t.launch(ctx, over, p, func(news io.Reader) error { return t.follow(p, news) })
 		})
 	}
+	// measuring ends at Duration, or as soon as a whole campaign's machines are off.
+	measuring, stopMeasuring := context.WithDeadline(ctx, t.start.Add(t.Duration+step/2))
+	defer stopMeasuring()
 	// every calls do at each multiple of period within the measurement, from the given one on.
 	every := func(first int, period time.Duration, do func(round int) error) {
 		group.Go(func() (err error) {
-			for round := first; err == nil && period > 0 && time.Duration(round)*period <= t.Duration && t.sleepUntil(ctx, time.Duration(round)*period); round++ {
+			for round := first; err == nil && period > 0 && t.sleepUntil(measuring, time.Duration(round)*period); round++ {
 				err = do(round)
 			}
 			return cmp.Or(err, ctx.Err())
 		})
 	}
 	every(1, t.Interval, func(int) error { t.logProgress(); return nil })
-	every(1, time.Second, func(int) error { return t.restock(ctx) })
 	every(1, t.ParamChange, func(round int) error { return t.setParam(ctx, (round-1)%t.Keys) })
+	if t.isWhole() {
+		group.Go(func() error {
+			err := t.steer(ctx, measuring)
+			if err == nil && t.awaitProcesses(measuring, func(p *process) bool { return p.on.Load() == 0 }) {
+				stopMeasuring()
+				end()
+			}
+			return err
+		})
+	} else {
+		every(1, time.Second, func(int) error { return t.restock(ctx) })
+	}
 	if t.servers != nil {
 		every(0, step, func(int) error { t.servers.sample(); return nil })
-		group.Go(func() error { return t.strike(ctx) })
-		group.Go(func() error { return t.grow(ctx) })
+		group.Go(func() error { return t.strike(ctx, measuring) })
+		group.Go(func() error { return t.grow(measuring) })
 		t.sleepUntil(ctx, t.WarmUp)
 		t.whenWarm, _ = t.servers.metrics()
-		t.sleepUntil(ctx, t.Duration)
+		<-measuring.Done()
 		t.atEnd, _ = t.servers.metrics()
 	}
-	for slices.ContainsFunc(t.processes, func(p *process) bool { return !p.isSettled.Load() }) && pace.Sleep(over, pollEvery) {
-	}
+	t.awaitProcesses(over, func(p *process) bool { return p.isSettled.Load() })
 	end()
 	return group.Wait()
 }
 
-func (t *trial) strike(ctx context.Context) error {
+// awaitProcesses waits until all are ready, and reports false if ctx ends first.
+func (t *trial) awaitProcesses(ctx context.Context, isReady func(*process) bool) bool {
+	for slices.ContainsFunc(t.processes, func(p *process) bool { return !isReady(p) }) {
+		if !pace.Sleep(ctx, pollEvery) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *trial) strike(ctx, measuring context.Context) error {
 	f := t.Fault
-	if f.Kind == "" || !t.sleepUntil(ctx, f.At) {
+	if f.Kind == "" || !t.sleepUntil(measuring, f.At) {
 		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, leaderWait)

@@ -57,6 +57,50 @@ func TestASmallFleetMeetsEveryKindOfTrouble(t *testing.T) {
 	require.Empty(t, left)
 }
 
+// requireWholeBill checks that the causes explain all that was lost.
+func requireWholeBill(t *testing.T, report map[string]any) (causes map[string]any) {
+	causes, sum := report["lost_by_cause"].(map[string]any), 0.0
+	for _, share := range causes {
+		sum += share.(float64)
+	}
+	require.InDelta(t, report["lost_percent"], sum, 0.01)
+	require.InDelta(t, report["lost_percent"], 100-100*report["useful_s"].(float64)/report["paid_s"].(float64), 0.01)
+	return causes
+}
+
+func TestAWholeCampaignRunsItsStepsOnMachinesThatKeepDying(t *testing.T) {
+	t.Parallel()
+	for _, replacing := range []string{"--hold", "--steps 2"} {
+		report := verifiedReport(t, command(t, replacing+` --json --nodes 1 --shards 4 --slots 40 --machine-slots 2 --boot 0s --work 4s --duration 10m
+			--job-length 200ms --sigma 0 --lifetime 4s --waves-to 4s --noticed 50 --crashed 25 --notice 1s --replace-after 100ms`))
+		require.Equal(t, true, report["complete"])
+		require.InDelta(t, 800, report["jobs"], 2)
+		require.InDelta(t, 0.2*report["jobs"].(float64), report["useful_s"], 0.01)
+		require.Positive(t, report["mean_lifetime_s"])
+		requireWholeBill(t, report)
+	}
+}
+
+func TestRealWorkersLeaveAtTheEndOfAWholeCampaign(t *testing.T) {
+	t.Parallel()
+	flags := "--json --nodes 1 --shards 4 --slots 4 --machine-slots 2 --boot 0s --work 2s --steps 2 --duration 10m --job-length 200ms --command-machines 1"
+	if python := os.Getenv("SHARDLINE_PYTHON"); python != "" {
+		flags += " --python-machines 1 --python " + python
+	}
+	report := verifiedReport(t, command(t, flags))
+	require.Equal(t, true, report["complete"])
+	require.Less(t, report["seconds"], 600.0, "the benchmark had to stop the workers")
+	requireWholeBill(t, report)
+}
+
+func TestACampaignThatNeverEndsIsPaidForUntilTheRunGivesUp(t *testing.T) {
+	t.Parallel()
+	report := verifiedReport(t, command(t, "--json --nodes 1 --shards 4 --slots 4 --boot 0s --work 1s --duration 3s --job-length 200ms --hung 100"))
+	require.Equal(t, false, report["complete"])
+	require.EqualValues(t, 12, report["paid_s"])
+	require.EqualValues(t, 100, requireWholeBill(t, report)["sick"])
+}
+
 func TestSettingsThatMakeNoSenseAreRefused(t *testing.T) {
 	t.Parallel()
 	for flags, advice := range map[string]string{
@@ -64,6 +108,8 @@ func TestSettingsThatMakeNoSenseAreRefused(t *testing.T) {
 		"--interval 10ms": "multiples", "--nodes 1 --kill-leader": "3 nodes", "--rate 5": "--rate", "--waves-from 2m": "--waves-to",
 		"--meet 127.0.0.1:0": "running cluster", "--run-site 0": "--meet", "--space bench-a": "running cluster",
 		"--credentials none --join 1": "yourself", "--credentials none --space mine": "bench-",
+		"--campaign mine": "simulations", "--compress 10": "--campaign", "--steps 2": "--work", "--work 1m --warm-up 1s": "--warm-up",
+		"--lifetime 1m --preempt 5": "--lifetime", "--slow 60 --hung 60": "--hung", "--longest-job 1s": "--longest-job",
 	} {
 		run := command(t, flags)
 		output, _ := run.CombinedOutput()

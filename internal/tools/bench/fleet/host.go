@@ -41,6 +41,8 @@ type assignment struct {
 	Grace           time.Duration
 	Start           time.Time
 	Lives           []life
+	// Share is its part of the fleet's slots.
+	Share float64
 	// Links has this process's part of each site.
 	Links []Site
 }
@@ -53,8 +55,8 @@ type news struct {
 	WorkerErrors []string
 	// Failure is a wrong answer, or a fault of the simulation.
 	Failure string
-	// Busy is how many slots are running jobs.
-	Busy int64
+	// Busy is how many slots are running jobs, and On how many machines are paid for.
+	Busy, On int64
 	// IsSettled is set once the measurement is over, and no outcome is worth waiting for.
 	IsSettled bool
 	IsLast    bool
@@ -64,7 +66,9 @@ type news struct {
 type host struct {
 	assignment
 	links []*link
-	busy  atomic.Int64
+	// vacancies is nil if every lost machine is replaced.
+	vacancies *vacancies
+	busy, on  atomic.Int64
 	// awaited counts the runs that end within the tail, and have no fate yet.
 	awaited atomic.Int64
 
@@ -79,6 +83,15 @@ func Host(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 	h.Start = time.Now().Add(time.Until(h.Start)) // on the monotonic clock
+	if h.isWhole() && !h.IsHeld {
+		client, err := h.Access.connect(ctx)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = client.Close() }() // it has only counted
+		h.vacancies = new(vacancies)
+		go h.vacancies.fill(ctx, client, h.Share)
+	}
 	machines := h.build(ctx)
 	var living sync.WaitGroup
 	for _, m := range machines {
@@ -157,7 +170,7 @@ func (h *host) note(change func(*news)) {
 
 func (h *host) fail(err error) { h.note(func(n *news) { n.Failure = cmp.Or(n.Failure, err.Error()) }) }
 
-func (h *host) awaits(r run) bool { return r.Start+r.Length < h.Duration+tail }
+func (h *host) awaits(r run) bool { return r.Start+r.Health.stretch(r.Length) < h.Duration+tail }
 
 func (h *host) record(r run, f fate) {
 	r.Fate, r.Reported = f, h.now()
@@ -169,6 +182,7 @@ func (h *host) record(r run, f fate) {
 
 func (h *host) takeNews() (taken news) {
 	h.note(func(n *news) { taken, *n = *n, news{} })
-	taken.Busy, taken.IsSettled = h.busy.Load(), h.now() > h.Duration+newsEvery && h.awaited.Load() == 0
+	taken.Busy, taken.On = h.busy.Load(), h.on.Load()
+	taken.IsSettled = h.now() > h.Duration+newsEvery && h.awaited.Load() == 0
 	return taken
 }

@@ -70,13 +70,30 @@ func (l *line) isCut() bool {
 	return l.cuts > 0
 }
 
-func (l *line) hangUp(socket *net.TCPConn) { l.change(func() { l.sockets[socket] = true }) }
+func (l *line) hangUp(socket *net.TCPConn) {
+	l.change(func() {
+		if _, isOpen := l.sockets[socket]; isOpen {
+			l.sockets[socket] = true
+		}
+	})
+}
 
 func (l *line) cut() {
 	l.change(func() {
 		if l.cuts++; l.cuts == 1 {
 			l.mended = make(chan struct{})
 		}
+	})
+}
+
+// sever cuts the line for good, but lets the peers hear that its sockets are closed.
+func (l *line) sever() {
+	l.cut()
+	l.change(func() {
+		for socket := range l.sockets {
+			_ = socket.Close() // nobody waits for what it may lose
+		}
+		clear(l.sockets)
 	})
 }
 

@@ -56,6 +56,13 @@ func TestThePeersKernelHearsNothingOverACutLine(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ETIMEDOUT)
 }
 
+func TestThePeerHearsOfASeveredLine(t *testing.T) {
+	l, _, far := connectOver(t, Site{})
+	l.sever()
+	_, err := far.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
+
 func TestAConnectionOutlivesABriefCut(t *testing.T) {
 	l, near, far := connectOver(t, Site{})
 	l.cut()

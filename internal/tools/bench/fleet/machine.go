@@ -2,9 +2,9 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -31,8 +31,9 @@ type machine struct {
 	stopWorking, stopRunning, cutPower context.CancelFunc
 	dockers                            []screen.Worker
 
-	mu    sync.Mutex
-	offAt time.Duration
+	mu sync.Mutex
+	// onAt is never until it has booted.
+	onAt, offAt time.Duration
 	// idleSince is never for a slot that has a job.
 	idleSince []time.Duration
 	// ended has the runs whose outcomes the library has yet to report, by job.
@@ -40,15 +41,35 @@ type machine struct {
 }
 
 func newMachine(ctx context.Context, h *host, l life) *machine {
-	m := &machine{life: l, host: h, offAt: never, dockers: make([]screen.Worker, l.Slots), ended: map[int64][]run{}}
+	m := &machine{life: l, host: h, onAt: never, offAt: never}
 	m.line = newLine(h.links[l.Site], l.Number, l.KillAt != never || h.Links[l.Site].CutFor > 0, h.fail)
 	m.powered, m.cutPower = context.WithCancel(ctx)
 	m.running, m.stopRunning = context.WithCancel(m.powered)
 	m.working, m.stopWorking = context.WithCancel(m.powered)
-	for range l.Slots {
-		m.idleSince = append(m.idleSince, l.BootAt)
-	}
 	return m
+}
+
+// boot waits until the machine is due and wanted, and begins the time that is paid for. It reports false if that never comes.
+func (m *machine) boot() bool {
+	h, at := m.host, m.BootAt
+	if !pace.Sleep(m.working, at-h.now()) {
+		return false
+	}
+	if m.Number != m.Place && h.vacancies != nil {
+		if !h.vacancies.await(m.working, m.Slots) {
+			return false
+		}
+		at = h.now()
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.offAt != never {
+		return false
+	}
+	m.onAt, m.ended = at, map[int64][]run{}
+	m.dockers, m.idleSince = make([]screen.Worker, m.Slots), slices.Repeat([]time.Duration{at}, m.Slots)
+	h.on.Add(1)
+	return true
 }
 
 func (m *machine) live() {
@@ -61,10 +82,12 @@ func (m *machine) live() {
 	if m.KillAt < h.Duration {
 		h.at(m.KillAt, m.kill)
 	}
-	for wait := m.BootAt - h.now(); pace.Sleep(m.working, wait) && m.working.Err() == nil; wait = restartPause {
-		if err := m.work(); err != nil && m.powered.Err() == nil {
-			h.note(func(n *news) { n.WorkerErrors = append(n.WorkerErrors, err.Error()) })
+	for isOn := m.boot(); isOn; isOn = pace.Sleep(m.working, restartPause) {
+		err := m.work()
+		if err == nil || m.powered.Err() != nil {
+			return
 		}
+		h.note(func(n *news) { n.WorkerErrors = append(n.WorkerErrors, err.Error()) })
 	}
 }
 
@@ -81,7 +104,15 @@ func (m *machine) work() error {
 	}
 	defer func() { _ = client.Close() }() // Work has reported what is undecided
 	defer context.AfterFunc(m.powered, func() { _ = client.Close() })()
-	return client.Work(m.working, screen.JobPattern, m.handle, shardline.WithSlots(m.Slots), screen.WithParam, shardline.WithObserver(m.observe))
+	options := []shardline.Option{shardline.WithSlots(m.Slots), screen.WithParam, shardline.WithObserver(m.observe)}
+	if m.host.isWhole() {
+		options = append(options, shardline.UntilDone(), shardline.AllowParked(), shardline.After(loadingPattern))
+	}
+	err = client.Work(m.working, screen.JobPattern, m.handle, options...)
+	if errors.Is(err, shardline.ErrTimeout) && m.working.Err() != nil { // It was stopped before the campaign's end.
+		return nil
+	}
+	return err
 }
 
 // stop is what SIGTERM does to a worker. The loop hears first, or it would take its jobs' ends for failures.
@@ -92,7 +123,11 @@ func (m *machine) stop() {
 
 // kill ends the machine without a word to the cluster.
 func (m *machine) kill() {
-	m.line.cut()
+	if m.Crashes {
+		m.line.sever()
+	} else {
+		m.line.cut()
+	}
 	m.turnOff()
 }
 
@@ -106,6 +141,9 @@ func (m *machine) turnOff() {
 	m.offAt = m.host.now()
 	m.stopWorking()
 	m.cutPower()
+	if m.onAt == never {
+		return
+	}
 	for slot := range m.idleSince {
 		m.endWait(slot, m.offAt)
 	}
@@ -115,7 +153,9 @@ func (m *machine) turnOff() {
 		}
 	}
 	m.ended = nil
-	m.host.note(func(n *news) { n.Lives = append(n.Lives, paidLife{m.Site, m.Slots, m.Kind, m.BootAt, m.offAt}) })
+	paid := paidLife{m.Site, m.Slots, m.Kind, m.Health, m.onAt, m.offAt, m.offAt >= min(m.NoticeAt, m.KillAt)}
+	m.host.note(func(n *news) { n.Lives = append(n.Lives, paid) })
+	m.host.on.Add(-1)
 }
 
 // endWait notes how long a slot has been without a job. The caller has the lock.
@@ -126,12 +166,6 @@ func (m *machine) endWait(slot int, now time.Duration) {
 	if waited > 0 {
 		h.note(func(n *news) { n.LongestWait = max(n.LongestWait, waited) })
 	}
-}
-
-// lengthOf is the same for each run of a job.
-func (w *Work) lengthOf(job int64) time.Duration {
-	normal := rand.New(rand.NewPCG(uint64(job), 0)).NormFloat64()
-	return time.Duration(min(float64(w.JobLength)*math.Exp(w.Sigma*normal-w.Sigma*w.Sigma/2), float64(never)))
 }
 
 // unpad checks and removes a parameter's padding.
@@ -150,16 +184,23 @@ func (m *machine) handle(ctx context.Context, job shardline.Tuple) (shardline.Ef
 		<-m.running.Done()
 		return shardline.Effects{}, context.Canceled
 	}
-	if !m.end(slot, r, pace.Sleep(m.running, r.Length)) {
+	if !m.end(slot, r, m.compute(ctx, r)) {
 		return shardline.Effects{}, context.Canceled
 	}
 	return m.dockers[slot].Dock(job, param), nil
 }
 
+// compute stands for a job's work, and reports whether that reached its end. It gives up when the worker has
+// no more use for the job. A notice ends ctx too, but the job then goes on through the grace.
+func (m *machine) compute(ctx context.Context, r run) bool {
+	due := r.Start + r.Health.stretch(r.Length)
+	return pace.Sleep(ctx, due-m.host.now()) || m.working.Err() != nil && pace.Sleep(m.running, due-m.host.now())
+}
+
 // begin reports false if the machine is off, or the measurement over.
 func (m *machine) begin(slot int, job int64) (r run, ok bool) {
 	h := m.host
-	r = run{Job: job, Site: m.Site, Kind: m.Kind, Length: h.lengthOf(job)}
+	r = run{Job: job, Site: m.Site, Kind: m.Kind, Health: m.Health, Length: h.lengthOf(job)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r.Start = h.now()
@@ -191,6 +232,9 @@ func (m *machine) end(slot int, r run, isComplete bool) bool {
 		return true
 	case r.End >= h.Duration:
 		h.record(r, unended)
+	case m.working.Err() == nil:
+		m.idleSince[slot] = r.End
+		h.record(r, cancelled)
 	case m.NoticeAt == never:
 		h.record(r, killed)
 	default:

@@ -49,6 +49,40 @@ func TestAMillionSlotsArePreemptedInWavesAndSharedEvenly(t *testing.T) {
 	require.InDelta(t, 1000, mbit, 1e-6)
 }
 
+func TestMachinesLiveForTheirLifetimeOnAverage(t *testing.T) {
+	c := &Config{
+		Work: Work{Duration: 200 * time.Hour}, Slots: 1000, Sizes: []int{1}, Sites: []Site{{Share: 1}}, SlowPercent: 2, HungPercent: 1,
+		Preemption: Preemption{Lifetime: 2 * time.Hour, NoticedPercent: 50, CrashedPercent: 20},
+	}
+	lives, _ := c.plan()
+	var lived time.Duration
+	counts := map[any]float64{}
+	for _, l := range lives {
+		lived += (min(l.KillAt, c.Duration) - l.BootAt) / time.Duration(len(lives))
+		counts[l.Health]++
+		switch {
+		case l.NoticeAt != never:
+			counts["noticed"]++
+		case l.Crashes:
+			counts["crashed"]++
+		}
+	}
+	require.InEpsilon(t, 2*time.Hour, lived, 0.02)
+	for what, share := range map[any]float64{"noticed": 0.5, "crashed": 0.2, slow: 0.02, hung: 0.01} {
+		require.InEpsilon(t, share, counts[what]/float64(len(lives)), 0.1, what)
+	}
+}
+
+func TestJobsKeepWithinTheirBounds(t *testing.T) {
+	w, lengths := Work{JobLength: 2 * time.Hour, Sigma: 1, ShortestJob: time.Hour, LongestJob: 4 * time.Hour}, map[time.Duration]bool{}
+	for job := range int64(1000) {
+		length := w.lengthOf(job)
+		require.True(t, length >= time.Hour && length <= 4*time.Hour, length)
+		lengths[length] = true
+	}
+	require.Len(t, lengths, 1000, "no lengths pile up at the bounds")
+}
+
 func TestParseSite(t *testing.T) {
 	site, err := ParseSite("rtt=240ms,mbit=1000,cut-at=1m,cut-for=43s")
 	require.NoError(t, err)

@@ -27,7 +27,7 @@ type process struct {
 	cores int
 	// conn is nil unless it runs on another computer.
 	conn      *net.TCPConn
-	busy      atomic.Int64
+	busy, on  atomic.Int64
 	isSettled atomic.Bool
 }
 
@@ -67,6 +67,7 @@ func (c *Config) deal(lives []life, workers Access) []*process {
 	slices.SortStableFunc(first, func(a, b life) int { return cmp.Or(a.Site-b.Site, a.Slots-b.Slots) })
 	for i, l := range first {
 		owners[l.Place] = processes[i%len(processes)]
+		owners[l.Place].Share += float64(l.Slots) / float64(c.Slots)
 		owners[l.Place].Links[l.Site].Mbit += c.Sites[l.Site].Mbit * float64(l.Slots) / float64(siteSlots[l.Site])
 	}
 	for _, l := range lives {
@@ -114,6 +115,7 @@ func (t *trial) follow(p *process, stream io.Reader) error {
 			return fmt.Errorf("a process of machines ended early: %w", err)
 		}
 		p.busy.Store(n.Busy)
+		p.on.Store(n.On)
 		p.isSettled.Store(n.IsSettled)
 		if err := t.hear(&n); err != nil || n.IsLast {
 			return err

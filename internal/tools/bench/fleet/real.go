@@ -44,12 +44,16 @@ const commandJob = `exec 3<>"/dev/tcp/127.0.0.1/$0" && printf '%s\0' "$@" >&3 &&
 
 func (m *machine) workerCommand(port string) *exec.Cmd {
 	h := m.host
-	args := []string{h.Python, "-c", pythonWorker, port, strconv.Itoa(m.Slots)}
+	args := []string{h.Python, "-c", pythonWorker, port, strconv.Itoa(m.Slots), strconv.FormatBool(h.isWhole())}
 	if m.Kind == commandWork {
 		args = []string{
 			h.Program, "work", `("job", ?int, ?string, ?int)`, "--jobs", strconv.Itoa(m.Slots),
-			"--read", `("param", @3, ?string)`, "--keep-max", "best:2", "--", "bash", "-c", commandJob, port,
+			"--read", `("param", @3, ?string)`, "--keep-max", "best:2",
 		}
+		if h.isWhole() {
+			args = append(args, "--until-done", "--allow-parked", "--after", `("loading")`)
+		}
+		args = append(args, "--", "bash", "-c", commandJob, port)
 	}
 	command := exec.CommandContext(m.powered, args[0], args[1:]...)
 	command.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") }),
@@ -108,8 +112,7 @@ func (m *machine) serve(conn net.Conn, free chan int) {
 	}()
 	slot := <-free
 	r, ok := m.begin(slot, job.Int(1))
-	// A run that a live worker gives up is lost, like one whose result it cannot store.
-	ok = ok && m.end(slot, r, pace.Sleep(running, r.Length) || m.working.Err() == nil)
+	ok = ok && m.end(slot, r, pace.Sleep(running, r.Health.stretch(r.Length)))
 	free <- slot
 	if ok {
 		_, _ = conn.Write(answer(job, m.unpad(param))) // the job then fails, and runs again

@@ -41,27 +41,20 @@ func finishes(sites []*siteAccount, from, to time.Duration) (count float64) {
 
 // figures says where these sites' time went between two multiples of step.
 func figures(sites []*siteAccount, from, to time.Duration) bench.Report {
-	var paid, busy, overrun float64
-	var spent [fates]float64
-	for _, s := range sites {
-		paid, overrun = paid+s.paid.seconds(from, to), overrun+s.overrun.seconds(from, to)
-		for f := range fates {
-			seconds := s.spent[f].seconds(from, to)
-			spent[f], busy = spent[f]+seconds, busy+seconds
-		}
-	}
+	t := spentBetween(sites, from, to)
+	paid, spent, discarded := t.paid, t.onRuns, t.onRuns[refused]+t.onRuns[cancelled]
 	return bench.Report{
 		"paid_slots":        int64(math.Round(paid / (to - from).Seconds())),
 		"jobs_per_s":        int64(math.Round(finishes(sites, from, to) / (to - from).Seconds())),
-		"lost_percent":      percent(paid-busy+spent[refused]+spent[unanswered], paid),
-		"idle_percent":      percent(paid-busy, paid),
-		"discarded_percent": percent(spent[refused], paid),
+		"lost_percent":      percent(t.idle+discarded+spent[unanswered], paid),
+		"idle_percent":      percent(t.idle, paid),
+		"discarded_percent": percent(discarded, paid),
 		"unstored_percent":  percent(spent[unanswered], paid),
 		"counted_percent":   percent(spent[stored], paid),
 		"killed_percent":    percent(spent[killed], paid),
 		"stopped_percent":   percent(spent[stopped], paid),
 		"unended_percent":   percent(spent[unended], paid),
-		"overrun_percent":   percent(overrun, paid),
+		"overrun_percent":   percent(t.overrun, paid),
 	}
 }
 
@@ -76,9 +69,17 @@ func (a *account) worstRate(event, end time.Duration) (worst float64, ok bool) {
 	return percent(fewest/dipWindow.Seconds(), before/(event-from).Seconds()), before > 0 && !math.IsInf(fewest, 1)
 }
 
+// totals says where the time of the run went. In a whole campaign, all that was not useful is lost.
+func (s *siteAccount) totals(w *Work) bench.Report {
+	r := figures([]*siteAccount{s}, w.WarmUp, w.Duration)
+	if paid := s.paid.seconds(0, w.Duration); w.isWhole() {
+		r["lost_percent"] = percent(paid-s.useful, paid)
+	}
+	return r
+}
+
 func (s *siteAccount) report(w *Work) bench.Report {
-	alone := []*siteAccount{s}
-	r := figures(alone, w.WarmUp, w.Duration)
+	alone, r := []*siteAccount{s}, s.totals(w)
 	r["rtt_ms"] = s.RoundTrip.Milliseconds()
 	if s.CutFor == 0 {
 		return r
@@ -109,6 +110,9 @@ func (t *trial) requests() bench.Report {
 
 func (t *trial) report() bench.Report {
 	a := t.account
+	if t.isWhole() {
+		t.Duration = min(t.Duration, a.lastOff.Truncate(step)+step)
+	}
 	between := func(from, to time.Duration) bench.Report {
 		r := figures(a.sites, from, to)
 		if t.servers == nil {
@@ -133,7 +137,7 @@ func (t *trial) report() bench.Report {
 		sites[i]["site"] = i
 	}
 	for k, name := range kindNames {
-		if line := figures(a.byKind[k:k+1], t.WarmUp, t.Duration); line["paid_slots"] != int64(0) {
+		if line := a.byKind[k].totals(&t.Work); line["paid_slots"] != int64(0) {
 			line["kind"] = name
 			workers = append(workers, line)
 		}
@@ -144,6 +148,10 @@ func (t *trial) report() bench.Report {
 		"seconds": (t.Duration - t.WarmUp).Seconds(), "jobs": a.runs[stored], "worker_errors": t.workerErrors,
 		"max_wait_ms": round(slices.Max(t.longestWaits).Seconds() * 1000),
 	})
+	if t.isWhole() {
+		maps.Copy(r, a.bill(t.ends, t.Steps, t.Duration))
+		r["lost_s_per_slot"], r["parked_jobs"] = round((r["paid_s"].(float64)-r["useful_s"].(float64))/float64(t.Slots)), t.parked
+	}
 	if t.servers != nil {
 		r["largest_node_mib"] = t.servers.mostMemory >> 20
 	}
@@ -184,6 +192,12 @@ func Print(w io.Writer, r bench.Report) error {
 		printTable("timeline", "from_s "+parts+" max_wait_ms server_cores")
 		printTable("sites", "site rtt_ms "+parts+" cut_runs_discarded_percent busy_after_cut_s")
 		printTable("workers", "kind "+parts)
+	}
+	if causes, ok := r["lost_by_cause"].(map[string]float64); ok {
+		delete(rest, "lost_by_cause")
+		for cause, share := range causes {
+			rest["lost_to_"+cause+"_percent"] = share
+		}
 	}
 	if err := table.Flush(); err != nil {
 		return err

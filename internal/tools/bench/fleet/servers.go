@@ -129,11 +129,14 @@ func (s *servers) metrics() (map[string]float64, error) {
 
 // sample notes the usage at the next step.
 func (s *servers) sample() {
-	for _, group := range s.all() {
-		for node := range group.Addrs() {
+	s.mu.Lock()
+	groups, struck := s.groups, s.struck
+	s.mu.Unlock()
+	for _, group := range groups {
+		for node, addr := range group.Addrs() {
 			process, err := procfs.NewProc(group.PID(node))
-			if err != nil {
-				continue // it has been killed
+			if err != nil || addr == struck { // Another process may have the number of a killed one.
+				continue
 			}
 			stat, statErr := process.Stat()
 			disk, _ := process.IO() // some kernels do not count it
@@ -151,6 +154,7 @@ func (s *servers) sample() {
 }
 
 func (s *servers) usedBetween(from, to time.Duration) usage {
-	before, after := s.used[from/step], s.used[to/step]
+	last := time.Duration(len(s.used) - 1) // A whole campaign may end just before a sample.
+	before, after := s.used[min(from/step, last)], s.used[min(to/step, last)]
 	return usage{after.cpu - before.cpu, after.written - before.written}
 }

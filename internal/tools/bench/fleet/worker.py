@@ -5,7 +5,8 @@ import sys
 
 import shardline
 
-PORT, SLOTS = map(int, sys.argv[1:])
+PORT, SLOTS = map(int, sys.argv[1:3])
+IS_WHOLE = sys.argv[3] == "true"
 BEST = ("best", int, float)
 
 
@@ -25,4 +26,5 @@ def dock(job: shardline.WorkJob) -> None:
 
 
 reads = [("param", shardline.field(3), str)]
-shardline.connect().work(dock, "job", int, str, int, processes=SLOTS, reads=reads)
+ending = {"until_done": True, "allow_parked": True, "after": [("loading",)]} if IS_WHOLE else {}
+shardline.connect().work(dock, "job", int, str, int, processes=SLOTS, reads=reads, **ending)
