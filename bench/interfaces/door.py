@@ -47,7 +47,8 @@ def call(space: shardline.Space, op: str, tuples: Tuples) -> Tuples | None:
                 with job:
                     job.out("result", job.tuple[1])
         case "work ahead":
-            space.work(lambda job: job.out("result", job.tuple[1]), *ITEMS, until_done=True)
+            options = {"until_done": True, "ahead": 2048}
+            space.work(lambda job: job.out("result", job.tuple[1]), *ITEMS, **options)
         case _:
             return None
     return got

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/depth"
 )
 
 type goDoor struct{ client *shardline.Client }
@@ -67,10 +68,7 @@ func (d goDoor) call(ctx context.Context, op string, tuples []shardline.Tuple) (
 		}
 		return got, nil
 	case "work", "work ahead":
-		var options []shardline.Option
-		if op == "work" {
-			options = append(options, shardline.WithAhead(0))
-		}
+		ahead := map[string]int{"work": 0, "work ahead": depth.Most}[op]
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		left := len(tuples)
@@ -80,7 +78,7 @@ func (d goDoor) call(ctx context.Context, op string, tuples []shardline.Tuple) (
 				stop()
 			}
 			return finishing(job), nil
-		}, options...)
+		}, shardline.WithAhead(ahead))
 	}
 	return nil, errors.ErrUnsupported
 }

@@ -78,8 +78,8 @@ var libraryBugs = []Bug{
 		test:  inSimulatedLoops("jobs ahead, of at most"),
 	},
 	{
-		Name:  "lost-run-is-not-told",
-		edits: []edit{{"internal/core/gateway/losses.go", " && h.claims.has(pair[1]) {", " && h.claims.has(pair[1]) && h.claims.sourceOf(pair[1]) != command.ClaimListed {"}},
+		Name:  "loss-before-a-report-is-not-told",
+		edits: []edit{{"internal/core/gateway/reports.go", "s.noteAnswered(report)\n\t\t\ts.dropEnded(a)", "s.noteAnswered(report)"}},
 		test:  goTest{"./internal/verify/sim", "TestLostRunsAreStopped", "runs were not told of their losses"},
 	},
 	{
