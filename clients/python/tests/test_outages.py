@@ -67,7 +67,7 @@ def test_on_finish_is_not_told_that_stored_results_were_lost(space, proxy, behin
     space.out_many(("job", n) for n in range(jobs))
     finishes, heard = [], []
     proxy.answer, proxy.on_reply = note_request, hide_first_outcome
-    by_work(behind_proxy, until_done=True, on_finish=heard.append)
+    by_work(behind_proxy, until_done=True, on_finish=heard.append, ahead=2048)
     assert_done_once(space, jobs)
     assert len(heard) == jobs
     assert {type(each.error) for each in heard if each.error} == {shardline.OutcomeUnknown}

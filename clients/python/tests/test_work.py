@@ -477,7 +477,7 @@ def test_a_cluster_with_no_room_is_waited_out(behind_proxy, proxy, space, code):
 
     load(space, 300)
     refused, proxy.answer = set(), refuse_the_first_of_each
-    behind_proxy.work(double, "job", int, until_done=True)
+    behind_proxy.work(double, "job", int, until_done=True, ahead=2048)
     assert {wire.CLAIM, wire.SETTLE} <= refused
     assert results(space) == list(range(0, 600, 2))
 

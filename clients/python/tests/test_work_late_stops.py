@@ -22,7 +22,7 @@ def dock(job):
         subprocess.run(["sh", "-c", script], check=True)
     job.out("poses", job.tuple[1])
 
-space.work(dock, "job", int, processes=1)
+space.work(dock, "job", int, processes=1, ahead=2048)
 """
 
 

@@ -30,8 +30,8 @@ type Config struct {
 	// Ahead is the most unstarted jobs that the loop holds. With 0 a slot stores each result before its next job, and with more it
 	// goes on at once. If it is nil, the loop decides both; see order.go.
 	Ahead *int
-	// HasUnseenReads says that each job starts a program, so that the loop holds no unstarted jobs unless Ahead is set.
-	HasUnseenReads bool
+	// RunsPrograms says that each job starts a program, so that the loop holds no unstarted jobs unless Ahead is set.
+	RunsPrograms bool
 	// Record keeps a tuple for each try; see record.go.
 	Record bool
 	// UntilDone ends the loop with the campaign.
@@ -60,7 +60,7 @@ func (c *Config) aheadLimit() int {
 		return 0
 	case c.Ahead != nil:
 		return *c.Ahead
-	case c.HasUnseenReads || c.Lease.MaxAgeMillis > 0 || c.Lease.Tries == 1:
+	case c.RunsPrograms || c.Lease.MaxAgeMillis > 0 || c.Lease.Tries == 1:
 		return 0
 	default:
 		return depth.Most

@@ -99,7 +99,7 @@ type slot struct {
 func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals, err error) {
 	connection, space := session.Of(client)
 	c.Env = append(slices.Clip(c.Env), client.ClusterEnv(), spaceVariable+strings.Join(c.Loop.Spaces, ","))
-	c.Loop.HasUnseenReads = !c.Persistent
+	c.Loop.RunsPrograms = !c.Persistent
 	c.Env = append(c.Env, threadEnv(cores.Count(), c.Loop.Slots)...)
 	w := &worker{Config: c, slots: make([]slot, c.Loop.Slots)}
 	for _, name := range c.Loop.Spaces {
