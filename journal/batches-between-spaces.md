@@ -60,3 +60,5 @@ The source's leader always ends a shipment, but I had assumed that the outbox al
 The announcement also hid the planted bug `move-ends-before-its-tuples-arrive-under-load`: it waits out the slow and failed targets that used to expose it.
 A slow link between the two leaders delays the tuples as much as the announcement, so the bug's run now has that fault. That alone caught it in one run of two, since a move's last steps take about as long as a delivery.
 So a further loop of the workload counts after each batch. Probes that ignore announcements are planted by themselves.
+
+The timers that abandoned a shipment were replaced by [1832](bugs/1832-equal-moves-starve-each-other.md)'s rule.

@@ -6,3 +6,5 @@
 - **Fix.** The end also goes to the shards that were passed over. A turn that is granted late, after its move has gone, is given back.
 - **Limit.** If a move's gateway dies, or the move ends at another gateway, a turn may still have to lapse.
 - **Tests.** `gateway/moveturns_test.go`.
+
+The moves' turns were replaced by [steps](../steps-of-moves.md).

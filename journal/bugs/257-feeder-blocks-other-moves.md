@@ -11,3 +11,5 @@
 **Test.** `leader.TestOnlyAMoveThatClosesACircleWaits`.
 
 **Cost.** Each question for a turn searches the list of at most 256 moves.
+
+The moves' turns were replaced by [steps](../steps-of-moves.md).

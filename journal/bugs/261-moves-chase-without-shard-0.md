@@ -11,3 +11,5 @@
 **Test.** `gateway.TestAMoveWaitsForItsTurnAtTheNextShardWhileTheFirstIsSilent`. `TestAMoveWaitsForItsTurnButNotForASilentLeader` now expects the next shards to be asked.
 
 **Cost.** The first batch after a failure may wait 3 s instead of 1 s.
+
+The moves' turns were replaced by [steps](../steps-of-moves.md).

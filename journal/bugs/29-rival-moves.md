@@ -13,3 +13,5 @@ Turns are not replicated. After an election the first to ask goes first, and whi
 **Tests.** `leader.TestRivalMovesTakeTurns` and `gateway.TestAMoveWaitsForItsTurnButNotForASilentLeader`.
 
 **Cost.** One unlogged call of cluster version 3 for each batch. A move that is left unfinished holds its rivals up for 3 s.
+
+The moves' turns were replaced by [steps](../steps-of-moves.md).

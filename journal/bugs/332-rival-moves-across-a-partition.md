@@ -13,3 +13,5 @@ The first shard stays, since it orders the usual case at once, and alone sees a 
 **Test.** `gateway.TestAMoveWaitsForARivalThatOnlyItsOwnShardKnows`. The other scripts of moves now answer the further calls.
 
 **Cost.** One more round trip for each batch, to as many shards as the pattern has. A shard that has just fallen silent delays a batch by a second.
+
+The moves' turns were replaced by [steps](../steps-of-moves.md).

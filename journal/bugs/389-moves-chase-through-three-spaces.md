@@ -8,3 +8,5 @@
 - **Not chosen.** An order by time stamps lets a late arrival displace a running move. Yielding to every neighbour while shard 0 is silent would bring bug 257 back.
 - **Tests.** `gateway.TestAMoveWaitsForACircleThatNoOneShardSees` and `TestAMoveWithoutNeighboursAsksForItsTurnOnceASecond`.
 - **Cost.** A move with neighbours asks once more at its start. Any other now asks once a second, and no longer for each batch.
+
+The moves' turns were replaced by [steps](../steps-of-moves.md).

@@ -145,16 +145,11 @@ func TestMovesThatUndoEachOtherEnd(t *testing.T) {
 			{{Space: a, ToPriority: new(uint8(1))}, {Space: a, ToPriority: new(uint8(2))}},
 			{{Space: a, ToSpace: b}, {Space: b, ToSpace: a}},
 		} {
-			for steps := 0; len(rivals) > 0; steps++ { // Each step of one brings the other new matches.
-				require.Less(t, steps, jobs)
-				move := rivals[0]
+			for i := range rivals {
+				move := &rivals[i]
 				move.Op, move.Pattern, move.Max, move.Walk = wire.OpMove, keyedJob, 40, true
-				reply := w.operator.mustInsist(w.task, move)
-				require.LessOrEqual(t, reply.Count, uint64(move.Max))
-				if rivals, move.Cursor = rivals[1:], reply.Cursor; !reply.Walked {
-					rivals = append(rivals, move)
-				}
 			}
+			w.alternate(rivals, jobs)
 			require.EqualValues(t, 2*jobs, w.countJobs(a)+w.countJobs(b))
 		}
 	})
@@ -209,8 +204,8 @@ func TestARepeatOfANamedStepGetsTheSameCountAtAnyNode(t *testing.T) {
 }
 
 // cancelBesideADeadHome returns how many matches the steps remove before one has to wait.
-func (w *wideScript) cancelBesideADeadHome(pattern []byte) (removed uint64) {
-	cancel, survivor := cancelAll, w.stopHomeOf("bag0")
+func (w *wideScript) cancelBesideADeadHome(name string, pattern []byte) (removed uint64) {
+	cancel, survivor := cancelAll, w.stopHomeOf(name)
 	cancel.Space, cancel.Pattern, cancel.Max, cancel.Walk = w.space, pattern, 3, true
 	for {
 		call := survivor.start(cancel, forever)
@@ -226,7 +221,7 @@ func TestTheStepsOfACancelEmptyTheLiveShardsWhileOthersAreDown(t *testing.T) {
 	playWideScript(t, 5, someNames(1), func(w *wideScript) {
 		const each = 4
 		w.spread("bag0", 12*each)
-		removed, live := w.cancelBesideADeadHome(encode("bag0", tuple.Int)), 0
+		removed, live := w.cancelBesideADeadHome("bag0", encode("bag0", tuple.Int)), 0
 		for shard := range uint32(12) {
 			if w.hasMajority(shard) {
 				live++
@@ -251,11 +246,55 @@ func (w *wideScript) hasMajority(shard uint32) bool {
 }
 
 func TestTheStepsOfACancelLeaveMembersWhileTheyCannotRemoveTheirLastJob(t *testing.T) {
-	playWideScript(t, 5, someNames(1), func(w *wideScript) {
-		for shard := range uint32(12) {
-			group := wire.Schedule{}.AppendGroup(nil, encode("bag0", -1), encode("bag0", 1))
-			w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: group, Attempt: &wire.Attempt{Number: 2, Shard: shard}})
+	playWideScript(t, 5, nil, func(w *wideScript) {
+		for _, name := range someNames(12) { // These have their homes on many shards.
+			w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{}.AppendGroup(nil, encode("last", 1), encode(name, 1))})
 		}
-		require.Zero(t, w.cancelBesideADeadHome(encode(tuple.String, tuple.Int)))
+		require.Zero(t, w.cancelBesideADeadHome("last", encode(tuple.String, tuple.Int)))
 	})
+}
+
+func TestAMoveLeavesWhatAnotherHasMovedOnBeforeItsLastStep(t *testing.T) {
+	playWideScript(t, 3, nil, func(w *wideScript) {
+		w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: encode("job", 1)})
+		move := wire.Request{Op: wire.OpMove, Space: w.space, Pattern: keyedJob, ToPriority: new(uint8(3)), Walk: true}
+		for moved := uint64(0); moved == 0; {
+			reply := w.operator.must(w.task, move)
+			moved, move.Cursor = reply.Count, reply.Cursor
+		}
+		require.EqualValues(t, 1, w.operator.must(w.task, wire.Request{Op: wire.OpMove, Pattern: keyedJob, ToPriority: new(uint8(5))}).Count)
+		again, _ := w.walk(move)
+		require.Zero(t, again)
+	})
+}
+
+func TestMovesBetweenTwoSpacesEndAlthoughTheirMatchesWereUpdated(t *testing.T) {
+	playWideScript(t, 3, nil, func(w *wideScript) {
+		spaces := [2]uint64{w.space, w.operator.createSpace(w.task, admin.Space{Name: "other"}).ID}
+		var rivals []wire.Request
+		for i, space := range spaces {
+			for range 3 {
+				w.operator.mustInsist(w.task, wire.Request{Op: wire.OpOut, Space: space, Tuples: encode("job", 1)})
+			}
+			move := wire.Request{Op: wire.OpMove, Space: space, ToSpace: spaces[1-i], Pattern: keyedJob, Max: 1, Walk: true}
+			move.Cursor = w.operator.mustInsist(w.task, move).Cursor
+			rivals = append(rivals, move)
+			add := wire.Update{Kind: wire.Add, Pattern: keyedJob, Field: 1, Operand: encode(1)}
+			w.operator.mustInsist(w.task, wire.Request{Op: wire.OpUpdate, Space: space, Updates: []wire.Update{add}})
+		}
+		w.alternate(rivals, 100)
+	})
+}
+
+// alternate makes one step of each move in turn, which brings the others new matches, until all have ended.
+func (w *wideScript) alternate(moves []wire.Request, mostSteps int) {
+	for steps := 0; len(moves) > 0; steps++ {
+		w.require(steps < mostSteps, "the moves do not end", w.openCalls)
+		move := moves[0]
+		reply := w.operator.mustInsist(w.task, move)
+		w.require(reply.Count <= uint64(move.Max), "a step has moved more than it may", w.openCalls)
+		if moves, move.Cursor = moves[1:], reply.Cursor; !reply.Walked {
+			moves = append(moves, move)
+		}
+	}
 }

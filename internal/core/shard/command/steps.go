@@ -24,7 +24,8 @@ type Place struct {
 	Shard uint32
 	// IsDelayed is set while a cancel removes the delayed matches, which go first.
 	IsDelayed bool
-	// Cursor is empty until the walk of the area has begun. Replacements is the shard's count of those at that instant.
+	// Cursor is empty until the walk of the area has begun. Replacements is the shard's count of those
+	// at that instant, or at the last step of draining.
 	Cursor       []byte
 	Replacements uint64
 	// Moves is the shard's count of those at the last step. IsOpposed is set once one has taken tuples out of the new priority.

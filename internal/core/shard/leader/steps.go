@@ -18,8 +18,9 @@ import (
 // tuples back at once. The cursor has that tail as Until. A walk reserves nothing: if a taker is quicker, it has the tuple.
 //
 // An update or a new priority puts a tuple at the back of a bag, where the walk may miss it. If the shard has counted
-// such a replacement, the walk is followed by ordinary takes until there is no match. A move to another priority
-// leaves those out once it has seen one that undoes it, since the two would never end.
+// such a replacement, the walk is followed by ordinary takes until there is no match. Two opposite moves would
+// never end that way. So one to another priority stops once it has seen the other, and one to another space goes
+// back to walking once the replacements have stopped.
 
 // bulkStep is the state of a call that serves a Step, Scout or Requeue.
 type bulkStep struct {
@@ -62,6 +63,10 @@ func (l *leader) serveStep(c *call, asked *command.Step) {
 	take := l.newCall(inner)
 	take.ticket, take.arrival = c.ticket, c.arrival
 	take.step = &bulkStep{take: &asked.Take, place: asked.From, mostBytes: int(asked.Bytes)}
+	if asked.From.IsDraining && l.isOpposed(take.step, tuple.MustParsePattern(asked.Pattern)) {
+		l.proposeEnding(take, command.None)
+		return
+	}
 	l.serveCall(take)
 }
 
@@ -205,9 +210,14 @@ func (l *leader) nextPlace(s *bulkStep, outcome *command.Outcome) command.Place 
 	next, space, pattern := s.place, s.take.Space, tuple.MustParsePattern(s.take.Pattern)
 	next.HasNotes, next.IsSilent = l.machine.HasNotesIn(space), false
 	next.IsOpposed, next.Moves = next.IsOpposed || l.isOpposed(s, pattern), l.machine.Moves(space)
+	wereReplaced := func() bool {
+		next.Replacements = l.machine.Replacements(space, s.take.Area.Whole(), pattern)
+		return next.Replacements != s.place.Replacements
+	}
 	switch {
 	case next.IsDraining:
 		next.IsDone = outcome.Status == command.None || next.IsOpposed
+		next.IsDraining = wereReplaced() || !s.take.Ships()
 	case slices.ContainsFunc(s.picked, l.remains):
 		next.Cursor = s.before
 	case !s.ended && s.entered == s.at.bag:
@@ -217,9 +227,8 @@ func (l *leader) nextPlace(s *bulkStep, outcome *command.Outcome) command.Place 
 	case next.IsDelayed:
 		next.IsDelayed, next.Cursor = false, nil
 	default:
-		mayHaveEscaped := s.take.Move != nil && l.machine.Replacements(space, s.take.Area.Whole(), pattern) != next.Replacements
-		next.Cursor, next.IsDraining = nil, mayHaveEscaped && !next.IsOpposed
-		next.IsDone = !next.IsDraining
+		next.IsDraining = s.take.Move != nil && wereReplaced() && !next.IsOpposed
+		next.Cursor, next.IsDone = nil, !next.IsDraining
 	}
 	return next
 }

@@ -55,6 +55,21 @@ var viewBugs = []Bug{
 		test:  goTest{leaderTests, "TestArrivalsWaitsForTheBatchesOfEarlierMoves", "Not equal"},
 	},
 	{
+		Name:  "replaced-match-escapes-the-steps",
+		edits: []edit{{leaderDir + "steps.go", "return next.Replacements != s.place.Replacements", "return false"}},
+		test:  goTest{"./internal/verify/sim", "TestNoMatchEscapesTheStepsByAnUpdateOrANewPriority", "Not equal"},
+	},
+	{
+		Name:  "named-step-stays-open",
+		edits: []edit{{gatewayDir + "steps.go", `case o.Name != "" && failure.LeavesNameOpen():`, "case false:"}},
+		test:  goTest{"./internal/verify/sim", "TestARepeatOfANamedStepGetsTheSameCountAtAnyNode", "Not equal"},
+	},
+	{
+		Name:  "cancel-starts-a-last-job",
+		edits: []edit{{gatewayDir + "steps.go", "return p.HasNotes && !p.IsDelayed", "return false"}},
+		test:  goTest{"./internal/verify/sim", "TestTheStepsOfACancelLeaveMembersWhileTheyCannotRemoveTheirLastJob", "Should be zero"},
+	},
+	{
 		Name:  "requeue-chases-jobs-that-are-parked-again",
 		edits: []edit{{leaderDir + "steps.go", "s.tail = s.shard.Bag(s.at.bag).Tail", "s.tail = math.MaxUint64"}},
 		test:  goTest{leaderTests, "TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain", "is not less than"},
