@@ -15,13 +15,16 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// pastOf asks what a loop would, without waiting for the loop to give up.
+// pastOf asks what a loop of release 0.5 would.
 func (s *space) pastOf(p sl.Pattern) uint8 {
 	encoded, err := tuple.Append(nil, p...)
 	require.NoError(s.t, err)
-	stage, err := tuple.ParsePattern(encoded)
+	reply, err := loop.NewSpace(session.Of(s.Client)).Call(s.ctx, &wire.Request{Op: wire.OpCount, Pattern: encoded})
 	require.NoError(s.t, err)
-	return loop.NewSpace(session.Of(s.Client)).PastOf(s.ctx, stage)
+	if reply.Count+reply.Claimed+reply.Parked > 0 {
+		return wire.PastSome
+	}
+	return reply.Past
 }
 
 func TestALoopLearnsFromItsShardsWhetherItsPatternHadAJob(t *testing.T) {
@@ -59,7 +62,7 @@ func TestAStageMayFollowAPartOfWhatOtherWorkersDid(t *testing.T) {
 	require.NoError(t, s.claim(sl.Pattern{"dock", sl.Int}).Finish(s.ctx, sl.Effects{Outs: []sl.Tuple{{"job", 7}}}))
 	upstream := sl.Pattern{"dock", sl.Where(sl.Int).Ge(5)}
 	require.Equal(t, wire.PastUnknown, s.pastOf(upstream))
-	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), sl.After(upstream)))
+	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), sl.After(upstream), sl.AllowEmpty()))
 }
 
 func TestAWaitThatMissesItsJobsFails(t *testing.T) {
@@ -67,14 +70,14 @@ func TestAWaitThatMissesItsJobsFails(t *testing.T) {
 	s.out("job", 1, 2)
 	require.ErrorIs(t, s.Wait(s.ctx, sl.Pattern{"job", sl.Int, sl.Float}), sl.ErrJobsLeft)
 	require.NoError(t, s.claim(sl.Pattern{"job", sl.Int, sl.Int}).Finish(s.ctx, sl.Effects{}))
-	require.NoError(t, s.Wait(s.ctx, sl.Pattern{"job", 1, 2}))
+	require.ErrorIs(t, s.Wait(s.ctx, sl.Pattern{"job", 1, 2}), sl.ErrPastUnknown)
 }
 
-func TestAWaitNeedsNoPast(t *testing.T) {
+func TestAnEmptyBatchIsDoneInASpaceWithoutJobs(t *testing.T) {
 	s := newSpace(t, nil)
 	ctx, cancel := context.WithTimeout(s.ctx, 20*time.Second)
 	defer cancel()
-	require.NoError(t, s.Wait(ctx, sl.Pattern{strings.Repeat("x", 600)}), "a bag without a tally")
+	require.NoError(t, s.Wait(ctx, sl.Pattern{strings.Repeat("x", 600)}), "a long name")
 	require.NoError(t, s.Wait(ctx, sl.Pattern{"raw", sl.Int}), "an empty batch")
 	s.out("raw", 1)
 	require.NoError(t, s.claim(sl.Pattern{"raw", sl.Int}).Finish(s.ctx, sl.Effects{}))

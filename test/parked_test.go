@@ -1,18 +1,14 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	sl "github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func (s *space) park(values ...any) {
@@ -27,6 +23,7 @@ func TestAParkedJobOfAnyStageIsAnErrorUnlessItIsAllowed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSpace(t, nil)
 			s.park(parked, -1)
+			require.NoError(t, s.Wait(s.ctx, sl.Pattern{"job", 0}, sl.AllowEmpty()), "another job is no concern of this pattern")
 			s.out("job", 0)
 			after := sl.After(sl.Pattern{parked, sl.Int})
 			require.ErrorIs(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), after), sl.ErrParked)
@@ -36,7 +33,7 @@ func TestAParkedJobOfAnyStageIsAnErrorUnlessItIsAllowed(t *testing.T) {
 			require.ErrorContains(t, err, `jobs: 1 of ("`+parked+`", ?int). `)
 			require.NoError(t, s.Wait(s.ctx, intJobs, after, sl.AllowParked()))
 			require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), after, sl.AllowParked()))
-			require.NoError(t, s.Wait(s.ctx, sl.Pattern{"job", 0}), "another job is no concern of this pattern")
+			require.ErrorIs(t, s.Wait(s.ctx, sl.Pattern{"job", 0}), sl.ErrParked, "its worker has named that stage")
 		})
 	}
 }
@@ -62,26 +59,4 @@ func TestEveryWorkerOfAFleetReportsTheLastJobsThatAreParked(t *testing.T) {
 			s.requireCounts(intJobs, sl.Counts{Parked: bad})
 		})
 	}
-}
-
-func TestARequeueJustAfterTheWaitHidesNoJob(t *testing.T) {
-	s := newSpace(t, nil)
-	s.park("job", 0)
-	var requeue sync.Once
-	var isRequeued atomic.Bool
-	waitsAgain, stop := context.WithCancel(s.ctx)
-	defer stop()
-	remote := s.screened(func(r *wire.Request, pass func(), _ func(errcode.Code)) {
-		switch {
-		case r.Op == wire.OpCount:
-			requeue.Do(func() {
-				_, err := s.Requeue(s.ctx, intJobs)
-				isRequeued.Store(err == nil)
-			})
-		case r.Op == wire.OpWait && isRequeued.Load():
-			stop()
-		}
-		pass()
-	})
-	require.ErrorIs(t, remote.Wait(waitsAgain, intJobs), context.Canceled)
 }

@@ -3,20 +3,14 @@ package loop
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
-// The reasons for which a loop ends by itself. The library documents them under the same names.
-var (
-	ErrWorkerBroken = errors.New("this worker seems broken")
-	ErrJobsLeft     = errors.New("jobs are left that differ from the pattern only by int against float")
-	ErrNoJobs       = errors.New("the pattern has never had a job")
-	ErrPastUnknown  = fmt.Errorf("%w, or the cluster no longer knows of one", ErrNoJobs)
-)
+// ErrWorkerBroken ends a loop whose machine fails every job. The library documents it under the same name.
+var ErrWorkerBroken = errors.New("this worker seems broken")
 
 // reaction is what a loop does when one of its own requests fails. Python's loops do the same, since
 // both are held to testdata/vectors/loop_errors.json.

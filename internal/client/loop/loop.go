@@ -110,6 +110,8 @@ type loop struct {
 	hasBegun atomic.Bool
 	// begunIn is the ID that the space had when the loop first knew of a job.
 	begunIn atomic.Uint64
+	// linkedIn is the ID of the space that knows the loop's earlier stages.
+	linkedIn atomic.Uint64
 	// lostToEmptying is set once a job in hand has gone with its space.
 	lostToEmptying atomic.Bool
 	// slowReads counts the reads in a row that have found their matches only out of turn.
@@ -339,6 +341,9 @@ func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 	terms := &claimed.Terms{Session: l.space.Session, SpaceName: l.space.Name, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
 	request, sentAt := terms.Request(wire.OpClaim), clock()
 	request.Max = uint32(jobs)
+	if err := l.linkStages(ctx, &request); err != nil {
+		return nil, err
+	}
 	reply, err := l.space.callAtOnce(ctx, &request)
 	if err != nil {
 		return nil, err

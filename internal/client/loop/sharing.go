@@ -42,7 +42,7 @@ type portion struct {
 	slots []*Slot
 	// isIdle is set while the loop would have ended for its idle limit.
 	isIdle atomic.Bool
-	// isJobless is set once the loop has ended, and while it would have ended with ErrNoJobs.
+	// isJobless is set once the loop has ended, and while it would have ended with campaign.ErrNoJobs.
 	isJobless atomic.Bool
 }
 
@@ -126,7 +126,7 @@ func (s *sharing) noteEnd(l *loop, err error) error {
 	l.hasWork(false)
 	isOwn := func(own error) bool { return errors.Is(err, own) }
 	_, wasEmptied := errors.AsType[EmptiedError](err)
-	if wasEmptied || slices.ContainsFunc([]error{campaign.ErrParked, ErrNoJobs, ErrJobsLeft, ErrWorkerBroken, &errcode.Error{Code: errcode.NoSpace}}, isOwn) {
+	if wasEmptied || slices.ContainsFunc([]error{campaign.ErrParked, campaign.ErrNoJobs, campaign.ErrJobsLeft, ErrWorkerBroken, &errcode.Error{Code: errcode.NoSpace}}, isOwn) {
 		l.space.Session.Log("the space %q is no longer served: %v", l.space.Name, err)
 		return fmt.Errorf("in the space %q: %w", l.space.Name, err)
 	}
@@ -154,7 +154,7 @@ func gravity(err error) int {
 		return 1
 	case isIdle || errors.Is(err, ErrLimit) || errors.Is(err, ErrDrained):
 		return 2
-	case errors.Is(err, ErrNoJobs):
+	case errors.Is(err, campaign.ErrNoJobs):
 		return 3
 	default:
 		return 4

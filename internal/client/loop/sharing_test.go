@@ -9,7 +9,7 @@ import (
 )
 
 func TestNoSpacesSuccessHidesAnothersError(t *testing.T) {
-	for _, err := range []error{ErrNoJobs, ErrJobsLeft, ErrLimit, ErrDrained, ErrWorkerBroken, campaign.ErrParked} {
+	for _, err := range []error{campaign.ErrNoJobs, campaign.ErrJobsLeft, ErrLimit, ErrDrained, ErrWorkerBroken, campaign.ErrParked} {
 		require.Greater(t, gravity(err), gravity(nil), err)
 	}
 }

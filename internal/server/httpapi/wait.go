@@ -16,12 +16,18 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// jobsLeft is the code of a wait that misses its jobs by int against float. The libraries find that out themselves.
-const jobsLeft errcode.Code = "jobs_left"
+// remedies are for the endings of a campaign that HTTP reports as errors, with the same codes.
+var remedies = map[string]string{
+	wire.CampaignJobsLeft:    `{"any":"any"} in that field matches both`,
+	wire.CampaignNoJobs:      `If that stage may be empty, send "allow_empty": true`,
+	wire.CampaignPastUnknown: `If that stage has ended or may be empty, send "allow_empty": true`,
+}
+
+const jobsLeft errcode.Code = wire.CampaignJobsLeft
 
 // serveWait answers at the campaign's end, with the number of jobs that are parked.
 func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Request) error {
-	var awaited loop.Campaign
+	awaited := loop.Campaign{AllowParked: true, AllowEmpty: true}
 	for _, encoded := range append(slices.Clip(request.After), request.Pattern) {
 		stage, err := tuple.ParsePattern(encoded)
 		if err != nil {
@@ -29,27 +35,24 @@ func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Req
 		}
 		awaited.Stages = append(awaited.Stages, stage)
 	}
-	awaited.Pattern, _, _ = tuple.Decode(request.Pattern) // it has been parsed
-	err := x.await(ctx, &awaited)
-	d := &session.Delivery{}
-	switch parked, isParked := errors.AsType[*campaign.Parked](err); {
-	case isParked:
-		d.Parked = parked.Jobs
-	case errors.Is(err, loop.ErrJobsLeft):
-		return errcode.New(jobsLeft, "%v", err)
-	case err != nil:
+	verdict, err := x.await(ctx, &awaited)
+	if failure, ok := errors.AsType[*campaign.Failure](err); ok {
+		return errcode.New(errcode.Code(failure.Ending), "%s. %s", failure.Message, remedies[failure.Ending])
+	} else if err != nil {
 		return err
 	}
+	d := &session.Delivery{}
+	d.Parked = verdict.Parked
 	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, &d.Reply) })
 }
 
 // await fails for an emptied space only if that happened during this request. The session's ID may be older, so
 // the name is looked up beside the wait, which would otherwise need one more round trip.
-func (x *exchange) await(ctx context.Context, awaited *loop.Campaign) error {
+func (x *exchange) await(ctx context.Context, awaited *loop.Campaign) (*wire.Verdict, error) {
 	name := x.r.PathValue("space")
 	known, err := x.session.SpaceID(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var current uint64
 	var lookingUp sync.WaitGroup
@@ -58,11 +61,12 @@ func (x *exchange) await(ctx context.Context, awaited *loop.Campaign) error {
 	defer cancel()
 	lookingUp.Go(func() { current, _ = x.session.LookUpSpace(ctx, name) })
 	space := loop.NewSpace(x.session, name)
-	if err = space.Wait(ctx, known, awaited); !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) {
-		return err
+	verdict, err := space.Wait(ctx, known, awaited)
+	if !errcode.Is(err, errcode.NoSpace) {
+		return verdict, err
 	}
 	if lookingUp.Wait(); current == known {
-		return err
+		return nil, err
 	}
 	return space.Wait(ctx, current, awaited) // After a failed lookup, this makes another.
 }

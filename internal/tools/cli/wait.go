@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/client/loop"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func newWaitCommand() *cobra.Command {
@@ -20,58 +21,61 @@ func newWaitCommand() *cobra.Command {
 		Short: "Wait until no match is waiting, claimed, delayed or being loaded",
 		Long: `Wait until the campaign is over: every match is finished or parked, and no load of them is unfinished.
 
-The exit code is 5 if any job is parked, unless you pass --allow-parked. It is 1 if the pattern has never
-had a job and none comes in 30 seconds, as when its name is misspelt. It is 6 if no job is left, and the
-cluster cannot tell whether there was one.`,
+The exit code is 5 if any job is parked, unless you pass --allow-parked. It is 1 if the pattern has never had a
+job and none comes in 30 seconds, as when its name is misspelt. It is 6 if no job comes in that time, and the
+cluster cannot tell whether there was one. With --allow-empty, neither is an error, and nothing waits for a first job.`,
 	}
-	after := addAfterFlag(cmd)
-	allowParked := addAllowParkedFlag(cmd)
+	after, awaited := addAfterFlag(cmd), new(loop.Campaign)
+	addEndingFlags(cmd, awaited)
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
-		awaited := &loop.Campaign{Pattern: valuesOf(pattern.Encoded)}
+		awaited.Pattern = valuesOf(pattern.Encoded)
 		for _, stage := range append(*after, awaited.Pattern) {
 			encoded, _ := tuple.Append(nil, stage...) // it has been parsed
 			awaited.Stages = append(awaited.Stages, tuple.MustParsePattern(encoded))
 		}
 		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
 			stopExplaining := flags.explainLater(cmd, pattern)
-			err := loop.NewSpace(session.Of(client)).AwaitCampaign(ctx, awaited)
+			verdict, err := loop.NewSpace(session.Of(client)).AwaitCampaign(ctx, awaited)
 			stopExplaining()
-			report := func(parked uint64) error { return flags.report(cmd, map[string]uint64{"parked": parked}, "") }
-			switch parked, isParked := errors.AsType[*campaign.Parked](err); {
+			report := func() error { return flags.report(cmd, map[string]uint64{"parked": verdict.Parked}, "") }
+			switch {
 			case err == nil:
-				return report(0)
-			case isParked && *allowParked:
-				cmd.PrintErrf("shardline: %s. 'shardline parked list' shows why\n", parked.Summary())
-				return report(parked.Jobs)
-			case isParked:
-				return errors.Join(withParkedExit(err), report(parked.Jobs))
-			case errors.Is(err, shardline.ErrJobsLeft):
-				return exitError{exitFailed, err}
+				if verdict.Parked > 0 {
+					cmd.PrintErrf("shardline: %v: %s. 'shardline parked list' shows why\n", campaign.ErrParked, verdict.ParkedStages)
+				}
+				return report()
+			case errors.Is(err, shardline.ErrParked):
+				return errors.Join(withVerdictExit(err), report())
 			case errors.Is(err, shardline.ErrNoJobs):
 				flags.explain(cmd, pattern, true)
-				return withNoJobsExit(err)
-			default:
-				return err
 			}
+			return withVerdictExit(err)
 		})
 	})
 }
 
-func addAllowParkedFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("allow-parked", false, "exit with 0, not 5, if the campaign ends with parked jobs")
+// addEndingFlags adds those that accept more ends of a campaign.
+func addEndingFlags(cmd *cobra.Command, c *loop.Campaign) {
+	cmd.Flags().BoolVar(&c.AllowParked, "allow-parked", false, "exit with 0, not 5, if the campaign ends with parked jobs")
+	cmd.Flags().BoolVar(&c.AllowEmpty, "allow-empty", false, "exit with 0, not 1 or 6, if a stage is not known to have had a job, and wait for no first job")
 }
 
-func withNoJobsExit(err error) error {
-	if errors.Is(err, shardline.ErrPastUnknown) {
-		return exitError{exitUnsure, err}
-	}
-	return exitError{exitNoMatch, err}
+var verdictExits = map[string]struct {
+	code   int
+	remedy string
+}{
+	wire.CampaignParked:      {exitParked, "'shardline parked list' shows why, and --allow-parked accepts them"},
+	wire.CampaignJobsLeft:    {exitFailed, "A ? in that field matches both"},
+	wire.CampaignNoJobs:      {exitNoMatch, "If that stage may be empty, pass --allow-empty"},
+	wire.CampaignPastUnknown: {exitUnsure, "If that stage has ended or may be empty, pass --allow-empty"},
 }
 
-// withParkedExit gives the error of parked jobs its exit code and the command line's remedies. It leaves any other as it is.
-func withParkedExit(err error) error {
-	if parked, ok := errors.AsType[*campaign.Parked](err); ok {
-		return exitError{exitParked, fmt.Errorf("%s. 'shardline parked list' shows why, and --allow-parked accepts them", parked.Summary())}
+// withVerdictExit gives a campaign's failure its exit code and the command line's remedy. It leaves any other error as it is.
+func withVerdictExit(err error) error {
+	failure, ok := errors.AsType[*campaign.Failure](err)
+	if !ok {
+		return err
 	}
-	return err
+	exit := verdictExits[failure.Ending]
+	return exitError{exit.code, fmt.Errorf("%s. %s", campaign.Describe(err), exit.remedy)}
 }

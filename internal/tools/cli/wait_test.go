@@ -10,6 +10,7 @@ import (
 func TestWait(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"parked jobs": parkedJobsFail, "allowed": badLastJobsAreAllowed, "misspelt": misspeltWait, "early": waitBeforeFirstJob, "part": waitForAPart,
+		"empty": waitForAnEmptyStage,
 	})
 }
 
@@ -76,10 +77,25 @@ func waitBeforeFirstJob(s *shell) {
 	waiter.exits(0)
 }
 
-// The cluster remembers fewer values than these jobs have.
+// A wider pattern has taken these jobs, so the cluster cannot tell a part of them from a misspelt one.
 func waitForAPart(s *shell) {
-	s.start("out", "-").feed(numbered(`("job", %d)`+"\n", 0, 100)).exits(0)
-	s.ok("work", `("job", ?int)`, "--until-done", "--", "true")
-	s.ok("wait", `("job", 99)`)
-	s.ok("wait", `("job", ?int>=50)`)
+	s.ok("out", `("job", 1, "kras")`)
+	s.ok("work", jobs, "--until-done", "--", "true")
+	const part = `("job", ?int, "kras")`
+	for _, waiter := range []*process{
+		s.start("wait", part), s.start("wait", `("job", ?int, "KRAS")`), s.start("work", part, "--until-done", "--", "true"),
+		s.start("work", jobs, "--until-done", "--after", `("job", ?int>=1, ?string)`, "--", "true"),
+	} {
+		waiter.exits(6)
+		require.Regexp(s, "cannot tell .* --allow-empty", waiter.stderr.String())
+	}
+	s.ok("wait", part, "--allow-empty")
+	s.ok("work", part, "--until-done", "--allow-empty", "--", "true")
+}
+
+func waitForAnEmptyStage(s *shell) {
+	s.ok("out", `("job", 1, "kras")`)
+	s.fails(3, "timed out", "wait", `("hit", ?int)`, "--after", jobs, "--allow-empty", "--timeout", "300ms")
+	s.ok("work", jobs, "--until-done", "--", "true")
+	s.ok("work", `("hit", ?int)`, "--until-done", "--after", jobs, "--allow-empty", "--", "true")
 }

@@ -69,15 +69,15 @@ func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfte
 		err = nil
 	case errors.Is(err, shardline.ErrNoJobs):
 		flags.explain(cmd, pattern, true)
-		return withNoJobsExit(err)
-	case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, shardline.ErrJobsLeft) || errors.Is(err, worker.ErrBackground):
+		return withVerdictExit(err)
+	case errors.Is(err, shardline.ErrWorkerBroken) || errors.Is(err, worker.ErrBackground):
 		err = exitError{exitFailed, err}
 	case errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit):
 		err = nil
 	case err == nil && ctx.Err() == nil:
 		_, _ = countParked(ctx, cmd, client, pattern) // the totals below have this worker's share
 	}
-	return reportWork(cmd, flags, totals, withParkedExit(err))
+	return reportWork(cmd, flags, totals, withVerdictExit(err))
 }
 
 func reportWork(cmd *cobra.Command, flags *clientFlags, totals worker.Totals, err error) error {

@@ -181,10 +181,8 @@ func (l *Launcher) End(ctx context.Context, totals Totals, err error) {
 	m := l.begin("end").Text("reason", reasonOf(ctx, err))
 	if aborted, ok := errors.AsType[abort](err); ok {
 		m.Text("error", aborted.message).Text("code", aborted.code)
-	} else if parked, ok := errors.AsType[*campaign.Parked](err); ok {
-		m.Text("error", parked.Summary()).Text("code", shardline.ErrorCode(err)) // the launcher knows its own remedy
-	} else if errors.Is(err, shardline.ErrPastUnknown) {
-		m.Text("error", err.Error()).Text("code", "past_unknown")
+	} else if failure, ok := errors.AsType[*campaign.Failure](err); ok {
+		m.Text("error", campaign.Describe(err)).Text("code", failure.Ending) // the launcher knows its own remedies
 	} else if err != nil {
 		m.Text("error", err.Error()).Text("code", shardline.ErrorCode(err))
 	}

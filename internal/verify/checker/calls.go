@@ -303,7 +303,7 @@ func viaLibrary(ctx context.Context, client *sl.Client, q Req) Resp {
 	case "count":
 		a.Counts, err = c.Count(ctx, p)
 	case "wait":
-		opts := []sl.Option{sl.After(patterns(q.After)...)}
+		opts := []sl.Option{sl.After(patterns(q.After)...), sl.AllowEmpty()} // The models keep no past.
 		if q.AllowParked {
 			opts = append(opts, sl.AllowParked())
 		}

@@ -179,7 +179,7 @@ func (c *contest) releaseOnSight(finishing context.Context, held *claim, rank in
 func (c *contest) awaitJob(finishing context.Context, job shardline.Tuple, rank int64) {
 	waiter, returned := pick(c.clients[:c.run.Clients]), false
 	waiter.until(finishing, "wait", job, func(ctx context.Context) (any, error) {
-		err := waiter.Wait(ctx, shardline.Pattern(job))
+		err := waiter.Wait(ctx, shardline.Pattern(job), shardline.AllowEmpty()) // A wider pattern has claimed it.
 		returned = err == nil
 		return nil, err
 	})

@@ -131,7 +131,7 @@ func (d libraryDoor) wait(ctx context.Context, p shardline.Pattern, after []shar
 	for _, stage := range after {
 		stages = append(stages, withRanges(stage))
 	}
-	return d.Wait(ctx, withRanges(p), shardline.After(stages...))
+	return d.Wait(ctx, withRanges(p), shardline.After(stages...), shardline.AllowEmpty())
 }
 
 func (d httpDoor) outScheduled(ctx context.Context, tuples []shardline.Tuple, s schedule, id string) error {

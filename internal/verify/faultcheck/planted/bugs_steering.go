@@ -38,7 +38,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples-under-load",
-		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.space) ||", "if true ||"}, {"internal/client/campaign/wait.go", "counts.Count + counts.Claimed;", "counts.Count + counts.Claimed - counts.Delayed;"}},
+		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.space) ||", "if true ||"}, {"internal/core/gateway/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
 		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
 	},
 	{
