@@ -4,8 +4,6 @@ import (
 	"context"
 	"iter"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -62,24 +60,6 @@ func (s *Space) Pages(ctx context.Context, area wire.Area, pattern []byte) iter.
 			return
 		}
 		session.Pages(ctx, request, s.Session.Start)(yield)
-	}
-}
-
-// scan yields each encoded match. An error is the last item.
-func (s *Space) scan(ctx context.Context, area wire.Area, pattern []byte) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		for page, err := range s.Pages(ctx, area, pattern) {
-			for rest := page.Tuples; err == nil && len(rest) > 0; {
-				from := rest
-				if rest, err = msgp.Skip(from); err == nil && !yield(from[:len(from)-len(rest)], nil) {
-					return
-				}
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-		}
 	}
 }
 
