@@ -2,6 +2,8 @@ package upgrade
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,17 +21,20 @@ var anyJob = shardline.Pattern{"job", shardline.Int}
 
 // campaign keeps workers of every library supplied with jobs.
 type campaign struct {
-	t       *testing.T
-	client  *shardline.Client
-	addrs   []string
+	t      *testing.T
+	client *shardline.Client
+	addrs  []string
+	// logs is the folder for the workers' output, which is kept with the nodes' if the test fails.
+	logs    string
 	workers []string
 	// stopFeeding returns how many jobs were written.
 	stopFeeding func() int
 }
 
 // startCampaign numbers its jobs from first. Those before have been written already.
-func startCampaign(t *testing.T, addrs []string, first int, sources map[string]string) *campaign {
-	c := &campaign{t: t, client: connect(t, addrs), addrs: addrs}
+func (f *fleet) startCampaign(addrs []string, first int, sources map[string]string) *campaign {
+	t := f.t
+	c := &campaign{t: t, client: connect(t, addrs), addrs: addrs, logs: f.logs()}
 	python := os.Getenv("SHARDLINE_PYTHON")
 	if python == "" {
 		t.Log("SHARDLINE_PYTHON is not set, so there are no Python workers")
@@ -55,9 +60,14 @@ func startCampaign(t *testing.T, addrs []string, first int, sources map[string]s
 func (c *campaign) startWorker(name, source string, command ...string) *exec.Cmd {
 	worker := exec.CommandContext(c.t.Context(), command[0], append(command[1:], name)...)
 	worker.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(c.addrs, ","), "PYTHONPATH="+filepath.Join(source, "clients/python/src"))
-	worker.Stderr = c.t.Output()
+	log, err := os.Create(filepath.Join(c.logs, name+" worker.log"))
+	require.NoError(c.t, err)
+	worker.Stderr = io.MultiWriter(c.t.Output(), log)
 	require.NoError(c.t, worker.Start())
-	c.t.Cleanup(func() { _ = worker.Wait() }) // the test's end kills it
+	c.t.Cleanup(func() {
+		_, _ = fmt.Fprintln(log, "The worker has ended:", worker.Wait()) // The test's end kills it.
+		require.NoError(c.t, log.Close())
+	})
 	c.workers = append(c.workers, name)
 	return worker
 }

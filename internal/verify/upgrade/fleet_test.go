@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -37,8 +38,17 @@ func newFleet(t *testing.T, program string) *fleet {
 func startFleet(t *testing.T, program string) *fleet {
 	f := newFleet(t, program)
 	f.Cluster = clustertest.Start(t, localcluster.Options{Binary: f.installed, Shards: 8})
+	t.Cleanup(func() {
+		if t.Failed() {
+			status, _ := exec.Command(f.installed, "status", "--json", "--timeout", "10s", "--addr", strings.Join(f.Addrs(), ",")).CombinedOutput() // Its output tells.
+			require.NoError(t, os.WriteFile(filepath.Join(f.logs(), "status.log"), status, 0o600))
+		}
+	})
 	return f
 }
+
+// logs is the folder whose logs are kept if the test fails.
+func (f *fleet) logs() string { return filepath.Dir(f.LogPath(0)) }
 
 func (f *fleet) install(program string) {
 	require.NoError(f.t, os.Remove(f.installed))

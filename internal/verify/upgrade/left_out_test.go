@@ -22,7 +22,7 @@ func TestNodesOfTheLastReleaseThatARecoveryLeftOutConfirmNothing(t *testing.T) {
 	f.install(released)
 	for node := 1; node <= 2; node++ {
 		require.NoError(t, f.Restart(t.Context(), node))
-		require.Eventually(t, func() bool { return strings.Contains(f.logOf(node), "has been used since") }, maxWait, poll, "it is superseded")
+		require.Eventually(t, func() bool { return strings.Contains(f.logOf(node), "a recovery has gone on without this node") }, maxWait, poll)
 	}
 	output, err := f.run(released, "out", `("lost", 1)`, "--addr", f.Addrs()[1], "--timeout", "3s")
 	require.Error(t, err, output)

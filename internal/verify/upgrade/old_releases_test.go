@@ -44,7 +44,7 @@ func upgradeStopped(t *testing.T, from release) {
 	f.install(released)
 	require.NoError(t, f.Restart(t.Context(), 0), "the refusal has left the folder to its release")
 
-	worker := (&campaign{t: t, addrs: f.Addrs()}).startWorker("doomed", source, oldWorker)
+	worker := (&campaign{t: t, addrs: f.Addrs(), logs: f.logs()}).startWorker("doomed", source, oldWorker)
 	require.Eventually(t, func() bool {
 		output, _ := f.run(released, "count", `("result", ?int, ?string)`) // A failure shows no results.
 		results, _ := strconv.Atoi(strings.TrimSpace(output))
@@ -63,7 +63,7 @@ func upgradeStopped(t *testing.T, from release) {
 	require.NoError(t, f.Restart(t.Context(), 1))
 	f.mustRun(present, "out", `("later", 1)`, "--delay", "1h")
 	require.Contains(t, f.mustRun(present, "cancel", `("later", ?int)`, "--json"), `"removed":1`, "delays work from the first request on")
-	c := startCampaign(t, f.Addrs()[:2], jobs, map[string]string{"present": absolute(t, checkout)})
+	c := f.startCampaign(f.Addrs()[:2], jobs, map[string]string{"present": absolute(t, checkout)})
 	c.awaitProgress("while the third node is down")
 
 	f.install(released)

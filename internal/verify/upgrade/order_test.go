@@ -13,19 +13,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
-
-// announcing is the release whose workers of scripts have the nodes hold up reads for their results.
-var announcing = release{"0.5", "2ac66ff3", wire.Version5}
 
 // countsResults is a job that prints how many results it finds. It asks no gate, and tries the nodes from the first on.
 const countsResults = `unset SHARDLINE_GATE; found=$("$0" count --addr "$FIRST" "('$1 result', ?int)" || "$0" count "('$1 result', ?int)") &&
 echo "('$1 result', $found)"`
 
 func TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade(t *testing.T) {
-	released, present := build(t, announcing.source(t), "./cmd/shardline"), clustertest.Binary(t)
+	released, present := build(t, lastRelease.source(t), "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	client, workers := connect(t, f.Addrs()), map[string]*exec.Cmd{}
 	for name, program := range map[string]string{"old": released, "new": present} {

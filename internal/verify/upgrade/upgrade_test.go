@@ -12,10 +12,24 @@ import (
 )
 
 func TestARollingUpgrade(t *testing.T) {
+	t.Run("default settings", func(t *testing.T) { upgradeInTurn(t) })
+	t.Run("a quota and wide bags", func(t *testing.T) {
+		upgradeInTurn(t,
+			[]string{"space", "set", "default", "--max-bytes", "1GiB"},
+			[]string{"bag", "set", `("job", ?int)`, "--wide"},
+			[]string{"bag", "set", `("result", ?int, ?string)`, "--wide"})
+	})
+}
+
+// upgradeInTurn first has the last release run these commands.
+func upgradeInTurn(t *testing.T, commands ...[]string) {
 	source := lastRelease.source(t)
 	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
-	c := startCampaign(t, f.Addrs(), 0, map[string]string{"released": source, "present": absolute(t, checkout)})
+	for _, command := range commands {
+		f.mustRun(released, command...)
+	}
+	c := f.startCampaign(f.Addrs(), 0, map[string]string{"released": source, "present": absolute(t, checkout)})
 	c.startWorker("released command", source, "sh", "testdata/worker.sh", released)
 	c.startWorker("present command", source, "sh", "testdata/worker.sh", present)
 	c.awaitProgress("on the release")
@@ -27,7 +41,7 @@ func TestARollingUpgrade(t *testing.T) {
 	c.awaitProgress("with two nodes upgraded")
 	f.requireEachNodeListsClaims()
 
-	// A new gateway keeps what later versions add from the released replica.
+	// A job's note passes between the releases.
 	require.NoError(t, c.client.Out(t.Context(), shardline.Tuple{"canary"}))
 	_, holder := claimShared(t, f.Addrs()[0])
 	require.NoError(t, holder.Close())
