@@ -113,3 +113,5 @@ drops it at its next checkpoint, so a stale mark cannot come back.
 | Writes that meet a dropped space | The call `Inquire`, which is not logged, and `check` in a client's write; a named `Out` or `Update` also leaves a record without an outcome in its slot |
 | Large values | Commands 57 to 62; the calls `TouchPut`, `GetPiece` and `ListValues`, which are not logged; their records; an ending that parks a job at once |
 | Recovery | The catalog has a base for each shard that was founded again. That is the Unix time in microseconds, or 2^20 above the group's highest term and index if that is more. The group's terms, indexes and replica IDs start above it, and a replica with a lower ID takes no part. A record of another node's start counts only if its commit index is the `starts_since` of `identity` |
+
+The tests of older versions outside the machine have since [been removed](upgrades-start-from-05.md).
