@@ -12,12 +12,21 @@
  * two nodes get their own disks back. With RESTARTED, those have meanwhile run by themselves, with starts of their own.
  * Checked: nobody is vouched for from then on.
  *
- * Sizes:  BOOTS (3) reboots, beside those that a copy or a later start calls for. RESTORES (2).
+ * With TERMS, any two nodes may also hold so many elections and catch up, and an operator may vouch for two of them.
+ * The group then asks its operator if a disk is proved older and only the prover has the newer history.
+ * Checked: it never asks after reboots alone, nor once the operator has said that the disk was restored.
+ * With CLONE and LEFT_OUT, the rehearsal elects a leader without the first node. Checked: nobody is vouched for once they meet.
+ *
+ * Sizes:  BOOTS (3) reboots, beside those that a copy or a later start calls for. RESTORES (2). TERMS (0).
  * Broken: NO_DISPUTE   the proof is not used
  *         ANY_START    a node witnesses every start that it hears, so the proof is lost
  *         LAST_ONLY    an ancestry is only the last two starts, and proves any other missing
  *         NO_MENDING   a disk that has mended stays proved older
  *         ALWAYS_ANEW  (CLONE, RESTARTED) an ancestry begins anew whenever its node is vouched for
+ *         NO_QUESTION  (LEFT_OUT) only a majority of older disks stops the group
+ *         NO_PROOF     (TERMS) the group asks whenever most logs lag
+ *         NO_ANSWER    (TERMS) the operator's word leaves the proof
+ * REACH_ANSWER asserts that no disk mends after that word, and must fail.
  * REACH asserts that no disk mends after the last restore, or with CLONE that no dispute is found, and must fail.
  */
 #ifndef BOOTS
@@ -25,6 +34,9 @@
 #endif
 #ifndef RESTORES
 #define RESTORES 2
+#endif
+#ifndef TERMS
+#define TERMS 0
 #endif
 #define CHANCES 2
 #define STARTS 16
@@ -34,6 +46,7 @@ typedef Disk {
   byte own, first; /* its latest start, and the first of its ancestry */
   unsigned had : STARTS;
   bool doubt, mending;
+  byte last; /* the term of its last entry */
   byte latest[3], witnessed[3] /* latest[i] of disk i is above own once it has been superseded */
 }
 Disk disk[3], copy[3];
@@ -44,7 +57,8 @@ byte boots, restores, old = 3, copied, vouched; /* old is the disk that has yet 
 #define BEFORE 0
 #define REHEARSAL 1
 #define MET 2
-byte phase;
+byte phase, term;
+bool answered; /* the operator has said that the old disk was restored */
 hidden byte k, next;
 
 #ifdef LAST_ONLY
@@ -54,13 +68,26 @@ hidden byte k, next;
 #endif
 #define PROVES(i, j) LACKS(j, disk[i].witnessed[j])
 #define DISPUTE (PROVES(0, 1) && PROVES(0, 2) || PROVES(1, 0) && PROVES(1, 2) || PROVES(2, 0) && PROVES(2, 1))
+/* Disk k shares the history of i, which has proved j older, if it is as far on, or has that proof too. */
+#define BEHIND(k, i, j) (disk[k].last < disk[i].last && !PROVES(k, j))
+#ifdef NO_PROOF
+#define ALONE(i, j, k) (BEHIND(j, i, j) && BEHIND(k, i, j))
+#else
+#define ALONE(i, j, k) (PROVES(i, j) && BEHIND(j, i, j) && BEHIND(k, i, j))
+#endif
+#ifdef NO_QUESTION
+#define ASKS_ABOUT(j, a, b) false
+#else
+#define ASKS_ABOUT(j, a, b) (ALONE(a, j, b) || ALONE(b, j, a))
+#endif
+#define QUESTION (ASKS_ABOUT(0, 1, 2) || ASKS_ABOUT(1, 0, 2) || ASKS_ABOUT(2, 0, 1))
 #define RUNS(i) (disk[i].latest[i] == disk[i].own)
 #define HEARS(i, j) (RUNS(i) && RUNS(j) && disk[j].own >= disk[i].latest[j] && disk[i].own >= disk[j].latest[i])
 #define NEXT(i, chance) ((disk[i].latest[i] / CHANCES + 1) * CHANCES + (chance))
 #define FREE(i, chance) (NEXT(i, chance) < STARTS && !(used[i].all & BIT(NEXT(i, chance))))
 
 inline assign(to, from) {
-  to.own = from.own; to.first = from.first; to.had = from.had; to.doubt = from.doubt; to.mending = from.mending;
+  to.own = from.own; to.first = from.first; to.had = from.had; to.doubt = from.doubt; to.mending = from.mending; to.last = from.last;
   for (k : 0 .. 2) { to.latest[k] = from.latest[k]; to.witnessed[k] = from.witnessed[k] }
 }
 
@@ -96,6 +123,20 @@ inline vouch(i, a, b) {
 #else
      skip
 #endif
+  :: !DISPUTE && QUESTION ->
+#ifndef CLONE
+     assert(old != 3 && !answered);
+     if
+     :: ASKS_ABOUT(i, a, b) ->
+        assert(old == i); answered = true;
+#ifndef NO_ANSWER
+        disk[i].first = disk[i].own; disk[i].had = BIT(disk[i].own)
+#endif
+     :: else
+     fi
+#else
+     skip
+#endif
 #else
   :: false
 #endif
@@ -105,7 +146,10 @@ inline vouch(i, a, b) {
 #ifdef REACH
      assert(old != i || restores < RESTORES);
 #endif
-     old = (old == i -> 3 : old);
+#ifdef REACH_ANSWER
+     assert(old != i || !answered);
+#endif
+     answered = answered && old != i; old = (old == i -> 3 : old);
 #ifndef NO_MENDING
      if
      :: disk[i].mending -> begin_anew(disk[i])
@@ -134,20 +178,35 @@ byte stopped; /* the set of disks that are copies, and have yet to boot */
 #define PAIR(i, j) \
   :: d_step { UP(i) && UP(j) && HEARS(i, j) -> hear(i, j) } \
   :: d_step { UP(i) && UP(j) && RUNS(i) && disk[j].latest[i] > disk[i].own -> disk[i].latest[i] = disk[j].latest[i] }
+/* Terms are never used twice, since a fork within one is for landmarks to find. */
+#define SOUND(i, j) (TERMS > 0 && UP(i) && UP(j) && HEARS(i, j) && !disk[i].doubt && !disk[j].doubt)
+#define LOG(i, j) \
+  :: d_step { SOUND(i, j) && disk[i].last >= disk[j].last && term < TERMS -> term++; disk[i].last = term } \
+  :: d_step { SOUND(i, j) && disk[i].last > disk[j].last -> disk[j].last = disk[i].last }
+/* An operator vouches for two nodes that have no proof against each other, while the third is down. */
+#define OPERATOR(i, j) \
+  :: d_step { TERMS > 0 && phase != MET && UP(i) && UP(j) && HEARS(i, j) && old != i && old != j && (disk[i].doubt || disk[j].doubt) -> \
+              hear(i, j); hear(j, i); disk[i].doubt = false; disk[j].doubt = false; vouched = vouched | (phase == REHEARSAL -> BIT(i) | BIT(j) : 0) }
 #define NODE(i, a, b) \
-  BOOT(i, 0) BOOT(i, 1) PAIR(i, a) PAIR(i, b) \
+  BOOT(i, 0) BOOT(i, 1) PAIR(i, a) PAIR(i, b) LOG(i, a) LOG(i, b) \
   :: d_step { !stopped && disk[i].doubt && HEARS(i, a) && HEARS(i, b) && HEARS(a, b) -> vouch(i, a, b) }
 #define RESTORE(i) \
   :: d_step { restores < RESTORES && copied == 0 -> assign(copy[i], disk[i]); copied = copied | BIT(i) } \
   :: d_step { (copied & BIT(i)) && (old == 3 || old == i) -> \
-              assign(disk[i], copy[i]); assign(copy[i], blank); copied = 0; old = i; restores++; stopped = stopped | BIT(i) }
+              assign(disk[i], copy[i]); assign(copy[i], blank); copied = 0; old = i; answered = false; restores++; stopped = stopped | BIT(i) }
 hidden Disk blank;
 
 active proctype group() {
   d_step { disk[0].had = 1; disk[1].had = 1; disk[2].had = 1 }
   do
-  NODE(0, 1, 2) NODE(1, 0, 2) NODE(2, 0, 1)
-#ifdef CLONE
+  NODE(0, 1, 2) NODE(1, 0, 2) NODE(2, 0, 1) OPERATOR(1, 2)
+#ifdef LEFT_OUT
+  :: d_step { phase == BEFORE -> assign(copy[0], disk[0]); assign(copy[1], disk[1]); stopped = 7; copied = term; phase = REHEARSAL }
+  :: d_step {
+       phase == REHEARSAL && vouched == 6 && disk[2].last > copied ->
+       assign(disk[0], copy[0]); assign(disk[1], copy[1]); assign(copy[0], blank); assign(copy[1], blank); stopped = 3; phase = MET
+     }
+#elif defined(CLONE)
   :: d_step { phase == BEFORE -> assign(copy[0], disk[0]); assign(copy[1], disk[1]); stopped = 7; phase = REHEARSAL }
   :: d_step {
        phase == REHEARSAL && vouched == 7 ->

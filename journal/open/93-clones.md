@@ -11,7 +11,7 @@ Take one group, a shard or the catalog, on disks A, B and C. Copy all three at o
 1. A's node stays down, and B and C confirm writes. Then B's disk goes back to its copy, and all three start. One disk has gone back, so the promises hold: A and B must catch up with C, which alone has the writes.
 2. A rehearsal confirms the same writes on the copies of B and C. Then the untouched A and B start beside the copy of C. They must not catch up with it.
 
-Every byte on the three disks that meet is the same in both, and so is all that their machines can show. Only the operator knows which writes were real. A program that asked would stop for every single old disk beside a lagging node.
+Every byte on the three disks that meet is the same in both, and so is all that their machines can show. Only the operator knows which writes were real. A program that asks stops for one old disk beside a node that was down. The nodes [now do ask](../asking-about-a-restored-disk.md), so what has no fix is a majority of clones, and the rows of [what stays open](#what-stays-open).
 
 The argument needs the original to have committed nothing in that group since the copying, and the clone's machine to look like the original's. [Branches](../branches.md#clones-at-the-same-addresses) tells of eras, the first attempt at the rest.
 
@@ -114,7 +114,8 @@ All of these need clones that look like their originals, or a rehearsal that fou
 
 | The original of a group is not protected if | Why no program can do better |
 |---|---|
-| It has committed nothing there since, and only a minority of the disks that meet are proved older. So the rehearsal left a node out, or most of those disks are clones. | The argument above. The bug's case is now this one. |
+| It has committed nothing there since, and most of the disks that meet are clones, or have heard the clones' starts. | They are the cluster. The bug's case is now this one. |
+| The clone and one original need no vouching, since neither has rebooted. | They are a majority beside a crashed node, so they must serve. |
 | Only nodes outside the group have a proof | To the group's own nodes that is the first row, with those others cut off. It has its majority, so it must serve. |
 | It has one replica | Nobody has anything to compare. |
 | A rehearsal left a node out, and one history has had thousands of elections more than the other | Their landmarks do not overlap, so the disks that meet are again those of one old disk. Only a record that grows with every election could tell. |
@@ -205,7 +206,7 @@ A node that cannot find the catalog's leader from its old copy now gets a newer 
 ## An older disk keeps a copy
 
 The argument shows that the original must catch up, and not that its data must be destroyed. So a node that a peer's account or its own mirror proves older now first makes `older-disk-…` (`cluster/older.go`).
-`recover` on that folder gives back exactly the original's tuples (`TestAnOriginalThatAUsedCloneOverwroteCanBeRecovered`). The bug's case checks that too, and then shows the wrong answers, which the argument covers.
+`recover` on that folder gives back exactly the original's tuples (`TestAnOriginalThatAUsedCloneOverwroteCanBeRecovered`). 
 
 | Choice | Why |
 |---|---|

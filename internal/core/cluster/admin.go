@@ -189,6 +189,8 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 		c.backups.Command(command, body, done)
 	case command == admin.VouchNode:
 		reply(struct{}{}, c.vouch(body))
+	case command == admin.CatchUpNode:
+		reply(struct{}{}, c.allowCatchingUp())
 	case command == admin.RebuildCatalog:
 		reply(nil, errcode.New(errcode.Invalid, admin.UseRecover))
 	case admin.IsRecoveryCommand(command):

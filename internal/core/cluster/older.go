@@ -2,11 +2,12 @@ package cluster
 
 import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A disk that is proved older must catch up. But it may be the original, and its peer a clone that a rehearsal
-// has used, and no node can tell. So it first keeps what it has, as a folder from which an operator
+// A disk that is proved older catches up, at an operator's word if only a minority has the newer history. But it may be the
+// original, and its peers clones that a rehearsal has used. So it first keeps what it has, as a folder from which an operator
 // can recover. The cluster matters more than that copy, so a failure to make it, or a lack of room, gives it up.
 
 type olderCopy struct {
@@ -46,4 +47,19 @@ func (c *Cluster) yieldOlderCopies() (deleted []string, err error) {
 		return nil, err
 	}
 	return deleted, c.folder.RemoveOlderCopies(deleted)
+}
+
+// allowCatchingUp takes an operator's word that this node's disk was restored.
+func (c *Cluster) allowCatchingUp() error {
+	switch d := c.host.Dispute(); {
+	case c.halted() != nil:
+		return errcode.New(errcode.Invalid, "%s", c.halted().Message)
+	case d != nil && d.Older != c.me.ID:
+		return errcode.New(errcode.Invalid, "%s", c.dispute())
+	case c.host.KnownOlder() == 0:
+		return errcode.New(errcode.Invalid, "nothing shows that this node's disk is out of date; `shardline status` names the node whose disk is")
+	}
+	c.log.Warn("an operator said that this node's disk was restored, so it catches up")
+	c.host.CatchUp()
+	return nil
 }

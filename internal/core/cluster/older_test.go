@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
@@ -18,12 +19,12 @@ func (r *rig) olderCopies(n *testNode) []string {
 	return paths
 }
 
-// overwriteAnOriginal rehearses without the first node, and then gives the second its own disk back. That had counted once.
-func overwriteAnOriginal(t *testing.T, reboots bool) *rig {
-	r := found(t, 3, cluster.Config{Shards: 2})
+// rehearseWithoutFirst counts twice and empties the first space while the first node is down. It returns the originals, which have counted once.
+func rehearseWithoutFirst(t *testing.T, reboots bool) (r *rig, originals []*vfs.MemFS) {
+	r = found(t, 3, cluster.Config{Shards: 2})
 	r.requireCounts(1)
 	r.Run(time.Second)
-	originals := cloneDisks(r.nodes)
+	originals = cloneDisks(r.nodes)
 	r.kill(r.nodes[0])
 	if reboots {
 		for _, n := range r.nodes[1:] {
@@ -40,8 +41,16 @@ func overwriteAnOriginal(t *testing.T, reboots bool) *rig {
 	require.NoError(t, r.admin(r.nodes[2], admin.EmptySpace, admin.Space{ID: 1}, nil))
 	r.Run(time.Second)
 	require.Empty(t, r.olderCopies(r.nodes[1]), "a reboot alone keeps nothing")
+	return r, originals
+}
+
+// overwriteAnOriginal gives the second node its own disk back after such a rehearsal, and takes that for a restored one.
+func overwriteAnOriginal(t *testing.T, reboots bool) *rig {
+	r, originals := rehearseWithoutFirst(t, reboots)
 	if reboots {
 		r.bootFrom(originals[0], originals[1], r.nodes[2].Disk.Backup())
+		r.Run(5 * time.Second)
+		require.NoError(t, r.admin(r.nodes[1], admin.CatchUpNode, nil, nil))
 	} else {
 		r.kill(r.nodes[1])
 		r.nodes[1].Disk.Restore(originals[1])

@@ -129,6 +129,11 @@ func (c *Cluster) dispute() string {
 		behind = append(behind, c.addrOf(id))
 	}
 	slices.SortFunc(behind, compareAddrs)
+	if d.Older != 0 {
+		return fmt.Sprintf("%s has a later history than the disks of %s, which are most of a shard, and the disk of %s has gone back in time, so that shard waits. "+
+			"If %[1]s runs on a clone of its disk that was used elsewhere, start it on its own disk. "+
+			"If %[3]s was put back from a snapshot or copy, run `shardline node catch-up %[3]s`", c.addrOf(d.Ahead), strings.Join(behind, " and "), c.addrOf(d.Older))
+	}
 	return fmt.Sprintf("%s has a later history than the disks of %s, which are most of a shard, so that shard waits. "+
 		"If %[1]s runs on a clone of its disk that was used elsewhere, start it on its own disk. "+
 		"If the others were put back from snapshots, stop them, and run `shardline recover` on %[1]s", c.addrOf(d.Ahead), strings.Join(behind, " and "))

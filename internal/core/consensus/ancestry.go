@@ -8,7 +8,7 @@ import (
 
 // A disk's ancestry is the starts that it has had. A node witnesses a peer's start if that descends from the one which it
 // witnessed before. If it does not, the disk is proved older, and no reboot of either node ends that proof (disputes.go uses it).
-// It ends when the disk has mended: its ancestry then begins anew, and says nothing of earlier starts.
+// It ends when the disk has mended, or at an operator's word: its ancestry then begins anew, and says nothing of earlier starts.
 
 const (
 	// mostAncestors bounds the ancestry. The log keeps one in each of the States before seamRecord, marked Removed.
@@ -105,6 +105,7 @@ func (h *Host) witnessIfDescended(node NodeID, a ancestry) {
 
 // HearVouched says that a node's latest start has been vouched for. Two nodes that doubt nothing hold nothing against each other.
 func (h *Host) HearVouched(node NodeID) {
+	h.setAsking(node, false)
 	if h.unvouched == 0 {
 		h.witness(node)
 	}

@@ -9,15 +9,17 @@ import (
 
 // Vouching brings an old disk up to date from its peers. Beside a used clone, that would overwrite an original which
 // has no committed entry of its own to show (forks.go). So answers also tell of their sender's past, and nobody is vouched
-// for in a group whose accounts cannot come from one history with a minority of old disks (models/clones.pml):
+// for in a group whose accounts show one of these (models/clones.pml):
 //
 //   - Most voters are proved older (ancestry.go). The clone has witnessed the starts of the other clones.
 //   - Most voters are in no doubt, and yet lack an entry that the asker has committed. The clones were of running machines.
 //   - Most voters hold an entry in its own term, which commits it though none has saved that, and another has committed something else there.
+//   - A disk is proved older, and most voters have neither that proof nor the prover's log. The rehearsal left a node out.
 //
 // Only an operator knows which side is real. Nothing of a dispute is saved, so it ends when the clone's node has its own disk.
+// The last kind also comes of one restored disk beside a node that was down, so the operator may end it with CatchUp.
 
-// past is the body of a msgPast. An answer of release 0.3 has none, and so proves nothing.
+// past is the body of a msgPast.
 type past struct {
 	ancestry ancestry
 	// witnessed has the last start that the sender has witnessed of the asker, and of the group's other members.
@@ -72,6 +74,30 @@ type Dispute struct {
 	// Behind are most of its voters. They would be overwritten from Ahead, which is the clone if there is one.
 	Behind []NodeID
 	Ahead  NodeID
+	// Older is the node whose disk is proved older, if its restoring would explain the dispute. Otherwise it is zero.
+	Older NodeID
+}
+
+// rank is highest for the dispute that the operator of this node must hear of first.
+func (d *Dispute) rank(self NodeID) int {
+	switch {
+	case d == nil:
+		return 0
+	case d.Older == 0:
+		return 3
+	case d.Older == self:
+		return 2
+	default:
+		return 1
+	}
+}
+
+// graver returns the one that ranks higher. Either may be nil.
+func (h *Host) graver(a, b *Dispute) *Dispute {
+	if b.rank(h.config.Self) > a.rank(h.config.Self) {
+		return b
+	}
+	return a
 }
 
 // provesOlder reports whether this account shows that another's disk has gone back in time.
@@ -93,7 +119,7 @@ func disputeAmong(voters Membership, accounts []answer, ahead NodeID, isBehind f
 	if slices.Contains(behind, ahead) || !voters.majority(func(m Member) bool { return slices.Contains(behind, m.Node) }) {
 		return nil
 	}
-	return &Dispute{behind, ahead}
+	return &Dispute{Behind: behind, Ahead: ahead}
 }
 
 // findDispute returns nil if there is none among these voters.
@@ -114,6 +140,21 @@ func findDispute(voters Membership, accounts []answer) *Dispute {
 	return found
 }
 
+// disputeOver returns a dispute if another account proves this one older, and only a minority has that one's history.
+func disputeOver(older answer, voters Membership, accounts []answer) *Dispute {
+	for _, ahead := range accounts {
+		if !ahead.provesOlder(older) {
+			continue
+		}
+		lacksHistory := func(a answer) bool { return a.last.compare(ahead.last) < 0 && !a.provesOlder(older) }
+		if d := disputeAmong(voters, accounts, ahead.node, lacksHistory); d != nil {
+			d.Older = older.node
+			return d
+		}
+	}
+	return nil
+}
+
 // outruns reports whether a sound replica lacks the entry at commit, which this one had committed before it asked.
 func (r *replica) outruns(a answer, commit uint64) bool {
 	return a.sound && a.last.index < commit && !r.predatesLoss(a.term)
@@ -125,44 +166,49 @@ func (r *replica) lackedByMost(voters Membership, answers []answer, commit uint6
 }
 
 // Dispute returns one among the nodes that are reachable now, or nil.
-func (h *Host) Dispute() *Dispute {
+func (h *Host) Dispute() (found *Dispute) {
 	for _, r := range h.inOrder() {
 		if j := r.rejoining; j != nil {
-			if d := j.dispute(); d != nil {
-				return d
-			}
+			found = h.graver(found, j.dispute())
 		}
 		if v := r.vouching; v != nil && v.disputed {
-			if d := v.dispute(slices.DeleteFunc(v.accounts(), func(a answer) bool { return h.unreachable[a.node] })); d != nil {
-				return d
-			}
+			found = h.graver(found, v.dispute(slices.DeleteFunc(v.accounts(), func(a answer) bool { return h.unreachable[a.node] })))
 		}
 	}
-	return nil
+	return found
 }
 
-func (v *vouching) dispute(accounts []answer) *Dispute {
+func (v *vouching) dispute(accounts []answer) (found *Dispute) {
+	h := v.r.host
 	for _, voters := range v.memberships {
-		if d := cmp.Or(findDispute(voters, accounts), v.r.lackedByMost(voters, accounts, v.r.state.Commit)); d != nil {
-			return d
+		found = h.graver(found, cmp.Or(findDispute(voters, accounts), v.r.lackedByMost(voters, accounts, v.r.state.Commit)))
+		for _, older := range accounts {
+			found = h.graver(found, disputeOver(older, voters, accounts))
 		}
 	}
-	return nil
+	return found
 }
 
-// MayDispute reports whether a node may yet turn out to be behind this one in a dispute. Its disk
-// is not known to descend from what was witnessed here, and most voters of one of the groups here are like that, or silent.
-// Or a replica does not heed it yet (rejoin.go).
-func (h *Host) MayDispute(node NodeID) bool {
-	for _, r := range h.inOrder() {
-		if m, _ := r.members.On(node); r.ignores(m.ID) {
-			return true
-		}
+// CatchUp is the operator's word that this node's disk was put back to an earlier state, and that what its peers have
+// is real. Its ancestry begins anew, so nobody can prove it older any more. Its replicas still wait to be vouched for.
+func (h *Host) CatchUp() {
+	if s := &h.starts; s.stopAt == 0 {
+		s.mending, s.ancestry = true, ancestry{s.own}
+		h.recordStart(h.config.Self, s.own, trusted)
 	}
-	return h.unwitnessed(node) && slices.ContainsFunc(h.inOrder(), func(r *replica) bool {
-		return r.members.majority(func(m Member) bool {
-			return m.Node != h.config.Self && (h.unwitnessed(m.Node) || h.unreachable[m.Node])
-		})
+}
+
+// MayDispute reports whether a node may yet turn out to be behind this one in a dispute. Either a replica does not heed it
+// yet (rejoin.go). Or it is in doubt, and so are most voters of a group here in which some disk may be older.
+func (h *Host) MayDispute(node NodeID) bool {
+	isInDoubt := func(node NodeID) bool { return h.unwitnessed(node) || h.starts.latest[node].isAsking }
+	mayBeOlder := func(m Member) bool {
+		return m.Node != h.config.Self && (h.unwitnessed(m.Node) || h.unreachable[m.Node])
+	}
+	return slices.ContainsFunc(h.inOrder(), func(r *replica) bool {
+		member, _ := r.members.On(node)
+		return r.ignores(member.ID) || isInDoubt(node) && r.members.countVoters(mayBeOlder) > 0 &&
+			r.members.majority(func(m Member) bool { return mayBeOlder(m) || m.Node != h.config.Self && isInDoubt(m.Node) })
 	})
 }
 

@@ -76,6 +76,8 @@ type starts struct {
 type startRecord struct {
 	number           uint32
 	start, witnessed Start
+	// isAsking is set from a peer's new start until it has been vouched for. It is not saved.
+	isAsking bool
 }
 
 // openStarts reads the starts from the log, and chooses this process's.
@@ -155,9 +157,17 @@ func (h *Host) LearnStart(node NodeID, start Start) {
 		h.supersede(start)
 	default:
 		h.recordStart(node, start, trusted)
+		h.setAsking(node, true)
 		for _, r := range h.inOrder() {
 			r.discount(node)
 		}
+	}
+}
+
+func (h *Host) setAsking(node NodeID, isAsking bool) {
+	if record := h.starts.latest[node]; record.isAsking != isAsking {
+		record.isAsking = isAsking
+		h.starts.latest[node] = record
 	}
 }
 

@@ -37,7 +37,7 @@ import (
 // committed, and for any later one in somebody's log. Whoever tells of a membership
 // also raises the floor to it, which stands for all that earlier voters committed.
 //
-// Answers that show more old disks than the group can spare vouch for nobody (disputes.go).
+// Answers that may come of a used clone vouch for nobody (disputes.go).
 //
 // A node that has never had its replica, or has forgotten it, gives an empty answer, which
 // counts as one in doubt. A sole voter has nobody to ask. It trusts its disk unless the

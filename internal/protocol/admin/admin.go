@@ -18,6 +18,7 @@ const (
 	DrainNode      = "node.drain"           // NodeRef
 	RemoveNode     = "node.remove"          // NodeRef
 	VouchNode      = "node.vouch"           // The receiving node trusts its own disk
+	CatchUpNode    = "node.catch_up"        // The receiving node takes its disk for a restored one, and its peers' history for the real one
 	RebuildCatalog = "node.rebuild_catalog" // Refused with UseRecover
 	InspectNode    = "recover.inspect"      // → recovery.Report; these three speak for the receiving node
 	PauseNode      = "recover.pause"        // recovery.PauseOrder → recovery.Report
@@ -29,7 +30,7 @@ const (
 
 // IsNodeCommand reports whether a command only shows or mends the nodes, and so may run during a restore.
 func IsNodeCommand(command string) bool {
-	return slices.Contains([]string{GetStatus, ListMembers, DrainNode, RemoveNode, VouchNode, RebuildCatalog}, command) || IsRecoveryCommand(command)
+	return slices.Contains([]string{GetStatus, ListMembers, DrainNode, RemoveNode, VouchNode, CatchUpNode, RebuildCatalog}, command) || IsRecoveryCommand(command)
 }
 
 // IsRecoveryCommand reports whether a command is a step of `shardline recover`.

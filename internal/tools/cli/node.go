@@ -17,8 +17,8 @@ import (
 const drainPoll = 200 * time.Millisecond
 
 func newNodeCommand() *cobra.Command {
-	return commandFamily("node", "Drain, remove and vouch for nodes",
-		newNodeDrainCommand(), newNodeRemoveCommand(), newNodeVouchCommand(), newNodeRebuildCatalogCommand())
+	return commandFamily("node", "Drain, remove, vouch for and catch up nodes",
+		newNodeDrainCommand(), newNodeRemoveCommand(), newNodeVouchCommand(), newNodeCatchUpCommand(), newNodeRebuildCatalogCommand())
 }
 
 func newNodeDrainCommand() *cobra.Command {
@@ -87,17 +87,35 @@ writes could be lost. A node that knows its folder to be damaged or out of date 
 		if *acceptLoss {
 			return errors.New(admin.UseRecover)
 		}
-		// The command speaks for the node that receives it, so it must not fail over.
-		return flags.withConfig(cmd, session.Config{Addrs: args, FixedAddrs: true, Operator: true}, func(ctx context.Context, space bulk.Space) error {
-			ctx, cancel := flags.bounded(ctx)
-			defer cancel()
-			if err := space.Session.Admin(ctx, admin.VouchNode, nil, nil); err != nil {
-				return err
-			}
-			return flags.reportChange(cmd, struct{}{}, "")
-		})
+		return flags.tellNode(cmd, args[0], admin.VouchNode)
 	}
 	return cmd
+}
+
+func newNodeCatchUpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "catch-up ADDR",
+		Short: "Confirm that a node's disk was restored, so that it catches up",
+		Long: `Confirm that a node's disk was put back from a snapshot or copy, so that it catches up. This is needed
+only when "shardline status" asks for it, because few nodes have the newer history. Never confirm it if
+one of those runs on a clone that a rehearsal has used: the clone would overwrite the real data.`,
+		Args: exactArgs(1),
+	}
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error { return flags.tellNode(cmd, args[0], admin.CatchUpNode) }
+	return cmd
+}
+
+// tellNode sends a command that speaks for the node which receives it, and so must not fail over.
+func (f *clientFlags) tellNode(cmd *cobra.Command, addr, command string) error {
+	return f.withConfig(cmd, session.Config{Addrs: []string{addr}, FixedAddrs: true, Operator: true}, func(ctx context.Context, space bulk.Space) error {
+		ctx, cancel := f.bounded(ctx)
+		defer cancel()
+		if err := space.Session.Admin(ctx, command, nil, nil); err != nil {
+			return err
+		}
+		return f.reportChange(cmd, struct{}{}, "")
+	})
 }
 
 // newNodeRebuildCatalogCommand only names the command that has taken its place.

@@ -264,8 +264,14 @@ func (s *simulation) mend(t *world.Task) {
 }
 
 // followAdvice is the operator, who is needed only after a disk was lost: to vouch for the
-// sound ones after a power cut, and to remove a lost node if it is listed under an old address.
+// sound ones after a power cut, to confirm that it was restored, and to remove a lost node if it is listed under an old address.
 func (s *simulation) followAdvice(t *world.Task, status *admin.Status) {
+	for _, v := range s.nemesis.lost {
+		if v.mayBeOlder && strings.Contains(strings.Join(status.Advice, ""), "node catch-up "+v.Addr()+"`") {
+			s.counts["restores confirmed"]++
+			v.ask(t, admin.CatchUpNode, nil, nil)
+		}
+	}
 	if s.nemesis.cutPower && strings.Contains(strings.Join(status.Advice, ""), "node vouch") {
 		s.counts["vouches"]++
 		for _, v := range s.servers {

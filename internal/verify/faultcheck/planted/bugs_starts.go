@@ -31,6 +31,11 @@ var startBugs = []Bug{
 		test:  goTest{"./internal/core/cluster", "TestAnIdleOriginalIsNotOverwrittenFromAUsedClone", "have a leader"},
 	},
 	{
+		Name:  "newer-minority-is-believed",
+		edits: []edit{{"internal/core/consensus/disputes.go", "if !ahead.provesOlder(older) {", "if true {"}},
+		test:  goTest{"./internal/core/cluster", "TestAnOriginalIsNotOverwrittenFromARehearsalThatLeftANodeOut", "has a later history"},
+	},
+	{
 		Name:  "last-write-is-no-fork",
 		edits: []edit{{"internal/core/consensus/disputes.go", "whole.commit = a.last.index; ", ""}},
 		test:  goTest{"./internal/core/cluster", "TestAWriteJustBeforeAPowerCutShowsUpAUsedClone", "has a later history"},

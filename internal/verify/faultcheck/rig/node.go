@@ -41,6 +41,8 @@ type Node struct {
 	exited  chan struct{}
 	// mayExit is set while the process has a reason to end.
 	mayExit atomic.Bool
+	// isRestored is set from getting a copy of a folder until the cluster is whole again.
+	isRestored atomic.Bool
 }
 
 func (r *Rig) newNode(h *host) *Node {
@@ -200,6 +202,7 @@ func (n *Node) ReplaceFolder(from string) {
 	n.Kill()
 	n.rig.check(errors.Join(os.RemoveAll(n.DataDir()), os.RemoveAll(n.path(UndoFolder)), os.Mkdir(n.DataDir(), 0o700)))
 	if from != "" {
+		n.isRestored.Store(true)
 		n.rig.check(os.CopyFS(n.DataDir(), os.DirFS(from)))
 	}
 }

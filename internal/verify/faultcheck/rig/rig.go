@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/verify/faultcheck/network"
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 )
@@ -189,6 +190,9 @@ func (r *Rig) AwaitWhole() bool {
 				return fmt.Errorf("%v says: %w", n, err)
 			}
 		}
+		for _, n := range r.Members {
+			n.isRestored.Store(false)
+		}
 		return nil
 	})
 }
@@ -199,6 +203,9 @@ func (r *Rig) whole(asked *Node) error {
 		return err
 	}
 	advice := strings.Join(status.Advice, " ")
+	if asked.isRestored.Load() && strings.Contains(advice, "node catch-up "+asked.Addr()+"`") {
+		r.Logf("confirming that the folder of %v was restored: %v", asked, asked.Admin(admin.CatchUpNode, nil))
+	}
 	if len(status.Nodes) != len(r.Members) || len(status.Shards) != r.Shards {
 		return fmt.Errorf("there are %d shards, and the nodes are %+v. %s", len(status.Shards), status.Nodes, advice)
 	}
