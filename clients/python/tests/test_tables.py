@@ -194,7 +194,8 @@ def test_a_frame_loads_as_its_parquet_file_does(space, tmp_path, frame, first):
     sources = tmp_path / "frame.parquet", frame, pyarrow.table(frame).to_reader()
     loads = [space.load(source, f"job{i}") for i, source in enumerate(sources)]
     from_file, *others = ([job[1:] for job in space.scan(*load.pattern)] for load in loads)
-    assert from_file[0] == first and others == [from_file, from_file]
+    assert from_file[0] == first
+    assert others == [from_file, from_file]
 
 
 def test_a_cut_table_has_lost_its_index(space):

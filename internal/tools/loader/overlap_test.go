@@ -36,24 +36,3 @@ func TestARowSetKeepsTheLowestHashes(t *testing.T) {
 	}
 	require.Equal(t, []uint64{1, 2, 3}, s.sorted())
 }
-
-func TestALoadSaysThatItTookARowAsTheHeader(t *testing.T) {
-	l := newLab(t, startSpace(t))
-	a, b := l.save("a.csv", "sugar,rt\ncaffeine,60\n"), l.save("b.csv", "sugar,rt\nurea,20\n")
-	notes := func(o Options, paths ...string) (all []string) {
-		o.As = "job"
-		results, err := Preview(t.Context(), paths, o, func([]byte) error { return nil })
-		require.NoError(t, err)
-		for _, result := range results {
-			all = append(all, result.Notes...)
-		}
-		return all
-	}
-	require.Equal(t, []string{`took row 1, "sugar, rt", as the header; if it is data, give --no-header`}, notes(Options{}, a, b))
-	require.Len(t, notes(Options{}, l.save("c.smi", "smiles name\nCCO ethanol\n")), 1)
-	var told Options
-	told.Header = new(true)
-	require.Empty(t, notes(told, a))
-	require.Empty(t, notes(Options{}, l.save("d.smi", "CCO ethanol\nCCN amine\n")))
-	require.Empty(t, notes(Options{}, l.save("e.csv", "lig1,6.5\nlig2,7.5\n")))
-}

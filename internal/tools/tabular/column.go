@@ -146,6 +146,9 @@ const moleculeRows = 5
 
 var codeOrFloat = regexp.MustCompile(`^\d+[eE]\d+$`)
 
+// decoratedNumber is one as accounts show it: (7.25), 7.25-, $1200 or 15%. It stays text, which may surprise.
+var decoratedNumber = regexp.MustCompile(`^(\(\p{Sc}?\d[\d.,]*\)|-?\p{Sc} ?-?\d[\d.,]*|-?\d[\d.,]* ?[-%\p{Sc}])$`)
+
 // tally gathers what the cells of one column have in common.
 type tally struct {
 	Column

@@ -321,6 +321,8 @@ func (s *survey) settle(t *tally) (err error) {
 		s.note("%s is string, because a float would round its largest whole numbers", &t.Column)
 	case r.text.line != 0:
 		s.note("%s is string, because line %d holds %q", &t.Column, r.text.line, r.text.text)
+	case s.typed == nil && decoratedNumber.MatchString(r.first.text):
+		s.note("%s is string, because line %d holds %q", &t.Column, r.first.line, r.first.text)
 	}
 	return nil
 }
