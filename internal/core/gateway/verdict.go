@@ -228,6 +228,8 @@ func (o *verdict) judge(left []byte) {
 		o.pronounce(wire.CampaignParked, "the campaign ended with parked jobs")
 	case len(empty) == 0:
 		o.pronounce(wire.CampaignDone, "")
+	case !o.Judging.ExpectsJobs && o.gateway.clusterVersion() < wire.Version6:
+		o.pronounce(wire.CampaignDone, "") // So do the nodes of release 0.5, which refuse HTTP's allow_empty.
 	case unknown >= 0:
 		o.pronounce(wire.CampaignPastUnknown, "no job matches %.200s, and the cluster cannot tell whether one ever has", notation.Text(empty[unknown].pattern.Encoded))
 	case o.Judging.ExpectsJobs:
@@ -242,10 +244,6 @@ func (o *verdict) judge(left []byte) {
 // seekOpenJobs accepts a stage that has never had a job if its space has none that the caller may have meant.
 // Those that it finds may be the stage's first, so another probe follows.
 func (o *verdict) seekOpenJobs() {
-	if o.gateway.clusterVersion() < wire.Version6 { // Release 0.5 cannot be asked, and itself accepts such a stage.
-		o.pronounce(wire.CampaignDone, "")
-		return
-	}
 	o.askEach(span.All(o.placement.Shards), &command.FindOpenJobs{Space: o.Space}, func(a *command.Answer) {
 		if a.Outcome.Status == command.Done && !o.hasSeenOthers {
 			o.hasSeenOthers = true

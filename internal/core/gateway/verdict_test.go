@@ -114,8 +114,8 @@ func TestABoundedSearchForOtherNumbersOutlastsASilentShard(t *testing.T) {
 }
 
 func TestAVerdictAtVersion5AsksOnlyWhatRelease05Knows(t *testing.T) {
-	for past, want := range map[uint8]string{wire.PastSome: wire.CampaignDone, wire.PastNone: wire.CampaignDone, wire.PastUnknown: wire.CampaignPastUnknown} {
-		_, verdict := judgeQuietShards(t, wire.Version5, encode("job"), wire.Judging{}, func(_ *quietShards, call *leaderCall) bool {
+	for past, want := range map[uint8]string{wire.PastSome: wire.CampaignDone, wire.PastNone: wire.CampaignNoJobs, wire.PastUnknown: wire.CampaignPastUnknown} {
+		_, verdict := judgeQuietShards(t, wire.Version5, encode("job"), wire.Judging{ExpectsJobs: true}, func(_ *quietShards, call *leaderCall) bool {
 			require.LessOrEqual(t, command.Needs(call.command), uint32(wire.Version5))
 			_, isCount := call.command.(*command.Count)
 			if isCount {

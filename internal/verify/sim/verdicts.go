@@ -81,7 +81,7 @@ func (f *funnel) run(t *world.Task) {
 		}
 	})
 	f.expect(t, f.anyClient(), wire.CampaignDone, wire.Judging{ExpectsJobs: true, AllowParked: true}, funnelJobs(2), after...)
-	f.expect(t, f.anyClient(), wire.CampaignPastUnknown, wire.Judging{}, encode(funnelStages[0], tuple.Where(tuple.Int).Ge(0)))
+	f.expect(t, f.anyClient(), wire.CampaignPastUnknown, wire.Judging{ExpectsJobs: true}, encode(funnelStages[0], tuple.Where(tuple.Int).Ge(0)))
 }
 
 // pass takes one job through all the stages. Between two such jobs, only the first stage has work.
