@@ -1,6 +1,8 @@
 # Announcing results to the nodes
 
-A script's result waits [a second for a late signal](late-stops.md). In 0.4 its slot went on, and a next script that read over HTTP [missed it](open/926-earlier-results-over-http.md).
+Release 0.6 has [replaced this design](order-of-results.md).
+
+A script's result waits [a second for a late signal](late-stops.md). In 0.4 its slot went on, and a next script that read over HTTP [missed it](bugs/926-earlier-results-over-http.md).
 The first fix had the slot idle for that second. Eight slots then did 7 instant scripts a second in place of 400, and the cases of 992 and 1023 timed out.
 
 ## The design

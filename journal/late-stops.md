@@ -14,7 +14,7 @@ A worker can have any two of these: a program starts only when its slot's last r
 | The first | The default. The slot goes on, so the grace can be a whole second. |
 
 Scripts that read their own earlier results relied on the first. So their clients ask at the worker's gate before each call with a pattern. A gate that held every call made each such script take a second,
-so it waits only for results that the pattern matches. `curl` and older libraries know no gate, so the nodes wait in their place.
+so it waits only for results that the pattern matches. `curl` and older libraries know no gate, so in 0.5 the nodes waited in their place. Since then, [a campaign's only slot waits](order-of-results.md).
 
 A failure or a success is judged at once, since their order tells a broken worker from bad jobs. Only the charge or the finish waits. The costs are that a campaign ends a second later, that a chain of jobs makes
 one step a second, and that a stop repeats the jobs of its last second. A lone slot now holds several jobs, so a job that kills its worker counts two losses before its first try.

@@ -5,4 +5,4 @@
 - **Cause.** An announcement covered only what a finish writes, and a failure had none.
 - **Fix.** It also covers the job, for which `count` and `held` wait. A failure is announced as if it wrote its job.
 - **Test.** `TestAnnouncedResults`, "count of jobs", "held" and "parked". Its "a slot does not idle" relied on the wrong `held`, and now renews the last claim instead.
-- **Cost.** Strangers' counts of a script's jobs [wait a second too](../open/1452-strangers-wait-for-results.md). So does the start of another worker with `--until-done`.
+- **Cost.** Strangers' counts of a script's jobs [wait a second too](1452-strangers-wait-for-results.md). So does the start of another worker with `--until-done`.
