@@ -5,7 +5,7 @@ package session
 // Of returns the session of a *shardline.Client, and the name of its space. The library sets it.
 var Of func(client any) (s *Session, space string)
 
-// Shards is how many the cluster has, or 0 if the session has met only nodes before release 0.3.
+// Shards is how many the cluster has.
 func (s *Session) Shards() uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -197,7 +197,7 @@ func (c *Cluster) hasFullVoter(shard uint32, test func(*liveness.Peer) bool) boo
 	})
 }
 
-// tellIfOutOfRoom follows each heartbeat. Older nodes ignore the notice.
+// tellIfOutOfRoom follows each heartbeat.
 func (c *Cluster) tellIfOutOfRoom(to NodeID) {
 	if c.engine.OutOfRoom() {
 		c.transmit(to, env.Fast, c.gate.Seal(envelope.OutOfRoom, to, 0))

@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// count asks many candidate shards at once. Only leaders of earlier releases answer in pages.
+// count asks many candidate shards at once.
 type count struct {
 	readOnly
 	shards sweep
@@ -25,25 +25,22 @@ func (o *count) start() {
 }
 
 func (o *count) askShards() {
-	o.shards = sweep{request: &o.Request, span: o.knownSpan(), isSmall: true, ask: func(shard uint32) { o.askPage(shard, nil) }, done: o.sendTotal}
+	o.shards = sweep{request: &o.Request, span: o.knownSpan(), isSmall: true, ask: o.ask, done: o.sendTotal}
 	o.shards.start()
 }
 
-func (o *count) askPage(shard uint32, cursor []byte) {
-	o.call(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
+func (o *count) ask(shard uint32) {
+	o.call(shard, &command.Count{Query: o.query()}, func(a *command.Answer) {
 		total := &o.total
 		total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed+a.Delayed, total.Parked+a.Parked
 		total.Delayed, total.Past = total.Delayed+a.Delayed, max(total.Past, a.Past)
 		total.Changed = total.Changed || a.Outcome.Changed
-		switch {
-		case a.Outcome.Status != command.Done:
+		if a.Outcome.Status != command.Done {
 			o.conclude(shard, &a.Outcome)
-		case len(a.Cursor) > 0:
-			o.askPage(shard, a.Cursor)
-		default:
-			o.shards.hear(shard, a)
-			o.shards.advance()
+			return
 		}
+		o.shards.hear(shard, a)
+		o.shards.advance()
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,10 +29,8 @@ func (d *drain) checkPriorities(ctx context.Context) error {
 	}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(checkedAtOnce)
-	shards, stride := uint32(1), uint32(math.MaxUint32) // nodes before 0.3 do not say how many there are
-	if known := d.Space.Session.Shards(); known > 0 {
-		shards, stride = known, (known+checkedAtOnce-1)/checkedAtOnce
-	}
+	shards := d.Space.Session.Shards()
+	stride := (shards + checkedAtOnce - 1) / checkedAtOnce
 	for _, bag := range d.bags() {
 		checks.Go(func() error { // A scan starts at the bag's home.
 			_, err := d.checkFirstMatch(ctx, bag, nil)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -22,7 +21,7 @@ func (s *simulation) loseReplacement(t *world.Task, v *server) {
 		return
 	}
 	s.harm(t, v, v.Disk.Wipe)
-	if v.lost() && v.awaitVote(t) && v.node.Cluster().View().ClusterVersion >= wire.Version3 {
+	if v.lost() && v.awaitVote(t) {
 		v.outage(t, func() {
 			v.PowerOff()
 			world.Pick(s.World, v.Disk.Wipe, v.loseMachine)()

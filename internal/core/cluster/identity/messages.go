@@ -36,7 +36,7 @@ type testimony struct {
 	Branch *folder.Branch
 	// InTouch is set if the sender hears its catalog's leader.
 	InTouch bool
-	// Version is that of the sender's catalog. Release 0.3 leaves it out.
+	// Version is that of the sender's catalog.
 	Version uint64
 	// Founding is that catalog's too. Releases before 0.5 leave it out.
 	Founding uint64 `msg:",omitempty"`

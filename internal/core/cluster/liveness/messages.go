@@ -29,7 +29,7 @@ type Timing struct {
 	Lossy bool
 	// Verdict is set while the sender finds the receiver slow.
 	Verdict *Slowness
-	// Delay is set while every round trip to the receiver is longer than it used to be. Releases before 0.4 ignore it.
+	// Delay is set while every round trip to the receiver is longer than it used to be.
 	Delay *Slowness `msg:",omitempty"`
 }
 

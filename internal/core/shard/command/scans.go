@@ -6,7 +6,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 //msgp:tuple Count Scan ScanColumns Readers ViewName OpenView DropView
 
-// Count counts one page of matches, from Cursor.
+// Count counts the matches. Cursor is always empty, and only keeps the encoding.
 type Count struct {
 	Query
 	Cursor []byte `msg:",zerocopy"`

@@ -34,18 +34,16 @@ type counting struct {
 
 var areasOfJobs = []wire.Area{wire.Delayed, wire.Waiting, wire.Parked}
 
-// count has a cursor only if a leader of an earlier release has answered the first page.
-func (l *leader) count(c *call, asked *command.Count) {
-	cursor := asked.Cursor
+func (l *leader) count(c *call) {
 	queue := l.queueSearch
 	if q := l.newQuery(c.Space, c.Area, c.Pattern); q.bag != "" && !q.pattern.Selective() {
 		queue = l.atOnce // a whole bag needs no search
 	}
 	l.runWalk(c, queue, func() (walk, *pager) {
-		n := &counting{pager: l.newPager(c, cursor), leader: l, areas: []wire.Area{c.Area}}
+		n := &counting{pager: l.newPager(c, nil), leader: l, areas: []wire.Area{c.Area}}
 		if c.Area == wire.Waiting {
 			n.areas = areasOfJobs
-			if len(cursor) == 0 && l.machine.HasDelayed(c.Space) {
+			if l.machine.HasDelayed(c.Space) {
 				n.enter(wire.Delayed)
 			}
 			n.stage = n.stageOf(n.area)
@@ -152,7 +150,7 @@ func (n *counting) inserted(bag store.BagKey, first uint64, count int) {
 
 func (n *counting) removing(bag store.BagKey, span command.Span, _ bool) {
 	if passed := n.passedIn(bag, span); passed > 0 {
-		n.sums[bag.Area()] -= min(passed, n.sums[bag.Area()]) // it lacks what an earlier leader's page has counted
+		n.sums[bag.Area()] -= min(passed, n.sums[bag.Area()])
 	}
 }
 

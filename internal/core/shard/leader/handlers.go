@@ -65,7 +65,7 @@ func init() {
 		command.KindRecheck:     {serve: l.confirm, confirmed: typed(l.recheck)},
 
 		// Reads of many tuples
-		command.KindCount:       {serve: l.confirm, confirmed: typed(l.count)},
+		command.KindCount:       {serve: l.confirm, confirmed: l.count},
 		command.KindScanColumns: {serve: l.confirm, confirmed: typed(l.scanColumns)},
 		command.KindScan:        {serve: l.confirm, confirmed: typed(l.scan)},
 		command.KindReaders:     {serve: typed(l.serveReaders)},

@@ -14,7 +14,6 @@ import (
 	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/valueref"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 )
 
@@ -42,9 +41,6 @@ func startValues(r *Run) (audit func()) {
 
 func (v *largeValues) round() {
 	const mostStored = 6
-	if v.session.ClusterVersion() < wire.Version4 {
-		return
-	}
 	v.rounds++
 	c, data := pick(v.clients), payload(v.rounds, rand.IntN(pick([]int{100, 3 * limits.PieceBytes})))
 	var ref string
