@@ -35,7 +35,7 @@ func (c *Client) DropSpace(ctx context.Context, name string) error {
 	return c.endSpace(ctx, admin.DropSpace, name)
 }
 
-// EmptySpace is DropSpace, but the name and keys stay.
+// EmptySpace is DropSpace, but the name, keys, quota, share, widths and pauses stay. Caps are removed.
 func (c *Client) EmptySpace(ctx context.Context, name string) error {
 	return c.endSpace(ctx, admin.EmptySpace, name)
 }
@@ -60,7 +60,9 @@ type SpaceSettings struct {
 
 // SetSpace changes a space's settings. It needs an admin token that is not limited to spaces.
 func (c *Client) SetSpace(ctx context.Context, name string, settings SpaceSettings) (space SpaceInfo, err error) {
-	err = c.Admin(ctx, admin.SetSpace, admin.SpaceChange{Name: name, MaxBytes: settings.MaxBytes, Share: settings.Share}, &space)
+	err = c.setWithVersion(ctx, name, func(version admin.Version) error {
+		return c.Admin(ctx, admin.SetSpace, admin.SpaceChange{Name: name, MaxBytes: settings.MaxBytes, Share: settings.Share, Version: version}, &space)
+	})
 	return space, err
 }
 

@@ -26,7 +26,7 @@ const KeepAll = admin.KeepAll
 
 // BagSettings are what the owner of a bag may choose. SetBag leaves a zero Width or Keep as it is.
 type BagSettings struct {
-	Width Width `json:"width"`
+	Width Width `json:"width,omitempty"`
 	// Keep has the bag keep only this many tuples on each of its shards: those whose Field is highest, or else Lowest.
 	// Fields count from 0, and a Field of zero means the last.
 	Keep   int  `json:"keep,omitempty"`
@@ -42,13 +42,22 @@ type BagInfo struct {
 	// Shards has the bag's home first. Those that are Draining take no new tuples, and leave once they are empty.
 	Shards   []uint32 `json:"shards"`
 	Draining []uint32 `json:"draining,omitempty"`
+	// Pending, unless it is nil, is a cap that has been asked for and waits for some shard. Claims may be refused meanwhile.
+	Pending *BagSettings `json:"pending,omitempty"`
 }
 
 // SetBag changes the settings of the bag that p names: a value first, and a type for each other field. The bag need
 // not have tuples yet. It needs an admin token.
-func (c *Client) SetBag(ctx context.Context, p Pattern, settings BagSettings) (BagInfo, error) {
-	body, _ := json.Marshal(settings) // plain data
-	return c.bagInfo(ctx, &wire.Request{Op: wire.OpSetBag, Body: body}, p)
+func (c *Client) SetBag(ctx context.Context, p Pattern, settings BagSettings) (info BagInfo, err error) {
+	err = c.setWithVersion(ctx, c.space.Name, func(version admin.Version) (err error) {
+		body, _ := json.Marshal(struct { // plain data
+			BagSettings
+			Version admin.Version `json:"version,omitempty"`
+		}{settings, version})
+		info, err = c.bagInfo(ctx, &wire.Request{Op: wire.OpSetBag, Body: body}, p)
+		return err
+	})
+	return info, err
 }
 
 // Bag describes the bag that p names.

@@ -22,7 +22,9 @@ func (c *Client) changePause(ctx context.Context, command string, p Pattern) ([]
 	var space SpaceInfo
 	pattern, err := tuple.Append(nil, p...)
 	if err == nil {
-		err = c.Admin(ctx, command, admin.PauseChange{Name: c.space.Name, Pattern: pattern}, &space)
+		err = c.setWithVersion(ctx, c.space.Name, func(version admin.Version) error {
+			return c.Admin(ctx, command, admin.PauseChange{Name: c.space.Name, Pattern: pattern, Version: version}, &space)
+		})
 	}
 	return space.Paused, err
 }

@@ -53,3 +53,5 @@ HAProxy stops reading once its buffer is full of pipelined requests, and it need
 | Undo a reply that was never acknowledged | It may have been read, so the tuple could be taken twice. |
 
 The node needs a sign that the caller's machine has received something after the commit, and a proxy that acknowledges for its callers passes on none. A take with an `id` needs no such sign.
+
+Release 0.6 replaced this design: [every HTTP take has an ID](bugs/1191-silent-tcp-balancer.md).

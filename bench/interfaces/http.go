@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,11 +42,13 @@ func (d httpDoor) do(ctx context.Context, op string, input []byte) ([]byte, time
 		c.post(ctx, op, `"tuples":[%s]`, bytes.Join(printEach(input, notation.AppendJSON), []byte(",")))
 	case "in":
 		for c.err == nil && len(c.got) < len(input) {
-			c.post(ctx, op, `%s,"max":%d`, pattern, count)
+			c.take(ctx, op, `%s,"max":%d`, pattern, count)
 		}
 	case "open in":
-		c.post(ctx, "in", `"pattern":%s`, notation.AppendJSON(nil, encode(shardline.Tuple(open))))
-	case "rd", "inp":
+		c.take(ctx, "in", `"pattern":%s`, notation.AppendJSON(nil, encode(shardline.Tuple(open))))
+	case "inp":
+		c.take(ctx, op, "%s", pattern)
+	case "rd":
 		c.post(ctx, op, "%s", pattern)
 	case "rdp of nothing":
 		c.post(ctx, "rdp", "%s", pattern)
@@ -63,6 +66,13 @@ func (d httpDoor) do(ctx context.Context, op string, input []byte) ([]byte, time
 		c.err = errors.ErrUnsupported
 	}
 	return c.got, c.took, c.err
+}
+
+// take gives a take its ID, and acknowledges it, as the manual asks.
+func (c *httpCall) take(ctx context.Context, op, members string, args ...any) {
+	members += `,"id":"` + rand.Text() + `"`
+	c.post(ctx, op, members, args...)
+	c.post(ctx, "acknowledge", members, args...)
 }
 
 func (c *httpCall) post(ctx context.Context, op, members string, args ...any) (reply httpReply) {

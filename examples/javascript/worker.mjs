@@ -33,8 +33,10 @@ for (const _ of jobs) {
 }
 
 for (const [, compound, dose] of jobs) {
-  const { tuple } = await call("in", { pattern: ["doubled", compound, dose, { any: "float" }], timeout_ms: 10_000 });
-  console.log(JSON.stringify(tuple));
+  // The cluster keeps the tuple for a repeat of this request, until it is acknowledged.
+  const take = { id: randomUUID(), pattern: ["doubled", compound, dose, { any: "float" }], timeout_ms: 10_000 };
+  console.log(JSON.stringify((await call("in", take)).tuple));
+  await call("acknowledge", take);
 }
 // Output: ["doubled",{"int":"9007199254740993"},{"float":2},{"float":4}]
 // Output: ["doubled",7,0.25,0.5]

@@ -11,7 +11,7 @@ func TestANodeThatIsCutOffEndsItsWaitingHTTPRequests(t *testing.T) {
 	t.Parallel()
 	f := startSecure(t, 3)
 	callers := []*rawConn{
-		f.dial(0, f.tls).post(f.token, "in", `{"pattern":["job"]}`),
+		f.dial(0, f.tls).post(f.token, "claim", `{"pattern":["job"]}`),
 		f.dial(0, f.tls).post(f.token, "rd", `{"pattern":["job"]}`),
 	}
 	f.awaitBlocked(0, 2)

@@ -6,8 +6,8 @@ import (
 	"io"
 )
 
-// A balancer that only passes TCP on can announce itself with a header of the PROXY protocol. Anybody
-// could send one, so its addresses are ignored. It only tells HTTP that the caller is out of sight.
+// A balancer that only passes TCP on may begin with a header of the PROXY protocol. Anybody
+// could send one, so it is ignored.
 
 const (
 	// These start a header of version 1 and of version 2. Each is as long as a preamble.
@@ -23,10 +23,8 @@ func (v *visitor) skipProxyHeader() error {
 	case err != nil:
 		return err
 	case string(first) == proxyTextStart:
-		v.isProxied = true
 		return skipProxyText(v.Stream())
 	case string(first) == proxyBinaryStart:
-		v.isProxied = true
 		return skipProxyBinary(v.Stream())
 	}
 	return nil

@@ -7,14 +7,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/shardline/shardline"
 )
 
-func TestATakeWithNoIDIsRefusedBehindATCPBalancerThatAnnouncesItself(t *testing.T) {
+func TestAHeaderOfThePROXYProtocolIsIgnored(t *testing.T) {
 	t.Parallel()
 	f := startSecure(t, 1)
-	client := f.connect()
 	for _, header := range []string{
 		"PROXY TCP4 192.0.2.1 192.0.2.2 50000 7400\r\n",
 		"\r\n\r\n\x00\r\nQUIT\n\x21\x11\x00\x0c\xc0\x00\x02\x01\xc0\x00\x02\x02\xc3\x50\x1c\xe8",
@@ -25,11 +22,7 @@ func TestATakeWithNoIDIsRefusedBehindATCPBalancerThatAnnouncesItself(t *testing.
 			stream := tls.Client(plain.Conn, f.tls)
 			return &rawConn{Conn: stream, t: t, reader: bufio.NewReader(stream)}
 		}
-		require.NoError(t, client.Out(f.ctx, shardline.Tuple{"job"}))
-		status, _ := dial().post(f.token, "in", `{"pattern":["job"]}`).answer()
-		require.Equal(t, http.StatusBadRequest, status)
-		require.EqualValues(t, 1, f.count(client, "job").Waiting)
-		status, _ = dial().post(f.token, "inp", `{"pattern":["job"]}`).answer()
+		status, _ := dial().post(f.token, "rdp", `{"pattern":["job"]}`).answer()
 		require.Equal(t, http.StatusOK, status)
 		require.Empty(t, dial().greet(hello(f.token, 1)).welcome.Code)
 	}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -11,14 +12,14 @@ import (
 
 func TestAnHTTPTakeWithTheShortestTimeoutGetsAMatchThatIsThere(t *testing.T) {
 	t.Parallel()
-	const body = `{"pattern":["job"],"timeout_ms":1}`
+	const claim, take = `{"pattern":["job"],"timeout_ms":1}`, `{"pattern":["job"],"timeout_ms":1,"id":"%d"}`
 	f := start(t, 3)
 	client := f.connect()
 	for n := range 150 {
 		require.NoError(t, client.Out(f.ctx, shardline.Tuple{"job"}))
-		status, text := f.request(f.Addrs()[n%3], "/v1/spaces/default/"+[]string{"in", "claim"}[n%2], body)
+		status, text := f.request(f.Addrs()[n%3], "/v1/spaces/default/"+[]string{"in", "claim"}[n%2], []string{fmt.Sprintf(take, n), claim}[n%2])
 		require.Equal(t, http.StatusOK, status, text)
 	}
-	_, text := f.request(f.Addrs()[0], "/v1/spaces/default/in", body)
+	_, text := f.request(f.Addrs()[0], "/v1/spaces/default/in", fmt.Sprintf(take, -1))
 	require.Contains(t, text, `"timeout"`)
 }

@@ -4,10 +4,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -16,7 +16,7 @@ import (
 )
 
 // fallSilent drops all that reaches the connection's socket, as the death of its machine would. Some kernels let only root do that.
-func (c *rawConn) fallSilent() *net.TCPConn {
+func (c *rawConn) fallSilent() {
 	socket := c.Conn.(*tls.Conn).NetConn().(*net.TCPConn)
 	require.NoError(c.t, socket.SetKeepAlive(false))
 	raw, err := socket.SyscallConn()
@@ -29,25 +29,34 @@ func (c *rawConn) fallSilent() *net.TCPConn {
 		c.t.Skip("this kernel lets only root filter a socket")
 	}
 	require.NoError(c.t, err)
-	return socket
 }
 
-func TestACallerWhoseMachineHasDiedTakesNothing(t *testing.T) {
+// The balancer passes bytes on and says nothing of itself. It accepts the reply, although its caller has vanished.
+func TestARepeatRecoversATupleBehindASilentBalancer(t *testing.T) {
 	t.Parallel()
-	f := startSecure(t, 1)
+	const body = `{"pattern":["job",{"any":"int"}],"id":"take"}`
+	f := startSecure(t, 3)
 	client := f.connect()
-	caller := f.dial(0, f.tls).post(f.token, "in", `{"pattern":["job"]}`)
-	f.awaitBlocked(0, 1)
-	socket := caller.fallSilent()
-	time.Sleep(50 * time.Millisecond) // The silence must be longer than doubtAfter.
-	f.mustRun("out", `("job",)`)
-	f.eventually(func() bool { return f.count(client, "job").Waiting == 0 })
-
-	// This is what the machine would say once it is back, and spares the test ten seconds.
-	require.NoError(t, socket.SetLinger(0))
-	require.NoError(t, socket.Close())
-	_, err := client.In(f.ctx, shardline.Pattern{"job"})
+	front, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	defer func() { _ = front.Close() }()
+	back := f.dial(0, nil)
+	go func() {
+		if accepted, err := front.Accept(); err == nil {
+			defer func() { _ = accepted.Close() }()
+			go func() { _, _ = io.Copy(back.Conn, accepted) }()
+			_, _ = io.Copy(accepted, back.Conn)
+		}
+	}()
+	caller := f.dialAddr(front.Addr().String(), f.tls).post(f.token, "in", body)
+	f.awaitBlocked(0, 1)
+	caller.fallSilent()
+	require.NoError(t, client.OutMany(f.ctx, []shardline.Tuple{{"job", 1}, {"job", 2}}))
+	f.eventually(func() bool { return f.count(client, "job", shardline.Int).Waiting == 1 })
+
+	_, reply := f.dial(1, f.tls).post(f.token, "in", body).answer()
+	require.JSONEq(t, `{"tuple":["job",1]}`, reply)
+	require.EqualValues(t, 1, f.count(client, "job", shardline.Int).Waiting)
 }
 
 func TestHAProxyEndsTheTakeOfACallerWhoseMachineHasDied(t *testing.T) {
@@ -57,16 +66,6 @@ func TestHAProxyEndsTheTakeOfACallerWhoseMachineHasDied(t *testing.T) {
 	f.awaitBlocked(0, 1)
 	caller.fallSilent()
 	f.awaitBlocked(0, 0)
-}
-
-func TestHAProxyHasATakeWithNoIDRefused(t *testing.T) {
-	t.Parallel()
-	f := startSecure(t, 3)
-	client := f.connect()
-	require.NoError(t, client.Out(f.ctx, shardline.Tuple{"job"}))
-	status, _ := f.dialAddr(f.startHAProxy(), f.tls).post(f.token, "in", `{"pattern":["job"]}`).answer()
-	require.Equal(t, http.StatusBadRequest, status)
-	require.EqualValues(t, 1, f.count(client, "job").Waiting)
 }
 
 // HAProxy does not see a hang-up behind a body that it has not read, so it must read that without waiting for a node.

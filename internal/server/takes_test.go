@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -67,7 +68,7 @@ func (f *fixture) count(client *shardline.Client, pattern ...any) shardline.Coun
 	return counts
 }
 
-func TestHTTPTakesOfANodeThatHasGoneTakeNothing(t *testing.T) {
+func TestHTTPRequestsOfANodeThatHasGoneLoseNothing(t *testing.T) {
 	for signal, want := range map[syscall.Signal]int{syscall.SIGTERM: http.StatusServiceUnavailable, syscall.SIGKILL: 0} {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()
@@ -76,11 +77,10 @@ func TestHTTPTakesOfANodeThatHasGoneTakeNothing(t *testing.T) {
 			producer := f.connectAs("", f.Addrs()[1])
 			var callers []*rawConn
 			var jobs []shardline.Tuple
+			takeOf := func(bag int) string { return fmt.Sprintf(`{"pattern":[%d,"job"],"id":"take-%[1]d"}`, bag) }
 			for bag := range bags {
-				for _, operation := range []string{"in", "claim"} {
-					callers = append(callers, f.dial(0, nil).post("", operation, fmt.Sprintf(`{"pattern":[%d,"job"]}`, bag)))
-					jobs = append(jobs, shardline.Tuple{bag, "job"})
-				}
+				callers = append(callers, f.dial(0, nil).post("", "in", takeOf(bag)), f.dial(0, nil).post("", "claim", fmt.Sprintf(`{"pattern":[%d,"job"]}`, bag)))
+				jobs = append(jobs, shardline.Tuple{bag, "job"}, shardline.Tuple{bag, "job"})
 			}
 			f.awaitBlocked(1, uint64(len(callers)))
 			require.NoError(t, f.Signal(0, signal))
@@ -90,10 +90,10 @@ func TestHTTPTakesOfANodeThatHasGoneTakeNothing(t *testing.T) {
 				require.Equal(t, want, status, body)
 			}
 			require.NoError(t, producer.OutMany(f.ctx, jobs))
-			for _, job := range jobs {
-				_, found, err := producer.Inp(f.ctx, shardline.Pattern(job))
-				require.NoError(t, err)
-				require.True(t, found, "%v is gone", job)
+			for bag := range bags {
+				_, body := f.dial(1, nil).post("", "in", takeOf(bag)).answer()
+				require.JSONEq(t, fmt.Sprintf(`{"tuple":[%d,"job"]}`, bag), body)
+				require.EqualValues(t, 1, f.count(producer, bag, "job").Waiting, "the job of the claim is gone")
 			}
 		})
 	}
@@ -104,14 +104,18 @@ func TestWaitingHTTPTakesAreServedInOrder(t *testing.T) {
 	f := start(t, 1)
 	client := f.connect()
 	var callers []*rawConn
-	for i := range 6 { // named takes wait in another way than the rest
-		callers = append(callers, f.dial(0, nil).post("", "in", `{"pattern":["job",{"any":"int"}]`+[]string{"}", fmt.Sprintf(`,"id":"%d"}`, i)}[i%2]))
+	for i := range 6 { // Claims without an ID wait in another way than takes.
+		operation, body := "in", fmt.Sprintf(`{"pattern":["job",{"any":"int"}],"id":"%d"}`, i)
+		if i%2 == 0 {
+			operation, body = "claim", `{"pattern":["job",{"any":"int"}]}`
+		}
+		callers = append(callers, f.dial(0, nil).post("", operation, body))
 		f.awaitBlocked(0, uint64(i+1))
 	}
 	for i, caller := range callers {
 		require.NoError(t, client.Out(f.ctx, shardline.Tuple{"job", i}))
 		_, body := caller.answer()
-		require.JSONEq(t, fmt.Sprintf(`{"tuple":["job",%d]}`, i), body)
+		require.Contains(t, body, fmt.Sprintf(`"tuple":["job",%d]`, i))
 	}
 }
 
@@ -120,14 +124,14 @@ func TestAHangUpAfterFurtherBytesEndsTheTake(t *testing.T) {
 	f := startSecure(t, 1)
 	const health = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
 	for _, further := range []string{"\r\n", health} {
-		caller := f.dial(0, f.tls).post(f.token, "in", `{"pattern":["job"]}`)
+		caller := f.dial(0, f.tls).post(f.token, "in", `{"pattern":["job"],"id":"take"}`)
 		f.awaitBlocked(0, 1)
 		caller.write([]byte(further))
 		require.NoError(t, caller.Close())
 		f.awaitBlocked(0, 0)
 	}
 
-	pipelining := f.dial(0, f.tls).post(f.token, "in", `{"pattern":["job"]}`)
+	pipelining := f.dial(0, f.tls).post(f.token, "in", `{"pattern":["job"],"id":"take"}`)
 	f.awaitBlocked(0, 1)
 	pipelining.write([]byte(health))
 	f.mustRun("out", `("job",)`)
@@ -146,7 +150,7 @@ func TestRevokingATokenLosesNoTuple(t *testing.T) {
 		"http": func(token string, pattern shardline.Pattern) func() bool {
 			c := f.dial(0, f.tls)
 			return func() bool {
-				status, body := c.post(token, "in", fmt.Sprintf(`{"pattern":[%q]}`, pattern[0])).answer()
+				status, body := c.post(token, "in", fmt.Sprintf(`{"pattern":[%q],"id":%q}`, pattern[0], rand.Text())).answer()
 				assert.Contains(t, []int{http.StatusOK, http.StatusUnauthorized}, status, body)
 				return status == http.StatusOK
 			}

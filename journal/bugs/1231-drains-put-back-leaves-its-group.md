@@ -6,4 +6,4 @@
 - **Fix.** From cluster version 5, a drain's take holds its members' groups until it is acknowledged, and the drain puts members back by an undo.
 - **Test.** `exporter.TestADrainLeavesAnUrgentMemberInItsGroup`.
 - **Tried.** Having the takes pass over priorities also passed the case. But a drain also puts back text that its file refuses.
-- **Left.** A drain that is resumed over a minute later undoes too late, which is [bug 1161](../open/1161-late-undo-of-a-member.md).
+- **Left.** A drain that is resumed over a minute later undoes too late, which is [bug 1161](1161-late-undo-of-a-member.md).

@@ -5,4 +5,4 @@
 - **Cause.** Gateways renewed only the holds of takes without a name.
 - **Fix.** They also renew that of a drain's take, until it is acknowledged or undone, or its connection ends.
 - **Test.** `sim.TestADrainHoldsItsMembersGroupsWhileItIsConnected`.
-- **Left.** A drain that loses its connection and stalls for a minute is [bug 1161](../open/1161-late-undo-of-a-member.md).
+- **Left.** A drain that loses its connection and stalls for a minute is [bug 1161](1161-late-undo-of-a-member.md).

@@ -7,4 +7,4 @@
 - **Test.** `TestAMovedMemberStaysInItsGroup`, `TestMembersEndWithTheSpaceThatTheyWereMovedTo`, `TestAMemberWhoseTakeIsUndoneStaysInItsGroup`, and the simulation with two planted bugs.
 - **Cost.** After an `in` or `cancel` of a member by a client that then stays idle, the last job and a `wait` come 3 s later.
 - **Tried.** A hold of 10 s broke the simulation's bound of 5 s on blocked requests.
-- **Left.** An undo after the last job has appeared is [bug 1161](../open/1161-late-undo-of-a-member.md).
+- **Left.** An undo after the last job has appeared is [bug 1161](1161-late-undo-of-a-member.md).

@@ -116,13 +116,20 @@ def test_offers_are_ignored_after_a_cancel(script):
 
 
 @pytest.mark.parametrize("times_out", [True, False])
-def test_a_setting_that_is_given_up_is_cancelled(times_out):
-    for call in (
-        bags.choose("default", PATTERN, width=None, keep=10, field=1, lowest=False, confirm=True),
-        spaces.change_pause("pause", "default", PATTERN),
-        spaces.change_pause("unpause", "default", PATTERN),
-        spaces.choose("default", 1 << 30, None),
+def test_a_setting_names_a_fresh_version_and_is_cancelled_if_given_up(times_out):
+    for steps in (
+        bags.choose(
+            "default", PATTERN, width=None, keep=10, field=1, lowest=False, confirm=True, timeout=1
+        ),
+        spaces.change_pause("pause", "default", PATTERN, 1),
+        spaces.change_pause("unpause", "default", PATTERN, 1),
+        spaces.choose("default", 1 << 30, None, 1),
     ):
+        assert next(steps).request["name"] == "space.list"
+        steps.send([{"version": "16"}])
+        assert steps.throw(shardline.errors.Conflict("passed")).request["name"] == "space.list"
+        call = steps.send([{"version": "17"}])
+        assert b'"version": "17"' in call.request["body"]
         script = Script()
         script.submit(call, timeout=0.1)
         cancel = {**script.sent_one(), "cancel": True}
@@ -617,15 +624,3 @@ def test_calls_past_the_spare_slots_wait_for_one_in_order(script):
     script.reply(sent[7])
     following = script.sent_one()
     assert (following["name"], following["slot"]) == ("20480", sent[7]["slot"])
-
-
-def test_a_new_connection_learns_of_a_member_that_has_not_reached_its_caller(script):
-    take = script.take()
-    request = script.sent_one()
-    script.reply(request, tuples=JOB, count=1, notes=[{"g": True}])
-    script.reconnect()
-    assert script.sent() == [request]
-    script.reply(request, tuples=JOB, count=1, notes=[{"g": True}])
-    assert take.collect() == ("job", 1)
-    script.reconnect()
-    assert script.sent() == []

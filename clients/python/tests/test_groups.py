@@ -1,15 +1,11 @@
 """Groups of jobs, whose last job appears once the others have ended."""
 
 import asyncio
-import sys
-import threading
-import time
 
 import pytest
 
 import shardline
 from shardline import aio
-from shardline._transport.engine import Engine
 
 MEMBERS = [("part", 7, n) for n in range(3)]
 
@@ -65,78 +61,26 @@ def test_an_endless_group_is_refused(space):
     assert space.count("part", int, int).waiting == 0
 
 
-@pytest.mark.parametrize("remove", ["take", "cancel"])
-def test_an_idle_taker_of_a_member_lets_its_group_go_on(space, behind_proxy, remove):
+def test_a_member_is_cancelled_and_never_taken(shardline_cluster, space):
+    async def take_with_asyncio(*pattern):
+        async with await aio.connect(shardline_cluster.addresses, space=space.name) as taker:
+            await taker.take(*pattern)
+
     space.group([("member", 1)], then=("last", 1))
-    getattr(behind_proxy, remove)("member", int)
+    for take in space.take, space.try_take, lambda *p: asyncio.run(take_with_asyncio(*p)):
+        for pattern in ("member", int), (str, int):
+            with pytest.raises(shardline.Invalid, match="member of a group"):
+                take(*pattern)
+    assert space.try_read("last", int) is None
+    assert space.cancel("member", int) == 1
     assert space.read("last", int, timeout=30) == ("last", 1)
-    behind_proxy.out("next", 1)
 
 
-@pytest.mark.parametrize(
-    "remove", ["space.take", "space.cancel", "await (await aio.connect(space=space.name)).take"]
-)
-def test_a_taker_that_goes_into_native_code_lets_its_group_go_on(space, spawn, remove):
+def test_a_canceller_that_goes_into_native_code_lets_its_group_go_on(space, spawn):
     space.group([("member", 1)], then=("last", 1))
-    spawn(f"""
-        import asyncio, ctypes
-        from shardline import aio
-        sleep_with_the_lock = ctypes.PyDLL(None).sleep
-        async def main():
-            {remove}("member", int)
-            sleep_with_the_lock(600)
-        asyncio.run(main())
+    spawn("""
+        import ctypes
+        space.cancel("member", int)
+        ctypes.PyDLL(None).sleep(600)
     """)
     assert space.read("last", int, timeout=30) == ("last", 1)
-
-
-def test_a_member_whose_take_is_interrupted_at_the_last_moment_holds_its_group(space):
-    def interrupt(frame, event, _argument):
-        if event == "return" and frame.f_code.co_name == "_run":
-            raise KeyboardInterrupt
-
-    space.group([("member", 1)], then=("last", 1))
-    sys.setprofile(interrupt)  # raising also removes it
-    with pytest.raises(KeyboardInterrupt):
-        space.take("member", int)
-    time.sleep(4)  # longer than a group waits after a notice of delivery
-    assert space.try_read("last", int) is None
-    assert space.try_take_many("member", int, limit=2) == [("member", 1)]
-    assert space.read("last", int, timeout=30) == ("last", 1)
-
-
-def test_many_asyncio_takes_of_members_end_at_once(shardline_cluster, space):
-    count = 10_000
-    space.group([("member", n) for n in range(count)], then=("last", 1))
-
-    async def main():
-        async with await aio.connect(shardline_cluster.addresses, space=space.name) as taker:
-            return await asyncio.gather(*(taker.take("member", int) for _ in range(count)))
-
-    assert len(set(asyncio.run(asyncio.wait_for(main(), 90)))) == count
-    assert space.read("last", int, timeout=30) == ("last", 1)
-
-
-def test_an_asyncio_take_gives_no_member_back_after_the_last_job(
-    shardline_cluster, space, monkeypatch
-):
-    space.group([("member", 1)], then=("last", 1))
-    announced, announce = threading.Event(), Engine.announce_delivery
-
-    def note_and_announce(engine, take):
-        announced.set()
-        announce(engine, take)
-
-    monkeypatch.setattr(Engine, "announce_delivery", note_and_announce)
-
-    async def main():
-        async with await aio.connect(shardline_cluster.addresses, space=space.name) as taker:
-            take = asyncio.create_task(taker.take("member", int))
-            while not announced.wait(0.1) and not take.done():
-                await asyncio.sleep(0)
-            space.read("last", int, timeout=30)  # The event loop is busy meanwhile.
-            take.cancel()
-            await asyncio.wait([take])
-
-    asyncio.run(main())
-    assert space.try_read("member", int) is None

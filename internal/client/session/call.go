@@ -38,9 +38,6 @@ type call struct {
 	delivers, undelivered bool
 	// haulSpace is set from the answer to a large take until the slot's next request. It is that take's space.
 	haulSpace uint64
-	// unconfirmed counts the tuples of a take for which a group waits. isConfirmation marks the undo that keeps them all.
-	unconfirmed    int
-	isConfirmation bool
 	// throttle, if it is set, has counted the call as under way since throttledAt.
 	throttle    *throttle
 	throttledAt time.Duration
@@ -142,10 +139,10 @@ func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 	if err := s.awaitEnd(ctx, c); err != nil {
 		return wire.Reply{}, err
 	}
-	reply, err, confirms := c.reply, c.err, c.unconfirmed > 0
+	reply, err := c.reply, c.err
 	s.mu.Lock()
 	s.recycle(c)
-	if confirms || len(s.unreleased) > 0 {
+	if len(s.unreleased) > 0 {
 		s.startReleases()
 		s.unlockAndFlushLater()
 	} else {
@@ -301,7 +298,6 @@ func (s *Session) signalIfSettled() {
 }
 
 func (s *Session) recycle(c *call) {
-	s.confirm(c)
 	c.request, c.reply, c.err, c.sentOn = wire.Request{}, wire.Reply{}, nil, nil
 	if s.slots[c.slot] == c { // unless its undo has taken over
 		s.free = append(s.free, c)
@@ -377,7 +373,7 @@ func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
 		<-c.done
 		return true
 	}
-	own := wire.Request{Discard: c.request.Discard}
+	own := wire.Request{}
 	_, _ = own.UnmarshalMsg(wire.Append(nil, &c.request)) // a deep copy of what was just encoded
 	c.request, c.orphan = own, true
 	return false

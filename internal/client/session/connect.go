@@ -216,7 +216,7 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	s.listClaims(laterClaims, false)
 	// The oldest go first, since they may have won claims whose leases are running.
 	for _, c := range slices.SortedFunc(slices.Values(s.slots), func(a, b *call) int { return cmp.Compare(a.serial, b.serial) }) {
-		if c.busy || c.unconfirmed > 0 { // A repeat has the new node keep the take's group waiting.
+		if c.busy {
 			s.send(c)
 		}
 	}

@@ -29,7 +29,7 @@ var errNoGreeting = errors.New("no greeting")
 
 // hello is a greeting that commits the node to nothing.
 func (s *Session) hello() wire.Hello {
-	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id, Confirms: true, Losses: true}
+	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id, Losses: true}
 	if s.bound {
 		hello.ClusterVersion = s.version
 	}

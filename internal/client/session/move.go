@@ -52,17 +52,17 @@ func CancelMatches(call func(*wire.Request) (wire.Reply, error)) (removed uint64
 	}
 }
 
-// TakeOrMove is Take for a request that may be one batch of a move, which brings its jobs' numbers along.
-func (s *Session) TakeOrMove(ctx context.Context, request *wire.Request) (*Delivery, error) {
+// CallOrMove is Call for a request that may be one batch of a move, which brings its jobs' numbers along.
+func (s *Session) CallOrMove(ctx context.Context, request *wire.Request) (wire.Reply, error) {
 	if mayMoveNumbered(request) {
 		first := *request
 		first.StopAtLoads = true
-		if d, err := s.Take(ctx, &first); err != nil || !d.FromLoad {
-			return d, err
+		if reply, err := s.Call(ctx, &first); err != nil || !reply.FromLoad {
+			return reply, err
 		}
 		if err := s.bringNumbers(ctx, request); err != nil {
-			return nil, err
+			return wire.Reply{}, err
 		}
 	}
-	return s.Take(ctx, request)
+	return s.Call(ctx, request)
 }

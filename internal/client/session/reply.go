@@ -123,9 +123,6 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	} else if reply.Hint != nil && request.Op != wire.OpOut {
 		s.hint.keep(request, reply.Hint, now())
 	}
-	if holdsGroupBack(request, reply) {
-		c.unconfirmed = int(reply.Count)
-	}
 	needsReceipt := len(reply.Tuples) >= wire.LargeHaulBytes
 	if needsReceipt && request.Name == "" && (request.Op == wire.OpIn || request.Op == wire.OpInp || request.Op == wire.OpUpdate) {
 		c.haulSpace = request.Space

@@ -303,9 +303,6 @@ func (s *Session) shutDown(cause error) error {
 		if c.busy {
 			s.giveUp(c, s.err)
 		}
-		if c.busy && c.isConfirmation { // Its group only waits longer.
-			s.end(c, nil)
-		}
 		if c.busy {
 			undecided++
 			err := s.undecided(c, s.err)

@@ -56,18 +56,6 @@ func (s *Session) startUndo(take *call, kept int) *call {
 	return undo
 }
 
-func holdsGroupBack(r *wire.Request, reply *wire.Reply) bool {
-	return (r.Op == wire.OpIn || r.Op == wire.OpInp) && r.Name == "" && (r.Area == wire.Waiting || r.OrWaiting) && wire.HasMember(reply.Notes)
-}
-
-// confirm lets a group go on, once the take of its members will not be undone. Unlike a receipt, an undo finds its shard through any node.
-func (s *Session) confirm(take *call) {
-	if take.unconfirmed > 0 && s.slots[take.slot] == take && !s.isShutDown {
-		s.startUndo(take, take.unconfirmed).isConfirmation = true
-	}
-	take.unconfirmed, take.isConfirmation = 0, false
-}
-
 func (s *Session) undoPending(undo *wire.Request, cause error) error {
 	return &UndoPending{ID: undoid.Of(s.knownAs, undo), cause: outcomeUnknown(cause)}
 }
@@ -182,7 +170,7 @@ func (s *Session) concludeUndo(undo *call, reply *wire.Reply) {
 		})
 	default:
 		err := s.undoPending(&undo.request, reply.Err())
-		if undo.orphan && !undo.isConfirmation && s.config.Log != nil {
+		if undo.orphan && s.config.Log != nil {
 			go s.config.Log("a take could not be undone: " + err.Error())
 		}
 		s.end(undo, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -266,6 +267,9 @@ func (c *Cluster) parseChange(command string, body []byte) (*catalog.Change, *er
 		return nil, errcode.New(errcode.Invalid, "the body of %s is malformed: %v", command, err)
 	}
 	change := &catalog.Change{Kind: kind, Request: fields.Request}
+	if change.IsChoice() && c.version() >= wire.Version6 {
+		change.Seen = uint64(fields.Version)
+	}
 	switch kind {
 	case catalog.CreateSpace:
 		change.Space = &catalog.Space{Name: fields.Name, Keys: fields.Keys}

@@ -23,6 +23,15 @@ func (c *Cluster) ListBag(space uint64, signature tuple.Signature, done func(err
 	}
 }
 
+// DecideCap tells the catalog whether every shard has barred claims for a bag's intent. It calls done within a few seconds.
+func (c *Cluster) DecideCap(bag admin.BagRecord, done func(error)) {
+	if len(c.asks.open) >= maxAsks {
+		done(errBusy)
+		return
+	}
+	c.startAsk(&catalog.Change{Kind: catalog.DecideCap, Bag: new(catalog.StoredBag(bag))}, func(_ catalog.Space, err error) { done(err) })
+}
+
 // parseChoice reads the body of admin.SetBag.
 func (c *Cluster) parseChoice(body []byte) (*catalog.Bag, *errcode.Error) {
 	var choice admin.BagChoice

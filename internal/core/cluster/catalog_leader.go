@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster/envelope"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
@@ -401,8 +400,12 @@ func (o *catalogLeadership) confirmed(ticket uint64) {
 		o.reads = o.reads[1:]
 		if r.ask != nil {
 			m := &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)}
-			if r.ask.Change != nil { // An earlier copy of the ask may have been applied.
-				m.Code, m.Message = string(errcode.OutcomeUnknown), "another change of this setting may have come meanwhile; this one is safe to repeat"
+			if r.ask.Change != nil {
+				refusal := o.refusalOf(r.ask)
+				if refusal == nil {
+					continue
+				}
+				m.Code, m.Message = string(refusal.Code), refusal.Message
 			}
 			o.c.post(r.from, envelope.Answer, m)
 		} else if a := o.members[r.from]; a != nil {

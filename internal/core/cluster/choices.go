@@ -1,14 +1,20 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
-// A choice may reach the catalog long after its client has given it up, from a node that was frozen or cut off. So its ask
-// keeps the version that its node had at the start, and the leader refuses it if it would undo a choice that came after
-// that version. The gateway then asks anew, but only if its client still waits.
+// A choice may reach the catalog long after its caller has given it up, from a node that was frozen or cut off. So it names
+// the version that its caller has read, and the leader refuses it if it would undo a choice that came after that version.
+// Every choice counts for that, even one that changed nothing. Choices of different things never stand in each other's way.
+// A leader remembers only its own recent ones, and refuses any version before those. models/settings.pml checks this.
+//
+// A choice without a version goes by the one that its node had when it began to ask. It is refused as "outcome_unknown",
+// and its gateway asks anew.
 
 // keptChoices bounds recentChoices.made.
 const keptChoices = 1024
@@ -30,10 +36,39 @@ func (r *recentChoices) note(version uint64, change *catalog.Change) {
 	}
 }
 
-// isOvertaken reports whether an ask may undo a choice that its node had not heard of.
+func (m *ask) seen() uint64 { return cmp.Or(m.Change.Seen, m.Version) }
+
+// isOvertaken reports whether an ask may undo a choice that its caller had not seen, be that applied or on its way.
 func (o *catalogLeadership) isOvertaken(m *ask) bool {
-	undoesPending := func(p pendingChange) bool { return m.Change.Undoes(&p.change) }
-	undoesMade := func(made madeChoice) bool { return made.version > m.Version && m.Change.Undoes(made.change) }
-	return m.Version < o.choices.since || slices.ContainsFunc(o.choices.made, undoesMade) ||
-		slices.ContainsFunc(o.proposed, undoesPending) || slices.ContainsFunc(o.queued, undoesPending)
+	return !o.c.state.HasApplied(m.Change) && (o.hasPassed(m) || o.anyPending(m.Change.Undoes))
+}
+
+// hasPassed goes by the applied choices alone. Once it is true, it stays so under every later leader.
+func (o *catalogLeadership) hasPassed(m *ask) bool {
+	undoes := func(made madeChoice) bool { return made.version > m.seen() && m.Change.Undoes(made.change) }
+	return m.seen() < o.choices.since || m.Change.Seen > o.c.state.Version || slices.ContainsFunc(o.choices.made, undoes)
+}
+
+func (o *catalogLeadership) anyPending(is func(*catalog.Change) bool) bool {
+	has := func(p pendingChange) bool { return is(&p.change) }
+	return slices.ContainsFunc(o.proposed, has) || slices.ContainsFunc(o.queued, has)
+}
+
+var (
+	errVersionPassed = errcode.New(errcode.Conflict, "this setting may have changed since that version was read; read the version again, and repeat the request with it")
+	errOvertaken     = errcode.New(errcode.OutcomeUnknown, "another change of this setting may have come meanwhile; this one is safe to repeat")
+)
+
+// refusalOf is a confirmed leader's answer to an ask that was overtaken. It is nil while some copy of the ask may yet be
+// applied, or has been, and the ask's next repeat then finds out.
+func (o *catalogLeadership) refusalOf(m *ask) *errcode.Error {
+	isCopy := func(other *catalog.Change) bool { return other.Request == m.Change.Request }
+	switch {
+	case m.Change.Seen == 0:
+		return errOvertaken
+	case o.hasPassed(m) && !o.c.state.HasApplied(m.Change) && !o.anyPending(isCopy):
+		return errVersionPassed
+	default:
+		return nil
+	}
 }

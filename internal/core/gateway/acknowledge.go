@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -35,7 +33,6 @@ func (o *acknowledge) findLastAttempt() {
 func (o *acknowledge) tell(shard, attempt uint32) {
 	take := o.namedIdentity()
 	take.Attempt = attempt
-	delete(o.client.drained, take.TakeID())
 	var asked command.Command = &command.Acknowledge{Request: take}
 	if o.Op == wire.OpUndo {
 		asked = &command.Undo{Request: take}
@@ -51,8 +48,7 @@ func (o *acknowledge) tell(shard, attempt uint32) {
 
 // A shard keeps a slot's answer until that slot's next request comes there. A collector's next take
 // may go to any shard, so it would leave a large answer on each. Its gateway therefore acknowledges
-// such an answer once the client has gone on to the slot's next request. It does the same for a take of a group's
-// members, whose last job waits for as long as the take may be undone.
+// such an answer once the client has gone on to the slot's next request.
 
 var largeHaulBytes = threshold.Of(wire.LargeHaulBytes, 16)
 
@@ -69,37 +65,23 @@ func (o *receipt) start() { o.reply(&wire.Reply{}) }
 type haul struct {
 	shard uint32
 	take  command.Request
-	// hasMembers is set while a group waits for its taker. since is the time of the answer, or of the last sign of life.
-	hasMembers bool
-	since      time.Duration
-	// awaitsTaker is set while that wait lasts as long as the connection.
-	awaitsTaker bool
-	// unsent is the reply that waits for a MarkTaken, or nil.
-	unsent *wire.Reply
 }
 
 func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
-	tookMembers := outcome.Secret == 0 && r.askedArea == wire.Waiting && wire.HasMember(outcome.Notes)
-	if tookMembers && wire.DrainOf(r.Name) != "" && r.client.confirms && r.gateway.clusterVersion() >= wire.Version5 {
-		r.client.holdForDrain(shard, new(r.namedIdentity()).TakeID())
-	}
-	if len(outcome.Tuples) < largeHaulBytes && !tookMembers || r.Name != "" {
+	if len(outcome.Tuples) < largeHaulBytes || r.Name != "" {
 		return
 	}
 	if r.client.hauls == nil {
 		r.client.hauls = map[uint32]haul{}
 	}
-	r.client.hauls[r.Slot] = haul{shard, r.identity(), tookMembers, r.gateway.env.Now(), r.client.confirms && !r.isDelivered, nil}
-	if tookMembers {
-		r.client.awaitConfirmations()
-	}
+	r.client.hauls[r.Slot] = haul{shard, r.identity()}
 }
 
 func (c *Client) acknowledgeHaul(next *Request) {
 	if last, ok := c.hauls[next.Slot]; ok && last.take.Seq < next.Seq {
 		delete(c.hauls, next.Slot)
-		// An undo needs that answer, and another take or update on the same shard replaces it. A group cannot wait for that, since it may block.
-		if next.Op != wire.OpUndo && (last.hasMembers || !next.recordsOn(last.shard)) {
+		// An undo needs that answer, and another take or update on the same shard replaces it.
+		if next.Op != wire.OpUndo && !next.recordsOn(last.shard) {
 			c.gateway.call(last.shard, &command.Acknowledge{Request: last.take}, nil)
 		}
 	}

@@ -24,7 +24,6 @@ type catalogCommand struct {
 	Request
 	// mayHaveRun is set once an earlier step or try may have changed something.
 	mayHaveRun bool
-	sentAt     time.Duration
 }
 
 // inDoubt keeps a later step's error from promising that nothing changed.
@@ -51,40 +50,18 @@ func (o *catalogCommand) run(next func(body []byte)) {
 	})
 }
 
-// ask runs a command of the catalog. A setting may undo all that this node knows of when it is sent (cluster/choices.go),
-// so its client must still want it then.
+// ask runs a command of the catalog. A setting that names no version gets this node's (cluster/choices.go), which must be the latest.
 func (o *catalogCommand) ask(command string, body []byte, done func([]byte, error)) {
-	send := func() { o.send(command, body, done) }
-	if !changesSetting(o.operation) {
-		send()
-		return
-	}
-	o.afterSync(func() { o.afterReadingCancels(max(o.began, o.sentAt), send) })
-}
-
-// After a gap of more than longestAwakeGap, a node may have been frozen. It then gets readingTime for what has come meanwhile.
-const longestAwakeGap, readingTime = 500 * time.Millisecond, 200 * time.Millisecond
-
-func (g *Gateway) awakeSince() time.Duration {
-	if now := g.env.Now(); now-g.tickedAt > longestAwakeGap {
-		return now
-	}
-	return g.wokeAt
-}
-
-// afterReadingCancels puts next off if this node may have been frozen since then or just before, with a cancel yet to be read.
-func (r *Request) afterReadingCancels(since time.Duration, next func()) {
-	if now := r.gateway.env.Now(); now-since > longestAwakeGap || now-r.gateway.awakeSince() < readingTime {
-		r.after(readingTime, func() { r.afterReadingCancels(now+readingTime, next) })
+	if changesSetting(o.operation) {
+		o.afterSync(func() { o.send(command, body, done) })
 	} else {
-		next()
+		o.send(command, body, done)
 	}
 }
 
 // send hands a command to the catalog. Programs use spaces while they work, so those commands wait
 // out a lost majority as other requests do. The others are an operator's, who is told the cause.
 func (o *catalogCommand) send(command string, body []byte, done func([]byte, error)) {
-	o.sentAt = o.gateway.env.Now()
 	waits := command == admin.SetBag ||
 		slices.Contains([]string{admin.CreateSpace, admin.SetSpace, admin.Pause, admin.Unpause, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
 	answered := func() {}
@@ -194,6 +171,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			bag.Waiting, bag.Claimed, bag.Done = bag.Waiting+sum.Waiting, bag.Claimed+sum.Claimed, bag.Done+sum.Done
 			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
 			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped
+			bag.Discarded += sum.Discarded
 			bag.Failed, bag.Error = bag.Failed+sum.Failed, cmp.Or(sum.Error, bag.Error)
 			bag.Urgent, bag.Retries = addCounts(bag.Urgent, sum.Urgent), bag.Retries || sum.Retries
 			bag.Paused, bag.OverQuota = bag.Paused || sum.Paused, bag.OverQuota || sum.OverQuota

@@ -45,48 +45,10 @@ func TestASettingThatArrivesCancelledDoesNotRun(t *testing.T) {
 	}
 }
 
-func TestASettingIsNotAskedAgainBeforeAFrozenNodeHasReadItsCancel(t *testing.T) {
-	r, asks := newRig(t, wire.LatestVersion), 0
-	r.catalog = func(string) error {
-		if asks++; asks > 1 {
-			return nil
-		}
-		r.now += time.Minute
-		return errcode.New(errcode.OutcomeUnknown, "overtaken")
-	}
-	w := r.connect(1)
-	w.send(wire.Request{Op: wire.OpAdmin, Name: admin.Unpause, Body: []byte(`{"name":"default"}`)})
-	w.replies = nil // It has been advised to move.
-	w.cancel()
-	require.Equal(t, string(errcode.OutcomeUnknown), w.expectReply().Code)
-	r.pass(time.Second)
-	require.Equal(t, 1, asks)
-}
-
 // The age of a request is negative once its client has been advised to move, and some delays go by that age.
 func TestATimerWithANegativeDelayRuns(t *testing.T) {
 	r, hasRun := newRig(t, wire.LatestVersion), false
 	r.gateway.after(-time.Second, func() { hasRun = true })
 	r.pass(time.Second)
 	require.True(t, hasRun)
-}
-
-func TestASettingThatIsReadAfterAFreezeWaitsForItsCancel(t *testing.T) {
-	for _, hasTicked := range []bool{false, true} {
-		r, asks := newRig(t, wire.LatestVersion), 0
-		r.catalog = func(string) error { asks++; return nil }
-		w, unpause := r.connect(1), wire.Request{Op: wire.OpAdmin, Name: admin.Unpause, Body: []byte(`{"name":"default"}`)}
-		r.pass(time.Second)
-		if r.now += time.Second; hasTicked {
-			r.gateway.Tick()
-		}
-		w.send(unpause)
-		require.Zero(t, asks)
-		w.cancel()
-		w.expectReply()
-		r.pass(time.Second)
-		require.Zero(t, asks)
-		w.send(unpause)
-		require.Equal(t, 1, asks, "a node that has been awake asks at once")
-	}
 }

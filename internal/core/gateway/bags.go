@@ -52,6 +52,10 @@ func (r *Request) findBagSpan(found func(admin.BagSpan), refused func(*command.O
 				span.Cap = admin.Cap(a.Shown.Description.Cap)
 			}
 			span.Serial = 0
+			if intent := view.Intent(r.Space, r.signature); intent.IsOpen() {
+				intent.Cap.Serial = 0
+				span.Pending = &intent.Cap
+			}
 			found(span)
 		})
 	})
@@ -72,9 +76,6 @@ type bagSet struct {
 	cap admin.Cap
 	// lastSerial is the highest on the bag's shards.
 	lastSerial uint64
-	// bar is what the shards have been sent, or nil. It must stay if the cap mayBeRecorded.
-	bar           *command.BarClaims
-	mayBeRecorded bool
 }
 
 func (o *bagSet) check(*preparer) error {
@@ -94,17 +95,21 @@ func (o *bagSet) start() {
 		o.record(o.awaitHome)
 		return
 	}
-	o.afterSync(func() { o.checkCap(func() { o.record(func() { o.spreadCap(o.awaitHome) }) }) })
+	o.afterSync(func() {
+		if o.gateway.clusterVersion() < wire.Version6 && o.cap.Keep > 0 {
+			o.fail(wire.ErrNeedsUpgrade)
+		} else {
+			o.checkCap(func() { o.record(func() { o.awaitCap(o.awaitHome) }) })
+		}
+	})
 }
 
 func (o *bagSet) record(next func()) {
 	// Copies of the request may find different serials, so those are no part of its identity.
 	o.Body, _ = json.Marshal(o.choice) // plain data
 	body := fmt.Appendf(bytes.TrimSuffix(o.identifiedBody(), []byte("}")), `,"after":%d}`, o.lastSerial)
-	o.mayBeRecorded = true
 	o.ask(admin.SetBag, body, func(_ []byte, err error) {
 		if err != nil {
-			o.mayBeRecorded = !errcode.From(err).Code.Refusal()
 			o.fail(err)
 		} else {
 			next()
@@ -113,7 +118,7 @@ func (o *bagSet) record(next func()) {
 }
 
 func (o *bagSet) cancel() {
-	o.fail(errcode.New(errcode.OutcomeUnknown, "the bag's settings may have been changed, and it is safe to set them again"))
+	o.fail(errcode.New(errcode.OutcomeUnknown, "the bag's settings may have changed, or may yet change once all shards are up, and it is safe to set them again"))
 }
 
 func (o *bagSet) awaitHome() {

@@ -1,15 +1,14 @@
 package gateway
 
 import (
-	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A bag gets a cap in four steps. Its shards say what they hold, all shards bar its claims, the catalog records the cap, and
-// its shards are told. They would hear of it anyway (leader/caps.go), but the owner must know when the earlier cap has ended.
+// A gateway checks a cap against what the bag's shards hold, and has the catalog record the intent. The leaders do the rest
+// (leader/cap_intents.go, leader/caps.go). It then only waits, since the owner must know when the earlier cap has ended.
 
 // askSpan sends a command to each shard of the request's bag.
 func (r *Request) askSpan(c command.Command, hear func(*command.Answer), refused func(*command.Outcome), done func()) {
@@ -42,41 +41,30 @@ func (o *bagSet) checkCap(next func()) {
 			o.fail(err)
 			return
 		}
-		if o.lastSerial = all.Cap.Serial; o.cap.Keep > 0 && o.gateway.clusterVersion() >= wire.Version5 {
-			o.barClaims(next)
-		} else {
-			next()
-		}
+		o.lastSerial = all.Cap.Serial
+		next()
 	})
 }
 
-// barClaims asks every shard, since any may have had a part of the bag, or may get one before it hears of the cap.
-func (o *bagSet) barClaims(next func()) {
-	g := o.gateway
-	o.lastSerial = max(o.lastSerial, g.cluster.View().Cap(o.Space, o.signature).Serial)
-	o.bar = &command.BarClaims{Bag: o.bag(), After: o.lastSerial, Attempt: g.env.Random()}
-	g.callAllShards(o.bar, func(shard uint32, bar command.Command, agreed link.Handler) {
-		o.call(shard, bar, func(a *command.Answer) {
-			switch a.Outcome.Status {
-			case command.Done:
-				agreed(a)
-			case command.Missed:
-				o.fail(errBagOfJobs)
-			default:
-				o.conclude(0, &a.Outcome)
-			}
-		})
-	}, next)
-}
-
-// leave lifts the bar of a cap that will not come.
-func (o *bagSet) leave() {
-	if o.bar != nil && !o.mayBeRecorded {
-		lift := &command.BarClaims{Bag: o.bar.Bag, Attempt: o.bar.Attempt, Lifts: true}
-		for shard := range o.gateway.cluster.View().Shards {
-			o.gateway.call(shard, lift, func(*command.Answer) {})
+// awaitCap goes on once the intent that the catalog has now, or a later choice, has become the bag's cap on all its shards.
+func (o *bagSet) awaitCap(next func()) {
+	intent := o.gateway.cluster.View().Intent(o.Space, o.signature)
+	var look func()
+	look = func() {
+		view := o.gateway.cluster.View()
+		_, exists := view.SpaceByID(o.Space)
+		switch {
+		case !exists:
+			o.fail(wire.ErrDroppedMeanwhile)
+		case o.cap.Keep > 0 && view.Cap(o.Space, o.signature).Serial < intent.Cap.Serial:
+			o.after(0, look)
+		case o.cap.Keep > 0 && view.Intent(o.Space, o.signature).IsRefused:
+			o.spreadCap(func() { o.fail(errBagOfJobs) }) // which ends the bars
+		default:
+			o.spreadCap(next)
 		}
 	}
+	look()
 }
 
 var errBagOfJobs = errcode.New(errcode.Invalid, "this is a bag of jobs, since workers have claimed from it, so it must keep all its tuples")

@@ -100,8 +100,6 @@ type Gateway struct {
 	// timers maps a count of ticks to what is due then.
 	timers map[uint64][]func()
 	ticks  uint64
-	// tickedAt is the time of the last tick, and wokeAt that of the last one before which this node may have been frozen.
-	tickedAt, wokeAt time.Duration
 	// members is the size of the cluster at the last tick.
 	members int
 	// heardAt is when another node was last heard from.
@@ -135,7 +133,6 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, starved: map[queryKey]bool{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		fleets: fleets{}, directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
-		tickedAt: e.Now(),
 	}
 	g.NoteFreeMemory(memory)
 	g.places.queueLimit = queuedTurns * (memory / 4)
@@ -171,7 +168,6 @@ func (g *Gateway) Flush() (more bool) {
 // Tick runs the gateway's timers.
 func (g *Gateway) Tick() {
 	g.ticks++
-	g.wokeAt, g.tickedAt = g.awakeSince(), g.env.Now()
 	g.members = g.cluster.View().MemberCount()
 	due := g.timers[g.ticks]
 	delete(g.timers, g.ticks)

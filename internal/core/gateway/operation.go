@@ -130,8 +130,6 @@ type Request struct {
 	ended   bool
 	// isFirstCopy is set while no shard can know of the request but through these calls. See firstcopy.go.
 	isFirstCopy bool
-	// isDelivered is set for the repeat of a take whose caller has got the tuples meanwhile.
-	isDelivered bool
 	// charge is what it counts for in the account of requests, and weight in that of costly calls.
 	charge, weight int
 	// unwelcome is why there is no room for it, or nil.
@@ -272,9 +270,6 @@ func (o *refusal) start() {
 type ping struct{ Request }
 
 func (o *ping) start() {
-	if o.Seq != 0 {
-		o.client.noteDelivery(o.Slot, o.Seq)
-	}
 	if len(o.Body) > 0 {
 		o.client.hearSlotReport(o.Request.Request)
 	}

@@ -150,9 +150,6 @@ func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
 		r.end()
 		r.client.run(newClaimReads(r, reply, notice))
-	case len(reply.Notes) > 0 && r.needsMark():
-		r.end()
-		r.client.sendOnceMarked(r.Request, *reply)
 	default:
 		r.client.noteAnswered(r)
 		r.client.send(r.Request, reply)

@@ -22,8 +22,13 @@ type spaceList struct{ catalogCommand }
 
 func (o *spaceList) start() {
 	var query admin.SpaceQuery
-	if json.Unmarshal(o.Body, &query) == nil && query.Cached {
+	_ = json.Unmarshal(o.Body, &query) // It is optional.
+	switch {
+	case query.Cached:
 		o.replyJSON(o.gateway.cluster.View().Spaces())
+		return
+	case query.Name != "":
+		o.afterSync(func() { o.replyNamed(query.Name) })
 		return
 	}
 	o.run(func(body []byte) {
@@ -34,6 +39,13 @@ func (o *spaceList) start() {
 		}
 		o.inTurn(listing, func() { o.measure(spaces, &command.Measure{}, inspectTimeout, func() { o.replyJSON(spaces) }) })
 	})
+}
+
+func (o *spaceList) replyNamed(name string) {
+	view := o.gateway.cluster.View()
+	space, _ := view.SpaceByName(name)
+	space.Name, space.Version = name, admin.Version(view.Version)
+	o.replyJSON([]admin.Space{space})
 }
 
 // spaceSet changes a space's quota or share, and answers once the shards' leaders go by that.

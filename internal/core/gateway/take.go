@@ -80,6 +80,9 @@ func (r *Request) runAsOpenTake() {
 
 func (r *Request) takeCommand() *command.Take {
 	take := &command.Take{Request: r.identity(), Area: r.takenArea(), Pattern: r.Pattern, Max: r.batch(r.Max), Move: r.move}
+	if r.Discard && r.Op == wire.OpInp && take.Area == wire.Waiting && r.gateway.clusterVersion() >= wire.Version6 {
+		take.Move = command.Discard()
+	}
 	if r.probes() {
 		take.IfNone = command.Probe
 	}

@@ -49,7 +49,7 @@ func Open(e env.Env, config Config) (*Node, error) {
 	if b.Cluster, err = cluster.Open(e, config, b); err != nil {
 		return nil, err
 	}
-	b.host.ListBag, b.host.AllowsDrop = b.ListBag, b.AllowsDrop
+	b.host.ListBag, b.host.DecideCap, b.host.AllowsDrop = b.ListBag, b.DecideCap, b.AllowsDrop
 	var seed []byte
 	for len(seed) < 32 {
 		seed = binary.BigEndian.AppendUint64(seed, e.Random())

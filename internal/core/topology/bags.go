@@ -60,6 +60,11 @@ func (v *View) Cap(space uint64, signature tuple.Signature) admin.Cap {
 	return admin.Cap(v.bags[space].records[string(signature)].Cap)
 }
 
+// Intent returns a bag's latest, if that is open or was refused.
+func (v *View) Intent(space uint64, signature tuple.Signature) admin.Intent {
+	return new(v.bags[space].records[string(signature)]).Record().Intent
+}
+
 // IsListed reports whether the catalog lists a bag as wide. A bag may be wide before it is listed.
 func (v *View) IsListed(space uint64, signature tuple.Signature) bool {
 	return v.bags[space].bySignature[string(signature)] > 0

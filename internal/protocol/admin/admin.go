@@ -61,6 +61,8 @@ type Space struct {
 	// Bytes is the size of its tuples, if that was asked for. AtLeast says that some shard's part is missing from it.
 	Bytes   *int64 `json:"bytes,omitempty"`
 	AtLeast bool   `json:"at_least,omitempty"`
+	// Version is the one at which all this held, if the space was asked for by name.
+	Version Version `json:"version,omitempty"`
 }
 
 // NodeRef names a node by its NodeStatus.ID, or else by an address that no other member has.
@@ -171,6 +173,8 @@ type Bag struct {
 	Dropped uint64 `json:"dropped,omitempty"`
 	// Moved is the part of Removed that left for another space, from cluster version 3.
 	Moved uint64 `json:"moved,omitempty"`
+	// Discarded is the part of Removed that a cap has dropped or kept out, from cluster version 6.
+	Discarded uint64 `json:"discarded,omitempty"`
 	// Written grows by one with each tuple stored or updated, so a small bag where it
 	// grows fast is a hot tuple.
 	Written uint64 `json:"written"`

@@ -18,6 +18,17 @@ type Cap struct {
 	Lowest bool   `json:"lowest,omitempty"`
 }
 
+// Intent is a cap that an owner has asked for, and the width that is to come with it. It is open until every shard
+// has barred the bag's claims, or one has found it to be a bag of jobs. It needs cluster version 6.
+type Intent struct {
+	Cap       Cap    `json:"cap"`
+	Width     string `json:"width,omitempty"`
+	IsRefused bool   `json:"refused,omitempty"`
+}
+
+// IsOpen is false for the zero Intent.
+func (i Intent) IsOpen() bool { return i.Cap.Serial != 0 && !i.IsRefused }
+
 // Cap returns the one that a choice gives a bag, with the least Serial that it may have. That is zero if the cap is to stay as it is.
 func (c *BagChoice) Cap(bag tuple.Signature) (Cap, error) {
 	kinds := bag.Shape()[1:]

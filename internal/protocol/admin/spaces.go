@@ -13,8 +13,9 @@ const SetSpace = "space.set"
 type SpaceChange struct {
 	Name string `json:"name"`
 	// MaxBytes of 0 ends the quota.
-	MaxBytes *int64 `json:"max_bytes,omitempty"`
-	Share    *int   `json:"share,omitempty"`
+	MaxBytes *int64  `json:"max_bytes,omitempty"`
+	Share    *int    `json:"share,omitempty"`
+	Version  Version `json:"version,omitempty"`
 }
 
 // QuotaAdvice is empty unless the space is known to be full, or so nearly that its writes may be refused.
@@ -30,6 +31,8 @@ func (s Space) QuotaAdvice() string {
 type SpaceQuery struct {
 	// Sizes asks for each space's Bytes, which takes a call to every shard.
 	Sizes bool `json:"sizes,omitempty"`
+	// Name asks for that space alone, with its Version and no size. Its ID is 0 if it does not exist. Nodes before release 0.6 ignore it.
+	Name string `json:"name,omitempty"`
 	// Cached is content with the node's own copy of the catalog, and gets no sizes.
 	Cached bool `json:"cached,omitempty"`
 }
@@ -39,6 +42,7 @@ const Pause, Unpause = "bag.pause", "bag.unpause"
 
 // PauseChange names a space, and some of its bags by an encoded pattern that has no value after its first field.
 type PauseChange struct {
-	Name    string `json:"name"`
-	Pattern []byte `json:"pattern"`
+	Name    string  `json:"name"`
+	Pattern []byte  `json:"pattern"`
+	Version Version `json:"version,omitempty"`
 }

@@ -23,7 +23,8 @@ type BagChoice struct {
 	Field  *int `json:"field,omitempty"`
 	Lowest bool `json:"lowest,omitempty"`
 	// Confirm lets the cap delete stored tuples.
-	Confirm bool `json:"confirm,omitempty"`
+	Confirm bool    `json:"confirm,omitempty"`
+	Version Version `json:"version,omitempty"`
 	// After is the highest Serial that the gateway has found on the bag's shards.
 	After uint64 `json:"after,omitempty"`
 }
@@ -38,6 +39,8 @@ type BagSpan struct {
 	Draining []uint32 `json:"draining,omitempty"`
 	// Cap has no Serial here.
 	Cap
+	// Pending is a cap that waits for some shard to agree. Claims may be refused meanwhile.
+	Pending *Cap `json:"pending,omitempty"`
 }
 
 // BagRecord is what the catalog knows of one bag.
@@ -47,6 +50,7 @@ type BagRecord struct {
 	// Width is the owner's choice, if there is one.
 	Width string `json:"width,omitempty"`
 	// Token is zero until the bag is listed as wide.
-	Token uint64 `json:"token,omitempty"`
-	Cap   Cap    `json:"cap,omitzero"`
+	Token  uint64 `json:"token,omitempty"`
+	Cap    Cap    `json:"cap,omitzero"`
+	Intent Intent `json:"intent,omitzero"`
 }

@@ -17,6 +17,7 @@ const (
 	NoSpace      Code = "no_space"     // no such space, or it was dropped
 	NoValue      Code = "no_value"     // no such large value
 	Exists       Code = "exists"       // the thing to create already exists
+	Conflict     Code = "conflict"     // a setting names a version that has passed
 	IDMismatch   Code = "id_mismatch"  // the request ID was used with other arguments
 	ClaimLost    Code = "claim_lost"   // the claim ran out or has already ended
 	ScanLost     Code = "scan_lost"    // a scan or watch cannot go on without missing or repeating tuples

@@ -38,7 +38,7 @@ type Hello struct {
 	Receipts bool `msg:"receipts,omitempty"`
 	// Pauses says that the client knows Reply.Paused. Only nodes of release 0.5 read it.
 	Pauses bool `msg:"pauses,omitempty"`
-	// Confirms says that the client follows each unnamed take of a group's members with an OpUndo, if only one that keeps them all.
+	// Confirms marks a library of release 0.5 or later (CheckRelease). Only nodes of release 0.5 act on it.
 	Confirms bool `msg:"confirms,omitempty"`
 	// Losses asks for Reply.Lost. Nodes before release 0.6 ignore it.
 	Losses bool `msg:"losses,omitempty"`
@@ -245,8 +245,9 @@ type Request struct {
 	ForJobs bool `msg:"for_jobs,omitempty"`
 	// OrWaiting lets an unnamed OpInp of delayed matches take waiting ones while a shard is silent. Its "none" is still about the delayed ones.
 	OrWaiting bool `msg:"or_waiting,omitempty"`
-	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. It is not sent.
-	Discard bool `msg:"-"`
+	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. From cluster version 6 on,
+	// no other take may remove a group's members.
+	Discard bool `msg:"discard,omitempty"`
 }
 
 // Ending is what a Group does with its claims.

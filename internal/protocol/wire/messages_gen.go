@@ -2495,8 +2495,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(50)
-	var zb0001Mask uint64 /* 50 bits */
+	zb0001Len := uint32(51)
+	var zb0001Mask uint64 /* 51 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2685,6 +2685,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.OrWaiting == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
+	}
+	if z.Discard == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3012,6 +3016,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "or_waiting"
 			o = append(o, 0xaa, 0x6f, 0x72, 0x5f, 0x77, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.OrWaiting)
+		}
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+			// string "discard"
+			o = append(o, 0xa7, 0x64, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64)
+			o = msgp.AppendBool(o, z.Discard)
 		}
 	}
 	return
@@ -3536,6 +3545,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OrWaiting")
 				return
 			}
+		case "discard":
+			z.Discard, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Discard")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3600,7 +3615,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 5 + msgp.BoolSize + 9 + msgp.BoolSize + 11 + msgp.BoolSize
+	s += 5 + msgp.BoolSize + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 

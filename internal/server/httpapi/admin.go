@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/mismatch"
 	"github.com/shardline/shardline/internal/protocol/notation"
@@ -58,6 +59,22 @@ func serveSpaces(x *exchange) error {
 	return x.reply(object{"spaces": rows}, err)
 }
 
+// serveSpace gives a space's settings, and the version that a change of them must name.
+func serveSpace(x *exchange) error {
+	name := x.r.PathValue("space")
+	var found []admin.Space
+	if err := x.admin(admin.ListSpaces, admin.SpaceQuery{Name: name}, &found); err != nil {
+		return err
+	}
+	switch {
+	case len(found) == 0:
+		return errcode.New(errcode.Forbidden, "this token may not use the space %.64q", name)
+	case found[0].ID == 0:
+		return errcode.New(errcode.NoSpace, "there is no space %.64q; make it with: shardline space create", name)
+	}
+	return x.reply(found[0], nil)
+}
+
 func createSpace(x *exchange) error {
 	space := admin.Space{Name: x.r.PathValue("space")}
 	err := x.readBody(wire.OpAdmin, func(m *members) { m.decode("keys", &space.Keys, `an object such as {"job":1}`) })
@@ -73,6 +90,7 @@ func setSpace(x *exchange) error {
 	err := x.readBody(wire.OpAdmin, func(m *members) {
 		m.decode("max_bytes", &change.MaxBytes, "a whole number")
 		m.decode("share", &change.Share, "a whole number")
+		change.Version = m.version()
 	})
 	if err == nil {
 		err = x.admin(admin.SetSpace, change, &space)
@@ -86,7 +104,7 @@ func unpause(x *exchange) error { return x.changePause(admin.Unpause) }
 func (x *exchange) changePause(command string) error {
 	var space admin.Space
 	change := admin.PauseChange{Name: x.r.PathValue("space")}
-	err := x.readBody(wire.OpAdmin, func(m *members) { change.Pattern = m.pattern() })
+	err := x.readBody(wire.OpAdmin, func(m *members) { change.Pattern, change.Version = m.pattern(), m.version() })
 	if err == nil {
 		err = x.admin(command, change, &space)
 	}
@@ -121,16 +139,17 @@ type located struct {
 
 type bag struct {
 	located
-	Waiting uint64 `json:"waiting"`
-	Claimed uint64 `json:"claimed"`
-	Done    uint64 `json:"done"`
-	Parked  uint64 `json:"parked"`
-	Removed uint64 `json:"removed"`
-	Dropped uint64 `json:"dropped"`
-	Written uint64 `json:"written"`
-	Failed  uint64 `json:"failed"`
-	Error   string `json:"error,omitempty"`
-	Delayed uint64 `json:"delayed,omitempty"`
+	Waiting   uint64 `json:"waiting"`
+	Claimed   uint64 `json:"claimed"`
+	Done      uint64 `json:"done"`
+	Parked    uint64 `json:"parked"`
+	Removed   uint64 `json:"removed"`
+	Dropped   uint64 `json:"dropped"`
+	Discarded uint64 `json:"discarded,omitempty"`
+	Written   uint64 `json:"written"`
+	Failed    uint64 `json:"failed"`
+	Error     string `json:"error,omitempty"`
+	Delayed   uint64 `json:"delayed,omitempty"`
 	admin.Work
 	Oldest  []overdueJob `json:"oldest,omitempty"`
 	Longest []overdueJob `json:"longest,omitempty"`
@@ -193,7 +212,7 @@ func serveBags(x *exchange) error {
 	for _, b := range found.Bags {
 		if at, ok := locate(b.Space, b.Pattern); ok {
 			reply.Named = append(reply.Named, bag{
-				at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed - b.Moved, b.Dropped, b.Written, b.Failed, b.Error,
+				at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed - b.Moved, b.Dropped, b.Discarded, b.Written, b.Failed, b.Error,
 				b.Delayed, b.Work, appendPattern.overdueJobs(b.Oldest), appendPattern.overdueJobs(b.Longest),
 			})
 		}

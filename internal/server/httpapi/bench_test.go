@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -31,7 +32,7 @@ func BenchmarkOutAndIn(b *testing.B) {
 	for _, load := range []struct{ clients, batch int }{{1, 1}, {256, 1}, {1, 10_000}} {
 		const result = `["result",123456,7,-7.53125]`
 		out := `{"tuples":[` + strings.Repeat(result+",", load.batch-1) + result + `]}`
-		in := fmt.Sprintf(`{"pattern":["result",{"any":"int"},{"any":"int"},{"any":"float"}],"max":%d}`, load.batch)
+		in := fmt.Sprintf(`{"id":"%%s","pattern":["result",{"any":"int"},{"any":"int"},{"any":"float"}],"max":%d}`, load.batch)
 		b.Run(fmt.Sprintf("clients=%d/batch=%d", load.clients, load.batch), func(b *testing.B) {
 			var started atomic.Int64
 			var clients sync.WaitGroup
@@ -39,7 +40,7 @@ func BenchmarkOutAndIn(b *testing.B) {
 				clients.Go(func() {
 					for started.Add(1) <= int64(b.N) {
 						post(b, "out", out)
-						post(b, "in", in)
+						post(b, "in", fmt.Sprintf(in, rand.Text()))
 					}
 				})
 			}

@@ -22,10 +22,11 @@ func TestEveryReplyWithTuplesHasAnExactForm(t *testing.T) {
 		a.ok("out", `{"exact":true,"tuple":`+plain+`}`)
 	}
 	a.expect("rdp", `{"exact":false,"pattern":`+exact+`}`, `{"tuple":`+plain+`}`)
-	for _, operation := range []string{"rd", "rdp", "scan", "in"} {
+	for _, operation := range []string{"rd", "rdp", "scan"} {
 		require.Contains(t, a.ok(operation, match+`}`), exact, operation)
 	}
-	require.Contains(t, a.ok("inp", match+`,"max":1}`), exact)
+	require.Contains(t, a.ok("in", match+`,"id":"in"}`), exact)
+	require.Contains(t, a.ok("inp", match+`,"id":"inp","max":1}`), exact)
 	require.Contains(t, a.ok("update", match+`,"kind":"keep_max","field":3,"tuple":`+exact+`}`), exact)
 	claimed := decode[job](t, a.ok("claim", match+`,"tries":1}`))
 	require.Equal(t, exact, string(claimed.Tuple))

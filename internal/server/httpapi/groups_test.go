@@ -2,12 +2,13 @@ package httpapi
 
 import "testing"
 
-// The pool's sessions stay connected, so a take that is not confirmed would hold the last job back for good.
-func TestAMemberThatReachesItsCallerLetsItsGroupGoOn(t *testing.T) {
+func TestAMemberIsCancelledAndNeverTaken(t *testing.T) {
 	a := startNode(t)
-	for _, removal := range []string{"in", "inp", "cancel"} {
-		a.ok("out", `{"tuples":[["member"]],"then":["last"]}`)
-		a.ok(removal, `{"pattern":["member"]}`)
-		a.expect("in", `{"pattern":["last"],"timeout_ms":30000}`, `{"tuple":["last"]}`)
+	a.ok("out", `{"tuples":[["member"]],"then":["last"]}`)
+	for _, take := range []string{"in", "inp"} {
+		a.refused("POST", inDefault+take, `{"pattern":["member"],"id":"`+take+`"}`, 400, "invalid", "member of a group")
 	}
+	a.expect("rdp", `{"pattern":["last"]}`, `{"tuple":null}`)
+	a.expect("cancel", `{"pattern":["member"]}`, `{"removed":1}`)
+	a.expect("in", `{"pattern":["last"],"id":"last","timeout_ms":30000}`, `{"tuple":["last"]}`)
 }

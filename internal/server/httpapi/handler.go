@@ -80,6 +80,7 @@ func endpoints() map[string]endpoint {
 		"GET /v1/status":                serveStatus,
 		"GET /v1/bags":                  serveBags,
 		"GET /v1/spaces":                serveSpaces,
+		"GET /v1/spaces/{space}":        serveSpace,
 		"PUT /v1/spaces/{space}":        createSpace,
 		"PATCH /v1/spaces/{space}":      setSpace,
 		"DELETE /v1/spaces/{space}":     dropSpace,
@@ -103,10 +104,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.Serv
 // Interrupt cancels the requests in progress and refuses new ones. It does not block.
 func (h *Handler) Interrupt() { h.sessions.stop(errStopping) }
 
-// AwaitIdle returns once no request or undo is under way, or ctx ends.
+// AwaitIdle returns once no request is under way, or ctx ends.
 func (h *Handler) AwaitIdle(ctx context.Context) { h.sessions.awaitIdle(ctx) }
 
-// Close interrupts the requests, and closes the sessions. Its error names the takes that are left to be undone.
+// Close interrupts the requests, and closes the sessions.
 func (h *Handler) Close() error { return h.sessions.close() }
 
 func (h *Handler) withSession(serve endpoint) http.HandlerFunc {
@@ -148,6 +149,7 @@ var statuses = map[errcode.Code]int{
 	errcode.TooLarge:       http.StatusRequestEntityTooLarge,
 	errcode.NoSpace:        http.StatusNotFound,
 	errcode.NoValue:        http.StatusNotFound,
+	errcode.Conflict:       http.StatusConflict,
 	errcode.Exists:         http.StatusConflict,
 	errcode.IDMismatch:     http.StatusConflict,
 	errcode.ClaimLost:      http.StatusConflict,

@@ -29,18 +29,25 @@ func post(ctx context.Context, operation, body string) *http.Request {
 	return httptest.NewRequestWithContext(ctx, "POST", inDefault+operation, strings.NewReader(body))
 }
 
-func TestAReplyThatCannotBeSentIsUndoneUnlessItHasAnID(t *testing.T) {
+func TestAReplyThatCannotBeSentIsReleasedOrKeptForARepeat(t *testing.T) {
 	a := startNode(t)
 	h := a.handler()
 	a.ok("out", `{"tuples":[["job",1],["job",2]]}`)
-	for _, operation := range []string{"in", "inp", "claim"} {
-		h.ServeHTTP(brokenPipe{httptest.NewRecorder()}, post(t.Context(), operation, `{`+anyJob+`,"max":2}`))
-		a.expect("count", `{`+anyJob+`}`, `{"waiting":2,"claimed":0,"parked":0,"delayed":0}`)
-	}
+	h.ServeHTTP(brokenPipe{httptest.NewRecorder()}, post(t.Context(), "claim", `{`+anyJob+`,"max":2}`))
+	a.expect("count", `{`+anyJob+`}`, `{"waiting":2,"claimed":0,"parked":0,"delayed":0}`)
 	const named = `{"pattern":["job",2],"id":"take"}`
 	h.ServeHTTP(brokenPipe{httptest.NewRecorder()}, post(t.Context(), "in", named))
 	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
 	a.expect("in", named, `{"tuple":["job",2]}`)
+}
+
+func TestATakeWithNoIDIsRefusedAndShownHowToAddOne(t *testing.T) {
+	a := startNode(t)
+	a.ok("out", `{"tuple":["job",1]}`)
+	for _, take := range []string{"in", "inp"} {
+		a.refused("POST", inDefault+take, `{`+anyJob+`}`, 400, "invalid", `as in "id": "`)
+	}
+	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
 }
 
 func TestHangUpsThatRaceWithOutsLoseNoTuple(t *testing.T) {
@@ -53,17 +60,17 @@ func TestHangUpsThatRaceWithOutsLoseNoTuple(t *testing.T) {
 		ctx, hangUp := context.WithTimeout(t.Context(), rand.N(2*time.Millisecond))
 		reply := httptest.NewRecorder()
 		var take sync.WaitGroup
-		take.Go(func() { h.ServeHTTP(reply, post(ctx, "in", `{`+pattern+`}`)) })
+		body := fmt.Sprintf(`{%s,"id":"take-%d"}`, pattern, i)
+		take.Go(func() { h.ServeHTTP(reply, post(ctx, "in", body)) })
 		a.ok("out", fmt.Sprintf(`{"tuple":["job",%d]}`, i))
 		take.Wait()
 		hangUp()
 		want = append(want, fmt.Sprintf(`{"tuple":["job",%d]}`, i))
 		if reply.Code == http.StatusOK {
 			got = append(got, strings.TrimSpace(reply.Body.String()))
+		} else {
+			got = append(got, a.ok("in", body))
 		}
-	}
-	for len(got) < tuples {
-		got = append(got, a.ok("in", `{`+anyJob+`,"timeout_ms":10000}`))
 	}
 	require.ElementsMatch(t, want, got)
 	a.expect("rdp", `{`+anyJob+`}`, `{"tuple":null}`)
@@ -106,14 +113,14 @@ func TestClosingTheSocketWithdrawsABlockedTake(t *testing.T) {
 	}
 	conn, err := net.Dial("tcp", a.addr)
 	require.NoError(t, err)
-	request, err := http.NewRequest("POST", "http://"+a.addr+inDefault+"in", strings.NewReader(`{`+anyJob+`}`))
+	request, err := http.NewRequest("POST", "http://"+a.addr+inDefault+"in", strings.NewReader(`{"id":"left",`+anyJob+`}`))
 	require.NoError(t, err)
 	require.NoError(t, request.Write(conn))
 	awaitBlocked(1)
 	require.NoError(t, conn.Close())
 	awaitBlocked(0)
 	a.ok("out", `{"tuple":["job",1]}`)
-	a.expect("inp", `{`+anyJob+`}`, `{"tuple":["job",1]}`)
+	a.expect("inp", `{"id":"next",`+anyJob+`}`, `{"tuple":["job",1]}`)
 }
 
 func TestABodyOverTheLimitIsRefusedWithOrWithoutALength(t *testing.T) {
@@ -146,7 +153,7 @@ func TestLargeBodiesTakeTurnsWithinTheirRoom(t *testing.T) {
 	require.Equal(t, http.StatusOK, status(t.Context(), body+strings.Repeat(" ", uploadBytes)))
 }
 
-func TestASessionThatMayHaveToUndoATakeIsNotEvicted(t *testing.T) {
+func TestASessionWithARequestUnderWayIsNotEvicted(t *testing.T) {
 	a := startNode(t)
 	p := a.handler().sessions
 	a.ok("out", `{"tuple":["job",1]}`)

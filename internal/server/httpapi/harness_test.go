@@ -88,6 +88,14 @@ func (a *api) ok(operation, body string) string {
 	return reply
 }
 
+// version returns the key and value that a setting needs, with a comma.
+func (a *api) version() string {
+	a.t.Helper()
+	status, reply := a.do("GET", "/v1/spaces/default", "")
+	require.Equal(a.t, http.StatusOK, status, reply)
+	return `"version":"` + decode[struct{ Version string }](a.t, reply).Version + `",`
+}
+
 // expect compares text, since a JSON comparison would take 1 for 1.0.
 func (a *api) expect(operation, body, reply string) {
 	a.t.Helper()

@@ -38,7 +38,7 @@ paths:
     post:
       operationId: in
       summary: Remove a match, waiting for one.
-      description: Through a proxy, it needs an `id`.
+      description: Repeat it with the same `id` until it is answered, and then acknowledge it. A group's members cannot be taken.
       requestBody:
         required: true
         content:
@@ -46,7 +46,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [pattern]
+              required: [pattern, id]
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 max: {$ref: "#/components/schemas/Max"}
@@ -68,7 +68,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [pattern]
+              required: [pattern, id]
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 max: {$ref: "#/components/schemas/Max"}
@@ -82,7 +82,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
       operationId: acknowledge
-      summary: Free the tuples that an `in` or `inp` with an ID keeps for its repeats. Give that take's arguments.
+      summary: Free the tuples that an `in` or `inp` keeps for its repeats. Give that take's arguments.
       requestBody:
         required: true
         content:
@@ -323,7 +323,7 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [pattern]
+              required: [pattern, version]
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 width: {$ref: "#/components/schemas/Width"}
@@ -333,6 +333,7 @@ paths:
                 field: {type: integer, minimum: 1, maximum: 63, description: "The int or float field to rank by, counted from 0. The default is the last."}
                 lowest: {type: boolean, description: Lower is better.}
                 confirm: {type: boolean, description: Lets keep delete tuples that are stored already.}
+                version: {$ref: "#/components/schemas/Version"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
@@ -664,12 +665,18 @@ paths:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
       operationId: emptySpace
-      summary: Delete a space's tuples, claims and request IDs.
+      summary: Delete a space's tuples, claims, request IDs and caps.
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}:
     parameters: [{$ref: "#/components/parameters/Space"}]
+    get:
+      operationId: getSpace
+      summary: A space's settings, and the version that a change of any setting must name.
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Space"}}}}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: createSpace
       summary: Create a space, unless it exists with the same keys.
@@ -694,7 +701,9 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              required: [version]
               properties:
+                version: {$ref: "#/components/schemas/Version"}
                 max_bytes: {type: integer, minimum: 0, description: "0 ends the quota."}
                 share: {type: integer, minimum: 1, maximum: 1000}
       responses:
@@ -957,9 +966,11 @@ components:
         share: {type: integer, description: "Absent, it is 1."}
         bytes: {type: integer, description: "The size of the space's tuples."}
         at_least: {type: boolean, description: "True if some shard's part is missing from bytes."}
+        version: {$ref: "#/components/schemas/Version"}
         advice: {type: string, description: "Present in a list while the space is full."}
         paused: {type: array, items: {type: string}, description: "The paused patterns, as text."}
-    PausedBags: {type: object, additionalProperties: false, required: [pattern], properties: {pattern: {$ref: "#/components/schemas/Pattern"}}}
+    PausedBags: {type: object, additionalProperties: false, required: [pattern, version], properties: {pattern: {$ref: "#/components/schemas/Pattern"}, version: {$ref: "#/components/schemas/Version"}}}
+    Version: {type: string, description: "As getSpace gives it. A setting is refused with conflict if the same thing may have been set since."}
     Width: {type: string, enum: [auto, ordered, wide]}
     BagSpan:
       type: object
@@ -972,6 +983,11 @@ components:
         keep: {type: integer, description: Present if the bag keeps only this many of its best tuples.}
         field: {type: integer}
         lowest: {type: boolean}
+        pending:
+          description: A cap that has been asked for, and waits for some shard. Claims may be refused meanwhile.
+          type: object
+          additionalProperties: false
+          properties: {keep: {type: integer}, field: {type: integer}, lowest: {type: boolean}}
     Spaces:
       type: object
       additionalProperties: false
@@ -1042,6 +1058,7 @@ components:
         parked: {type: integer}
         removed: {type: integer, description: "Waiting tuples that were taken without a claim, as by cancel."}
         dropped: {type: integer, description: Parked jobs that were dropped.}
+        discarded: {type: integer, description: The part of removed that a cap has dropped or kept out.}
         written: {type: integer}
         failed: {type: integer, description: Failed tries since each shard's leader was elected.}
         error: {type: string, description: The error of a try that failed in the last minute.}
@@ -1092,5 +1109,5 @@ components:
       additionalProperties: false
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, id_mismatch, claim_lost, scan_lost, overflow, jobs_left, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, conflict, id_mismatch, claim_lost, scan_lost, overflow, jobs_left, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
         message: {type: string}

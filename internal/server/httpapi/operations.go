@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -33,8 +32,8 @@ const (
 
 var operations = map[string]operation{
 	"out":         {wire.OpOut, readers{requireTuples, readTuples, readSchedule, readID}, printer.replyEmpty},
-	"in":          {wire.OpIn, readers{readPattern, readMax, readID}, printer.replyTuples},
-	"inp":         {wire.OpInp, readers{readPattern, readMax, readID}, printer.replyTuples},
+	"in":          {wire.OpIn, readers{readPattern, readMax, readID, requireID}, printer.replyTuples},
+	"inp":         {wire.OpInp, readers{readPattern, readMax, readID, requireID}, printer.replyTuples},
 	"acknowledge": {wire.OpAcknowledge, readers{readPattern, readMax, readID}, printer.replyEmpty},
 	"rd":          {wire.OpRd, readers{readPattern, ignoreID}, printer.replyTuples},
 	"rdp":         {wire.OpRdp, readers{readPattern, ignoreID}, printer.replyTuples},
@@ -86,9 +85,6 @@ func (o operation) serve(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := checkProxied(x.r, request); err != nil {
-		return err
-	}
 	if timeout == 0 && !waitsForMatch(o.op) {
 		timeout = limits.HTTPTimeout
 	}
@@ -123,7 +119,6 @@ func (o operation) serve(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	defer d.Keep()
 	if len(d.Refusals) > 0 {
 		return &errcode.Error{Code: errcode.Code(d.Refusals[0].Code), Message: d.Refusals[0].Message}
 	}
@@ -131,9 +126,9 @@ func (o operation) serve(x *exchange) error {
 		d.Cursor = wire.PinCursor(request.Space, d.Cursor)
 	}
 	if len(request.Reads) > 0 {
-		x.completeReads(ctx, request, &d.Reply)
+		x.completeReads(ctx, request, d)
 	}
-	return x.deliver(request, d, func() any { return o.reply(newPrinter(exact), request, &d.Reply) })
+	return x.deliver(request, d, func() any { return o.reply(newPrinter(exact), request, d) })
 }
 
 // serveCancel removes a batch of delayed matches, so that none escapes by falling due, or else
@@ -150,19 +145,19 @@ func (o operation) serveCancel(ctx context.Context, x *exchange, request *wire.R
 		return err
 	}
 	d.Cursor = wire.PinCursor(request.Space, d.Cursor)
-	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, &d.Reply) })
+	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, d) })
 }
 
 // callInSpace runs request in the space that the path names now. The session may
 // remember the ID from before that space was emptied, or dropped and made again.
-func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*session.Delivery, error) {
+func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
 	name, namedSpace := x.r.PathValue("space"), request.Space // that of a claim or cursor
 	isLaterPage := len(request.Cursor) > 0 && pinsCursor(request.Op)
 	if isLaterPage && namedSpace == 0 {
 		x.session.ForgetSpace(name)
 	}
 	for retried := false; ; retried = true {
-		var reply *session.Delivery
+		var reply wire.Reply
 		var err error
 		if request.Space, err = x.session.SpaceID(ctx, name); err != nil {
 			return nil, err
@@ -183,11 +178,11 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*ses
 			x.session.ForgetSpace(name)
 			err = errcode.New(errcode.NoSpace, "the cursor is from another space than %.64q, or from before it was emptied", name)
 		case request.Op == wire.OpOut && len(request.Tuples) == 0:
-			return &session.Delivery{}, nil
+			return &wire.Reply{}, nil
 		default:
-			reply, err = x.session.TakeOrMove(ctx, request)
+			reply, err = x.session.CallOrMove(ctx, request)
 			if !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || isLaterPage {
-				return reply, err
+				return &reply, err
 			}
 		}
 		if retried {

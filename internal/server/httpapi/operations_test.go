@@ -49,17 +49,17 @@ func exerciseBags(a *api) {
 	narrow := decode[admin.BagSpan](a.t, a.ok("bag", `{`+spread+`}`))
 	require.Equal(a.t, admin.Auto, narrow.Width)
 	require.Len(a.t, narrow.Shards, 1)
-	wide := decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"width":"wide"}`))
+	wide := decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+a.version()+spread+`,"width":"wide"}`))
 	require.Equal(a.t, admin.Wide, wide.Width)
 	require.Greater(a.t, len(wide.Shards), 1)
-	a.refused("POST", inDefault+"set_bag", `{`+spread+`}`, 400, "invalid", "width")
+	a.refused("POST", inDefault+"set_bag", `{`+a.version()+spread+`}`, 400, "invalid", "width")
 	a.ok("out", `{"tuples":[["spread",1],["spread",2]]}`)
-	a.refused("POST", inDefault+"set_bag", `{`+spread+`,"keep":1}`, 400, "invalid", "would delete")
-	a.refused("POST", inDefault+"set_bag", `{`+spread+`,"keep":0}`, 400, "invalid", "keep")
-	a.refused("POST", inDefault+"set_bag", `{`+spread+`,"keep":1,"confirm":true,"id":"once"}`, 400, "invalid", `"id"`)
-	capped := decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"keep":1,"field":1,"lowest":true,"confirm":true}`))
+	a.refused("POST", inDefault+"set_bag", `{`+a.version()+spread+`,"keep":1}`, 400, "invalid", "would delete")
+	a.refused("POST", inDefault+"set_bag", `{`+a.version()+spread+`,"keep":0}`, 400, "invalid", "keep")
+	a.refused("POST", inDefault+"set_bag", `{`+a.version()+spread+`,"keep":1,"confirm":true,"id":"once"}`, 400, "invalid", `"id"`)
+	capped := decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+a.version()+spread+`,"keep":1,"field":1,"lowest":true,"confirm":true}`))
 	require.Equal(a.t, admin.Cap{Keep: 1, Field: 1, Lowest: true}, capped.Cap)
-	require.Zero(a.t, decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+spread+`,"keep":"all"}`)).Cap)
+	require.Zero(a.t, decode[admin.BagSpan](a.t, a.ok("set_bag", `{`+a.version()+spread+`,"keep":"all"}`)).Cap)
 	a.refused("POST", inDefault+"bag", `{"pattern":["spread",1]}`, 400, "invalid", "a type in each other")
 }
 
@@ -111,22 +111,22 @@ func exerciseRanges(a *api) {
 	a.expect("top", `{"pattern":["mixed",{"any":"float"}],"field":1,"lowest":true,"strict_types":true}`, `{"tuples":[["mixed",-7.5]]}`)
 	a.expect("top", `{"pattern":["mixed",{"any":"any"}],"field":1,"lowest":true}`, `{"tuples":[["mixed",-11],["mixed",-7.5]]}`)
 	a.refused("POST", inDefault+"top", `{`+scores+`}`, 400, "invalid", "field")
-	a.expect("in", `{`+scores+`,"max":3}`, `{"tuples":[["r",-9.5],["r",-11.5]]}`)
-	a.expect("in", `{"pattern":["r",{"any":"float","ge":-9,"le":-9}]}`, `{"tuple":["r",-9.0]}`)
+	a.expect("in", `{"id":"take-1",`+scores+`,"max":3}`, `{"tuples":[["r",-9.5],["r",-11.5]]}`)
+	a.expect("in", `{"id":"take-2","pattern":["r",{"any":"float","ge":-9,"le":-9}]}`, `{"tuple":["r",-9.0]}`)
 }
 
 func exerciseTuples(a *api) {
 	const odd = `["odd",9223372036854775807,1.0,-0.0,{"float":"nan"},{"bytes":"AP8="},"<é>",true]`
 	a.expect("out", `{"tuple":`+odd+`}`, `{}`)
 	a.expect("rd", `{"pattern":`+odd+`}`, `{"tuple":`+odd+`}`)
-	a.expect("inp", `{"pattern":`+odd+`}`, `{"tuple":`+odd+`}`)
+	a.expect("inp", `{"id":"take-3","pattern":`+odd+`}`, `{"tuple":`+odd+`}`)
 	a.expect("out", `{"tuple":["kept"]}`, `{}`)
 	a.expect("in", `{"pattern":["kept"],"id":"kept"}`, `{"tuple":["kept"]}`)
 	a.expect("acknowledge", `{"pattern":["kept"],"id":"kept"}`, `{}`)
 	_, repeated := a.do("POST", inDefault+"in", `{"pattern":["kept"],"id":"kept"}`)
 	require.Contains(a.t, repeated, "was acknowledged")
 	a.expect("rdp", `{"pattern":`+odd+`,"id":"unused"}`, `{"tuple":null}`)
-	a.expect("inp", `{`+anyJob+`,"max":2}`, `{"tuples":[]}`)
+	a.expect("inp", `{"id":"take-4",`+anyJob+`,"max":2}`, `{"tuples":[]}`)
 	a.refused("POST", inDefault+"in", `{`+anyJob+`,"id":"take","timeout_ms":20}`, 504, "timeout", "")
 
 	a.expect("out", `{"tuples":[]}`, `{}`)
@@ -148,8 +148,8 @@ func exerciseTuples(a *api) {
 		scanned = append(scanned, p.Tuples...)
 	}
 	require.Equal(a.t, "[[job 2] [job 3] [job 4]]", fmt.Sprint(scanned))
-	a.expect("in", `{"pattern":[{"any":"any"},2]}`, `{"tuple":["job",2]}`)
-	a.expect("in", `{`+anyJob+`,"max":5}`, `{"tuples":[["job",3],["job",4]]}`)
+	a.expect("in", `{"id":"take-5","pattern":[{"any":"any"},2]}`, `{"tuple":["job",2]}`)
+	a.expect("in", `{"id":"take-6",`+anyJob+`,"max":5}`, `{"tuples":[["job",3],["job",4]]}`)
 }
 
 func exerciseUpdates(a *api) {
@@ -191,7 +191,7 @@ func exerciseClaims(a *api) {
 	a.expect("wait", `{`+anyJob+`}`, `{"parked":0}`)
 	a.expect("wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]]}`, `{"parked":0}`)
 	a.refused("POST", inDefault+"wait", `{`+anyJob+`,"after":[["result",{"any":"int"}]],"timeout_ms":20}`, 504, "timeout", "")
-	a.expect("inp", `{"pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)
+	a.expect("inp", `{"id":"take-7","pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)
 	a.expect("rd", `{"pattern":["n",{"any":"int"}]}`, `{"tuple":["n",1]}`)
 }
 
@@ -232,11 +232,11 @@ func exerciseSpaces(a *api) {
 	}
 	contains("PUT", "/v1/spaces/screen", `{"keys":{"job":1}}`, `"name":"screen"`)
 	a.refused("PUT", "/v1/spaces/screen", ``, 409, "exists", "")
-	contains("POST", "/v1/spaces/screen/pause", `{"pattern":["job",{"any":"int"}]}`, `"paused":["(\"job\", ?int)"]`)
+	contains("POST", "/v1/spaces/screen/pause", `{`+a.version()+`"pattern":["job",{"any":"int"}]}`, `"paused":["(\"job\", ?int)"]`)
 	a.refused("POST", "/v1/spaces/screen/claim", `{"pattern":["job",{"any":"int"}],"timeout_ms":10}`, 504, "timeout", "paused")
-	contains("POST", "/v1/spaces/screen/unpause", `{"pattern":["job",{"any":"int"}]}`, `"name":"screen"`)
-	contains("PATCH", "/v1/spaces/screen", `{"max_bytes":1000,"share":2}`, `"max_bytes":1000,"share":2,"bytes":0`)
-	a.refused("PATCH", "/v1/spaces/screen", `{"max_bytes":-1}`, 400, "invalid", "a quota is")
+	contains("POST", "/v1/spaces/screen/unpause", `{`+a.version()+`"pattern":["job",{"any":"int"}]}`, `"name":"screen"`)
+	contains("PATCH", "/v1/spaces/screen", `{`+a.version()+`"max_bytes":1000,"share":2}`, `"max_bytes":1000,"share":2,"bytes":0`)
+	a.refused("PATCH", "/v1/spaces/screen", `{`+a.version()+`"max_bytes":-1}`, 400, "invalid", "a quota is")
 	contains("GET", "/v1/spaces", ``, `"keys":{"job":1}`)
 	for range 8 { // so that each of the node's sessions has the space's ID
 		contains("POST", "/v1/spaces/screen/out", `{"tuple":["job",1]}`, `{}`)
@@ -271,9 +271,9 @@ func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 		{"out", `{"tuple":["job",{"any":"int"}]}`, "wildcard"},
 		{"out", `{"tuple":["job",9223372036854775808]}`, "64-bit"},
 		{"in", `{}`, "pattern: this key is required"},
-		{"in", `{` + anyJob + `,"timeout":5}`, "timeout_ms"},
-		{"in", `{` + anyJob + `,"timeout_ms":-1}`, "timeout_ms: expected"},
-		{"in", `{` + anyJob + `,"max":0}`, "max: expected"},
+		{"in", `{"id":"take-8",` + anyJob + `,"timeout":5}`, "timeout_ms"},
+		{"in", `{"id":"take-9",` + anyJob + `,"timeout_ms":-1}`, "timeout_ms: expected"},
+		{"in", `{"id":"take-10",` + anyJob + `,"max":0}`, "max: expected"},
 		{"claim", `{` + anyJob + `,"lease_ms":5}`, "lease_ms: expected a whole number from 1000"},
 		{"claim", `{` + anyJob + `,"reads":[["param",{"field":2}]]}`, "read 0: the job has no field 2"},
 		{"claim", `{` + anyJob + `,"reads":["param"]}`, "reads[0]"},
@@ -290,7 +290,7 @@ func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 	}
 	megabyte := `["job","` + strings.Repeat("x", 1e6) + `"]`
 	a.refused("POST", inDefault+"out", `{"tuples":[`+strings.Repeat(megabyte+",", 4)+megabyte+`]}`, 413, "too_large", "tuples[4]")
-	a.refused("POST", inDefault+"in", `{`+anyJob+`,"max":65537}`, 413, "too_large", "65536")
+	a.refused("POST", inDefault+"in", `{"id":"take-11",`+anyJob+`,"max":65537}`, 413, "too_large", "65536")
 	a.refused("POST", inDefault+"take", `{`+anyJob+`}`, 404, "invalid", "inp")
 	a.refused("GET", inDefault+"in", ``, 405, "invalid", "POST")
 	a.expect("count", `{"pattern":["job",{"any":"any"}]}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)

@@ -18,7 +18,7 @@ import (
 // dialTimeout is how long a node that has not joined its cluster yet keeps a request waiting.
 const dialTimeout = 5 * time.Second
 
-// idlePoll is how often a session is asked whether its undos have ended.
+// idlePoll is how often a session is asked whether its requests have ended.
 const idlePoll = 20 * time.Millisecond
 
 // pool shares sessions among the requests that carry one token. Each token has
@@ -178,7 +178,7 @@ func (p *pool) close() error {
 	return errors.Join(failures...)
 }
 
-// isIdle needs the pool's lock. A session without users may still be undoing a take, and closing it would lose the tuples.
+// isIdle needs the pool's lock. A session without users may still be releasing a claim.
 func (e *pooled) isIdle() bool { return e.users == 0 && (e.session == nil || e.session.Idle()) }
 
 func (e *pooled) close() error {

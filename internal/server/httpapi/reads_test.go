@@ -71,5 +71,5 @@ func TestClaimsAreFinishedOrRefusedTogether(t *testing.T) {
 	}
 	a.refused("POST", inDefault+"finish", finish(jobs[0], jobs[2], `,"id":"both"`), 409, "id_mismatch", "")
 	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
-	a.expect("inp", `{"pattern":["result",1],"max":9}`, `{"tuples":[["result",1]]}`)
+	a.expect("inp", `{"id":"take","pattern":["result",1],"max":9}`, `{"tuples":[["result",1]]}`)
 }

@@ -25,11 +25,27 @@ func readID(m *members, r *wire.Request) {
 		return
 	}
 	if r.Name == "" {
-		m.fail("id", errors.New("it is empty; leave it out for a request with no ID"))
+		m.fail("id", errors.New("it is empty"))
 	} else if !jsontext.Value(m.raw("id")).IsValid() {
 		// Any such half is decoded as U+FFFD, which would make two IDs one.
 		m.fail("id", errors.New("it holds half of a surrogate pair"))
 	}
+}
+
+// requireID follows readID for a take. No node can tell whether its reply has reached the caller, so only a repeat keeps the tuple safe.
+func requireID(m *members, r *wire.Request) {
+	if r.Name == "" {
+		m.fail("id", errors.New(`a take needs one, since its tuple would be lost with its reply. Add a new one for each take, as in "id": "worker7-1", `+
+			`repeat the request until it is answered, and then send "acknowledge" with the same body. For jobs, use "claim" instead`))
+	}
+}
+
+// version reads the one that a setting must name.
+func (m *members) version() (version admin.Version) {
+	if m.decode("version", &version, "a string of digits"); version == 0 {
+		m.fail("version", errors.New(`a setting needs the one that GET /v1/spaces/{space} gives, as in "version": "17", so that it cannot undo a later setting`))
+	}
+	return version
 }
 
 // ignoreID accepts the ID of a request that changes nothing, and so needs none.
@@ -46,6 +62,7 @@ func readBagSettings(m *members, r *wire.Request) {
 	m.decode("field", &choice.Field, "a whole number")
 	m.decode("lowest", &choice.Lowest, "true or false")
 	m.decode("confirm", &choice.Confirm, "true or false")
+	choice.Version = m.version()
 	r.Body, _ = json.Marshal(choice) // plain data
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/client/ranking"
-	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -14,11 +13,11 @@ func (o operation) serveTop(ctx context.Context, x *exchange, request *wire.Requ
 		if err != nil {
 			return wire.Reply{}, err
 		}
-		return d.Reply, nil
+		return *d, nil
 	})
 	if err != nil {
 		return err
 	}
-	d := &session.Delivery{Reply: wire.Reply{Tuples: best}}
-	return x.deliver(request, d, func() any { return o.reply(p, request, &d.Reply) })
+	d := &wire.Reply{Tuples: best}
+	return x.deliver(request, d, func() any { return o.reply(p, request, d) })
 }

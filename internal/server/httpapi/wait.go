@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardline/shardline/internal/client/campaign"
 	"github.com/shardline/shardline/internal/client/loop"
-	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -41,9 +40,8 @@ func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Req
 	} else if err != nil {
 		return err
 	}
-	d := &session.Delivery{}
-	d.Parked = verdict.Parked
-	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, &d.Reply) })
+	d := &wire.Reply{Parked: verdict.Parked}
+	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, d) })
 }
 
 // await fails for an emptied space only if that happened during this request. The session's ID may be older, so

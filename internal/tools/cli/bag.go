@@ -88,11 +88,18 @@ func describeBag(info shardline.BagInfo) string {
 		text += fmt.Sprintf(" (%d draining)", len(info.Draining))
 	}
 	if info.Keep > 0 {
-		best := "highest"
-		if info.Lowest {
-			best = "lowest"
-		}
-		text += fmt.Sprintf(", keeps the %d %s by field %d", info.Keep, best, info.Field)
+		text += ", keeps " + describeCap(info.BagSettings)
+	}
+	if info.Pending != nil {
+		text += ", will keep " + describeCap(*info.Pending) + " once all shards have agreed"
 	}
 	return text
+}
+
+func describeCap(settings shardline.BagSettings) string {
+	best := "highest"
+	if settings.Lowest {
+		best = "lowest"
+	}
+	return fmt.Sprintf("the %d %s by field %d", settings.Keep, best, settings.Field)
 }

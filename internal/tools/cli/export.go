@@ -259,7 +259,12 @@ func (f *exportFlags) findFolder(cmd *cobra.Command) error {
 
 // findBags widens the export to both kinds of number, and says what it adds and what it leaves out.
 func (f *exportFlags) findBags(ctx context.Context, cmd *cobra.Command, export *exporter.Export) error {
-	if f.strictTypes {
+	// The list of bags is cheap but may be incomplete, so it serves only for remarks.
+	var all admin.Bags
+	listing, cancel := context.WithTimeout(ctx, bagsWait)
+	defer cancel()
+	_ = callAdmin(listing, export.Space, admin.ListBags, &all)
+	if noteDiscarded(cmd, export, all, f.strictTypes); f.strictTypes {
 		return nil
 	}
 	strays, err := export.FindBags(ctx)
@@ -268,11 +273,6 @@ func (f *exportFlags) findBags(ctx context.Context, cmd *cobra.Command, export *
 			cmd.PrintErrf("shardline: the matches of %s are included\n", notation.Text(bag))
 		}
 	}
-	// The list of bags is cheap but may be incomplete, so it serves only to point out tuples of another length.
-	var all admin.Bags
-	listing, cancel := context.WithTimeout(ctx, bagsWait)
-	defer cancel()
-	_ = callAdmin(listing, export.Space, admin.ListBags, &all)
 	for _, bag := range all.Bags {
 		fields, wanted := tuple.Fields(bag.Pattern, nil), export.Pattern.Fields
 		if bag.Space == export.Space.ID && bag.Waiting > 0 && len(fields) != len(wanted) && !wanted[0].Wild && wanted[0].Accepts(&fields[0]) {

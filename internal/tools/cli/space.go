@@ -17,7 +17,7 @@ import (
 
 func newSpaceCommand() *cobra.Command {
 	return commandFamily("space", "Create, set, list, empty and drop spaces", newSpaceCreateCommand(), newSpaceSetCommand(), newSpaceListCommand(),
-		endSpaceCommand("empty", "Delete a space's tuples, claims and request IDs, and keep its name and keys", (*shardline.Client).EmptySpace),
+		endSpaceCommand("empty", "Delete a space's tuples, claims, request IDs and caps, and keep its name and keys", (*shardline.Client).EmptySpace),
 		endSpaceCommand("drop", "Delete a space and all that it holds", (*shardline.Client).DropSpace))
 }
 

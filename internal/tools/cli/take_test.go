@@ -6,7 +6,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,24 +53,19 @@ func TestATakePutsBackOnlyWhatItHasNotWritten(t *testing.T) {
 	require.Contains(t, p.stderr.String(), fmt.Sprintf("%d tuples had been written, and the other %d have been put back", written, len(left)))
 }
 
-func TestMembersThatAStalledReaderLeavesHoldTheirGroup(t *testing.T) {
+func TestMembersAreNeitherTakenNorDrained(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, startCluster(t))
-	member := fmt.Sprintf(`("job", 1, "%s")`+"\n", strings.Repeat("C", 10_000))
-	s.start("out", "-", "--then", `("reduce", 7)`).feed(strings.Repeat(member, 40)).exits(0)
-
-	reader, writer, err := os.Pipe()
-	require.NoError(t, err)
-	p := s.command(clustertest.Binary(s), "in", jobs, "--max", "40")
-	p.Stdout = writer
-	p.start()
-	require.NoError(t, writer.Close())
-	_, err = reader.Read(make([]byte, 1))
-	require.NoError(t, err)
-	time.Sleep(6 * time.Second) // twice what a taker gets that confirms nothing
-	require.NoError(t, reader.Close())
-	p.exits(4)
-
-	s.ok("rdp", jobs)
+	s.ok("out", `("job", 1, "C")`, "--then", `("reduce", 7)`)
+	for _, take := range []string{"in", "inp"} {
+		s.fails(2, "member of a group", take, jobs, "--max", "40")
+	}
+	s.fails(2, "member of a group", "export", jobs, "--drain", "-o", "jobs.csv")
 	s.start("rdp", `("reduce", 7)`).exits(1)
+	s.prints("1", "cancel", jobs)
+	s.ok("rd", `("reduce", 7)`)
+
+	s.ok("out", `("job", 2, "N")`)
+	s.ok("export", jobs, "--drain", "-o", "jobs.csv")
+	s.sameLines("job,2,N\n", s.read("jobs.csv"))
 }

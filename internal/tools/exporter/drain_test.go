@@ -95,27 +95,25 @@ func TestADrainGoesOnElsewhereFromTheStartOfARound(t *testing.T) {
 	}
 }
 
-func TestADrainLeavesAnUrgentMemberInItsGroup(t *testing.T) {
+func TestADrainThatMeetsAMemberLeavesItAndCanGoOn(t *testing.T) {
 	b := newBench(t)
 	b.out("r", 1)
 	e := b.export("r", tuple.Int)
 	b.leave(e, func(d *drain) { d.state.startRound(d.bags()[0]) })
 	_, err := b.space.Call(t.Context(), wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{Priority: 5}.AppendGroup(nil, b.encode("last"), b.encode("r", 2))})
 	require.NoError(t, err)
-	count, err := e.Drain(t.Context(), b.path, "cluster")
-	require.ErrorAs(t, err, &Flawed{})
-	require.LessOrEqual(t, count, uint64(1))
+	_, err = e.Drain(t.Context(), b.path, "cluster")
+	require.ErrorContains(t, err, "member of a group")
 	last, err := b.space.Call(t.Context(), wire.Request{Op: wire.OpRdp, Pattern: b.encode("last")})
 	require.NoError(t, err)
 	require.Zero(t, last.Count)
 
-	e.ForgetPriorities = true
+	cancelled, err := b.space.Call(t.Context(), wire.Request{Op: wire.OpInp, Pattern: b.encode("r", 2), Discard: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, cancelled.Count)
 	_, err = e.Drain(t.Context(), b.path, "cluster")
 	require.NoError(t, err)
-	require.ElementsMatch(t, []string{"r,1", "r,2"}, strings.Fields(contents(t, b.path)[0]))
-	b.space.MaxWait = 30 * time.Second
-	_, err = b.space.Call(t.Context(), wire.Request{Op: wire.OpRd, Pattern: b.encode("last")})
-	require.NoError(t, err)
+	require.Equal(t, []string{"r,1"}, strings.Fields(contents(t, b.path)[0]))
 }
 
 func TestADrainPutsBackAPriorityThatArrivesMeanwhile(t *testing.T) {

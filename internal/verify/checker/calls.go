@@ -413,6 +413,9 @@ func (r *Run) viaHTTP(ctx context.Context, addr string, q Req) Resp {
 	if q.Op == "wait" { // Over HTTP it counts the parked jobs, and leaves the rest to its caller.
 		delete(body, "allow_parked")
 	}
+	if (q.Op == "in" || q.Op == "inp") && q.ID == "" {
+		body["id"] = fmt.Sprint("take", r.serial.Add(1))
+	}
 	// Half of the calls with a deadline tell the node of it. The others hang up.
 	if deadline, has := ctx.Deadline(); has && rand.N(2) == 0 {
 		body["timeout_ms"] = max(time.Until(deadline).Milliseconds(), 1)

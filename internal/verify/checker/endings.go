@@ -47,10 +47,15 @@ func driveEndings(w *Work) {
 	w.crowd(&group, 3, 30*time.Millisecond, func() {
 		q := Req{Op: "out", Tuples: fresh()}
 		if rand.N(3) == 0 {
-			q.Then = fresh()[0]
+			// The members have a field more, so that the takers below never meet them.
+			q.Then, q.Tuples = fresh()[0], []Tup{append(q.Tuples[0], int64(0)), append(q.Tuples[1], int64(0))}
 		}
 		rash(q)
 	})
+	endMembers := func() bool {
+		return w.tagged("audit", w.takeOrFinish(Req{Op: "inp", Space: w.space, Pat: tup(anyText, anyInt, anyInt, anyInt, anyInt)})).A.Tuples != nil
+	}
+	w.crowd(&group, 1, 30*time.Millisecond, func() { endMembers() })
 	w.crowd(&group, 2, 30*time.Millisecond, func() { rash(Req{Op: "update", Upd: update()}) })
 	w.crowd(&group, 3, 30*time.Millisecond, func() {
 		job := tup("job", w.serial.Add(1))
@@ -67,7 +72,7 @@ func driveEndings(w *Work) {
 	w.crowd(&group, 6, 15*time.Millisecond, func() {
 		q := Req{Op: pick([]string{"in", "inp"}), Space: w.space, Pat: tup(pick([]any{"t", "t", "u", anyText}), anyInt, anyInt, anyInt), Max: pick([]int{0, 0, 2})}
 		c, most := caller(q)
-		if c.addr != "" && c != shell { // an unnamed take over HTTP may lose its reply
+		if c.addr != "" && c != shell { // A take over HTTP keeps its tuples for a repeat, and puts none back.
 			c = w.either()
 		}
 		e := w.log(w.hasty(c, q, most))
@@ -87,6 +92,8 @@ func driveEndings(w *Work) {
 		}
 	}
 	for range 3 {
+		for endMembers() {
+		}
 		time.Sleep(time.Second)
 		for w.tagged("audit", w.brisk(Req{Op: "inp", Space: w.space, Pat: tup(anyText, anyInt, anyInt, anyInt), Max: 10000})).A.Tuples != nil {
 		}

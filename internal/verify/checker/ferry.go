@@ -83,8 +83,12 @@ func playFerry(w *Work, tag string) {
 	racers.Wait()
 	audit := func(q Req) *Ev {
 		q.Ref = "audit"
+		ask := w.brisk
+		if q.Op == "inp" {
+			ask = w.takeOrFinish
+		}
 		for tries := 0; ; tries++ {
-			if e := w.dueAfter(0, func() *Ev { return w.brisk(q) }); e.A.Code != "no_space" || tries > 30 {
+			if e := w.dueAfter(0, func() *Ev { return ask(q) }); e.A.Code != "no_space" || tries > 30 {
 				return log(e)
 			}
 		}

@@ -57,7 +57,7 @@ func checkFrost(record []*Ev) (v verdict) {
 	for _, e := range record {
 		if e.Q.Op == "claim" && e.ok() {
 			v.add("none-claimed-in-pause", "%v", e)
-		} else if !e.ok() && !undecided(e.A.Code) && e.A.Code != "no_space" {
+		} else if !e.ok() && !undecided(e.A.Code) && e.A.Code != "no_space" && !meetsMember(e) {
 			v.add("no-failed-request", "%v", e)
 		}
 		for _, t := range e.A.Tuples {

@@ -114,6 +114,8 @@ func changedNothing(code string) bool {
 	return code == "timeout" || code == "unavailable" || code == "overloaded"
 }
 
+func isMember(it *item) bool { return it != nil && it.group != nil }
+
 func (m *mixModel) apply(e *Ev) (v verdict) {
 	q, a := &e.Q, &e.A
 	wrong := func(promise, format string, args ...any) { v.add(promise, "%s\n%v", fmt.Sprintf(format, args...), e) }
@@ -128,6 +130,14 @@ func (m *mixModel) apply(e *Ev) (v verdict) {
 		if delete(m.watchers, q.Ref); a.Code != "no_space" {
 			wrong("watch-after-empty", "")
 		}
+		return v
+	case meetsMember(e):
+		if !slices.ContainsFunc(m.find(q.Space, q.Pat, waiting), isMember) {
+			wrong("no-failed-request", "no match is a member")
+		}
+		return v
+	case (q.Op == "in" || q.Op == "inp") && slices.ContainsFunc(a.Tuples, func(t Tup) bool { return isMember(m.items[t.n(2)]) }):
+		wrong("last-jobs", "a member was taken")
 		return v
 	case q.Op == "put" && q.Claim != "" && m.byClaim(q.Claim) == nil:
 		if e.ok() {
@@ -156,6 +166,7 @@ func (m *mixModel) apply(e *Ev) (v verdict) {
 	switch q.Op {
 	case "empty":
 		clear(m.done[q.Space])
+		delete(m.caps, q.Space)
 		m.open = slices.DeleteFunc(m.open, func(g *jobGroup) bool { return g.space == q.Space })
 		for _, w := range m.watchers {
 			w.emptied = w.emptied || w.space == q.Space
@@ -179,10 +190,15 @@ func (m *mixModel) apply(e *Ev) (v verdict) {
 		g := &jobGroup{space: q.Space, then: q.Then, priority: q.priority(), allowParked: q.AllowParked, first: q.Tuples[0].n(2), last: q.Tuples[len(q.Tuples)-1].n(2)}
 		for _, t := range q.Tuples {
 			if it := m.items[t.n(2)]; it != nil {
-				g.members = append(g.members, it)
+				g.members, it.group = append(g.members, it), g
 			}
 		}
 		m.open = append(m.open, g)
+	}
+	for _, it := range m.items {
+		if it.state == parked && it.group != nil && it.group.allowParked {
+			it.group = nil
+		}
 	}
 	m.open = slices.DeleteFunc(m.open, func(g *jobGroup) bool {
 		g.members = slices.DeleteFunc(g.members, func(it *item) bool {
@@ -533,9 +549,6 @@ func playMix(w *Work, round int64, scale int) {
 				catalog(w.roamer(), q)
 			case n == 11 && rand.N(2) == 0:
 				log(w.brisk(Req{Op: "empty", Space: space}))
-				if limit := m.caps[space]; limit != nil { // a bag may hold more for a moment, so this waits for the cap
-					broken = !catalog(w.roamer(), *limit).ok() || broken
-				}
 			case n == 10:
 				log(w.plain(shell, Req{Op: "drop_parked", Space: space, Pat: q.Pat}))
 			case n%2 == 0:

@@ -115,7 +115,7 @@ func playThaw(w *Work, space string, round int64) {
 				do(Req{Op: "out", Tuples: []Tup{t}, Delay: 40 * time.Millisecond, Priority: priority})
 			case 1:
 				do(Req{Op: "out", Tuples: []Tup{helper}, Then: t, Priority: priority})
-				do(Req{Op: pick([]string{"inp", "cancel"}), Pat: helper})
+				do(Req{Op: "cancel", Pat: helper})
 			case 2:
 				log(w.sure(Req{Op: "out", Space: space + "other", Tuples: []Tup{t}, Priority: priority}))
 				log(w.sure(Req{Op: "move", Space: space + "other", Pat: t, To: space}))

@@ -31,7 +31,11 @@ var timersWorkload = &Workload{name: "timers", drive: func(w *Work) {
 			return
 		}
 		w.tagged(fmt.Sprint(n), w.sure(q))
-		w.tagged(fmt.Sprint(n), w.dueAfter(q.Delay, func() *Ev { return w.brisk(Req{Op: "in", Space: w.space, Pat: t}) }))
+		take := Req{Op: "in", Space: w.space, Pat: t}
+		if q.Then != nil { // A member cannot be taken.
+			take.Op, take.Lease = "claim", longLease
+		}
+		w.tagged(fmt.Sprint(n), w.dueAfter(q.Delay, func() *Ev { return w.brisk(take) }))
 	})
 	group.Wait()
 }, check: func(record []*Ev) (v verdict) {
@@ -43,7 +47,7 @@ var timersWorkload = &Workload{name: "timers", drive: func(w *Work) {
 		}
 	}
 	return v
-}, forgery: []Forgery{{"delay-not-early", func(e *Ev) bool { e.Q.Delay += time.Minute; return e.Q.Op != "in" }}}}
+}, forgery: []Forgery{{"delay-not-early", func(e *Ev) bool { e.Q.Delay += time.Minute; return e.Q.Op != "in" && e.Q.Op != "claim" }}}}
 
 // figures is mix with so few bags that each shard reports them all. The nodes' metrics must then add up to the model's counts.
 var figuresWorkload = &Workload{name: "figuremix", check: checkMix, drive: func(w *Work) {

@@ -52,9 +52,8 @@ func (b *board) changeCap(t *world.Task, c *client) {
 }
 
 func (b *board) setCap(t *world.Task, c *client, keep int) {
-	body, _ := json.Marshal(admin.BagChoice{Keep: keep, Lowest: keep > 0, Confirm: true}) // plain data
 	for {
-		reply := c.do(t, wire.Request{Op: wire.OpSetBag, Space: b.s.space, Pattern: b.pattern(), Body: body})
+		reply := c.set(t, bagSetting(b.s.space, b.pattern(), admin.BagChoice{Keep: keep, Lowest: keep > 0, Confirm: true}))
 		if code := errcode.Code(reply.Code); code == "" {
 			b.s.counts["caps set"]++
 			return
@@ -111,22 +110,22 @@ func (b *board) checkTop(t *world.Task, c *client) {
 }
 
 func (b *board) audit(s *simulation, t *world.Task, c *client) {
-	if s.counts["caps in doubt"] == 0 { // Such a change may yet take effect.
-		b.setCap(t, c, leastKept)
-		b.write(t, c)
-		left := len(c.scan(t, b.name, tuple.Int))
-		s.require(left <= leastKept*s.shape.shards, "a capped bag keeps too many", func() string { return fmt.Sprint(left) })
-	}
+	b.setCap(t, c, leastKept)
+	b.write(t, c)
+	left := len(c.scan(t, b.name, tuple.Int))
+	s.require(left <= leastKept*s.shape.shards, "a capped bag keeps too many", func() string { return fmt.Sprint(left) })
 	b.checkTop(t, c)
 }
 
 // liftAndFill checks that no part drops a tuple once the cap has been lifted, although it may have been closed then.
 func (b *board) liftAndFill(s *simulation, t *world.Task, c *client) {
-	doubts := s.counts["caps in doubt"]
 	b.setCap(t, c, 1)
 	b.write(t, c)
 	b.takeAll(t, c)
 	t.Sleep(0, 500*time.Millisecond)
+	if s.Chance(0.5) {
+		s.abandonSetting(t, bagSetting(s.space, b.pattern(), admin.BagChoice{Keep: 2, Confirm: true}), world.Pick(s.World, 0, 20*time.Millisecond, 300*time.Millisecond))
+	}
 	b.setCap(t, c, admin.KeepAll)
 	clear(b.scores)
 	for range 5 {
@@ -134,10 +133,6 @@ func (b *board) liftAndFill(s *simulation, t *world.Task, c *client) {
 		t.Sleep(0, 100*time.Millisecond)
 	}
 	left := b.takeAll(t, c)
-	if s.counts["caps in doubt"] > doubts {
-		b.name += "'"
-		return
-	}
 	s.require(left == len(b.scores), "a cap that was lifted has dropped tuples", func() string { return fmt.Sprint(left, " of ", len(b.scores), " are left") })
 	s.counts["caps lifted"]++
 }

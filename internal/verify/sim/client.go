@@ -38,8 +38,6 @@ type client struct {
 	unnumbered  bool
 	// only, if set, is the one node that it knows.
 	only *server
-	// confirms is set if its user confirms each take of a group's members.
-	confirms bool
 	// cannotResend makes it a client that follows no resends.
 	cannotResend bool
 	// servesHTTP, with cannotResend, makes it like the session of a node's HTTP requests.
@@ -301,7 +299,7 @@ func (c *client) reconnect() {
 			conn.toClient(c.reconnect)
 		}
 	})
-	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend, Confirms: c.confirms, Machine: c.machine}
+	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend, Machine: c.machine}
 	hello.Losses = c.onLoss != nil
 	if c.connections++; !c.unnumbered {
 		hello.Number = c.connections

@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/core/gateway"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -21,8 +20,8 @@ type fanIn struct {
 	round       int
 	allowParked bool
 	results     uint64
-	// wasUndoneLate is set once an undo has taken so long that the group may have gone on without its member.
-	wasUndoneLate bool
+	// formerMembers is 1 if the last member leaves its group by being parked. It is then requeued as an ordinary job.
+	formerMembers uint64
 	// endsElsewhere is set if a member ends in another space, where a wait in this one does not see it.
 	endsElsewhere bool
 }
@@ -34,7 +33,7 @@ func (s *simulation) startFanIn() {
 		return
 	}
 	var rounds int
-	s.actor(s.startClient(&client{confirms: s.Chance(0.5)}), func(t *world.Task, c *client) {
+	s.actor(s.newClient(), func(t *world.Task, c *client) {
 		rounds++
 		f := &fanIn{simulation: s, c: c, round: rounds, allowParked: s.Chance(0.5)}
 		if members := s.Rand.IntN(4); f.write(t, members) {
@@ -104,9 +103,8 @@ func (f *fanIn) run(t *world.Task, members int) {
 	}
 	f.atOnce(t, time.Millisecond, endLast, func(t *world.Task) {
 		f.must(t, wire.Request{Op: wire.OpRd, Pattern: anyLastJob})
-		if !f.wasUndoneLate {
-			f.expect(t, wire.OpCount, encode("partial", f.round), f.results, "a group's last job came before its results")
-		}
+		f.expectNoMember(t)
+		f.expect(t, wire.OpCount, encode("partial", f.round), f.results, "a group's last job came before its results")
 	}, func(t *world.Task) {
 		f.must(t, wire.Request{Op: wire.OpWait, Pattern: anyMember})
 		if !f.endsElsewhere {
@@ -119,6 +117,7 @@ func (f *fanIn) run(t *world.Task, members int) {
 
 // beginMember takes one member as far as its last step, and returns that.
 func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
+	f.formerMembers = 0
 	f.sendOnDetour(t)
 	claim, member := f.claim(t, anyMember)
 	park := func(t *world.Task) {
@@ -127,13 +126,14 @@ func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
 			t.Sleep(0, f.pace)
 		}
 	}
-	cancel := func(t *world.Task) { f.takeForGood(t, member) }
+	cancel := func(t *world.Task) { f.cancel(t, member) }
 	switch f.Rand.IntN(4) {
 	case 0:
 		f.must(t, wire.Request{Op: wire.OpRelease, Claim: claim, DelayMillis: f.someSchedule().DelayMillis})
 		return cancel
 	case 1:
 		if f.allowParked {
+			f.formerMembers = 1
 			return func(t *world.Task) { park(t); cancel(t) }
 		}
 		park(t)
@@ -152,26 +152,41 @@ func (f *fanIn) beginMember(t *world.Task) (end func(*world.Task)) {
 	}
 }
 
-// takeForGood always confirms its take, since the group would otherwise wait for seconds after each election.
-func (f *fanIn) takeForGood(t *world.Task, member []byte) {
-	reply := f.must(t, wire.Request{Op: wire.OpIn, Pattern: member})
-	if take := f.c.calls[reply.Slot]; take.reply == reply {
+// cancel waits for a member that is delayed. Version 5 holds its group until the slot's next request, and so gets an undo that keeps it.
+func (f *fanIn) cancel(t *world.Task, member []byte) {
+	mayHold := !f.refusesTakes()
+	var reply *wire.Reply
+	for reply == nil || reply.Count == 0 {
+		f.must(t, wire.Request{Op: wire.OpRd, Pattern: member})
+		reply = f.must(t, wire.Request{Op: wire.OpInp, Pattern: member, Discard: true})
+	}
+	if take := f.c.calls[reply.Slot]; mayHold && take.reply == reply {
 		f.c.undo(take, 1).wait(t)
 	}
 }
 
 func (f *fanIn) expectNoLastJob(t *world.Task) {
-	if !f.wasUndoneLate {
-		f.expect(t, wire.OpRdp, anyLastJob, 0, "a group's last job came early")
-	}
+	f.expect(t, wire.OpRdp, anyLastJob, 0, "a group's last job came early")
 }
 
-// keepsMembers reports whether all nodes are at a version in which members stay in their groups through moves and undone takes.
+func (f *fanIn) expectNoMember(t *world.Task) {
+	found := f.must(t, wire.Request{Op: wire.OpCount, Pattern: anyMember})
+	f.require(found.Claimed == 0 && max(found.Count, found.Parked) <= f.formerMembers, "a member exists beside its last job", func() string {
+		return fmt.Sprintf("%d waiting, %d claimed and %d parked in round %d", found.Count, found.Claimed, found.Parked, f.round)
+	})
+}
+
+// refusesTakes reports whether all nodes are at a version in which no member can be taken.
+func (f *fanIn) refusesTakes() bool {
+	return !slices.ContainsFunc(f.servers, func(v *server) bool { return versionAt(v) < wire.Version6 })
+}
+
+// keepsMembers reports whether all nodes are at a version in which members stay in their groups through moves.
 func (f *fanIn) keepsMembers() bool {
 	return !slices.ContainsFunc(f.servers, func(v *server) bool { return versionAt(v) < wire.Version5 })
 }
 
-// sendOnDetour may take the waiting members out of their bag and bring them back.
+// sendOnDetour may move the waiting members out of their bag and bring them back, or try to take them.
 func (f *fanIn) sendOnDetour(t *world.Task) {
 	switch choice := f.Rand.IntN(6); {
 	case !f.keepsMembers():
@@ -181,24 +196,17 @@ func (f *fanIn) sendOnDetour(t *world.Task) {
 		f.expectNoLastJob(t)
 		f.moveAll(t, other.ID, f.space, anyMember)
 		f.c.admin(t, admin.DropSpace, other)
-	case choice == 1:
-		conn := f.c.conn
-		take := f.c.start(wire.Request{Op: wire.OpInp, Space: f.space, Pattern: anyMember, Max: 3}, forever)
-		take.wait(t)
-		t.Sleep(0, f.pace)
-		f.counts["members put back"] += int(f.c.undo(take, 0).wait(t).Count)
-		f.wasUndoneLate = f.wasUndoneLate || f.mayHaveLapsed(take, conn)
+	case choice == 1 && f.refusesTakes():
+		take := wire.Request{Op: wire.OpInp, Space: f.space, Pattern: anyMember, Max: world.Pick[uint32](f.World, 1, 3)}
+		if f.Chance(0.3) {
+			take.Name = f.newName()
+		}
+		reply := f.c.insist(t, take)
+		f.require(reply.Count == 0, "a member was taken", f.openCalls)
+		if reply.Code == string(errcode.Invalid) {
+			f.counts["takes of members refused"]++
+		}
 	}
-}
-
-// mayHaveLapsed reports whether a take, which began on conn, need not have held its group until now.
-func (f *fanIn) mayHaveLapsed(take *call, conn *connection) bool {
-	held := f.Now() - take.began
-	if !f.c.confirms {
-		return held > 2*time.Second
-	}
-	stayedConnected := conn != nil && conn == f.c.conn
-	return !stayedConnected && held > limits.LostGatewayLeases*limits.DefaultLease
 }
 
 func (f *fanIn) moveAway(t *world.Task, pattern []byte) admin.Space {

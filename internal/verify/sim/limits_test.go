@@ -89,7 +89,7 @@ func TestTheLargestGroupMayAlternateBetweenBags(t *testing.T) {
 		for _, name := range []string{"relax", "score"} {
 			pattern := encode(name, tuple.Int, tuple.String)
 			count := c.must(task, wire.Request{Op: wire.OpCount, Pattern: pattern}).Count
-			first := decodeAll(c.must(task, wire.Request{Op: wire.OpInp, Pattern: pattern, Max: 2}).Tuples)
+			first := decodeAll(c.must(task, wire.Request{Op: wire.OpClaim, Pattern: pattern, Max: 2}).Tuples)
 			if count != pairs || first[0][1] != int64(0) || first[1][1] != int64(1) {
 				s.Failf("a bag has %d members, and begins with %v", count, first)
 			}
@@ -110,7 +110,7 @@ func TestMembersKeepTheirOrderAmongOtherResults(t *testing.T) {
 		}
 		c.must(task, wire.Request{Op: wire.OpFinish, Claim: &claim, Tuples: effects})
 		for _, name := range []string{"a", "b"} {
-			if got := c.must(task, wire.Request{Op: wire.OpInp, Pattern: encode(name, tuple.Int), Max: 200}).Tuples; string(got) != string(want[name]) {
+			if got := c.must(task, wire.Request{Op: wire.OpClaim, Pattern: encode(name, tuple.Int), Max: 200}).Tuples; string(got) != string(want[name]) {
 				s.Failf("a bag has %v", decodeAll(got))
 			}
 		}

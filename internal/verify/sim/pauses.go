@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/json"
 	"io"
 	"time"
 
@@ -80,10 +79,16 @@ func (p *pauseRun) toggle(t *world.Task, c *client) {
 	t.Sleep(0, world.Pick(p.World, 10*time.Millisecond, 2*time.Second))
 }
 
-// change is sure that no earlier command can still arrive, since it never gives one up.
+// change may first give up the opposite command, which reaches its node before or after this one.
 func (p *pauseRun) change(t *world.Task, c *client, command string) {
-	body, _ := json.Marshal(admin.PauseChange{Name: "paused", Pattern: pausedFamily[p.pause%2]}) // plain data
-	if reply := c.do(t, wire.Request{Op: wire.OpAdmin, Name: command, Body: body}); reply.Code != "" {
+	pattern := pausedFamily[p.pause%2]
+	if opposite := admin.Pause; p.Chance(0.5) {
+		if command == admin.Pause {
+			opposite = admin.Unpause
+		}
+		p.abandonSetting(t, pauseSetting(opposite, "paused", pattern), world.Pick(p.World, 0, 20*time.Millisecond, time.Second))
+	}
+	if reply := c.set(t, pauseSetting(command, "paused", pattern)); reply.Code != "" {
 		p.unexpected(command, reply)
 	}
 }

@@ -344,26 +344,6 @@ func TestNamedTakesKeepOnlySoMuchUnderAQuota(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestAnEmptiedSpaceHasItsCapAtOnce(t *testing.T) {
-	playQuotaScript(t, 12, func(q *quotaRun, t *world.Task, c *client) {
-		best := newBoard(q.simulation, "best")
-		best.setCap(t, c, 2)
-		for range 20 {
-			pair := q.shuffledServers()
-			hasten := q.Net.Slow(pair[0].Machine, pair[len(pair)-1].Machine, 100*time.Millisecond) // One node may hear the catalog late.
-			emptied, empty := q.limited, q.newClient()
-			q.Spawn(func(t *world.Task) { empty.admin(t, admin.EmptySpace, emptied) })
-			for q.limited.ID == emptied.ID {
-				q.limited, _ = c.findSpace(t, emptied.Name)
-			}
-			c.start(wire.Request{Op: wire.OpOut, Space: q.limited.ID, Tuples: encode(best.name, 1)}, forever)
-			claim := c.do(t, wire.Request{Op: wire.OpClaim, Space: q.limited.ID, Pattern: best.pattern(), Lease: new(wire.Lease)})
-			q.require(len(claim.Claims) == 0, "a capped bag was claimed from", q.openCalls)
-			hasten()
-		}
-	})
-}
-
 func TestAFullSpaceRefusesOnlyAMoveThatHasAMatch(t *testing.T) {
 	playQuotaScript(t, 12, func(q *quotaRun, t *world.Task, c *client) {
 		source := c.createSpace(t, admin.Space{Name: "source"}).ID

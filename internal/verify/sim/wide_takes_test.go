@@ -238,8 +238,9 @@ func expectGroupsToSpread(t *testing.T, write func(w *wideScript, out wire.Reque
 		require.EqualValues(t, groups*size, w.operator.must(w.task, wire.Request{Op: wire.OpCount, Pattern: anyMember}).Count)
 		shards := map[uint32]bool{}
 		for left := uint64(groups * size); left > 0; {
-			take := w.operator.start(wire.Request{Op: wire.OpIn, Space: w.space, Pattern: anyMember, Max: size}, forever)
-			left -= take.wait(w.task).Count
+			take := w.operator.start(wire.Request{Op: wire.OpInp, Space: w.space, Pattern: anyMember, Max: size, Discard: true}, forever)
+			require.NotZero(t, take.wait(w.task).Count)
+			left -= take.reply.Count
 			shards[take.request.Attempt.Shard] = true
 		}
 		require.Greater(t, len(shards), groups/2)

@@ -363,10 +363,17 @@ class Space:
         confirm: bool = False,
         timeout: float | None = None,
     ) -> BagInfo:
-        call = bags.choose(
-            self.name, pattern, width=width, keep=keep, field=field, lowest=lowest, confirm=confirm
+        steps = bags.choose(
+            self.name,
+            pattern,
+            width=width,
+            keep=keep,
+            field=field,
+            lowest=lowest,
+            confirm=confirm,
+            timeout=timeout,
         )
-        return await self._run(call, timeout)
+        return await self._drive(steps)
 
     async def scan(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[Tuple]:
         with self._scan(pattern, wire.WAITING, timeout) as scan:
@@ -523,10 +530,10 @@ class Space:
         return created
 
     async def pause(self, *pattern: object, timeout: float | None = None) -> list[str]:
-        return await self._run(spaces.change_pause("pause", self.name, pattern), timeout)
+        return await self._drive(spaces.change_pause("pause", self.name, pattern, timeout))
 
     async def unpause(self, *pattern: object, timeout: float | None = None) -> list[str]:
-        return await self._run(spaces.change_pause("unpause", self.name, pattern), timeout)
+        return await self._drive(spaces.change_pause("unpause", self.name, pattern, timeout))
 
     async def set_space(
         self,
@@ -536,7 +543,7 @@ class Space:
         share: int | None = None,
         timeout: float | None = None,
     ) -> SpaceInfo:
-        return await self._run(spaces.choose(name, max_bytes, share), timeout)
+        return await self._drive(spaces.choose(name, max_bytes, share, timeout))
 
     async def usage(self, *, timeout: float | None = None) -> dict[str, SpaceInfo]:
         return await self._run(spaces.usage(), timeout)
@@ -585,7 +592,7 @@ class Space:
             await ended
             if call.reply is not None:
                 # No other task may run between a notice of delivery and the return.
-                return link.collect(call)
+                return call.collect()
         except GeneratorExit:  # the coroutine is being destroyed, and may not wait
             link.abandon(call, ignore)
             raise

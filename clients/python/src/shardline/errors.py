@@ -49,6 +49,12 @@ class Exists(Refused):
     code = "exists"
 
 
+class Conflict(Refused):
+    """A setting named a version that has passed. The library reads it again, and never raises this."""
+
+    code = "conflict"
+
+
 class IDMismatch(Refused):
     """The request ID was used before with other arguments."""
 

@@ -76,7 +76,8 @@ type Outcome struct {
 // LeavesNameOpen reports whether a named request with this outcome may still run when it is repeated.
 func (o *Outcome) LeavesNameOpen() bool {
 	code := errcode.Code(o.Code)
-	return o.Status == Cancelled || o.Status == Undecided || o.Status == FromLoad || code == errcode.DiskFull || code == errcode.Overloaded
+	return o.Status == Cancelled || o.Status == Undecided || o.Status == FromLoad ||
+		code == errcode.DiskFull || code == errcode.Overloaded || o.Message == ErrTakesMember.Message
 }
 
 // Rows returns the tuples as rows.

@@ -31,7 +31,7 @@ type Trim struct {
 type BarClaims struct {
 	Bag
 	After uint64
-	// Attempt names the bar, and Lifts takes it away again.
+	// In version 5, Attempt names the bar, and Lifts takes it away again.
 	Attempt uint64
 	Lifts   bool
 }

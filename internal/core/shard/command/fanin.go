@@ -6,12 +6,17 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 //msgp:tuple FanIn Ended EndedMembers GroupReport GroupChange TakeID ReportTaken MarkTaken KeepTaken Recount
+
+// ErrTakesMember refuses a take. It leaves the take's name open, so that a drain can go on once the members have ended.
+var ErrTakesMember = errcode.New(errcode.Invalid, "a match is a member of a group, and those cannot be taken or drained; "+
+	"claim and finish it, or remove it with the `cancel` of release 0.6 or later")
 
 // FanIn ties a run to a group of jobs. The run's schedule says whether it has members or the last job.
 type FanIn struct {
@@ -65,7 +70,7 @@ type GroupChange struct {
 	Members int64
 }
 
-// TakeID is the library ID of a take of members.
+// TakeID is the library ID of a take of members. It and the next three commands serve version 5, which allowed such takes.
 type TakeID struct {
 	Client uint64
 	Slot   uint32

@@ -16,12 +16,14 @@ type caps struct {
 	setting []*call
 	// isTrimmed is false while a bag may have tuples that its cap has not ranked.
 	isTrimmed bool
+	votes     []*capVote
 }
 
 // trimmedAtOnce is how many tuples one Trim ranks, which takes about a millisecond.
 var trimmedAtOnce = threshold.Of[uint32](4096, 3)
 
 func (l *leader) followCaps(view *topology.View) {
+	l.followIntents(view)
 	for _, record := range view.Bags() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
 		if record.Cap.Serial > l.machine.Cap(keyOf(bag)).Serial && l.isHomeOf(bag) {
@@ -52,6 +54,9 @@ func (l *leader) trimApplied(*call, result) {
 }
 
 func (l *leader) tickCaps() {
+	for _, v := range l.caps.votes {
+		l.reportVote(v)
+	}
 	if !l.caps.isTrimmed {
 		l.trimNext()
 	}

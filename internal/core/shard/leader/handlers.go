@@ -40,10 +40,10 @@ func init() {
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
 		command.KindUndo:        {serve: l.serveUndo, applied: l.undoApplied},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
-		command.KindMarkTaken:   {serve: l.propose, applied: l.markTakenApplied},
+		command.KindMarkTaken:   {serve: l.propose},
 		command.KindReportTaken: {serve: l.propose},
 		command.KindRecount:     {applied: l.recountApplied},
-		command.KindKeepTaken:   {serve: typed(l.serveKeepTaken)},
+		command.KindKeepTaken:   {serve: l.serveKeepTaken},
 		command.KindRequeue:     {serve: typed(l.serveRequeue)},
 
 		// Open takes

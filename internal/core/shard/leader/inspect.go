@@ -136,6 +136,9 @@ func (l *leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 	for bag, done := range l.machine.Finished() {
 		row(bag).Done = done
 	}
+	for bag, discarded := range l.machine.Discarded() {
+		row(bag).Discarded = discarded
+	}
 	for bag, written := range l.written {
 		if bag.Area() == wire.Waiting && !l.machine.Dropped(bag.Space()) {
 			row(bag).Written = written
@@ -173,7 +176,7 @@ func (l *leader) largest(rows map[store.BagKey]*admin.Bag) []store.BagKey {
 	for _, bag := range slices.Sorted(maps.Keys(rows)) {
 		switch {
 		case len(bag) > reportedBytes:
-		case l.isSpread(bag):
+		case l.isSpread(bag), rows[bag].Discarded > 0:
 			spread = append(spread, bag)
 		default:
 			plain = append(plain, bag)

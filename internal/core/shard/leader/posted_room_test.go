@@ -54,7 +54,7 @@ func TestGroupsThatPassThroughASpaceDoNotStarveALargeWrite(t *testing.T) {
 		}
 		w.start(0, w.request(groupOf(id+1, 500)))
 		w.pass(100 * time.Millisecond)
-		w.at(1, w.request(&command.Take{Pattern: encode("m", tuple.Bytes), IfNone: command.Probe}))
+		w.at(1, w.request(&command.Take{Pattern: encode("m", tuple.Bytes), IfNone: command.Probe, Move: command.Discard()}))
 	}
 	require.Equal(t, command.Done, large.Outcome.Status)
 }

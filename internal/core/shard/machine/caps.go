@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -35,6 +36,8 @@ type cappedBag struct {
 	ranked   ranking
 	unranked []command.Span
 	isSaved  bool
+	// discarded counts the tuples that this and earlier caps have dropped or kept out, from version 6 on.
+	discarded uint64
 }
 
 func (m *Machine) newCappedBag(key store.BagKey, c command.Cap) *cappedBag {
@@ -105,12 +108,13 @@ func (m *Machine) setCap(c *command.SetCap) {
 		return
 	}
 	b := m.newCappedBag(key, c.Cap)
-	if m.wasClaimedFrom(key) { // Another owner's choice has ended the bar too early.
+	if m.wasClaimedFrom(key) { // The bag's claims were not barred, or a later choice has ended the bar.
 		b.Keep = 0
 	}
 	m.jobBags.endBars(key, c.Cap.Serial)
 	if earlier := m.caps.byBag[key]; earlier != nil {
 		earlier.ranked.deletePages()
+		b.discarded = earlier.discarded
 	}
 	m.caps.byBag[key] = b
 	m.easeInheritedCaps(key, before, c.Cap)
@@ -195,7 +199,7 @@ func (m *Machine) insertWinners(b *cappedBag, bag store.BagKey, count int, batch
 		insert()
 	}
 	if count > 0 {
-		m.tallyRemoval(bag, uint64(count))
+		m.tallyDiscards(b, uint64(count))
 		m.Arrivals += count
 		if m.OnLose != nil {
 			m.OnLose(bag, count)
@@ -278,7 +282,25 @@ func (m *Machine) dropLosers(b *cappedBag, losers []place) {
 		losers, dropped.Tuples = losers[run:], dropped.Tuples[:0]
 	}
 	if m.caps.isDropping = false; dropped.Count > 0 {
-		m.tallyRemoval(b.key, dropped.Count)
+		m.tallyDiscards(b, dropped.Count)
+	}
+}
+
+func (m *Machine) tallyDiscards(b *cappedBag, count uint64) {
+	m.tallyRemoval(b.key, count)
+	if m.Version() >= wire.Version6 {
+		b.discarded += count
+	}
+}
+
+// Discarded yields, in order, the bags that have lost tuples to a cap here, and how many. That outlasts the cap.
+func (m *Machine) Discarded() iter.Seq2[store.BagKey, uint64] {
+	return func(yield func(store.BagKey, uint64) bool) {
+		for _, key := range m.CappedBags() {
+			if count := m.caps.byBag[key].discarded; count > 0 && !yield(key, count) {
+				return
+			}
+		}
 	}
 }
 
@@ -287,10 +309,11 @@ func (m *Machine) dropCaps(space uint64) {
 	maps.DeleteFunc(m.caps.byBag, func(bag store.BagKey, _ *cappedBag) bool { return bag.Space() == space })
 }
 
-// saveCaps writes a record for each bag that has changed, and returns the keys of all.
-func (m *Machine) saveCaps() (keys []string) {
+// saveCaps writes a record for each bag that has changed, and lists all in the ledger.
+func (m *Machine) saveCaps(ledger *ledgerRecord) {
+	ledger.Discarded = listTallies(maps.Collect(m.Discarded()))
 	for _, key := range m.CappedBags() {
-		keys = append(keys, string(key))
+		ledger.Capped = append(ledger.Capped, string(key))
 		b := m.caps.byBag[key]
 		if b.isSaved {
 			continue
@@ -307,18 +330,19 @@ func (m *Machine) saveCaps() (keys []string) {
 			put(indexKey, index)
 		})
 	}
-	return keys
 }
 
-func (m *Machine) loadCaps(keys []string) {
+func (m *Machine) loadCaps(ledger *ledgerRecord) {
 	m.caps.byBag = map[store.BagKey]*cappedBag{}
-	for _, text := range keys {
+	discarded := mapTallies(ledger.Discarded)
+	for _, text := range ledger.Capped {
 		key := store.BagKey(text)
 		if value, ok := m.store.Get(key.Space(), capPrefix+string(key.Signature())); ok { // Otherwise the store has failed.
 			var record capRecord
 			decode(value, &record)
 			b := m.newCappedBag(key, record.Cap)
 			b.ranked.entries, b.unranked, b.isSaved = unflatten(record.Ranked), record.Unranked, true
+			b.discarded = discarded[key]
 			b.ranked.loadIndex()
 			m.caps.byBag[key] = b
 		}

@@ -157,7 +157,7 @@ func TestMembersEndWithTheSpaceThatTheyWereMovedTo(t *testing.T) {
 	require.True(t, g.hasLastJob())
 }
 
-func TestAMemberWhoseTakeIsUndoneStaysInItsGroup(t *testing.T) {
+func TestAMemberWhoseTakeIsUndoneStaysInItsGroupInVersion5(t *testing.T) {
 	for shard := range uint32(2) {
 		g := newGroupRig(t)
 		g.storeLastJob(20)
@@ -170,7 +170,7 @@ func TestAMemberWhoseTakeIsUndoneStaysInItsGroup(t *testing.T) {
 		require.False(t, g.hasLastJob())
 
 		g.take(shard, 14, command.Take{Request: g.request(1)})
-		g.run(shard, &command.ReportTaken{Take: g.shards[shard].UnconfirmedTakes()[0]}, nil)
+		g.run(shard, &command.ReportTaken{Take: command.TakeID{Client: 1, Seq: g.seq}}, nil)
 		require.False(t, g.hasLastJob())
 		require.False(t, g.holdsWait(shard))
 		g.run(shard, &command.Undo{Request: g.request(1)}, nil)

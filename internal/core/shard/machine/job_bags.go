@@ -80,7 +80,26 @@ func (m *Machine) noteEarlierClaims() {
 	}
 }
 
+// barClaims keeps only a bag's latest bar, and none for an intent whose outcome has come already.
 func (m *Machine) barClaims(c *command.BarClaims, _ *command.Decision) command.Outcome {
+	j, bag := &m.jobBags, m.bag(c.Space, wire.Waiting, c.Signature)
+	switch {
+	case m.Version() < wire.Version6:
+		return m.barClaimsForGateway(c)
+	case m.Dropped(c.Space):
+		return command.SpaceDropped()
+	case m.wasClaimedFrom(bag):
+		return command.Outcome{Status: command.Missed}
+	case m.Cap(bag).Serial <= c.After:
+		if j.endBars(bag, c.After); !j.isBarred(bag) {
+			j.bars = append(j.bars, barRecord{Bag: string(bag), After: c.After})
+		}
+	}
+	return command.Outcome{Status: command.Done}
+}
+
+// barClaimsForGateway follows version 5, in which a gateway named its bars and lifted them.
+func (m *Machine) barClaimsForGateway(c *command.BarClaims) command.Outcome {
 	j, bag := &m.jobBags, m.bag(c.Space, wire.Waiting, c.Signature)
 	j.bars = slices.DeleteFunc(j.bars, func(bar barRecord) bool { return bar.Attempt == c.Attempt })
 	switch {
@@ -103,8 +122,12 @@ func (j *jobBags) endBars(bag store.BagKey, serial uint64) {
 	j.bars = slices.DeleteFunc(j.bars, func(bar barRecord) bool { return bar.Bag == string(bag) && bar.After < serial })
 }
 
+func (j *jobBags) isBarred(bag store.BagKey) bool {
+	return slices.ContainsFunc(j.bars, func(bar barRecord) bool { return bar.Bag == string(bag) })
+}
+
 func (m *Machine) refusesClaims(bag store.BagKey) bool {
-	return m.capped(bag) != nil || slices.ContainsFunc(m.jobBags.bars, func(bar barRecord) bool { return bar.Bag == string(bag) })
+	return m.capped(bag) != nil || m.jobBags.isBarred(bag)
 }
 
 func (j *jobBags) dropSpace(space uint64) {

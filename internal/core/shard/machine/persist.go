@@ -129,7 +129,7 @@ func (m *Machine) Save() {
 	record.Bookings, record.Kept = m.Bookings(), m.keptCounters()
 	record.ClaimUsages = m.claimUsages()
 	m.jobBags.save(&record)
-	record.Capped = m.saveCaps()
+	m.saveCaps(&record)
 	record.Moves, record.Tenures = m.moveCounters(), slices.Clone(m.ledger.tenures)
 	record.Reports = slices.Clone(m.ledger.reports)
 	for _, space := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(m.TimedSpaces(), maps.Keys(m.ledger.delayed))))) {
@@ -238,7 +238,7 @@ func (m *Machine) loadLedger(record ledgerRecord) {
 	m.loadSpans(record.Spans)
 	m.loadParts(record.Parts)
 	m.loadUsage(record.Usage)
-	m.loadCaps(record.Capped)
+	m.loadCaps(&record)
 	m.loadMoves(record.Moves)
 	m.ledger.tenures = record.Tenures
 	m.loadPauses(record.Pauses)

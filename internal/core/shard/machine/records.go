@@ -145,6 +145,8 @@ type ledgerRecord struct {
 	Running     []Running    `msg:"rn,omitempty"`
 	// Capped has the key of each bag that has a capRecord.
 	Capped []string `msg:"cb,omitempty"`
+	// Discarded is empty before version 6.
+	Discarded []bagCounter `msg:"cd,omitempty"`
 	// Moves and Tenures are empty before version 4.
 	Moves   []spaceCounter    `msg:"rk,omitempty"`
 	Tenures []command.Instant `msg:"tn,omitempty"`
@@ -209,7 +211,7 @@ type takenRecord struct {
 	Slot    slotID
 	Seq     uint64
 	Reports []postedMessage
-	// IsMarked is set by MarkTaken, and saved in the ledger's Marked.
+	// IsMarked is set by MarkTaken, and saved in the ledger's Marked. Only a leader of release 0.5 reads it.
 	IsMarked bool `msg:"-"`
 }
 

@@ -1465,8 +1465,8 @@ func (z *jobBagsRecord) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(46)
+	var zb0001Mask uint64 /* 46 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -1588,41 +1588,45 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Moves == nil {
+	if z.Discarded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Tenures == nil {
+	if z.Moves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Pauses == nil {
+	if z.Tenures == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Usage == nil {
+	if z.Pauses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Bookings == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.JobBags == nil {
+	if z.Bookings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Bars == nil {
+	if z.JobBags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.ClaimUsages == nil {
+	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Kept == nil {
+	if z.ClaimUsages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
+	}
+	if z.Kept == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2013,107 +2017,118 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "rk"
-			o = append(o, 0xa2, 0x72, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0032 := range z.Moves {
+			// string "cd"
+			o = append(o, 0xa2, 0x63, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Discarded)))
+			for za0032 := range z.Discarded {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Moves[za0032].Space)
-				o = msgp.AppendUint64(o, z.Moves[za0032].Value)
+				o = msgp.AppendString(o, z.Discarded[za0032].Bag)
+				o = msgp.AppendUint64(o, z.Discarded[za0032].Value)
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "tn"
-			o = append(o, 0xa2, 0x74, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
-			for za0033 := range z.Tenures {
-				o, err = z.Tenures[za0033].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0033)
-					return
-				}
+			// string "rk"
+			o = append(o, 0xa2, 0x72, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
+			for za0033 := range z.Moves {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Moves[za0033].Space)
+				o = msgp.AppendUint64(o, z.Moves[za0033].Value)
 			}
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "ps"
-			o = append(o, 0xa2, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0034 := range z.Pauses {
-				o, err = z.Pauses[za0034].MarshalMsg(o)
+			// string "tn"
+			o = append(o, 0xa2, 0x74, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
+			for za0034 := range z.Tenures {
+				o, err = z.Tenures[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0034)
+					err = msgp.WrapError(err, "Tenures", za0034)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
-			// string "us"
-			o = append(o, 0xa2, 0x75, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0035 := range z.Usage {
-				o, err = z.Usage[za0035].MarshalMsg(o)
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+			for za0035 := range z.Pauses {
+				o, err = z.Pauses[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0035)
+					err = msgp.WrapError(err, "Pauses", za0035)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
-			// string "bk"
-			o = append(o, 0xa2, 0x62, 0x6b)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
-			for za0036 := range z.Bookings {
-				o, err = z.Bookings[za0036].MarshalMsg(o)
+			// string "us"
+			o = append(o, 0xa2, 0x75, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0036 := range z.Usage {
+				o, err = z.Usage[za0036].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0036)
+					err = msgp.WrapError(err, "Usage", za0036)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "jb"
-			o = append(o, 0xa2, 0x6a, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
-			for za0037 := range z.JobBags {
-				o, err = z.JobBags[za0037].MarshalMsg(o)
+			// string "bk"
+			o = append(o, 0xa2, 0x62, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
+			for za0037 := range z.Bookings {
+				o, err = z.Bookings[za0037].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0037)
+					err = msgp.WrapError(err, "Bookings", za0037)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "bc"
-			o = append(o, 0xa2, 0x62, 0x63)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
-			for za0038 := range z.Bars {
-				// map header, size 3
-				// string "b"
-				o = append(o, 0x83, 0xa1, 0x62)
-				o = msgp.AppendString(o, z.Bars[za0038].Bag)
-				// string "s"
-				o = append(o, 0xa1, 0x73)
-				o = msgp.AppendUint64(o, z.Bars[za0038].After)
-				// string "a"
-				o = append(o, 0xa1, 0x61)
-				o = msgp.AppendUint64(o, z.Bars[za0038].Attempt)
+			// string "jb"
+			o = append(o, 0xa2, 0x6a, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
+			for za0038 := range z.JobBags {
+				o, err = z.JobBags[za0038].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "JobBags", za0038)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+			// string "bc"
+			o = append(o, 0xa2, 0x62, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
+			for za0039 := range z.Bars {
+				// map header, size 3
+				// string "b"
+				o = append(o, 0x83, 0xa1, 0x62)
+				o = msgp.AppendString(o, z.Bars[za0039].Bag)
+				// string "s"
+				o = append(o, 0xa1, 0x73)
+				o = msgp.AppendUint64(o, z.Bars[za0039].After)
+				// string "a"
+				o = append(o, 0xa1, 0x61)
+				o = msgp.AppendUint64(o, z.Bars[za0039].Attempt)
+			}
+		}
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "cu"
 			o = append(o, 0xa2, 0x63, 0x75)
 			o = msgp.AppendBytes(o, z.ClaimUsages)
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
-			for za0039 := range z.Kept {
+			for za0040 := range z.Kept {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Kept[za0039].Space)
-				o = msgp.AppendUint64(o, z.Kept[za0039].Value)
+				o = msgp.AppendUint64(o, z.Kept[za0040].Space)
+				o = msgp.AppendUint64(o, z.Kept[za0040].Value)
 			}
 		}
 	}
@@ -3049,184 +3064,218 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "rk":
+		case "cd":
 			var zb0049 uint32
 			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Moves")
+				err = msgp.WrapError(err, "Discarded")
 				return
 			}
-			if cap(z.Moves) >= int(zb0049) {
-				z.Moves = (z.Moves)[:zb0049]
+			if cap(z.Discarded) >= int(zb0049) {
+				z.Discarded = (z.Discarded)[:zb0049]
 			} else {
-				z.Moves = make([]spaceCounter, zb0049)
+				z.Discarded = make([]bagCounter, zb0049)
 			}
-			for za0032 := range z.Moves {
+			for za0032 := range z.Discarded {
 				var zb0050 uint32
 				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0032)
+					err = msgp.WrapError(err, "Discarded", za0032)
 					return
 				}
 				if zb0050 != 2 {
 					err = msgp.ArrayError{Wanted: 2, Got: zb0050}
 					return
 				}
-				z.Moves[za0032].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Discarded[za0032].Bag, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0032, "Space")
+					err = msgp.WrapError(err, "Discarded", za0032, "Bag")
 					return
 				}
-				z.Moves[za0032].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Discarded[za0032].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0032, "Value")
+					err = msgp.WrapError(err, "Discarded", za0032, "Value")
+					return
+				}
+			}
+		case "rk":
+			var zb0051 uint32
+			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moves")
+				return
+			}
+			if cap(z.Moves) >= int(zb0051) {
+				z.Moves = (z.Moves)[:zb0051]
+			} else {
+				z.Moves = make([]spaceCounter, zb0051)
+			}
+			for za0033 := range z.Moves {
+				var zb0052 uint32
+				zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0033)
+					return
+				}
+				if zb0052 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0052}
+					return
+				}
+				z.Moves[za0033].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0033, "Space")
+					return
+				}
+				z.Moves[za0033].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0033, "Value")
 					return
 				}
 			}
 		case "tn":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tenures")
 				return
 			}
-			if cap(z.Tenures) >= int(zb0051) {
-				z.Tenures = (z.Tenures)[:zb0051]
+			if cap(z.Tenures) >= int(zb0053) {
+				z.Tenures = (z.Tenures)[:zb0053]
 			} else {
-				z.Tenures = make([]command.Instant, zb0051)
+				z.Tenures = make([]command.Instant, zb0053)
 			}
-			for za0033 := range z.Tenures {
-				bts, err = z.Tenures[za0033].UnmarshalMsg(bts)
+			for za0034 := range z.Tenures {
+				bts, err = z.Tenures[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0033)
+					err = msgp.WrapError(err, "Tenures", za0034)
 					return
 				}
 			}
 		case "ps":
-			var zb0052 uint32
-			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0054 uint32
+			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0052) {
-				z.Pauses = (z.Pauses)[:zb0052]
+			if cap(z.Pauses) >= int(zb0054) {
+				z.Pauses = (z.Pauses)[:zb0054]
 			} else {
-				z.Pauses = make([]command.Pause, zb0052)
+				z.Pauses = make([]command.Pause, zb0054)
 			}
-			for za0034 := range z.Pauses {
-				bts, err = z.Pauses[za0034].UnmarshalMsg(bts)
+			for za0035 := range z.Pauses {
+				bts, err = z.Pauses[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0034)
+					err = msgp.WrapError(err, "Pauses", za0035)
 					return
 				}
 			}
 		case "us":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0053) {
-				z.Usage = (z.Usage)[:zb0053]
+			if cap(z.Usage) >= int(zb0055) {
+				z.Usage = (z.Usage)[:zb0055]
 			} else {
-				z.Usage = make([]usageRecord, zb0053)
+				z.Usage = make([]usageRecord, zb0055)
 			}
-			for za0035 := range z.Usage {
-				bts, err = z.Usage[za0035].UnmarshalMsg(bts)
+			for za0036 := range z.Usage {
+				bts, err = z.Usage[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0035)
+					err = msgp.WrapError(err, "Usage", za0036)
 					return
 				}
 			}
 		case "bk":
-			var zb0054 uint32
-			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bookings")
 				return
 			}
-			if cap(z.Bookings) >= int(zb0054) {
-				z.Bookings = (z.Bookings)[:zb0054]
+			if cap(z.Bookings) >= int(zb0056) {
+				z.Bookings = (z.Bookings)[:zb0056]
 			} else {
-				z.Bookings = make([]command.Booking, zb0054)
+				z.Bookings = make([]command.Booking, zb0056)
 			}
-			for za0036 := range z.Bookings {
-				bts, err = z.Bookings[za0036].UnmarshalMsg(bts)
+			for za0037 := range z.Bookings {
+				bts, err = z.Bookings[za0037].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0036)
+					err = msgp.WrapError(err, "Bookings", za0037)
 					return
 				}
 			}
 		case "jb":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "JobBags")
 				return
 			}
-			if cap(z.JobBags) >= int(zb0055) {
-				z.JobBags = (z.JobBags)[:zb0055]
+			if cap(z.JobBags) >= int(zb0057) {
+				z.JobBags = (z.JobBags)[:zb0057]
 			} else {
-				z.JobBags = make([]jobBagsRecord, zb0055)
+				z.JobBags = make([]jobBagsRecord, zb0057)
 			}
-			for za0037 := range z.JobBags {
-				bts, err = z.JobBags[za0037].UnmarshalMsg(bts)
+			for za0038 := range z.JobBags {
+				bts, err = z.JobBags[za0038].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0037)
+					err = msgp.WrapError(err, "JobBags", za0038)
 					return
 				}
 			}
 		case "bc":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bars")
 				return
 			}
-			if cap(z.Bars) >= int(zb0056) {
-				z.Bars = (z.Bars)[:zb0056]
+			if cap(z.Bars) >= int(zb0058) {
+				z.Bars = (z.Bars)[:zb0058]
 			} else {
-				z.Bars = make([]barRecord, zb0056)
+				z.Bars = make([]barRecord, zb0058)
 			}
-			for za0038 := range z.Bars {
-				var zb0057 uint32
-				zb0057, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0039 := range z.Bars {
+				var zb0059 uint32
+				zb0059, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0038)
+					err = msgp.WrapError(err, "Bars", za0039)
 					return
 				}
-				for zb0057 > 0 {
-					zb0057--
+				for zb0059 > 0 {
+					zb0059--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Bars", za0038)
+						err = msgp.WrapError(err, "Bars", za0039)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "b":
-						z.Bars[za0038].Bag, bts, err = msgp.ReadStringBytes(bts)
+						z.Bars[za0039].Bag, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0038, "Bag")
+							err = msgp.WrapError(err, "Bars", za0039, "Bag")
 							return
 						}
 					case "s":
-						z.Bars[za0038].After, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Bars[za0039].After, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0038, "After")
+							err = msgp.WrapError(err, "Bars", za0039, "After")
 							return
 						}
 					case "a":
-						z.Bars[za0038].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Bars[za0039].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0038, "Attempt")
+							err = msgp.WrapError(err, "Bars", za0039, "Attempt")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0038)
+							err = msgp.WrapError(err, "Bars", za0039)
 							return
 						}
 					}
@@ -3239,36 +3288,36 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "ka":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0060 uint32
+			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Kept")
 				return
 			}
-			if cap(z.Kept) >= int(zb0058) {
-				z.Kept = (z.Kept)[:zb0058]
+			if cap(z.Kept) >= int(zb0060) {
+				z.Kept = (z.Kept)[:zb0060]
 			} else {
-				z.Kept = make([]spaceCounter, zb0058)
+				z.Kept = make([]spaceCounter, zb0060)
 			}
-			for za0039 := range z.Kept {
-				var zb0059 uint32
-				zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0040 := range z.Kept {
+				var zb0061 uint32
+				zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0039)
+					err = msgp.WrapError(err, "Kept", za0040)
 					return
 				}
-				if zb0059 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0059}
+				if zb0061 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0061}
 					return
 				}
-				z.Kept[za0039].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Kept[za0040].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0039, "Space")
+					err = msgp.WrapError(err, "Kept", za0040, "Space")
 					return
 				}
-				z.Kept[za0039].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Kept[za0040].Value, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0039, "Value")
+					err = msgp.WrapError(err, "Kept", za0040, "Value")
 					return
 				}
 			}
@@ -3376,29 +3425,33 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0031 := range z.Capped {
 		s += msgp.StringPrefixSize + len(z.Capped[za0031])
 	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0032 := range z.Discarded {
+		s += 1 + msgp.StringPrefixSize + len(z.Discarded[za0032].Bag) + msgp.Uint64Size
+	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0033 := range z.Tenures {
-		s += z.Tenures[za0033].Msgsize()
+	for za0034 := range z.Tenures {
+		s += z.Tenures[za0034].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0034 := range z.Pauses {
-		s += z.Pauses[za0034].Msgsize()
+	for za0035 := range z.Pauses {
+		s += z.Pauses[za0035].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0035 := range z.Usage {
-		s += z.Usage[za0035].Msgsize()
+	for za0036 := range z.Usage {
+		s += z.Usage[za0036].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0036 := range z.Bookings {
-		s += z.Bookings[za0036].Msgsize()
+	for za0037 := range z.Bookings {
+		s += z.Bookings[za0037].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0037 := range z.JobBags {
-		s += z.JobBags[za0037].Msgsize()
+	for za0038 := range z.JobBags {
+		s += z.JobBags[za0038].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0038 := range z.Bars {
-		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0038].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	for za0039 := range z.Bars {
+		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0039].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize + (len(z.Kept) * (13 + msgp.Uint64Size + msgp.Uint64Size))
 	return

@@ -23,6 +23,9 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 	if c.Lease != nil && m.picksCapped(c.Space, pick) {
 		return command.Refuse(errCappedJobs)
 	}
+	if m.picksMember(c, pick) {
+		return command.Refuse(command.ErrTakesMember)
+	}
 	if c.Move != nil && m.Dropped(c.Move.Space) {
 		return command.SpaceDropped()
 	}

@@ -9,15 +9,12 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A member whose take is undone stays in its group. So the report of such a take waits until its slot's record changes, which
-// an undo, the taker's receipt and its next request all bring about. An undo first reports that its members have come back.
-//
-// A taker may also die, so the leader has the report sent once it has long heard nothing of it. A later undo still counts, unless the last job has appeared.
-// models/taken_members.pml checks this.
+// Version 5 let members be taken, and this file applies its logs. The report of such a take waits until its slot's record changes,
+// as an undo or the taker's next request make it, or until a ReportTaken. Those that are left are sent when version 6 begins.
 
 // noteTaker is for a take that hands its tuples to its caller.
 func (m *Machine) noteTaker(c *command.Take) {
-	if len(m.departures.groups) > 0 && (c.Name == "" && c.Client != 0 || m.isOfDrain(&c.Request)) && c.Area == wire.Waiting && m.Version() >= wire.Version5 {
+	if len(m.departures.groups) > 0 && (c.Name == "" && c.Client != 0 || m.isOfDrain(&c.Request)) && c.Area == wire.Waiting && m.Version() == wire.Version5 {
 		m.departures.taker = &c.Request
 	}
 }
@@ -47,12 +44,10 @@ func (m *Machine) sendFreedReports() {
 	m.groups.due = nil
 }
 
-// UnconfirmedTakes returns, in order, the takes whose reports wait for an undo.
-func (m *Machine) UnconfirmedTakes() (takes []command.TakeID) {
+func (m *Machine) freeAllReports() {
 	for _, taken := range m.takenInOrder() {
-		takes = append(takes, command.TakeID{Client: taken.Slot.client, Slot: taken.Slot.slot, Seq: taken.Seq})
+		m.freeReports(taken.Slot)
 	}
-	return takes
 }
 
 func (m *Machine) reportTaken(c *command.ReportTaken) {
@@ -70,11 +65,6 @@ func (m *Machine) markTake(slot slotID, seq uint64) {
 		taken.IsMarked = true
 		m.groups.taken[slot] = taken
 	}
-}
-
-// IsNeverConfirmed reports whether one of the UnconfirmedTakes has had its MarkTaken.
-func (m *Machine) IsNeverConfirmed(take command.TakeID) bool {
-	return m.groups.taken[slotID{take.Client, take.Slot}].IsMarked
 }
 
 func (m *Machine) takenInOrder() []takenRecord {

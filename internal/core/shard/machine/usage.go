@@ -37,6 +37,9 @@ func (m *Machine) reachVersion(c *command.Version) {
 	if m.ledger.version = max(m.ledger.version, c.Number); reaches5 {
 		m.noteEarlierClaims()
 	}
+	if c.Number >= wire.Version6 {
+		m.freeAllReports()
+	}
 	if reaches6 {
 		m.inheritStages()
 	}

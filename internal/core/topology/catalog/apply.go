@@ -68,6 +68,8 @@ func (s *State) apply(c *Change) (result Result) {
 		result.Space, result.Err = s.setSpace(c)
 	case SetBag:
 		result.Err = s.choose(*c.Bag)
+	case DecideCap:
+		s.decideCap(*c.Bag)
 	case ListBag:
 		result.Err = s.list(*c.Bag)
 	case Raise:

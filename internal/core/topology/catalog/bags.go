@@ -18,6 +18,8 @@ type Bag struct {
 	Width     string `msg:",omitempty"`
 	Token     uint64 `msg:",omitempty"`
 	Cap       Cap
+	// Intent is nil, or the latest if that is open or was refused. It is never changed in place.
+	Intent *Intent `msg:",omitempty"`
 }
 
 // Cap is admin.Cap as it is stored.
@@ -29,11 +31,21 @@ type Cap struct {
 }
 
 // StoredBag undoes Record.
-func StoredBag(r admin.BagRecord) Bag { return Bag{r.Space, r.Signature, r.Width, r.Token, Cap(r.Cap)} }
+func StoredBag(r admin.BagRecord) Bag {
+	bag := Bag{Space: r.Space, Signature: r.Signature, Width: r.Width, Token: r.Token, Cap: Cap(r.Cap)}
+	if r.Intent != (admin.Intent{}) {
+		bag.Intent = &Intent{Cap(r.Intent.Cap), r.Intent.Width, r.Intent.IsRefused}
+	}
+	return bag
+}
 
 // Record returns the bag as other packages know it.
 func (bag *Bag) Record() admin.BagRecord {
-	return admin.BagRecord{Space: bag.Space, Signature: bag.Signature, Width: bag.Width, Token: bag.Token, Cap: admin.Cap(bag.Cap)}
+	r := admin.BagRecord{Space: bag.Space, Signature: bag.Signature, Width: bag.Width, Token: bag.Token, Cap: admin.Cap(bag.Cap)}
+	if i := bag.Intent; i != nil {
+		r.Intent = admin.Intent{Cap: admin.Cap(i.Cap), Width: i.Width, IsRefused: i.IsRefused}
+	}
+	return r
 }
 
 // Check refuses a record that could never be stored.
@@ -41,7 +53,7 @@ func (bag *Bag) Check() *errcode.Error {
 	switch {
 	case len(bag.Signature) > limits.WideSignatureBytes:
 		return errcode.New(errcode.TooLarge, "a bag whose first field is so long always stays on one shard, and keeps all its tuples")
-	case bag.Width == "" && bag.Cap.Serial != 0:
+	case bag.Width == "" && (bag.Cap.Serial != 0 || bag.Intent != nil):
 	case bag.Width == "" && bag.Token == 0:
 		return errcode.New(errcode.Invalid, "give the bag a width, or a number of tuples to keep")
 	case bag.Token == 0 && !slices.Contains([]string{admin.Auto, admin.Ordered, admin.Wide}, bag.Width):
@@ -66,19 +78,29 @@ func (s *State) Begin(clusterVersion uint32) {
 	s.Spaces[0].adoptDefaults(clusterVersion)
 }
 
-// choose records the owner's choices. A listed bag keeps its place among the listings.
+// choose records the owner's choices, which replace an open intent as far as they go. A listed bag keeps its place among the listings.
 func (s *State) choose(choice Bag) *errcode.Error {
 	i, err := s.recordOf(choice)
 	if err != nil {
 		return err
 	}
 	bag := &s.Bags[i]
-	bag.Width = cmp.Or(choice.Width, bag.Width)
+	open := bag.openIntent()
 	if choice.Cap.Serial != 0 {
 		// The version outgrows the serials that a recovery has lost.
-		choice.Cap.Serial = max(choice.Cap.Serial, bag.Cap.Serial+1, s.Version)
-		bag.Cap = choice.Cap
+		choice.Cap.Serial = max(choice.Cap.Serial, bag.Cap.Serial+1, open.Cap.Serial+1, s.Version)
+		choice.Width = cmp.Or(choice.Width, open.Width)
 	}
+	switch {
+	case choice.Cap.Keep > 0 && s.ClusterVersion >= wire.Version6:
+		bag.Intent = &Intent{Cap: choice.Cap, Width: choice.Width}
+		return nil
+	case choice.Cap.Serial != 0:
+		bag.Cap, bag.Intent = choice.Cap, nil
+	case open.Width != "":
+		bag.Intent = &Intent{Cap: open.Cap}
+	}
+	bag.Width = cmp.Or(choice.Width, bag.Width)
 	return nil
 }
 
@@ -96,7 +118,7 @@ func (s *State) list(listing Bag) *errcode.Error {
 	}
 	i, err := s.recordOf(listing)
 	if err == nil {
-		listing.Width, listing.Cap = known.Width, known.Cap
+		listing.Width, listing.Cap, listing.Intent = known.Width, known.Cap, known.Intent
 		s.Bags = append(slices.Delete(s.Bags, i, i+1), listing)
 	}
 	return err
@@ -150,10 +172,13 @@ func (s *State) Relist(bag Bag, random func() uint64) {
 	s.Bags = append(slices.DeleteFunc(slices.Clone(s.Bags), bag.Is), bag)
 }
 
-// passOnBags forgets a space's listings. Its owner's choices go to its heir, unless that is zero.
+// passOnBags forgets a space's listings. Its widths go to its heir, unless that is zero. Before version 6, so do its caps.
 func (s *State) passOnBags(space, heir uint64) {
 	var kept []Bag
 	for _, bag := range s.Bags {
+		if bag.Space == space && s.ClusterVersion >= wire.Version6 {
+			bag.Cap = Cap{}
+		}
 		switch {
 		case bag.Space != space:
 			kept = append(kept, bag)

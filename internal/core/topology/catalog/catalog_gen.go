@@ -10,8 +10,8 @@ import (
 func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Width == "" {
 		zb0001Len--
@@ -20,6 +20,10 @@ func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Intent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -48,6 +52,49 @@ func (z *Bag) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Cap")
 			return
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Intent"
+			o = append(o, 0xa6, 0x49, 0x6e, 0x74, 0x65, 0x6e, 0x74)
+			if z.Intent == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0002Len := uint32(3)
+				var zb0002Mask uint8 /* 3 bits */
+				_ = zb0002Mask
+				if z.Intent.Width == "" {
+					zb0002Len--
+					zb0002Mask |= 0x2
+				}
+				if z.Intent.IsRefused == false {
+					zb0002Len--
+					zb0002Mask |= 0x4
+				}
+				// variable map header, size zb0002Len
+				o = append(o, 0x80|uint8(zb0002Len))
+
+				// skip if no fields are to be emitted
+				if zb0002Len != 0 {
+					// string "Cap"
+					o = append(o, 0xa3, 0x43, 0x61, 0x70)
+					o, err = z.Intent.Cap.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Intent", "Cap")
+						return
+					}
+					if (zb0002Mask & 0x2) == 0 { // if not omitted
+						// string "Width"
+						o = append(o, 0xa5, 0x57, 0x69, 0x64, 0x74, 0x68)
+						o = msgp.AppendString(o, z.Intent.Width)
+					}
+					if (zb0002Mask & 0x4) == 0 { // if not omitted
+						// string "IsRefused"
+						o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64)
+						o = msgp.AppendBool(o, z.Intent.IsRefused)
+					}
+				}
+			}
 		}
 	}
 	return
@@ -101,6 +148,58 @@ func (z *Bag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cap")
 				return
 			}
+		case "Intent":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Intent = nil
+			} else {
+				if z.Intent == nil {
+					z.Intent = new(Intent)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Intent")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Intent")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Cap":
+						bts, err = z.Intent.Cap.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Intent", "Cap")
+							return
+						}
+					case "Width":
+						z.Intent.Width, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Intent", "Width")
+							return
+						}
+					case "IsRefused":
+						z.Intent.IsRefused, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Intent", "IsRefused")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Intent")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -115,7 +214,12 @@ func (z *Bag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bag) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Signature) + 6 + msgp.StringPrefixSize + len(z.Width) + 6 + msgp.Uint64Size + 4 + z.Cap.Msgsize()
+	s = 1 + 6 + msgp.Uint64Size + 10 + msgp.BytesPrefixSize + len(z.Signature) + 6 + msgp.StringPrefixSize + len(z.Width) + 6 + msgp.Uint64Size + 4 + z.Cap.Msgsize() + 7
+	if z.Intent == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 4 + z.Intent.Cap.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Intent.Width) + 10 + msgp.BoolSize
+	}
 	return
 }
 
@@ -235,8 +339,8 @@ func (z *Cap) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -294,9 +398,13 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.ClusterVersion == 0 {
+	if z.Seen == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -444,6 +552,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.Pattern)
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "seen"
+			o = append(o, 0xa4, 0x73, 0x65, 0x65, 0x6e)
+			o = msgp.AppendUint64(o, z.Seen)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
@@ -768,6 +881,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Pattern")
 				return
 			}
+		case "seen":
+			z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen")
+				return
+			}
 		case "version":
 			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -834,7 +953,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += msgp.IntSize
 	}
-	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 8 + msgp.Uint32Size
+	s += 8 + msgp.StringPrefixSize + len(z.Pattern) + 5 + msgp.Uint64Size + 8 + msgp.Uint32Size
 	return
 }
 
@@ -1219,6 +1338,101 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Leaving) * (msgp.Uint64Size)) + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Settled.Replicas) * (9 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Width == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.IsRefused == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Cap"
+		o = append(o, 0xa3, 0x43, 0x61, 0x70)
+		o, err = z.Cap.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cap")
+			return
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Width"
+			o = append(o, 0xa5, 0x57, 0x69, 0x64, 0x74, 0x68)
+			o = msgp.AppendString(o, z.Width)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "IsRefused"
+			o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.IsRefused)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Cap":
+			bts, err = z.Cap.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cap")
+				return
+			}
+		case "Width":
+			z.Width, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Width")
+				return
+			}
+		case "IsRefused":
+			z.IsRefused, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRefused")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Intent) Msgsize() (s int) {
+	s = 1 + 4 + z.Cap.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Width) + 10 + msgp.BoolSize
 	return
 }
 

@@ -37,6 +37,8 @@ const (
 	// Pause and Unpause change the Paused of the space named Space.Name by Pattern. They need version 4.
 	Pause
 	Unpause
+	// DecideCap ends the open intent of Bag that has the serial of Bag.Intent, as that IsRefused or not. It needs version 6.
+	DecideCap
 )
 
 // Change is one command to the catalog.
@@ -60,6 +62,8 @@ type Change struct {
 	MaxBytes *int64 `msg:"max_bytes,omitempty"`
 	Share    *int   `msg:"share,omitempty"`
 	Pattern  string `msg:"pattern,omitempty"`
+	// Seen is the admin.Version of a choice. Only the catalog's leader reads it. It needs version 6.
+	Seen uint64 `msg:"seen,omitempty"`
 
 	ClusterVersion uint32 `msg:"version,omitempty"`
 }

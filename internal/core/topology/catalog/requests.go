@@ -19,13 +19,20 @@ func (c *Change) GoesByName() bool {
 		c.Kind == Unpause || c.Kind == PutSetting || c.Kind == DeleteSetting || c.Kind == SetBag
 }
 
+// HasApplied reports whether an earlier copy of c has had its turn, so that another changes nothing.
+func (s *State) HasApplied(c *Change) bool { return c.Request != 0 && s.requestIndex(c) >= 0 }
+
+func (s *State) requestIndex(c *Change) int {
+	return slices.IndexFunc(s.Requests, func(earlier uint64) bool { return earlier&^refusedBit == c.Request&^refusedBit })
+}
+
 // applyOnce applies c, unless its request has been applied before. It may append to Requests.
 func (s *State) applyOnce(c *Change) Result {
 	if c.Request == 0 || !c.GoesByName() {
 		return s.apply(c)
 	}
 	record := c.Request &^ refusedBit
-	if i := slices.IndexFunc(s.Requests, func(earlier uint64) bool { return earlier&^refusedBit == record }); i >= 0 {
+	if i := s.requestIndex(c); i >= 0 {
 		return s.answerAgain(c, s.Requests[i]&refusedBit != 0)
 	}
 	result := s.apply(c)

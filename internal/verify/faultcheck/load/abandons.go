@@ -31,8 +31,8 @@ type departure struct {
 	carriesOn bool
 	// open, if set, is that client, which is closed after the round.
 	open *shardline.Client
-	// unanswered counts its takes over HTTP that got no reply. Only an ID would recover the tuple of each.
-	unanswered int
+	// unanswered are the IDs of its takes over HTTP whose outcomes are unknown.
+	unanswered []string
 }
 
 // A leaver gives up takes through one interface.
@@ -132,7 +132,12 @@ func (a *abandonment) recover(d departure) {
 		}
 	}
 	c.drain(pattern, func(t shardline.Tuple, s span) { a.receive(t.Int(3), s) })
-	if len(a.left) > d.unanswered {
+	for _, id := range d.unanswered {
+		if len(a.left) > 0 {
+			a.repeatHTTP(id)
+		}
+	}
+	if len(a.left) > 0 {
 		a.Violate(verdict.Durable, "%s: nobody has received the tuples %v, and they are not in the space; the caller got %+v", a.name, a.left, d)
 	}
 }

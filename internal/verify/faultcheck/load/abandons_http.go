@@ -10,9 +10,6 @@ import (
 	"github.com/shardline/shardline"
 )
 
-// errNoReply is why a request over HTTP has an unknown outcome, if no node has said so.
-var errNoReply = errors.New("no reply")
-
 // leaveHTTP lets takes time out, or hangs up on them. It shuts only its sending side, which a node
 // cannot tell from a caller that has gone. So it still learns whether the node had sent it a tuple.
 func (a *abandonment) leaveHTTP() (d departure) {
@@ -21,12 +18,13 @@ func (a *abandonment) leaveHTTP() (d departure) {
 		// A connection that has been shut must not be used again.
 		door := httpDoor{a.run.newHTTPNodes(c.number, a.run.Addrs), c.space}
 		var f found
+		id := newHTTPID()
 		_, err := c.try(time.Minute, "in", pattern, func(ctx context.Context) (any, error) {
 			maxWait := briefly() / 8
 			if !oneIn(4) {
 				ctx, maxWait = hangingUpAfter(ctx, maxWait), firstTry
 			}
-			reply, err := door.post(context.WithoutCancel(ctx), rand.IntN(len(door.addrs)), maxWait, "in", object{"pattern": fields(pattern)})
+			reply, err := door.post(context.WithoutCancel(ctx), rand.IntN(len(door.addrs)), maxWait, "in", object{"pattern": fields(pattern), "id": id})
 			return f.waited(shardline.Tuple(reply.Tuple), err)
 		})
 		door.client.CloseIdleConnections()
@@ -34,11 +32,28 @@ func (a *abandonment) leaveHTTP() (d departure) {
 			d.received = append(d.received, f.Int(3))
 		}
 		d.note(nil, err)
-		if errors.Is(err, errNoReply) {
-			d.unanswered++
+		if unknown(err) {
+			d.unanswered = append(d.unanswered, id)
 		}
 	}
 	return d
+}
+
+// repeatHTTP fetches what a take without an answer has won. No match is left by now, so a time-out says that it won nothing.
+func (a *abandonment) repeatHTTP(id string) {
+	c, pattern := pick(a.clients).overHTTP(), a.pattern()
+	door := c.door.(httpDoor)
+	var f found
+	s := c.insist("in id="+id, pattern, func(ctx context.Context) (any, error) {
+		reply, err := door.post(context.WithoutCancel(ctx), rand.IntN(len(door.addrs)), firstTry, "in", object{"pattern": fields(pattern), "id": id})
+		if errors.Is(err, shardline.ErrTimeout) {
+			err = nil
+		}
+		return f.waited(shardline.Tuple(reply.Tuple), err)
+	})
+	if f.Tuple != nil {
+		a.receive(f.Int(3), s)
+	}
 }
 
 // hangingUpAfter has a request shut its connection's sending side some time after it is written.

@@ -27,7 +27,7 @@ const (
 
 // httpDoor is the careful client that docs/reference/http.md describes. It gives a write an ID and
 // repeats it on one node after another until it has an answer. But an unnamed write with
-// a deadline is sent once, as it is, so that "timeout" and hang-ups are checked too.
+// a deadline is sent once, and with an ID only if it is a take, so that "timeout" and hang-ups are checked too.
 type httpDoor struct {
 	*httpNodes
 	space string
@@ -50,14 +50,18 @@ func (r *Run) newHTTPNodes(number int, addrs []string) *httpNodes {
 	return &httpNodes{run: r, client: http.Client{Transport: transport}, addrs: addrs}
 }
 
+func newHTTPID() string { return fmt.Sprintf("http-%016x", rand.Uint64()) }
+
 func (d httpDoor) call(ctx context.Context, op, id string, body object) (httpReply, error) {
 	node := int(d.lastGood.Load())
 	_, hasDeadline := ctx.Deadline()
 	if writes := !slices.Contains([]string{"rd", "rdp", "count", "renew", "top", "wait", "held"}, op); writes && id == "" {
-		if hasDeadline {
+		if id = newHTTPID(); hasDeadline {
+			if op == "in" || op == "inp" {
+				body["id"] = id
+			}
 			return d.post(ctx, node, firstTry, op, body)
 		}
-		id = fmt.Sprintf("http-%016x", rand.Uint64())
 	}
 	if id != "" {
 		body["id"] = id
@@ -95,7 +99,7 @@ func (d httpDoor) post(ctx context.Context, node int, maxWait time.Duration, op 
 	}
 	status, text, err := d.exchange(ctx, d.addrs[node], op, text)
 	if err != nil {
-		return reply, fmt.Errorf("%w: %w: %s", shardline.ErrOutcomeUnknown, errNoReply, err.Error())
+		return reply, fmt.Errorf("%w: no reply: %s", shardline.ErrOutcomeUnknown, err.Error())
 	}
 	if err := json.Unmarshal(text, &reply); err != nil || (reply.Error == nil) != (status == http.StatusOK) {
 		return reply, errors.Join(fmt.Errorf("%s answered %d %.200s", d.addrs[node], status, text), err)

@@ -2,8 +2,11 @@ package planted
 
 var httpapiBugs = []Bug{
 	{
-		Name:   "http-ignores-ids",
-		edits:  []edit{{"internal/server/httpapi/requests.go", `if r.Name == "" {`, `if r.Name = ""; false {`}},
+		Name: "http-ignores-ids",
+		edits: []edit{
+			{"internal/server/httpapi/requests.go", `"math"`, `"math"; "time"`},
+			{"internal/server/httpapi/requests.go", "} else if !jsontext", "} else if r.Name += time.Now().String(); !jsontext"},
+		},
 		faults: "drop-replies", flags: []string{"--workloads=bags,histories,wake"}, breaks: repeated,
 	},
 }

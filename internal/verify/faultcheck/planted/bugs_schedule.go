@@ -78,9 +78,9 @@ var scheduleBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
 	},
 	{
-		Name:  "slow-taker-loses-its-group",
-		edits: []edit{{gatewayDir + "taken_members.go", "&command.KeepTaken{Take: take}", "&command.ReportTaken{Take: take}"}},
-		test:  goTest{"./internal/verify/sim", "TestHowLongATakenMemberHoldsItsGroup", "without a slow taker"},
+		Name:  "members-can-be-taken",
+		edits: []edit{{machineDir + "members.go", "if !isPlain || ", "if true || !isPlain || "}},
+		test:  goTest{"./internal/verify/sim", "TestNoTakeGetsAMember", "a member was taken"},
 	},
 	{
 		Name:  "polling-worker-wants-no-job",

@@ -14,11 +14,6 @@ var undoBugs = []Bug{
 		faults: "delay", flags: abandonsOnly, breaks: []verdict.Promise{verdict.Durable, verdict.Live},
 	},
 	{
-		Name:   "http-keeps-what-nobody-got",
-		edits:  []edit{{"internal/server/httpapi/delivery.go", "err := d.Undo(ctx, 0)", "err := d.Undo(ctx, 1)"}},
-		faults: "slow-disk", flags: abandonsOnly, breaks: []verdict.Promise{verdict.Durable},
-	},
-	{
 		Name:   "command-keeps-what-it-could-not-print",
 		edits:  []edit{{"internal/tools/cli/take.go", "return taken.Undo(ctx, kept)", "return nil"}},
 		faults: "delay", flags: abandonsOnly, breaks: []verdict.Promise{verdict.Durable},

@@ -5,11 +5,12 @@ from __future__ import annotations
 from typing import Literal, NamedTuple, SupportsIndex
 
 from .._transport import wire
-from .._transport.call import Call
+from .._transport.call import Call, Steps
 from .._transport.wire import Message
 from ..errors import Invalid
 from .fields import encode_pattern
 from .operations import Fields, new_call
+from .versions import set_with_version
 
 Width = Literal["auto", "ordered", "wide"]
 Keep = int | Literal["all"]
@@ -26,6 +27,8 @@ class BagInfo(NamedTuple):
     keep: int | None = None
     field: int | None = None
     lowest: bool = False
+    pending_keep: int | None = None
+    """The keep of a cap that has been asked for, and waits for some shard."""
 
 
 def show(space: str, pattern: Fields) -> Call[BagInfo]:
@@ -41,7 +44,8 @@ def choose(
     field: int | None,
     lowest: bool,
     confirm: bool,
-) -> Call[BagInfo]:
+    timeout: float | None,
+) -> Steps[BagInfo]:
     import json
 
     if not isinstance(width, str | None):
@@ -51,9 +55,13 @@ def choose(
         settings["keep"] = _KEEP_ALL if keep == "all" else _from_one("keep", keep)
     if field is not None:
         settings["field"] = _from_one("field", field)
-    body = json.dumps(settings).encode()
-    request: Message = {"op": wire.SET_BAG, "pattern": encode_pattern(pattern), "body": body}
-    return new_call(space, request, _info)
+    request: Message = {"op": wire.SET_BAG, "pattern": encode_pattern(pattern)}
+
+    def setting(version: str | None) -> Call[BagInfo]:
+        body = json.dumps(settings | {"version": version}).encode()
+        return new_call(space, request | {"body": body}, _info)
+
+    return set_with_version(space, setting, timeout)
 
 
 def _from_one(name: str, value: object) -> int:
@@ -66,4 +74,5 @@ def _info(reply: Message) -> BagInfo:
     import json
 
     found = {"draining": [], **json.loads(reply["body"])}
+    found["pending_keep"] = found.get("pending", {}).get("keep")
     return BagInfo(**{name: found[name] for name in BagInfo._fields if name in found})

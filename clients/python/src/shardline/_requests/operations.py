@@ -399,6 +399,7 @@ def move(
 def cancel(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     """Remove the delayed matches first, so that none escapes by falling due, and then the rest."""
     request = {"op": wire.INP, "pattern": encode_pattern(pattern), "max": wire.MAX_BATCH_TUPLES}
+    request["discard"] = True
     batches = _Batches(space)
     with Progress("tuples were removed") as removed:
         with suppress(VersionMismatch):  # such a cluster has no delays

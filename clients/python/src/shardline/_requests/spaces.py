@@ -6,10 +6,11 @@ from binascii import b2a_base64
 from operator import index
 from typing import Any, NamedTuple
 
-from .._transport.call import Call
+from .._transport.call import Call, Steps
 from ..errors import Invalid
 from .fields import encode_pattern
 from .operations import Fields, admin
+from .versions import set_with_version
 
 
 class SpaceInfo(NamedTuple):
@@ -21,13 +22,17 @@ class SpaceInfo(NamedTuple):
     at_least: bool
 
 
-def choose(name: str, max_bytes: int | None, share: int | None) -> Call[SpaceInfo]:
+def choose(
+    name: str, max_bytes: int | None, share: int | None, timeout: float | None
+) -> Steps[SpaceInfo]:
     body: dict[str, object] = {"name": name}
     for key, value in ("max_bytes", max_bytes), ("share", share):
         if value is not None:
             body[key] = _whole(key, value)
-    change = admin("space.set", body)
-    return Call(change.request, lambda reply: _info(change.parse(reply)))
+    space = yield from set_with_version(
+        name, lambda version: admin("space.set", body | {"version": version}), timeout
+    )
+    return _info(space)
 
 
 def usage() -> Call[dict[str, SpaceInfo]]:
@@ -38,10 +43,14 @@ def usage() -> Call[dict[str, SpaceInfo]]:
     )
 
 
-def change_pause(command: str, name: str, pattern: Fields) -> Call[list[str]]:
-    encoded = b2a_base64(encode_pattern(pattern), newline=False).decode()
-    change = admin(f"bag.{command}", {"name": name, "pattern": encoded})
-    return Call(change.request, lambda reply: list(change.parse(reply).get("paused", ())))
+def change_pause(
+    command: str, name: str, pattern: Fields, timeout: float | None
+) -> Steps[list[str]]:
+    body = {"name": name, "pattern": b2a_base64(encode_pattern(pattern), newline=False).decode()}
+    space = yield from set_with_version(
+        name, lambda version: admin(f"bag.{command}", body | {"version": version}), timeout
+    )
+    return list(space.get("paused", ()))
 
 
 def _whole(key: str, value: Any) -> int:

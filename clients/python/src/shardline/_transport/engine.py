@@ -36,9 +36,6 @@ _CONFIRM_SECONDS = 1.0
 _ASK_IF_DONE_AFTER = 0.05
 _STAY_AT_LEAST = 1.0
 _UNDO_AGAIN_AFTER = 0.5
-# A take that was collected this long ago has reached its caller, whatever still refers to it.
-_SURELY_DELIVERED_AFTER = 3.0
-_LOOK_IF_DELIVERED_AFTER = 0.01
 # Nothing wakes the engine when a caller lets go of a won take's slot.
 _LOOK_FOR_SLOTS_AFTER = 0.01
 # An out passes over no more full shards than this, since all may be full.
@@ -93,9 +90,6 @@ class Engine:
         self._slots: dict[int, Call[Any]] = {}
         self._free_slots: list[int] = []
         self._won = _undo.WonTakes()
-        self._awaits_deliveries = False
-        # This has the members that have reached their callers, by the number of their confirmation.
-        self._confirm_at: dict[int, float] = {}
         # The space of each slot's last answer, if that is large and its shard still keeps it.
         self._large_answers: dict[int, int] = {}
         self._seq = 0
@@ -135,12 +129,6 @@ class Engine:
             self._put_back(call, call.reply)
         else:
             call.settle()
-
-    def announce_delivery(self, take: Message) -> None:
-        """Have a take's group wait only a moment longer. The take can still be undone."""
-        if self.stream is not None:
-            notice = {"op": wire.PING, "slot": take["slot"], "seq": take["seq"]}
-            self.stream.send(notice, wire.frame(notice))
 
     def release(self, claim: wire.ClaimID, on_settled: Callable[[], object]) -> None:
         """Hand back a claim, unless it has ended or a request is about to end it."""
@@ -183,9 +171,6 @@ class Engine:
         for take in self._won.takes():
             if take.reply is not None and take.win_prize():
                 self._put_back(take, take.reply)
-            elif confirmation := self._won.confirmations.get(take.request["slot"]):
-                self._won.remove(take)
-                self._confirm(confirmation)
         for claim in self.holdings.releasable() - ending:
             self.holdings.release(claim, self.holdings.claims[claim])
         self._acknowledge_large_answers()
@@ -194,7 +179,7 @@ class Engine:
         """Give their slots one more request. Otherwise the shards keep the tuples for a day."""
         if self.stream is None:
             return
-        self._won.move_unused(self._free_slots, self._confirm)
+        self._won.move_unused(self._free_slots)
         for slot in self._large_answers.keys() & set(self._free_slots):
             self._free_slots.remove(slot)
             self._free_slots.append(slot)  # The next request takes the last.
@@ -249,9 +234,6 @@ class Engine:
         for call in self._slots.values():
             call.resent = True
             self._send(call)
-        for take in self._won.takes():
-            if take.prize and take.request["slot"] in self._won.confirmations:
-                self._send(take)  # The repeat has the new node keep the take's group waiting.
         self._send_unsent()
 
     def allow_moves(self) -> None:
@@ -362,7 +344,7 @@ class Engine:
     def _send_unsent(self) -> None:
         if self.is_paused:
             return
-        self._won.move_unused(self._free_slots, self._confirm)
+        self._won.move_unused(self._free_slots)
         while self.stream is not None and (call := self._queue.pop(self._slots_in_use)):
             request = call.request
             if request["op"] == wire.PING and call.space is not None:
@@ -495,7 +477,7 @@ class Engine:
         del self._calls[call]
         self._queue.remove(call)
         if isinstance(outcome, dict) and "tuples" in outcome:
-            self._keep_slot_of_take(call, outcome)
+            self._keep_slot_of_take(call)
         self._free_slot(call)
         if call.companion is not None and not call.companion.ended:
             self._cancel(call.companion)
@@ -530,46 +512,11 @@ class Engine:
 
     # Takes whose tuples will not reach their callers.
 
-    def _keep_slot_of_take(self, call: Call[Any], reply: Message) -> None:
+    def _keep_slot_of_take(self, call: Call[Any]) -> None:
         if _undo.returns_tuples(call):
             call.sent, call.prize = False, [True]
             del self._slots[call.request["slot"]]
             self._won.add(call)
-        if "notes" not in reply or not _undo.holds_group_back(call.request, reply):
-            return
-        confirmation = _undo.undo_of(call.request) | {"kept": reply["count"]}
-        if call.discards:
-            call.sent = False
-            self._confirm(confirmation)
-        else:
-            self._won.confirmations[confirmation["slot"]] = confirmation
-            self._await_deliveries()
-
-    def _await_deliveries(self) -> None:
-        """Keep the engine awake, since each tick confirms the takes that nothing refers to."""
-        if self._won.confirmations and not self._awaits_deliveries:
-            self._awaits_deliveries = True
-            thousands = len(self._won) // 1000
-            self.clock.after(_LOOK_IF_DELIVERED_AFTER * (1 + thousands), self._confirm_delivered)
-
-    def _confirm_delivered(self) -> None:
-        before, self._confirm_at = self._confirm_at, {}
-        for take in self._won.takes():
-            confirmation = self._won.confirmations.get(take.request["slot"])
-            if confirmation is None or take.prize:
-                continue
-            due = before.get(confirmation["seq"], self.clock.now + _SURELY_DELIVERED_AFTER)
-            if self.clock.now < due:
-                self._confirm_at[confirmation["seq"]] = due
-            elif self._won.remove(take):
-                self._confirm(confirmation)
-        self._awaits_deliveries = False
-        self._await_deliveries()
-
-    def _confirm(self, confirmation: Message) -> None:
-        undo = Call(confirmation, ignore)
-        undo.notify = ignore
-        self._send_in_slot(undo)
 
     def _send_in_slot(self, undo: Call[None]) -> None:
         undo.sent = True

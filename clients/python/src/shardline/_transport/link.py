@@ -33,7 +33,6 @@ from .fork import no_fork
 from .gate import Gate
 from .holdings import Fate
 from .stream import Stream
-from .undo import has_members
 
 _READ_BYTES = 1 << 16
 _WRITE_BYTES = 1 << 18
@@ -42,8 +41,6 @@ _REFUSALS_TOLERATED = 5
 
 _ANSWER_LASTS = 5.0
 _LOG_OUTAGE_AFTER = 5.0
-# A caller waits for a write, never for the network, so only a stuck thread takes this long.
-_ANNOUNCE_SECONDS = 1.0
 # A close ends by itself, unless its thread waits for a lock of the caller's, as in `logging`.
 _JOIN_SECONDS = 2 * SETTLE_SECONDS
 # Little more than this waits in the kernel, so a write that succeeds shows that the link works.
@@ -146,20 +143,6 @@ class Link:
             self._gate.pass_through(call)
         self._post(partial(self._engine.submit, call))
 
-    def collect(self, call: Call[T]) -> T:
-        """Return a call's result, once the node has been told that members are being delivered.
-
-        The caller may keep the link's thread from running again, so the confirmation can be late.
-        That cannot go first, since an interrupt on the way out must still undo the take.
-        """
-        result = call.collect()
-        if has_members(call):
-            written = threading.Lock()
-            written.acquire()
-            self._post(partial(self._announce_delivery, call.request, written.release))
-            written.acquire(timeout=_ANNOUNCE_SECONDS)
-        return result
-
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
         self._post(partial(self._engine.abandon, call, on_settled))
 
@@ -255,11 +238,6 @@ class Link:
             elif event != select.POLLOUT:
                 self._receive()
         self._drain()
-
-    def _announce_delivery(self, take: wire.Message, on_written: Callable[[], object]) -> None:
-        self._engine.announce_delivery(take)
-        self._flush()
-        on_written()
 
     def _flush(self) -> None:
         stream, sock = self._engine.stream, self._socket

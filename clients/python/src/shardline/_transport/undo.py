@@ -11,7 +11,6 @@ import struct
 import weakref
 import zlib
 from collections import deque
-from collections.abc import Callable
 from typing import Any
 
 from . import wire
@@ -32,20 +31,6 @@ def needs_receipt(request: Message, reply: Message) -> bool:
     if request["op"] not in (wire.IN, wire.INP, wire.UPDATE) or "name" in request:
         return False
     return len(reply.get("tuples", b"")) >= _LARGE_ANSWER_BYTES
-
-
-def holds_group_back(request: Message, reply: Message) -> bool:
-    """Whether a group waits until this take is confirmed or undone."""
-    if request["op"] not in (wire.IN, wire.INP) or "name" in request:
-        return False
-    if request.get("area") and "or_waiting" not in request:
-        return False
-    return any("g" in note for note in reply.get("notes", ()))
-
-
-def has_members(call: Call[Any]) -> bool:
-    reply = call.reply
-    return reply is not None and "notes" in reply and holds_group_back(call.request, reply)
 
 
 def undo_of(take: Message) -> Message:
@@ -73,8 +58,6 @@ class WonTakes:
 
     def __init__(self) -> None:
         self._slots: dict[weakref.ref[Call[Any]], int] = {}
-        # A take of a group's members is followed by an undo that keeps them all.
-        self.confirmations: dict[int, Message] = {}
         # Any thread appends to this.
         self._dropped: deque[weakref.ref[Call[Any]]] = deque()
 
@@ -86,17 +69,11 @@ class WonTakes:
 
     def remove(self, take: Call[Any]) -> bool:
         """Return whether the take was here. Its slot is then the caller's."""
-        if (slot := self._slots.pop(weakref.ref(take), None)) is not None:
-            self.confirmations.pop(slot, None)
-        return slot is not None
+        return self._slots.pop(weakref.ref(take), None) is not None
 
     def takes(self) -> list[Call[Any]]:
         return [take for ref in self._slots if (take := ref()) is not None]
 
-    def move_unused(self, free_slots: list[int], confirm: Callable[[Message], None]) -> None:
+    def move_unused(self, free_slots: list[int]) -> None:
         while self._dropped:
-            slot = self._slots.pop(self._dropped.popleft())
-            if slot in self.confirmations:
-                confirm(self.confirmations.pop(slot))
-            else:
-                free_slots.append(slot)
+            free_slots.append(self._slots.pop(self._dropped.popleft()))

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// meetsMember reports whether a take was refused because a match is a member of a group.
+func meetsMember(e *Ev) bool {
+	return (e.Q.Op == "in" || e.Q.Op == "inp") && e.A.Code == "invalid" && strings.Contains(e.A.Msg, "member of a group")
+}
+
+// takeOrFinish is an inp that claims and finishes the matches instead if some are members. It returns the request that got them.
+func (w *Work) takeOrFinish(take Req) *Ev {
+	for {
+		e := w.brisk(take)
+		if !meetsMember(e) {
+			return e
+		}
+		// Another caller may get the members first, so the claim must not wait for ever.
+		claim := Req{Op: "claim", Space: take.Space, Pat: take.Pat, Max: 1000, Lease: longLease, Ref: take.Ref, ID: fmt.Sprint("members", w.serial.Add(1))}
+		for again := true; again; again = e.A.Code != "timeout" && undecided(e.A.Code) && w.ctx.Err() == nil {
+			ctx, cancel := context.WithTimeout(w.ctx, 2*time.Second)
+			e = w.until(ctx, w.roamer(), claim)
+			cancel()
+		}
+		if e.ok() {
+			if end := w.sure(Req{Op: "finish", Space: take.Space, Claims: e.A.Claims}); !end.ok() {
+				return end
+			}
+		}
+		if e.A.Code != "timeout" || w.ctx.Err() != nil {
+			return e
+		}
+	}
+}
