@@ -32,11 +32,12 @@ def test_each_try_has_its_own_output_time_and_memory(either_api):
     flaky = space.history("job", "flaky")
     assert [(each.number, each.ending, each.output) for each in flaky] == [
         (1, "failed", "flaky 0\n"),
+        (2, "released", "flaky 1\n"),  # Its process had just failed.
         (2, "failed", "flaky 1\n"),
         (3, "finished", "flaky 2\n"),
     ]
     assert "no conformer" in flaky[0].error
-    assert flaky[1].error == "the job's process was killed by SIGKILL"
+    assert flaky[1].error == flaky[2].error == "the job's process was killed by SIGKILL"
     heavy, light, *_ = everything = space.history("job", str)
     assert (heavy.tuple, heavy.host) == (("job", "heavy"), socket.gethostname())
     assert began < heavy.started < light.started
