@@ -45,7 +45,7 @@ func TestProgramsShareTheCores(t *testing.T) {
 }
 
 func TestScratchFoldersAreRemoved(t *testing.T) {
-	const fill = `[ -z "$(ls -A "$SHARDLINE_SCRATCH")" ] && mkdir "$SHARDLINE_SCRATCH/a" && touch "$SHARDLINE_SCRATCH/a/b" && chmod 0 "$SHARDLINE_SCRATCH/a" && touch filled; `
+	const fill = `set -eu; here=$PWD; cd "$SHARDLINE_SCRATCH"; [ -z "$(ls -A)" ]; mkdir a; touch a/b; chmod 0 a; touch "$here/filled"; `
 	start := func(s *shell, args ...string) (worker *process, isClean func() bool) {
 		s.add("a")
 		folder := s.mkdir("tmp", 0o700)
