@@ -5,14 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/outlook"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A job is overdue once it has been claimed for overdueFactor times as long as 95% of the recent jobs
 // were, if enoughLengths of those are known. leastOverdueMillis is longer than an election, and than a job can stay unstarted.
 const overdueFactor, enoughLengths, leastOverdueMillis = 4, 5, 3000
+
+// checkedWorkers is the most workers of a bag that a listing looks for, to see whether they are still connected.
+const checkedWorkers = 64
 
 // surveyTimeout is how long a list of bags waits for other gateways.
 const surveyTimeout = 300 * time.Millisecond
@@ -43,7 +48,8 @@ func (all activities) summarize(bag *admin.Bag) (overdue []command.HeldJob) {
 		return nil
 	}
 	slices.Sort(sum.Clients)
-	bag.Workers, bag.AtLeast = uint64(len(slices.Compact(sum.Clients)))+sum.Detached, sum.Partial
+	sum.Clients = slices.Compact(sum.Clients)
+	bag.Workers, bag.AtLeast = uint64(len(sum.Clients))+sum.Detached, sum.Partial
 	finished := sum.Lengths.From(0)
 	if finished > 0 {
 		bag.MedianMillis, bag.P95Millis = max(sum.Lengths.Percentile(50), 1), max(sum.Lengths.Percentile(95), 1)
@@ -58,6 +64,43 @@ func (all activities) summarize(bag *admin.Bag) (overdue []command.HeldJob) {
 	first := command.BucketOf(max(overdueFactor*bag.P95Millis, leastOverdueMillis)) + 1
 	bag.Overdue = sum.Ages.From(first)
 	return oldestFrom(sum.Oldest, first)
+}
+
+// checked returns the workers of a bag to look for. Of a large fleet it takes a sample.
+func (all activities) checked(bag *admin.Bag) []uint64 {
+	if sum := all[queryKey{space: bag.Space, pattern: string(bag.Pattern)}]; sum != nil {
+		return sum.Clients[:min(len(sum.Clients), checkedWorkers)]
+	}
+	return nil
+}
+
+// leaveOutGone takes the workers that have died out of a bag's count. Their claims last until their leases end.
+func (all activities) leaveOutGone(bag *admin.Bag, found *findings) {
+	checked, gone := all.checked(bag), 0
+	for _, client := range checked {
+		if found.describe(wire.Holding{}, client).Gone {
+			gone++
+		}
+	}
+	if gone > 0 {
+		bag.Workers -= uint64(gone * len(all[queryKey{space: bag.Space, pattern: string(bag.Pattern)}].Clients) / len(checked))
+	}
+}
+
+// outlooks follow the bags that are worked on, from one listing to the next.
+type outlooks map[queryKey]outlook.Track
+
+// estimate fills in the bags' times left, and returns the outlooks for the next listing.
+func (earlier outlooks) estimate(bags []admin.Bag, work activities, now time.Duration) outlooks {
+	next := outlooks{}
+	for i := range bags {
+		bag, key := &bags[i], queryKey{space: bags[i].Space, pattern: string(bags[i].Pattern)}
+		if work[key] != nil {
+			next[key] = earlier[key].With(bag, now)
+			bag.LeftMillis = next[key].MillisLeft(bag, work[key])
+		}
+	}
+	return next
 }
 
 // longest returns a bag's oldest claims if too few lengths are known to call any overdue, as after a restart.
@@ -98,7 +141,7 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, asked admin.B
 			total.Bags[i].Cap = &admin.Cap{Keep: kept.Keep, Field: kept.Field, Lowest: kept.Lowest}
 		}
 		overdue[i] = append(work.summarize(&total.Bags[i]), work.longest(&total.Bags[i])...)
-		q.Clients = append(q.Clients, clientsOf(overdue[i])...)
+		q.Clients = append(append(q.Clients, clientsOf(overdue[i])...), work.checked(&total.Bags[i])...)
 	}
 	// A shard sees one waiter for all of a gateway's takers of an open pattern, and often for its readers of any pattern.
 	var uncertain []*admin.Blocked
@@ -119,6 +162,7 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, asked admin.B
 		// A gateway goes on asking a dry shard for a while after its takers have been served by others.
 		total.Blocked = slices.DeleteFunc(total.Blocked, func(row admin.Blocked) bool { return row.Waiters == 0 })
 		for i, jobs := range overdue {
+			work.leaveOutGone(&total.Bags[i], found)
 			list := &total.Bags[i].Oldest
 			if total.Bags[i].Overdue == 0 {
 				list = &total.Bags[i].Longest
@@ -128,6 +172,9 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, asked admin.B
 				listed := admin.OverdueJob{Tuple: job.Tuple, AgeMillis: claim.AgeMillis, Tries: claim.Failures + 1, Host: claim.Host, Process: claim.Process}
 				*list = append(*list, listed)
 			}
+		}
+		if len(total.Missing) == 0 { // Sums over other shards say nothing of progress.
+			g.outlooks = g.outlooks.estimate(total.Bags, work, g.env.Now())
 		}
 		done()
 	})

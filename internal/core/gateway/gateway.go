@@ -88,6 +88,7 @@ type Gateway struct {
 	directory    directory
 	rush         rush
 	fleets       fleets
+	outlooks     outlooks
 	surveys      map[uint64]*survey
 	undos        adoptedUndos
 	resumingDrop bool

@@ -192,12 +192,14 @@ type Bag struct {
 type Work struct {
 	// Urgent counts the waiting tuples of each priority above 0.
 	Urgent map[uint8]uint64 `json:"urgent,omitempty"`
-	// Workers counts the clients that hold claims, however many each has, and the requests that made detached ones.
+	// Workers counts the connected clients that hold claims, however many each has, and the requests that made detached ones.
 	Workers uint64 `json:"workers,omitempty"`
 	// MedianMillis, MeanMillis and P95Millis are about how long recent jobs took from claim to finish, or 0 if none is known.
 	MedianMillis uint64 `json:"median_ms,omitempty"`
 	MeanMillis   uint64 `json:"mean_ms,omitempty"`
 	P95Millis    uint64 `json:"p95_ms,omitempty"`
+	// LeftMillis is about how long the waiting and claimed jobs will take, or 0 if that is not known.
+	LeftMillis uint64 `json:"left_ms,omitempty"`
 	// Overdue counts the jobs that have been claimed for far longer than that.
 	Overdue uint64 `json:"overdue,omitempty"`
 	// YoungestMillis is about the age of the newest claim, or 0 with AtLeast.

@@ -67,7 +67,7 @@ func TestACampaignShowsItsProgress(t *testing.T) {
 	_, err = claims[40].Fail(ctx, "no such molecule")
 	require.NoError(t, err)
 	p.showsText(".campaign .counts", "Done 40 Parked 1 Claimed 4 Waiting 55")
-	p.shows(".campaign .headline", `Complete 40% Done per second [\d.]+ Time left \d+ (s|min)`)
+	p.shows(".campaign .headline", `Complete 40% Done per second [\d.]+ Time left`)
 	p.shows("#hot", `\("tally", \?int\) default 1 [1-9]`)
 	p.showsText(".campaign .chart", "done per second")
 
@@ -200,12 +200,12 @@ func TestRatesAndTimeLeft(t *testing.T) {
 	// A refresh is [time, counts, missing shards].
 	for name, c := range map[string]struct{ refreshes, want string }{
 		"one refresh":    {`[0, {waiting: 9, done: 1}]`, "– –"},
-		"steady":         {`[0, {waiting: 1000, done: 1}], [10, {waiting: 900, done: 101}]`, "10 1 min 30 s"},
-		"recent only":    {`[0, {done: 1}], [20, {done: 9000}], [40, {waiting: 36000, done: 9100}]`, "5 2 h"},
-		"slow jobs":      {`[0, {claimed: 1}], [60, {claimed: 1, done: 1}], [100, {waiting: 9, claimed: 1, done: 1}]`, "0.01 16 min 40 s"},
+		"steady":         {`[0, {waiting: 1000, done: 1}], [10, {waiting: 900, done: 101, left_ms: 90000}]`, "10 1 min 30 s"},
+		"recent only":    {`[0, {done: 1}], [20, {done: 9000}], [40, {waiting: 36000, done: 9100}]`, "5 –"},
+		"slow jobs":      {`[0, {claimed: 1}], [60, {claimed: 1, done: 1}], [100, {waiting: 9, claimed: 1, done: 1}]`, "0.01 –"},
 		"workers gone":   {`[0, {done: 1}], [2, {done: 5}], [30, {waiting: 9, done: 5}]`, "0 –"},
-		"missing shards": {`[0, {done: 100}], [2, {done: 120}], [4, {done: 7}, [3]], [6, {waiting: 50, done: 160}]`, "10 5 s"},
-		"emptied":        {`[0, {done: 100}], [2, {done: 900}], [4, {done: 2}], [6, {waiting: 3, done: 4}]`, "1 3 s"},
+		"missing shards": {`[0, {done: 100}], [2, {done: 120}], [4, {done: 7}, [3]], [6, {waiting: 50, done: 160}]`, "10 –"},
+		"emptied":        {`[0, {done: 100}], [2, {done: 900}], [4, {done: 2}], [6, {waiting: 3, done: 4}]`, "1 –"},
 		"new leader":     {`[0, {written: 100}], [2, {written: 140}], [4, {written: 5}]`, "20 –"},
 		"plain takes":    {`[0, {waiting: 100}], [10, {waiting: 80}]`, "0 40 s"},
 	} {

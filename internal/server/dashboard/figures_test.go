@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -119,6 +121,19 @@ func TestEveryRunWithoutAResultIsLostTime(t *testing.T) {
 			return shardline.Effects{}, nil
 		}, shardline.UntilDone()))
 		return time.Second
+	})
+	run("a job that never ends is taken back", func(t *testing.T, _ *shardline.Client, cluster *localcluster.Cluster) time.Duration {
+		worker := command(t, cluster, "work", `("job", ?int)`, "-j", "2")
+		worker.Args = append(worker.Args, "--", "sh", "-c", "touch $0/$2; sleep 600", t.TempDir())
+		require.NoError(t, worker.Start())
+		t.Cleanup(func() { _, _ = worker.Process.Kill(), worker.Wait() })
+		require.Eventually(t, func() bool {
+			_, err := os.Stat(filepath.Join(worker.Args[len(worker.Args)-1], "0"))
+			return err == nil
+		}, maxWait, 10*time.Millisecond)
+		time.Sleep(3 * time.Second)
+		require.NoError(t, command(t, cluster, "held", `("job", 0)`, "--take-back").Run())
+		return 3 * time.Second
 	})
 	run("a steady worker is killed", func(t *testing.T, _ *shardline.Client, cluster *localcluster.Cluster) time.Duration {
 		doomed := command(t, cluster, "work", `("job", ?int)`)

@@ -85,29 +85,3 @@ func TestAClusterThatIsSlowToAnswerDoesNotLookHealthy(t *testing.T) {
 	require.NoError(t, cluster.Signal(0, syscall.SIGCONT))
 	p.shows("#notices", "^$")
 }
-
-func TestTheTimeLeftOfUnevenCampaigns(t *testing.T) {
-	p := withoutCluster(t)
-	// A campaign is its counts at each time. The page refreshes every 2 s, and is read at each of the times.
-	for name, c := range map[string]struct{ counts, times, want string }{
-		"the only worker stops": {`t < 10 ? {waiting: 900 - t, claimed: 1, done: t} : {waiting: 891, done: 10}`, "8, 12", "14 min 53 s, –"},
-		"long jobs in waves": {
-			`({waiting: 64 - 16 * Math.floor(t / 25), claimed: 16, done: 16 + 16 * Math.floor(t / 25), median_ms: 25000, mean_ms: 25000})`, "0, 24, 26, 52", "1 min 53 s, 1 min 53 s, 1 min 28 s, 1 min 3 s",
-		},
-		"no long job has ended yet": {`({waiting: 32, claimed: 4, done: 4, median_ms: 180000, mean_ms: 180000, p95_ms: 180000})`, "0, 100", "25 min 30 s, 25 min 30 s"},
-		"every fifth job is long":   {`({waiting: 44, claimed: 8, done: 80, median_ms: 10000, mean_ms: 16000})`, "10", "1 min 36 s"},
-		"results are kept back":     {`({waiting: 256, claimed: t % 3 ? 4 : 8, done: 40, median_ms: 4000, mean_ms: 4000})`, "0, 12", "–, 3 min 14 s"},
-		"every fifth job is parked": {`({waiting: 399 - 5 * t, claimed: 1, done: 4 * t, parked: t, failed: 5 * t, error: "bad"})`, "20", "1 min"},
-	} {
-		require.Equal(t, c.want, evaluate[string](p, `(async () => {
-			const { History, secondsLeft } = await import("/dashboard/history.js");
-			const { duration } = await import("/dashboard/format.js");
-			const [history, times, read] = [new History(), [`+c.times+`], []];
-			for (let t = 0; t <= times.at(-1); t += 2) {
-				const [bag] = history.record([{ waiting: 0, claimed: 0, delayed: 0, parked: 0, dropped: 0, ...(`+c.counts+`) }], undefined, t);
-				if (times.includes(t)) read.push(duration(secondsLeft(bag)));
-			}
-			return read.join(", ");
-		})()`), name)
-	}
-}

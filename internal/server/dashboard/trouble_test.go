@@ -82,19 +82,6 @@ func TestATracebackShowsItsLastLinesWithoutColourCodes(t *testing.T) {
 	})()`), "the box is scrolled to its end")
 }
 
-func TestTheTimeLeftLeavesOutTheWaitForWorkers(t *testing.T) {
-	p, client, _ := start(t, 1, 4)
-	writeJobs(t, client, "job", 25)
-	p.showsText("#bags", `("job", ?int) default 25`)
-	p.skip(client, 1000)
-	claim := holdJob(t, client)
-	p.showsText(".campaign .counts", "Claimed 1")
-	p.skip(client, 600)
-	holdJob(t, client)
-	require.NoError(t, claim.Finish(t.Context(), shardline.Effects{}))
-	p.showsText(".campaign .headline", "Time left 4 h")
-}
-
 func TestHungWorkersAreNotCalledRunning(t *testing.T) {
 	p, client, _ := start(t, 1, 4)
 	writeJobs(t, client, "job", 25)

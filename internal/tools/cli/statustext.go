@@ -107,17 +107,15 @@ func (r *statusReport) bagsText(bags []bagReport, since *statusReport) string {
 }
 
 func (r *statusReport) pace(bag bagReport, since *statusReport) string {
+	rate := "-"
 	i := slices.IndexFunc(since.Bags, func(b bagReport) bool { return b.Space == bag.Space && bytes.Equal(b.Pattern, bag.Pattern) })
-	if i < 0 || bag.Done <= since.Bags[i].Done {
-		return "-\t-"
+	if i >= 0 && bag.Done > since.Bags[i].Done {
+		rate = fmt.Sprintf("%.1f", float64(bag.Done-since.Bags[i].Done)/r.at.Sub(since.at).Seconds())
 	}
-	rate := float64(bag.Done-since.Bags[i].Done) / r.at.Sub(since.at).Seconds()
-	// Long jobs end in waves, so the few seconds that have been watched say too little.
-	if claimed := bag.Claimed - bag.Delayed; claimed > 0 && time.Duration(bag.MeanMillis)*time.Millisecond > r.at.Sub(since.at) {
-		rate = 1000 * float64(claimed) / float64(bag.MeanMillis)
+	if bag.LeftMillis == 0 {
+		return rate + "\t-"
 	}
-	left := min(float64(bag.Waiting+bag.Claimed)/rate, 1e9)
-	return fmt.Sprintf("%.1f\t%v", rate, time.Duration(left)*time.Second)
+	return fmt.Sprintf("%s\t%v", rate, max(time.Duration(bag.LeftMillis)*time.Millisecond, time.Second).Round(time.Second))
 }
 
 // table aligns tab-separated rows.

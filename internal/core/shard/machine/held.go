@@ -19,6 +19,9 @@ const (
 	rememberedLengths = 8192
 	// Where jobs end slowly, over fewestLengths of them are halved once fadeMillis have passed.
 	fewestLengths, fadeMillis = 64, 5000
+	// The lengths start anew once newWorkJobs jobs in a row have each taken newWorkFactor times as long as the
+	// median, and over newWorkMillis.
+	newWorkJobs, newWorkFactor, newWorkMillis = 3, 4, 3000
 )
 
 // jobLengths counts how long finished jobs were claimed. Every replica does, so that a new leader knows. It is not saved.
@@ -26,6 +29,33 @@ type jobLengths struct {
 	counts  command.Histogram
 	total   int
 	fadedAt uint64
+	// slow has the lengths that may be those of new work, and usualAt is when the last other job ended.
+	slow    []uint64
+	usualAt uint64
+}
+
+// add counts a job that has ended now. Far slower jobs that began when the others had ended are new work.
+// The stragglers of the old work began earlier.
+func (l *jobLengths) add(millis, now uint64) {
+	l.counts.Add(command.BucketOf(millis), 1)
+	l.total++
+	pause, usual := now-min(now, l.usualAt), uint64(newWorkMillis)
+	if min(millis, pause) > usual {
+		usual = max(usual, newWorkFactor*l.counts.Percentile(50))
+	}
+	switch {
+	case min(millis, pause) <= usual:
+		l.slow, l.usualAt = l.slow[:0], now
+	case millis < pause+usual:
+		l.slow = append(l.slow, millis)
+	}
+	if len(l.slow) == newWorkJobs {
+		l.counts = nil
+		for _, millis := range l.slow {
+			l.counts.Add(command.BucketOf(millis), 1)
+		}
+		l.total, l.slow, l.usualAt = newWorkJobs, l.slow[:0], now
+	}
 }
 
 // fade halves the counts if that is due. Odd counts are rounded up and down in turns, so that rare lengths keep their share.
@@ -85,10 +115,9 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 	lengths := bag.lengths
 	for _, claim := range claims {
 		if claim.run.stamp != 0 {
-			lengths.counts.Add(command.BucketOf(claim.Age(m.stamp)), 1)
+			lengths.add(claim.Age(m.stamp), m.stamp)
 		}
 	}
-	lengths.total += len(claims)
 	lengths.fade(m.stamp)
 }
 

@@ -25,7 +25,8 @@ const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed + bag.delaye
 export const takesWrongTypes = (row) => row.advice && !row.only_reads;
 
 // The counts are not `whole` if they are old, or if a shard did not answer.
-export function showBags({ bags: allBags, blocked, loads, whole, space }) {
+export function showBags({ bags: allBags, blocked, loads, fleets = [], whole, space }) {
+  const fleetsOf = Map.groupBy(fleets, shapeOf);
   const loading = new Set(loads.map((load) => nameOf(load.space, load.as)));
   const mistyped = new Set(blocked.filter(takesWrongTypes).map((row) => nameOf(row.space, row.pattern[0])));
   const awaited = new Set(blocked.filter((row) => !row.only_reads).map((row) => nameOf(row.space, row.pattern[0])));
@@ -36,7 +37,8 @@ export function showBags({ bags: allBags, blocked, loads, whole, space }) {
     // A later stage is often empty while an earlier one feeds it.
     const mayBeFed = running.get(bag.space)?.some((other) => other.claimed > 0 || awaited.has(name));
     const isLoading = loading.has(name) || loading.has(nameOf(bag.space, ANY_NAME));
-    return { ...bag, whole, loading: isLoading, mistyped: mistyped.has(name) || untouched.has(shapeOf(bag)), mayBeFed };
+    const workersLeft = fleetsOf.get(shapeOf(bag))?.every((fleet) => fleet.workers === 0 && fleet.samples.at(-1).whole);
+    return { ...bag, whole, workersLeft, loading: isLoading, mistyped: mistyped.has(name) || untouched.has(shapeOf(bag)), mayBeFed };
   });
   bags.sort((a, b) => isRunning(b) - isRunning(a) || isJobs(b) - isJobs(a) || size(b) - size(a));
   const campaigns = bags.filter(isJobs).slice(0, CAMPAIGNS);
@@ -57,6 +59,9 @@ function states(bag) {
 
 const heldBack = (bag) => (bag.paused || bag.over_quota) && badge("warn", bag.paused ? "paused" : "held back by its quota");
 
+// The claims of a dead worker last until their leases end. Failing tries say more than that their workers have given up.
+const hasNoWorker = (bag) => (bag.claimed > 0 ? !bag.workers : bag.waiting > 0 && bag.workersLeft && isDeserted(bag) && !isFailing(bag));
+
 function state(bag) {
   if (!bag.whole) return badge("warn", "counts are incomplete");
   if (bag.loading) return badge("warn", "load is unfinished");
@@ -67,6 +72,7 @@ function state(bag) {
     return notDone.length ? badge("warn", `ended with ${notDone.join(" and ")} jobs`) : badge("good", "finished");
   }
   if (heldBack(bag)) return heldBack(bag);
+  if (hasNoWorker(bag)) return badge("warn", "no worker is left");
   if (isFailing(bag) && !isHung(bag)) return badge("bad", "tries are failing");
   if (stalledSeconds(bag) > unprovenSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
   if (isAllOverdue(bag)) return badge("warn", "every claimed job is overdue");
@@ -141,7 +147,7 @@ function bagTable(hasCampaigns, bags, whole, space) {
     heading(title, "Tuples of one name and the same types"),
     table(["Bag", "Waiting", "Claimed", "Done", "Parked", "Given up", "Rate", "Over time", "Time left"], bags.slice(0, BAG_ROWS).map(row)),
     limited(bags, BAG_ROWS),
-    !hasCampaigns && !bags.every((bag) => bag.over_quota) && quiet(`No job has been claimed yet. Start a worker with ${command("work PATTERN", " -- ./dock.sh")}.`),
+    !hasCampaigns && bags.some((bag) => bag.waiting > 0 && !heldBack(bag)) && quiet(`No job has been claimed yet. Start a worker with ${command("work PATTERN", " -- ./dock.sh")}.`),
   ];
 }
 

@@ -2,7 +2,7 @@
 
 const KEPT_SECONDS = 30 * 60;
 // A rate looks back this far, and further while it has seen fewer events than this,
-// so that jobs that take minutes still give a steady time left.
+// so that jobs that take minutes still give a steady one.
 const RATE_SECONDS = 20;
 const RATE_EVENTS = 20;
 // Jobs that began together end together, so a rate also covers this many of their lengths.
@@ -14,6 +14,9 @@ const STALL_GAPS = 5;
 const STALL_LENGTHS = 2;
 // The nodes call no younger claim overdue.
 const LEAST_OVERDUE_SECONDS = 3;
+
+// Until a job of a new batch has finished, the nodes know only the lengths of the batch before.
+const NO_LENGTHS = { median_ms: 0, p95_ms: 0, left_ms: 0, overdue: 0, oldest: undefined, longest: undefined };
 
 export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0 || bag.failed > 0 || bag.retries === true;
 export const keyOf = (bag) => `${bag.space} ${bag.text}`;
@@ -36,7 +39,8 @@ export class History {
       const steps = before?.steps ?? [];
       if (before && comparable) addStep(steps, before, bag, this.#time, time);
       while (steps[0]?.end < time - KEPT_SECONDS) steps.shift();
-      tracks.set(keyOf(bag), { ...bag, steps, earlier: earlierBatches(before, bag, comparable && !missingShards) });
+      const earlier = earlierBatches(before, bag, comparable && !missingShards);
+      tracks.set(keyOf(bag), { ...bag, ...(earlier?.done === bag.done && NO_LENGTHS), steps, earlier });
     }
     [this.#tracks, this.#time, this.#missing] = [tracks, time, String(missingShards)];
     return [...tracks.values()];
@@ -65,12 +69,10 @@ function addStep(steps, before, now, start, end) {
   const growth = (counter) => (now[counter] < before[counter] ? null : now[counter] - before[counter]);
   const done = now.done - before.done;
   const idle = done + before.claimed + now.claimed === 0;
-  const claimed = now.claimed * (end - start);
-  steps.push({ start, end, done, idle, claimed, parked: growth("parked"), written: growth("written"), failed: growth("failed"), drained: unfinished(before) - unfinished(now) });
+  steps.push({ start, end, done, idle, written: growth("written"), failed: growth("failed"), drained: unfinished(before) - unfinished(now) });
 }
 
-// The recent rate of "done", "written", "failed", "parked" or "drained", or null if it is not known yet.
-// That of "claimed" is the mean number of claims.
+// The recent rate of "done", "written", "failed" or "drained", or null if it is not known yet.
 export function recentRate({ steps }, counter, leastEvents = 0, leastSeconds = RATE_SECONDS) {
   let [events, seconds] = [0, 0];
   for (const step of steps.toReversed()) {
@@ -90,7 +92,8 @@ const workingSteps = ({ steps }) => steps.slice(steps.findLastIndex((step) => st
 
 const medianSeconds = (bag) => (bag.median_ms ?? 0) / 1000;
 
-export function pace(bag, counter = mainCounter(bag)) {
+export function pace(bag) {
+  const counter = mainCounter(bag);
   if (!bag.claimed) return recentRate(bag, counter);
   return recentRate({ steps: workingSteps(bag) }, counter, RATE_EVENTS, Math.max(RATE_SECONDS, RATE_LENGTHS * medianSeconds(bag)));
 }
@@ -144,21 +147,11 @@ const isStill = (bag) => stalledSeconds(bag) > 0 || isAllOverdue(bag) || unprove
 // Whether claimed jobs neither finish nor fail.
 export const isHung = (bag) => isStill(bag) && !(recentRate(bag, "failed") > 0);
 
-// Null if the bag is not on its way to being empty. Delayed jobs are left out, since nothing says when they fall due.
+// Null if it is not known. The node estimates it for jobs, and other tuples go by the rate at which they are taken.
 export function secondsLeft(bag) {
-  const due = bag.waiting + bag.claimed;
-  if (!due || isStill(bag) || isDeserted(bag) || (isFailing(bag) && !(recentRate(bag, "done") > 0))) return null;
-  // Until it has seen enough long jobs end, the page goes by their length. The claimed ones are half done.
-  const steps = workingSteps(bag);
-  const seen = steps.length ? steps.at(-1).end - steps[0].start : 0;
-  const length = (bag.mean_ms ?? 0) / 1000;
-  if (bag.claimed > 0 && RATE_LENGTHS * length > Math.max(seen, RATE_SECONDS)) {
-    // A slot has two claims for a second after each job, so one count says little of short jobs.
-    if (length < RATE_SECONDS && seen < Math.min(2 * length, RATE_SECONDS / 2)) return null;
-    return (bag.waiting / (recentRate({ steps }, "claimed") ?? bag.claimed) + 0.5) * length;
-  }
-  const perSecond = isJobs(bag) ? pace(bag) + pace(bag, "parked") : recentRate(bag, "drained");
-  return perSecond > 0 ? due / perSecond : null;
+  if (isJobs(bag)) return bag.left_ms && !isStill(bag) ? bag.left_ms / 1000 : null;
+  const perSecond = recentRate(bag, "drained");
+  return bag.waiting > 0 && perSecond > 0 ? bag.waiting / perSecond : null;
 }
 
 // The main counter's rate over time, as at most `most` points of [time, rate].

@@ -6,9 +6,9 @@ import { lostMajority, showCluster } from "./cluster.js";
 import { byId, html, notice, show, showOptions } from "./dom.js";
 import { followFleets, showFleets, withLengths } from "./fleets.js";
 import { counted } from "./format.js";
-import { History, withSamples } from "./history.js";
+import { History } from "./history.js";
 import { clearPreview, previewSpace } from "./preview.js";
-import { readScores, showScores } from "./scores.js";
+import { followScores, readScores, showScores } from "./scores.js";
 
 const REFRESH_SECONDS = 2;
 const HIDDEN_REFRESH_SECONDS = 30;
@@ -74,7 +74,7 @@ function showLate() {
 function withHistory({ value, scores, time }) {
   const bags = history.record(value.bags.map(withDelayedApart), value.missing, time);
   const fleets = followFleets(withLengths(value.fleets ?? [], bags), tuples.fleets, { time, whole: !value.fleets_at_least });
-  return { ...value, bags, fleets, scores: scores ? withSamples(scores, tuples.scores, { time }) : tuples.scores };
+  return { ...value, bags, fleets, scores: scores ? followScores(scores, tuples.scores, bags, time) : tuples.scores };
 }
 
 // A node counts delayed tuples as claimed, but no worker has them.
@@ -119,9 +119,9 @@ function showTuples() {
   const blocked = tuples.blocked.filter(chosen);
   const mismatches = blocked.filter(takesWrongTypes).slice(0, NOTICES_OF_A_KIND);
   const loads = tuples.loads.filter(chosen);
-  showBags({ bags: tuples.bags.filter(chosen), blocked, loads, whole: tuples.whole, space: byId("space").value });
+  showBags({ bags: tuples.bags.filter(chosen), blocked, loads, fleets: tuples.fleets, whole: tuples.whole, space: byId("space").value });
   showFleets(tuples.fleets?.filter(chosen) ?? []);
-  showScores(tuples.scores.filter(chosen), tuples.bags.filter(chosen));
+  showScores(tuples.scores.filter((row) => row.isShown && chosen(row)), tuples.bags.filter(chosen));
   show(byId("notices"),
     absentSpace && notice("warn", `There is no space ${JSON.stringify(absentSpace)}, so this page shows all spaces.`),
     problems.map(([level, text, more]) => notice(level, text, more?.())),

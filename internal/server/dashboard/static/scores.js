@@ -2,9 +2,9 @@
 
 import { post } from "./api.js";
 import { lineChart } from "./charts.js";
-import { byId, heading, html, limited, patternLink, show } from "./dom.js";
+import { badge, byId, heading, html, limited, patternLink, show } from "./dom.js";
 import { count } from "./format.js";
-import { isJobs, keyOf } from "./history.js";
+import { isJobs, keyOf, withSamples } from "./history.js";
 
 const SCORES = 4;
 const MOST_FIELDS = 6;
@@ -22,7 +22,7 @@ async function read(bag) {
   const { space, text, pattern, cap, isUpdated } = bag;
   const [operation, ranking] = cap ? ["top", { field: cap.field, lowest: Boolean(cap.lowest), max: 1 }] : ["rdp", {}];
   const { value } = await post(`v1/spaces/${encodeURIComponent(space)}/${operation}`, { pattern, ...ranking }, TIMEOUT_SECONDS);
-  const numbers = (value?.tuples?.[0] ?? value?.tuple ?? []).map((field) => (typeof field === "number" ? field : undefined));
+  const numbers = (value?.tuples?.[0] ?? value?.tuple)?.map((field) => (typeof field === "number" ? field : undefined));
   return { space, text, isUpdated, fields: fieldsOf(bag), numbers };
 }
 
@@ -30,13 +30,23 @@ async function read(bag) {
 export function readScores(bags, shown) {
   const known = new Map(shown.map((row) => [keyOf(row), row]));
   const all = bags.filter(hasScore).map((bag) => ({ ...bag, isUpdated: Boolean(bag.cap || bag.written > 1 || known.get(keyOf(bag))?.isUpdated) }));
-  const merit = (bag) => 4 * bag.isUpdated + 2 * known.has(keyOf(bag)) + Boolean(bag.cap);
+  const merit = (bag) => 4 * bag.isUpdated + 2 * Boolean(known.get(keyOf(bag))?.isShown) + Boolean(bag.cap);
   return Promise.all(all.sort((a, b) => merit(b) - merit(a)).slice(0, SCORES).map(read));
+}
+
+// Adds the scores that were just read to the earlier ones. One whose read has failed keeps its last numbers,
+// and one that was not read, as in another space, keeps its past for as long as its bag has a score.
+export function followScores(read, earlier, bags, time) {
+  const [known, asked, present] = [earlier, read, bags.filter(hasScore)].map((rows) => new Map(rows.map((row) => [keyOf(row), row])));
+  const rows = withSamples(read.map((row) => ({ ...row, numbers: row.numbers ?? [], isRead: Boolean(row.numbers) })), earlier, { time });
+  const shown = rows.map((row) => ({ ...row, isShown: true, numbers: row.isRead ? row.numbers : (known.get(keyOf(row))?.numbers ?? []) }));
+  return [...shown, ...earlier.filter((row) => !asked.has(keyOf(row)) && present.has(keyOf(row))).map((row) => ({ ...row, isShown: false }))];
 }
 
 function plots(row) {
   const plot = (field) => html("div", {},
-    html("h2", {}, patternLink(row), row.fields.length > 1 && html("small", {}, `Field ${field}`), row.numbers[field] !== undefined && exact(row.numbers[field])),
+    html("h2", {}, patternLink(row), row.fields.length > 1 && html("small", {}, `Field ${field}`),
+      !row.isRead && badge("warn", "not up to date"), row.numbers[field] !== undefined && exact(row.numbers[field])),
     lineChart("Value", [["", row.samples.map(({ time, numbers }) => [time, numbers[field]])]], { format: rounded, fromZero: false }));
   return [row.fields.slice(0, MOST_FIELDS).map(plot), limited(row.fields, MOST_FIELDS)];
 }
