@@ -155,6 +155,8 @@ var statuses = map[errcode.Code]int{
 	errcode.ClaimLost:      http.StatusConflict,
 	errcode.ScanLost:       http.StatusConflict,
 	errcode.Overflow:       http.StatusConflict,
+	noJobs:                 http.StatusConflict,
+	pastUnknown:            http.StatusConflict,
 	jobsLeft:               http.StatusConflict,
 	errcode.DiskFull:       http.StatusTooManyRequests, // not 507: every refusal is a 4xx
 	errcode.Overloaded:     http.StatusTooManyRequests,

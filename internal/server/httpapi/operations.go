@@ -53,7 +53,7 @@ var operations = map[string]operation{
 	"requeue":     {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, replyChanged("requeued")},
 	"move":        {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, replyChanged("moved")},
 	"cancel":      {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples), readWalk}, replyChanged("removed")},
-	"wait":        {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyWaited},
+	"wait":        {wire.OpWait, readers{readPattern, readStages, readAllowEmpty, ignoreID}, printer.replyWaited},
 	"bag":         {wire.OpBag, readers{readPattern, ignoreID}, printer.replyBody},
 	"set_bag":     {wire.OpSetBag, readers{readPattern, readBagSettings}, printer.replyBody},
 }

@@ -15,18 +15,27 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// remedies are for the endings of a campaign that HTTP reports as errors, with the same codes.
-var remedies = map[string]string{
-	wire.CampaignJobsLeft:    `{"any":"any"} in that field matches both`,
-	wire.CampaignNoJobs:      `If that stage may be empty, send "allow_empty": true`,
-	wire.CampaignPastUnknown: `If that stage has ended or may be empty, send "allow_empty": true`,
+// These endings of a campaign are errors.
+const (
+	jobsLeft    errcode.Code = wire.CampaignJobsLeft
+	noJobs      errcode.Code = wire.CampaignNoJobs
+	pastUnknown errcode.Code = wire.CampaignPastUnknown
+)
+
+var remedies = map[errcode.Code]string{
+	jobsLeft:    `{"any":"any"} in that field matches both`,
+	noJobs:      `If that stage may be empty, send "allow_empty": true`,
+	pastUnknown: `If that stage has ended or may be empty, send "allow_empty": true`,
 }
 
-const jobsLeft errcode.Code = wire.CampaignJobsLeft
+func readAllowEmpty(m *members, r *wire.Request) {
+	r.Judging = new(wire.Judging)
+	m.decode("allow_empty", &r.Judging.AllowEmpty, "true or false")
+}
 
 // serveWait answers at the campaign's end, with the number of jobs that are parked.
 func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Request) error {
-	awaited := loop.Campaign{AllowParked: true, AllowEmpty: true}
+	awaited := loop.Campaign{AllowParked: true, AllowEmpty: request.Judging.AllowEmpty}
 	for _, encoded := range append(slices.Clip(request.After), request.Pattern) {
 		stage, err := tuple.ParsePattern(encoded)
 		if err != nil {
@@ -36,7 +45,8 @@ func (o operation) serveWait(ctx context.Context, x *exchange, request *wire.Req
 	}
 	verdict, err := x.await(ctx, &awaited)
 	if failure, ok := errors.AsType[*campaign.Failure](err); ok {
-		return errcode.New(errcode.Code(failure.Ending), "%s. %s", failure.Message, remedies[failure.Ending])
+		code := errcode.Code(failure.Ending)
+		return errcode.New(code, "%s. %s", failure.Message, remedies[code])
 	} else if err != nil {
 		return err
 	}

@@ -15,7 +15,17 @@ func TestAWaitThatMissesItsJobsFails(t *testing.T) {
 	a.refused("POST", inDefault+"wait", `{"pattern":["job",{"any":"float"}]}`, 409, "jobs_left", "")
 }
 
-func TestAWaitNeedsNoPast(t *testing.T) {
+func TestAMisspeltWaitFailsBesideOtherJobs(t *testing.T) {
+	a := startNode(t)
+	a.ok("out", `{"tuple":["job",1]}`)
+	a.refused("POST", inDefault+"wait", `{"pattern":["jbo",{"any":"int"}]}`, 409, "no_jobs", "allow_empty")
+	a.expect("wait", `{"pattern":["jbo",{"any":"int"}],"allow_empty":true}`, `{"parked":0}`)
+	a.ok("cancel", `{"pattern":["job",{"any":"int"}]}`)
+	a.refused("POST", inDefault+"wait", `{"pattern":["job",2]}`, 409, "past_unknown", "allow_empty")
+	a.refused("POST", inDefault+"wait", `{"pattern":["job",2],"allow_empty":1}`, 400, "invalid", "true or false")
+}
+
+func TestAnEmptyBatchIsDoneInASpaceWithoutJobs(t *testing.T) {
 	a := startNode(t)
 	a.expect("wait", `{"pattern":["hit",{"any":"int"}],"after":[["raw"]],"timeout_ms":20000}`, `{"parked":0}`)
 	a.expect("wait", `{"pattern":["`+strings.Repeat("x", 600)+`"]}`, `{"parked":0}`)

@@ -412,6 +412,7 @@ func (r *Run) viaHTTP(ctx context.Context, addr string, q Req) Resp {
 	body := q.body()
 	if q.Op == "wait" { // Over HTTP it counts the parked jobs, and leaves the rest to its caller.
 		delete(body, "allow_parked")
+		body["allow_empty"] = true
 	}
 	if (q.Op == "in" || q.Op == "inp") && q.ID == "" {
 		body["id"] = fmt.Sprint("take", r.serial.Add(1))

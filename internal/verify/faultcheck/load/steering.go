@@ -174,7 +174,7 @@ func (d httpDoor) wait(ctx context.Context, p shardline.Pattern, after []shardli
 	for _, stage := range after {
 		stages = append(stages, fields(stage))
 	}
-	_, err := d.call(ctx, "wait", "", object{"pattern": fields(p), "after": stages})
+	_, err := d.call(ctx, "wait", "", object{"pattern": fields(p), "after": stages, "allow_empty": true})
 	return err
 }
 
