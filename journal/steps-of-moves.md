@@ -52,3 +52,25 @@ None of these was built.
 - [1424](open/1424-cancel-of-noted-jobs.md) stays: a shard with any note still waits for the delayed matches of a silent one.
 - A move to another priority ends with a step that finds nothing, since its own batches count as replacements.
 - Indexes, lists of values, and budgets of trips for the other operations are not built.
+
+## The short form
+
+These are all its runs. Other lanes' work kept the machine's other cores busy. A loaded run had four cores, shared with four busy loops.
+
+| Build | Cores | Runs that failed | Longest stall of each run, s |
+|---|---|--:|---|
+| Before | Eight, shared with builds | 0 of 3 | 2.3, 2.4, 1.8 |
+| Before | Loaded | 2 of 3 | 5.3, 6.2, 4.4 |
+| Steps | Loaded | 2 of 3 | 6.3, 4.2, 5.3 |
+| Steps | Eight, idle | 0 of 2 | 2.2, 3.8 |
+
+Every failure was in the cluster with small thresholds, and none was a move, cancel or requeue.
+
+| Seed | During or just after | What was late |
+|--:|---|---|
+| 1241488310 | `hasty-operators` | An `rdp` that searched the deep bag and found nothing |
+| 4127778643 | `hasty-operators` | A `claim` in a space that another client kept emptying |
+| 3418168586 | `greedy-clients` | Three plain `out`s. The load also caused two elections. My builds shared this run's cores. |
+| 816394630 | `empty-folder` | The `in` of a group's last job |
+
+**For the work on admission.** In the first two, the mean time of an `out` or `rdp` was 0.3 to 0.7 s for ten seconds on end, and all four had over 200 answers owed. At that length of a hop, any request of four hops has a tail past 5 s, and which one breaks the bound is chance. Three of the four came while a new or emptied node was being given its replicas. In the first, a sound node also called itself slow, for round trips of 82 ms against 43, and gave up its leaderships just then. So look first at what a change of members costs a saturated cluster, and at that verdict. I did not trace single requests. Scouts have no cost in `link.demandOf`, as counts have none.

@@ -190,3 +190,7 @@ These are all the runs, on eight cores of a machine with one shared disk. The tr
 | The move of 19.7 s | It was not traced. Its bag was empty, and it went on waiting after the load had ended. Its time fits `moveHold` in `leader/views.go`: once scans' views fill their memory, a move waits up to 20 s for any whose reader is connected. `ladders` reads one page and stays connected, so such views pile up. That would also explain why the three longest default runs all failed on such moves, after 378 to 492 s. | [1613](../bugs/1613-move-waits-for-a-pile-of-unfinished-scans.md) showed such a wait in a unit test, and fixed it. Trace `holdsMove` in a long run: the failed one had only 112 such scans with tuples, so other views may have filled the 8 MiB. A move still waits if those are on other shards of its node, and its own shard keeps about 210 KiB. A traced run of 35 s, which shared five cores with tests, had at most 561 KiB of views, and **failed** on a move between spaces. |
 | All writes, in that `grow-and-shrink` | Commits took over a second on every node while the loops were idle. A guess is the shared disk. | |
 | Moves between spaces, `cancel` and HTTP `inp` | In `greedy-clients` and after `recover`, a hop takes 0.3 to 0.5 s, and these need ten or more. In the profile, collecting garbage took 36% of the nodes' time, and nothing else stood out. | |
+
+## After the steps of moves
+
+Moves no longer grow with the shards, and have no turns. The short form still fails on starved cores, on other requests. [Those runs](../steps-of-moves.md#the-short-form) point to admission and to changes of members.

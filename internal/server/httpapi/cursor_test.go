@@ -58,3 +58,22 @@ func TestARequeueWithACursorPassesOverJobsThatAreParkedAgain(t *testing.T) {
 	}
 	require.Equal(t, 2, total)
 }
+
+func TestAMoveAndACancelWithACursorReachEveryMatch(t *testing.T) {
+	a := startNode(t)
+	a.ok("out", `{"tuples":[["job",1],["job",2],["job",3]]}`)
+	a.ok("out", `{"tuple":["job",4],"delay_ms":3600000}`)
+	walk := func(op, members string) (total int) {
+		for cursor := new(""); cursor != nil; {
+			step := decode[struct {
+				Cursor         *string
+				Moved, Removed int
+			}](t, a.ok(op, `{`+anyJob+members+`,"max":2,"cursor":"`+*cursor+`"}`))
+			cursor, total = step.Cursor, total+step.Moved+step.Removed
+		}
+		return total
+	}
+	require.Equal(t, 3, walk("move", `,"priority":2`))
+	require.Equal(t, 4, walk("cancel", ""))
+	require.Zero(t, walk("cancel", ""))
+}

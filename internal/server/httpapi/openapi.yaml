@@ -541,6 +541,7 @@ paths:
                 priority: {$ref: "#/components/schemas/Priority"}
                 to_space: {type: string}
                 max: {$ref: "#/components/schemas/Max"}
+                cursor: {type: string, nullable: true, description: Empty at first and then from the previous reply. Each request then takes a batch on all shards at once.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -563,6 +564,7 @@ paths:
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 max: {$ref: "#/components/schemas/Max"}
+                cursor: {type: string, nullable: true, description: Empty at first and then from the previous reply. Each request then takes a batch on all shards at once.}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:
@@ -946,12 +948,14 @@ components:
       required: [removed]
       properties:
         removed: {type: integer}
+        cursor: {type: string, nullable: true, description: Only if the request had one. Null at the end.}
     Moved:
       type: object
       additionalProperties: false
       required: [moved]
       properties:
         moved: {type: integer}
+        cursor: {type: string, nullable: true, description: Only if the request had one. Null at the end.}
     Space:
       type: object
       additionalProperties: false
