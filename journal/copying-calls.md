@@ -1,5 +1,7 @@
 # Copying a call
 
+The copier that this describes was replaced by [importing and comparing](import-and-compare.md).
+
 **The problem.** Futures had a writer and a reader of their own, which lacked the settings, placeholders and refusals of `space.work`. A child also serves call after call, from any program. Bugs 942 to 949, 960 and 990 all came from these two facts.
 
 **The rule.** A call is one copy of the program at `submit`, and leaves nothing behind on either side.

@@ -1,5 +1,7 @@
 # Python's `space.work` on the Go loop, with new interpreters as children
 
+The copier that this describes was replaced by [importing and comparing](import-and-compare.md).
+
 ## The problem
 
 Release 0.3 had a second worker loop in Python, whose children were [forked from the program](python-children.md). About 40 fixed bugs came from mending that fork: shared generators, connections, file positions and missing

@@ -1,8 +1,8 @@
-"""A function that is sent by value gives the program's own result, or is refused. The program has
+"""A function that is sent to a child gives the program's own result, or is refused. The program has
 changed a setting in native code. CONTROL=1 does that in `setup` too."""
 
+import ctypes
 import os
-import sys
 
 from harness.cluster import Cluster, verdict
 
@@ -10,11 +10,11 @@ import shardline
 
 
 def configure():
-    sys.setswitchinterval(0.5)
+    ctypes.CDLL(None).srand(7)
 
 
 def setting():
-    return str(sys.getswitchinterval())
+    return str(ctypes.CDLL(None).rand())
 
 
 with Cluster(nodes=1, shards=1) as c, shardline.connect(c.addrs) as space:
@@ -25,5 +25,5 @@ with Cluster(nodes=1, shards=1) as c, shardline.connect(c.addrs) as space:
         space.work(lambda job: job.out("type", setting()), "job", int, setup=setup, until_done=True)
     except shardline.Invalid as refusal:
         verdict("setup=" in str(refusal), str(refusal))
-    _, found = space.take("type", str)
-    verdict(found == setting(), f"the job found {found}, and the program {setting()}")
+    (_, found), own = space.take("type", str), setting()
+    verdict(found == own, f"the job found {found}, and the program {own}")

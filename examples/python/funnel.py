@@ -21,7 +21,7 @@ from shardline import aio, where
 
 COMPOUNDS = Path(RDConfig.RDDataDir, "NCI", "first_5K.smi")
 QUERY = Chem.MolFromSmiles("CC(=O)Oc1ccccc1C(=O)O")  # aspirin
-# A fingerprint generator cannot be copied, so each child makes its own in `setup`.
+# Each child makes the fingerprint generator of its stage in `setup`.
 CHEAP = partial(rdFingerprintGenerator.GetMorganGenerator, radius=2)
 DEAR = rdFingerprintGenerator.GetAtomPairGenerator
 WORTH_DOCKING, PROMISING = 0.2, 0.3

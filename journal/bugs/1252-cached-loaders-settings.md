@@ -4,7 +4,7 @@
 - **How it showed.** From its second call on, a future computed with 28 digits and not 50.
 - **Cause.** A cache in an installed module outlasts a call, but each call got fresh settings.
 - **Fix.** A setting or an environment variable that changed during a call, and whose setter the call's own code does not name, was made by installed code. It comes back for calls that use the same installed packages, unless the program has changed it since. A call that uses only some of them gets a new child.
-- **Limit.** A call whose own code names the same setter is taken to make that setting itself, which is [1580](../open/1580-own-setter-hides-a-loaders-setting.md).
+- **Limit.** A call whose own code names the same setter is taken to make that setting itself, which is [1580](1580-own-setter-hides-a-loaders-setting.md).
 - **Test.** `test_the_settings_of_a_cached_loader_last_for_the_calls_that_use_it`.
 
 These were not chosen.

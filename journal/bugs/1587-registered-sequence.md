@@ -5,4 +5,4 @@
 - **Cause.** The registry belongs to the library's class, which is not copied.
 - **Fix.** A copied class is registered again as a sequence, mapping or set.
 - **Test.** `test_every_way_gives_the_program_s_own_result`, with "a class that is registered as a sequence".
-- **Limit.** [1589](../open/1589-registered-class-of-a-library.md).
+- **Limit.** [1589](1589-registered-class-of-a-library.md).

@@ -1,9 +1,12 @@
-"""Scripts whose function `compute` must give the same result in a copy, or be refused."""
+"""Scripts whose function `compute` must give the same result in a child, or be refused.
 
-# The program's other module. Importing it a second time fails.
+What follows "# MAIN" is under the guard. What precedes "# SCRIPT" is the program's module `lab`, or
+the installed module `library`. What follows "# WORK" runs after the function.
+"""
+
+# The program's other module.
 HELPER = """
 import functools, os, sqlite3, threading
-os.mkdir("imported")
 FACTOR, WEIGHTS, MISSING = 1, {"a": 1}, object()
 LOCK, UNUSED = threading.Lock(), sqlite3.connect(":memory:")
 class Model:
@@ -18,7 +21,7 @@ def config():
 def database():
     return sqlite3.connect(":memory:")
 """
-SAME = {
+PROGRAMS = {
     "changed variables of a module": """
         import helper
         helper.FACTOR, helper.WEIGHTS["a"], helper.Model.offset = 10, 5, 7
@@ -195,8 +198,9 @@ SAME = {
         import os
         class Scratch:
             def __del__(self, remove=os.rmdir): remove("scratch")
-        scratch, _ = Scratch(), os.mkdir("scratch")
         compute = lambda n: scratch and os.path.isdir("scratch")
+        # MAIN
+        scratch, _ = Scratch(), os.mkdir("scratch")
     """,
     "generators that the job seeds": """
         import numpy, random
@@ -496,8 +500,417 @@ SAME = {
         def compute(n):
             return isinstance(Chain(), Sequence), isinstance(Table(), collections.abc.Mapping)
     """,
+    "module: time zone": """
+        # LAB
+        import os, time
+        os.environ['TZ'] = 'Asia/Tokyo'; time.tzset()
+        def f(n): return time.localtime(0).tm_hour
+        # SCRIPT
+        import lab
+        compute = lab.f
+    """,
+    "module: registered class": """
+        # LAB
+        import argparse, collections.abc as c
+        c.Sequence.register(argparse.Namespace)
+        def f(n): return issubclass(argparse.Namespace, c.Sequence)
+        # SCRIPT
+        import lab
+        compute = lab.f
+    """,
+    "module: sqlite adapter": """
+        # LAB
+        import sqlite3
+        sqlite3.register_adapter(bool, str)
+        def f(n): return sqlite3.connect(':memory:').execute('select ?', [True]).fetchall()
+        # SCRIPT
+        import lab
+        compute = lab.f
+    """,
+    "module: native library": """
+        # LAB
+        import ctypes
+        libc = ctypes.CDLL(None)
+        def f(n): return libc.abs(-n)
+        # SCRIPT
+        import lab
+        compute = lab.f
+    """,
+    "module: fingerprinter": """
+        # LAB
+        from rdkit import Chem
+        from rdkit.Chem import rdFingerprintGenerator as g
+        GEN = g.GetMorganGenerator(radius=2)
+        def f(n): return GEN.GetFingerprint(Chem.MolFromSmiles('CCO')).GetNumOnBits()
+        # SCRIPT
+        import lab
+        compute = lab.f
+    """,
+    "module: lookup database": """
+        # LAB
+        import sqlite3
+        DB = sqlite3.connect(':memory:')
+        DB.execute('create table t as select 7')
+        def f(n): return DB.execute('select * from t').fetchall()
+        # SCRIPT
+        import lab
+        compute = lab.f
+    """,
+    "module: csv dialect": """
+        # LAB
+        import csv
+        csv.register_dialect('excel', delimiter=';')
+        def f(n): return next(csv.reader(['a;b'], 'excel'))
+        # SCRIPT
+        import lab
+        compute = lab.f
+    """,
+    "module: scipy-style errors": """
+        # LAB
+        import sys
+        sys.setswitchinterval(0.5)
+        def f(n): return sys.getswitchinterval()
+        # SCRIPT
+        import lab
+        compute = lab.f
+    """,
+    "main sets a module's number": """
+        # LAB
+        RADIUS = 2
+        def f(n): return RADIUS * n
+        # SCRIPT
+        import lab
+        compute = lab.f
+        # MAIN
+        lab.RADIUS = 3
+    """,
+    "main fills a module's dict": """
+        # LAB
+        CONFIG = {'radius': 2}
+        def f(n): return CONFIG['radius'] * n
+        # SCRIPT
+        import lab
+        compute = lab.f
+        # MAIN
+        lab.CONFIG.update(radius=3)
+    """,
+    "main sets a module's object": """
+        # LAB
+        import dataclasses
+        @dataclasses.dataclass
+        class C: radius: int = 2
+        cfg = C()
+        def f(n): return cfg.radius * n
+        # SCRIPT
+        import lab
+        compute = lab.f
+        # MAIN
+        lab.cfg.radius = 3
+    """,
+    "main calls a module's init": """
+        # LAB
+        _model = None
+        def init(x):
+            global _model
+            _model = [x]
+        def f(n): return _model[0] if _model else 0
+        # SCRIPT
+        import lab
+        compute = lab.f
+        # MAIN
+        lab.init(5)
+    """,
+    "main has a module set a library": """
+        # LAB
+        import calendar
+        def init(): calendar.setfirstweekday(6)
+        def f(n): return calendar.firstweekday()
+        # SCRIPT
+        import lab
+        compute = lab.f
+        # MAIN
+        lab.init()
+    """,
+    "main sets its own global": """
+        CUTOFF = 1
+        def compute(n): return CUTOFF * n
+        # MAIN
+        CUTOFF = 9
+    """,
+    "main sets NumPy's errors": """
+        import numpy
+        def compute(n): return numpy.geterr()
+        # MAIN
+        numpy.seterr(all='raise')
+    """,
+    "main sets decimal's digits": """
+        import decimal
+        def compute(n): return decimal.Decimal(1) / n
+        # MAIN
+        decimal.getcontext().prec = 5
+    """,
+    "main sets an unknown library": """
+        import calendar
+        def compute(n): return calendar.firstweekday()
+        # MAIN
+        calendar.setfirstweekday(6)
+    """,
+    "main sets a library by another verb": """
+        import mimetypes
+        def compute(n): return mimetypes.guess_type('a.pose')
+        # MAIN
+        open('types', 'w').write('chemical/x-pose pose'); mimetypes.init(['types'])
+    """,
+    "main names a molecule": """
+        from rdkit import Chem
+        def compute(n): return query.GetPropsAsDict()
+        # MAIN
+        query = Chem.MolFromSmiles('CCO'); query.SetProp('id', 'ethanol')
+    """,
+    "main trains a model": """
+        from sklearn.ensemble import RandomForestRegressor as R
+        def compute(n): return model.predict([[n]]).tolist()
+        # MAIN
+        model = R(5).fit([[1], [2], [5]], [1, 2, 5])
+    """,
+    "columns from a set": """
+        FEATURES = {f'f{n}' for n in range(9)}
+        def compute(n): return list(FEATURES)
+    """,
+    "membership in a set": """
+        ALLOWED = {'C', 'N', 'O'}
+        def compute(n): return 'C' in ALLOWED
+    """,
+    "a cached function of the script": """
+        import functools
+        @functools.cache
+        def load(): return 7
+        def compute(n): return load() * n
+    """,
+    "a dataclass and an enum": """
+        import dataclasses, enum
+        class E(enum.Enum): A = 1
+        @dataclasses.dataclass
+        class P: x: int; e: E = E.A
+        def compute(n): return dataclasses.asdict(P(n))
+    """,
+    "instances with hooks that their own class names": """
+        class Scale:
+            def __init__(self, factor): self.factor = factor
+            def __getstate__(self): return {"factor": str(self.factor)}
+            def __setstate__(self, state): self.factor = int(state["factor"])
+            def __hash__(self): return 1
+            def __eq__(self, other): return int(self.factor) == int(other.factor)
+            def is_usual(self): return self is DEFAULT or self in USUAL
+        DEFAULT, USUAL = Scale(2), frozenset({Scale(3)})
+        def compute(n): return Scale(n).factor * DEFAULT.factor, Scale(n) in USUAL
+    """,
+    "a named tuple and a concrete class that name their instances": """
+        import collections.abc, typing
+        class Cell(typing.NamedTuple):
+            x: int
+            def is_origin(self): return self == ORIGIN
+        class Pocket(collections.abc.Sized):
+            def __len__(self): return 0
+            def is_empty(self): return self is EMPTY
+        ORIGIN, EMPTY = Cell(0), Pocket()
+        def compute(n): return Cell(n).x + ORIGIN.x, len(Pocket()), EMPTY.is_empty()
+    """,
+    "the type of a set": """
+        TAGS = {"acid", "base"}
+        def compute(n): return type(TAGS) is set, sorted(TAGS), len(TAGS), TAGS & {"acid"}
+    """,
+    "a set in an object": """
+        import types
+        model = types.SimpleNamespace(features={f"f{n}" for n in range(9)})
+        def compute(n): return [each for each in model.features]
+    """,
+    "a hook that reads its own table": """
+        class Model:
+            def __setstate__(self, state):
+                vars(self).update(state)
+                MODELS.setdefault(self.name, self)
+        MODELS = {"a": Model()}
+        MODELS["a"].name = "a"
+        def compute(n): return MODELS["a"].name
+    """,
+    "a callable object that shows warnings": """
+        import warnings
+        class Hook:
+            def __call__(self, message, *_): seen.append(str(message))
+        seen, warnings.showwarning = [], Hook()
+        warnings.simplefilter("always")
+        def compute(n): return seen.clear() or warnings.warn("odd") or len(seen)
+    """,
+    "a private table with a connection": """
+        import collections, sqlite3
+        class Db(collections.defaultdict):
+            def __init__(self, *args):
+                super().__init__(*args)
+                self._config = {"scale": 1, "db": sqlite3.connect(":memory:")}
+        table = Db(int)
+        table._config["scale"] = 5
+        def compute(n): return table._config["scale"]
+    """,
+    "an array of a library with a private mask": """
+        # LIBRARY
+        import numpy
+        class Masked(numpy.ndarray): _mask = None
+        # SCRIPT
+        import library, numpy
+        readings = numpy.ones(3).view(library.Masked)
+        readings._mask = [0, 0, 1]
+        def compute(n): return readings._mask
+    """,
+    "a generator that seeds itself through a stored method": """
+        import functools, random
+        class Counter(random.Random):
+            def seed(self, last): self.last = last
+            def __reduce__(self): return Counter, (self.last,)
+        def draw(counter, seed, n):
+            seed(n)
+            counter.last += 1
+            return counter.last
+        compute = functools.partial(draw, counter := Counter(9), counter.seed)
+    """,
+    "a generator that pickles its attributes": """
+        import random
+        class Walk(random.Random):
+            def __reduce__(self): return Walk, (), (self.getstate(), vars(self))
+            def __setstate__(self, state): self.setstate(state[0]); vars(self).update(state[1])
+            def run(self, n):
+                self.job = n
+                self.seed(n)
+                return self.random()
+        compute = Walk(1).run
+    """,
+    "a model with a generator that is not used": """
+        import numpy, types
+        model = types.SimpleNamespace(weight=2, rng=numpy.random.RandomState(1))
+        def compute(n): return model.weight * n
+    """,
+    "main sets a native object": """
+        from rdkit.Chem import AllChem
+        options = AllChem.ETKDGv3()
+        def compute(n): return options.randomSeed
+        # MAIN
+        (lambda each: setattr(each, "randomSeed", 7))(options)
+    """,
+    "main fills a database": """
+        import sqlite3
+        database = sqlite3.connect(":memory:")
+        def compute(n): return database.execute("select name from sqlite_master").fetchall()
+        # MAIN
+        database.execute("create table poses (score float)")
+    """,
+    "main replaces a placeholder": """
+        model = None
+        def train():
+            global model
+            model = {"weight": 2}
+        def compute(n): return model["weight"] * n
+        # MAIN
+        train()
+    """,
+    "main has called the function": """
+        import functools
+        from rdkit import Chem
+        from rdkit.Chem import Descriptors
+        QUERY = Chem.MolFromSmiles("CCO")
+        @functools.cache
+        def load(name): return {"name": name}
+        def compute(n): return Descriptors.MolLogP(QUERY), Chem.MolToSmiles(QUERY), load("a")
+        # MAIN
+        compute(1)
+    """,
+    "main changes a cached result": """
+        import functools
+        @functools.cache
+        def load(name): return {"radius": 2}
+        def compute(n): return load("a")
+        # MAIN
+        load("a")["radius"] = 3
+    """,
+    "main patches a library": """
+        import statistics
+        from unittest import mock
+        def compute(n): return statistics.fmean([n])
+        # MAIN
+        mock.patch("statistics.fsum", lambda _: 7).start()
+    """,
+    "a module is edited after its import": """
+        # LAB
+        def f(n): return n + 1
+        # SCRIPT
+        import lab
+        compute = lab.f
+        # MAIN
+        open("lab.py", "w").write("def f(n): return n - 1")
+    """,
+    "a module that only configures a library": """
+        # LAB
+        import calendar
+        calendar.setfirstweekday(6)
+        # SCRIPT
+        import calendar, lab
+        def compute(n): return calendar.firstweekday()
+    """,
+    "a setup that repeats what main did": """
+        # LAB
+        CONFIG = {"radius": 2}
+        # SCRIPT
+        import lab, sys
+        def setup():
+            lab.CONFIG["radius"] = 3
+            sys.setswitchinterval(0.5)
+        def compute(n): return lab.CONFIG, sys.getswitchinterval()
+        # MAIN
+        setup()
+    """,
+    "a setup that fills a table and an object": """
+        TABLE = {}
+        class Scorer:
+            def load(self): self.weight = TABLE["a"] = 2
+            def score(self, n): return self.weight * TABLE["a"] * n
+        scorer = Scorer()
+        setup, compute = scorer.load, scorer.score
+    """,
+    "a setup that shares a closure": """
+        def make():
+            weight = None
+            def load():
+                nonlocal weight
+                weight = 2
+            return load, lambda n: weight * n
+        setup, compute = make()
+    """,
+    "variables that no code names": """
+        import helper, sys
+        rule_a = abs
+        def compute(n):
+            rules = [f(n) for k, f in vars(sys.modules[__name__]).items() if "rule" in k]
+            return rules, getattr(sys.modules["helper"], "FAC" + "TOR", 0)
+        # MAIN
+        helper.FACTOR = 4
+    """,
+    "main adds a handler that the job reads": """
+        import io, logging
+        log = io.StringIO()
+        compute = lambda n: logging.getLogger("dock").warning("odd valence") or log.getvalue()
+        # MAIN
+        logging.getLogger("dock").addHandler(logging.StreamHandler(log))
+    """,
+    "a loader with a flag": """
+        is_loaded, TABLE = False, []
+        def compute(n):
+            global is_loaded
+            if not is_loaded:
+                is_loaded = True
+                TABLE.append(n)
+            return TABLE
+    """,
 }
-# Each has the words that the refusal must contain, and the script.
+# Each has the words that `work` must refuse it with in a script without a guard, and the script.
 REFUSED = {
     "a socket": (
         "'link'",
@@ -515,15 +928,6 @@ REFUSED = {
         import multiprocessing, numpy
         scores = numpy.frombuffer(multiprocessing.RawArray("d", 4))
         compute = lambda n: scores.fill(n)
-        """,
-    ),
-    "a module's connection, in a function that catches everything": (
-        "'helper.UNUSED'",
-        """
-        import helper
-        def compute(n):
-            try: return helper.UNUSED.execute("select 1")
-            except BaseException: return 0
         """,
     ),
     "an argument of native code": (
@@ -563,21 +967,6 @@ REFUSED = {
         class Odd:
             def __reduce__(self): return divmod, (1, 0)
         compute = lambda n, odd=Odd(): n
-        """,
-    ),
-    "a variable that no code names": (
-        "helper.FACTOR",
-        """
-        import helper, sys
-        compute = lambda n: getattr(sys.modules["helper"], "FACTOR", 0)
-        """,
-    ),
-    "a search of a module's variables": (
-        "__main__.rule_a",
-        """
-        import sys
-        rule_a = abs
-        compute = lambda n: [f(n) for k, f in vars(sys.modules[__name__]).items() if "rule" in k]
         """,
     ),
     "an enum that makes its own members": (
@@ -633,15 +1022,15 @@ REFUSED = {
     ),
     "a hash of text": ("zlib.crc32", "compute = lambda n: hash(('CCO', n)) % 10"),
     **{
-        f"a generator: {use}": (
-            "'rng' is a random generator",
+        f"a generator: {make}": (
+            "'rng' holds a random generator",
             f"import numpy, random; rng = {make}; compute = lambda n: rng.{use}",
         )
         for make, use in [
             ("random.Random(1)", "random()"),
-            ("numpy.random.default_rng()", "bit_generator.state"),
+            ("numpy.random.default_rng()", "random()"),
             ("numpy.random.RandomState(1)", "rand()"),
-            ("numpy.random.PCG64()", "jumped()"),
+            ("numpy.random.PCG64()", "random_raw()"),
             ("numpy.random.SeedSequence(1)", "spawn(1)"),
         ]
     },
@@ -663,7 +1052,7 @@ REFUSED = {
     },
     **{
         f"a caught error of {use}": (
-            "'held' is a",
+            "'held'",
             f"""
             import hashlib, io, mmap, sqlite3
             held = {make}

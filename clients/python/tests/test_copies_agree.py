@@ -1,81 +1,142 @@
-"""A function gives the same result plainly and through `work`, `submit`, `map` and `eval`."""
+"""A function gives the program's own result through `work` and futures, or is refused."""
 
 import json
-from textwrap import dedent
+import os
+import subprocess
+import sys
+from textwrap import dedent, indent
 
 import pytest
 
-from copied_programs import HELPER, REFUSED, SAME
+from copied_programs import HELPER, PROGRAMS
 
-# The plain call comes last, since it may change the program, which the second round must then see.
+GUARD = "if __name__ == '__main__':\n"
+# The plain call comes last, since it may change the program.
 EVERY_WAY = """
-def called(n):
-    if prepare:
-        prepare()
-    return repr((edition(), EDITED, compute(n)))
-
-def every_way(executor):
-    space.out("job", 3)
-    job = lambda job: job.out("work", repr((edition(), EDITED, compute(job.tuple[1]))))
-    space.work(job, "job", int, setup=prepare, tries=1, until_done=True)
-    found = {"work": space.take("work", str)[1]}
+import json as _json
+_space, _found = shardline.connect(), {}
+def _try(way, call):
     try:
-        found["submit"] = executor.submit(called, 3).result()
+        _found[way] = call()
     except shardline.Invalid as refusal:
-        found["refusal"] = str(refusal)
-    else:
-        found["argument"] = executor.submit(lambda function: function(3), called).result()
-        found["map"], found["map again"] = executor.map(called, [3, 3])
-        space.eval("eval", lambda: called(3))
-        found["eval"] = space.take("eval", str, timeout=60)[1]
-    return found | {"plain": called(3)}
+        _found[way] = {"refused": str(refusal)}
+def _work():
+    _space.out("job", 3)
+    dock = lambda job: job.out("work", repr(compute(job.tuple[1])))
+    _space.work(dock, "job", int, setup=_setup, tries=1, until_done=True)
+    return _space.take("work", str)[1]
+_setup, _called = globals().get("setup"), lambda n: repr(compute(n))
+_try("work", _work)
+with _space.executor(processes=1, setup=_setup) as _executor:
+    _try("submit", lambda: _executor.submit(_called, 3).result())
+    _try("map", lambda: next(_executor.map(lambda function: function(3), [_called])))
+    assert _executor.submit(abs, -1).exception() is None or "refused" in _found["submit"]
+try:
+    _setup and _setup()
+    _plain = [_called(3), _called(3)]
+except Exception:
+    _plain = []
+print(_json.dumps([_plain, _found]))
+"""
+# What the refusal names if the program's state is above the guard, and if it is anywhere else.
+REFUSALS = {
+    "changed variables of a module": (None, "'helper.WEIGHTS'"),
+    "modules that the function imports": ("overwrites", None),
+    "a module that was loaded from a path": (None, "'plugin'"),
+    "classes": (None, "'Vina'"),
+    "variables of libraries": (None, "'math.erf'"),
+    "classes of libraries": (None, "'fractions.Fraction.__str__'"),
+    "molecules and RDKit's settings": ("'query'", None),
+    "a mapped file": ("overwrites", "memmap"),
+    "a manager": ("'shared'", "Manager"),
+    "the order of sets": ("'FEATURES'", "'FEATURES'"),
+    "caches with arguments": ("'caches'", None),
+    "identities": ("__subclasses__", "__subclasses__"),
+    "assignments to libraries": (None, "'rdkit.Chem.Descriptors._descList'"),
+    "what calls have changed in pure Python libraries": (None, "ElementTree.register_namespace"),
+    "a reducer of copyreg, beside those of NumPy": (None, "copyreg.pickle"),
+    "a log that the job reads": (None, "'log'"),
+    "instances that their own class names": (None, "'Atom'"),
+    "the order of subclasses": ("__subclasses__", "__subclasses__"),
+    "hooks that use their own class and its tables": (None, "'Model'"),
+    "a growing set that its members' class names": ("'METALS'", "'METALS'"),
+    "a graph of hashed nodes in their class": (None, "'Node'"),
+    "a private connection that the constructor makes": (None, "'memo'"),
+    "a table whose keys have become equal": (None, "'MASSES'"),
+    "a class that is registered as a sequence": (None, "collections.abc.Mapping.register"),
+    "main fills a module's dict": ("'lab.CONFIG'", "'lab.CONFIG'"),
+    "main sets a module's object": ("'lab.cfg'", "'lab.cfg'"),
+    "main calls a module's init": ("'lab._model'", "'lab._model'"),
+    "main has a module set a library": ("calendar.setfirstweekday", "calendar.setfirstweekday"),
+    "main sets an unknown library": ("calendar.setfirstweekday", "calendar.setfirstweekday"),
+    "main sets a library by another verb": ("mimetypes.init", "mimetypes.init"),
+    "columns from a set": ("'FEATURES'", "'FEATURES'"),
+    "a set in an object": ("'features'", "'features'"),
+    "a callable object that shows warnings": (None, "'warnings.showwarning'"),
+    "a private table with a connection": (None, "'table'"),
+    "a generator that seeds itself through a stored method": ("'compute'", "'compute'"),
+    "a generator that pickles its attributes": ("'compute'", "'compute'"),
+    "main sets a native object": ("'options'", "'options'"),
+    "main fills a database": ("'database'", "'database'"),
+    "main changes a cached result": ("'load'", None),
+    "main patches a library": ("'statistics.fsum'", "'statistics.fsum'"),
+    "a module is edited after its import": ("'lab.f'", "'lab.f'"),
+    "main adds a handler that the job reads": ("'log'", "'log'"),
+}
+PLACES = "above", "under", "unguarded"
 
-import json
-prepare = globals().get("setup")
-with space.executor(processes=1) as executor:
-    edition, EDITED = lambda: "first", False
-    print(json.dumps(every_way(executor)))
-    edition.__code__, EDITED = (lambda: "second").__code__, True
-    print(json.dumps(every_way(executor)))
-"""
-ONLY_FOR_WORK = {"a mapped file": 'mode="r"', "a manager": "use the space"}
-TWICE = """
-with space.executor(processes=1) as executor:
-    for future in executor.submit(compute, 3), executor.submit(lambda f: f(3), compute):
-        print(repr(future.exception()))
-    assert executor.submit(abs, -1).result() == 1
-"""
+
+def script_of(code, place, folder):
+    module, _, code = dedent(code).rpartition("# SCRIPT\n")
+    (folder / "site-packages").mkdir()
+    (folder / ("site-packages/library.py" if "# LIBRARY" in module else "lab.py")).write_text(
+        module
+    )
+    (folder / "helper.py").write_text(HELPER)
+    code, _, after = code.partition("# WORK\n")
+    top, _, main = code.partition("# MAIN\n")
+    rest = f"{main}\n{EVERY_WAY}{after}"
+    return (
+        "import shardline\n"
+        + {
+            "above": f"{top}\n{GUARD}{indent(rest, '    ')}",
+            "under": GUARD + indent(f"{top}\n{rest}", "    "),
+            "unguarded": f"{top}\n{rest}",
+        }[place]
+    )
 
 
 @pytest.fixture
-def run_with(run, tmp_path, monkeypatch):
-    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
-    monkeypatch.setenv("SHARDLINE_CACHE", str(tmp_path / "cache"))
-    (tmp_path / "helper.py").write_text(HELPER)
+def outcomes(tmp_path, shardline_cluster, space, own_cache):
+    """Return the refusals of each way, after checking that any other outcome is the plain one."""
 
-    def run_with(code, calls):
-        before, _, after = dedent(code).partition("# WORK")
-        lines = run(before + calls + after).splitlines()
-        assert len(lines) == 2
-        return lines
+    def outcomes(code, place):
+        (tmp_path / "script.py").write_text(script_of(code, place, tmp_path))
+        settings = {
+            "SHARDLINE_ADDR": shardline_cluster.addresses,
+            "SHARDLINE_SPACE": space.name,
+            "PYTHONHASHSEED": "",
+            "PYTHONPATH": str(tmp_path / "site-packages"),
+        }
+        output = subprocess.check_output(
+            [sys.executable, "script.py"], env=os.environ | settings, cwd=tmp_path, timeout=100
+        )
+        plain, found = json.loads(output.splitlines()[-1])
+        refusals = {way: each["refused"] for way, each in found.items() if type(each) is dict}
+        for way in found.keys() - refusals.keys():
+            # The call of `map` is the second in its process.
+            assert found[way] in plain[: 1 + (way == "map")], way
+        return refusals
 
-    return run_with
+    return outcomes
 
 
-@pytest.mark.parametrize("name", SAME)
-def test_every_way_gives_the_program_s_own_result(run_with, name):
-    for found in map(json.loads, run_with(SAME[name], EVERY_WAY)):
-        if name in ONLY_FOR_WORK:
-            assert ONLY_FOR_WORK[name] in found.pop("refusal")
-        assert found == dict.fromkeys(found, found["plain"])
-
-
-# Unlike a job, a call gets a seed that follows from the program's.
-@pytest.mark.parametrize("name", [name for name in REFUSED if "has seeded" not in REFUSED[name][0]])
-def test_a_call_is_refused_where_a_job_is(run_with, name):
-    words, code = REFUSED[name]
-    kind = "Crashed" if name == "an object that cannot be rebuilt" else "Invalid"
-    for refusal in run_with(code, TWICE):
-        assert refusal.startswith(kind)
-        assert words in refusal.replace("\\'", "'")
-        assert "setup=" not in refusal
+@pytest.mark.parametrize("place", PLACES)
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_every_way_gives_the_program_s_own_result_or_names_what_it_refuses(outcomes, name, place):
+    refusals = outcomes(PROGRAMS[name], place)
+    words = REFUSALS.get(name, (None, None))[place != "above"]
+    assert bool(refusals) == bool(words), refusals
+    for each in refusals.values():
+        assert words in each
+        assert "setup=" in each or "use the space" in each

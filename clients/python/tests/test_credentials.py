@@ -1,5 +1,6 @@
 """TLS and tokens, for the library and for HTTP."""
 
+import inspect
 import json
 import linecache
 import socket
@@ -9,7 +10,7 @@ import sys
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from types import ModuleType
+from importlib import import_module
 
 import pytest
 
@@ -187,12 +188,14 @@ def test_no_call_or_outcome_holds_a_token(secured):
     config = {"token": token, "radius": 2}
 
     def fail():
-        raise ValueError(space, config["radius"])
+        raise ValueError(space, 2)
 
     space = shardline.connect(address, credentials=folder / "worker.json")
     with space, space.executor("fit", processes=1) as executor:
         returned = executor.submit(notebook["fit"], space).result()
         raised, radius = executor.submit(fail).exception().args
+        with pytest.raises(shardline.Invalid, match="'config' has the client's token"):
+            executor.submit(lambda: config["radius"])
         stored = repr([*returned.scan(str, bytes), *raised.scan(str, int, int, bytes)])
         executor.clear()
     assert radius == 2
@@ -221,14 +224,18 @@ def test_a_call_is_refused_however_it_holds_the_token(secured, call):
         space.executor().submit(*eval(call.replace("TOKEN", repr(token)), {}))
 
 
-def test_a_module_is_sent_without_the_parts_that_hold_the_token(secured):
+def test_a_module_is_sent_without_the_parts_that_hold_the_token(secured, tmp_path, monkeypatch):
     address, folder = secured
     token = json.loads((folder / "worker.json").read_text())["token"]
-    helpers = ModuleType("helpers")
-    exec(f"RAW, RADIUS = b{token!r}, 2\ndef connect(): return {token!r}", vars(helpers))
+    text = f"RAW, RADIUS = b{token!r}, 2\ndef connect(): return {token!r}"
+    (tmp_path / "token_helpers.py").write_text(text)
+    monkeypatch.syspath_prepend(tmp_path)
+    helpers = import_module("token_helpers")
     space = shardline.connect(address, credentials=folder / "worker.json")
     with space, space.executor(processes=1) as executor:
         assert executor.submit(lambda: helpers.RADIUS).result() == 2
-        for use in (lambda: helpers.connect()), (lambda: helpers.RAW.decode()):
-            with pytest.raises(shardline.Invalid, match="has the client's token"):
-                executor.submit(use).result()
+        assert token not in executor.submit(lambda: inspect.getsource(helpers)).result()
+        with pytest.raises(shardline.Invalid, match="has the client's token"):
+            executor.submit(lambda: helpers.RAW.decode())
+        with pytest.raises(shardline.Invalid, match=r"token_helpers\.connect"):
+            executor.submit(lambda: helpers.connect()).result()

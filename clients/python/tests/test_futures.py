@@ -7,7 +7,6 @@ import random
 import signal
 import subprocess
 import sys
-import threading
 from concurrent.futures import BrokenExecutor, Executor, as_completed, wait
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -21,7 +20,6 @@ from shardline._futures import tuples
 from support import eventually
 
 SCALE = 1
-SETTINGS = {"scale": 1}
 
 
 @dataclass
@@ -93,18 +91,22 @@ def test_each_call_sees_the_variables_as_they_were_when_it_was_submitted(executo
         return scale
 
     def of_settings():
-        return SETTINGS["scale"]
+        return settings["scale"]
 
+    settings = {}
     for function in partial(scaled, 1), lambda: scaled(1), enclosing, of_settings:
         futures = []
         for scale in range(4):
             monkeypatch.setitem(globals(), "SCALE", scale)
-            monkeypatch.setitem(SETTINGS, "scale", scale)
+            settings["scale"] = scale
             futures.append(executor.submit(function))
         assert [future.result() for future in futures] == [0, 1, 2, 3]
 
 
-def test_a_call_does_not_see_what_another_has_changed(executor):
+def test_each_call_gets_its_own_copy_of_what_is_pickled(executor):
+    class Pose:
+        marks = 0
+
     def grow(items):
         items.append(0)
         return len(items)
@@ -115,7 +117,7 @@ def test_a_call_does_not_see_what_another_has_changed(executor):
         return calls
 
     def mark():
-        Pose.marks = getattr(Pose, "marks", 0) + 1
+        Pose.marks += 1
         return Pose.marks
 
     calls = 0
@@ -134,11 +136,12 @@ def test_errors_and_crashes_raise_in_their_own_futures(executor):
     assert "1 / 0" in str(division.exception().__cause__)
     assert repr(executor.submit(picky).exception()) == "Picky('code 7')"
     assert isinstance(executor.submit(sys.exit, 1).exception(), SystemExit)
-    assert "pickle" in str(executor.submit(threading.Lock).exception())
+    assert "pickle" in str(executor.submit(lambda: (n for n in ())).exception())
     with open(__file__) as file:
         with pytest.raises(shardline.Invalid, match="cannot be copied"):
             executor.submit(len, file)
-        assert "the variable 'file'" in str(executor.submit(lambda: file.read()).exception())
+        with pytest.raises(shardline.Invalid, match="'file' holds"):
+            executor.submit(lambda: file.read())
     assert executor.submit(abs, -1).result() == 1
 
 

@@ -3,8 +3,10 @@
 import asyncio
 import gc
 import multiprocessing
+import os
 import pickle
 import socket
+import subprocess
 import sys
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -178,3 +180,9 @@ def test_a_copy_begins_with_a_given_address():
     dialer = dial.Dialer(dial.Target(("balancer:1",), "", ""))
     dialer.addresses += [f"hidden:{port}" for port in range(1, 9)]
     assert {dialer.candidates()[0] for _ in range(50)} == {"balancer:1"}
+
+
+def test_a_killed_program_leaves_no_data_of_its_local_cluster(program, tmp_path):
+    script = "import os, shardline\nwith shardline.local(): os.kill(os.getpid(), 9)"
+    subprocess.run([sys.executable, "-c", script], env=os.environ | {"TMPDIR": str(tmp_path)})
+    eventually(lambda: not list(tmp_path.glob("shardline-*")))

@@ -81,31 +81,15 @@ def test_a_call_may_draw_after_the_program_has_drawn_much(with_executor):
     """)
 
 
-def test_a_native_object_refuses_only_the_call_that_uses_it(with_executor):
-    with_executor("""
-        from rdkit.Chem import AllChem
-        options = AllChem.ETKDGv3()
-        def atoms(smiles, embed=False):
-            try:
-                whole = AllChem.AddHs(AllChem.MolFromSmiles(smiles))
-                return AllChem.EmbedMolecule(whole, options) if embed else whole.GetNumAtoms()
-            except TypeError:
-                raise ValueError(smiles) from None
-        assert call(atoms, "C") == 5
-        with pytest.raises(ValueError, match="^odd"):
-            call(atoms, "odd")
-        with pytest.raises(shardline.Invalid, match="'options'"):
-            call(atoms, "C", True)
-    """)
-
-
 def test_setters_that_a_call_does_not_miss_do_not_refuse_it(with_executor):
     with_executor("""
         import duckdb, polars
         frame = polars.DataFrame({"n": range(30)})
         assert call(str, frame) == str(frame)
         polars.Config.set_tbl_rows(20)
-        assert call(str, frame) == str(frame)
+        assert call(abs, -1) == 1
+        with pytest.raises(shardline.Invalid, match="set_tbl_rows"):
+            call(str, frame)
 
         duckdb.sql("create table poses as select 1")
         def own():
@@ -212,54 +196,6 @@ def test_a_writer_is_freed_before_its_file_is_closed_wherever_it_is_kept(run, pl
         print(gzip.open("out.gz").read().count(b"$$$$"))
     """
     assert run(script) == "50\n"
-
-
-def test_the_settings_of_a_cached_loader_last_for_the_calls_that_use_it(run, tmp_path, monkeypatch):
-    (packages := tmp_path / "site-packages").mkdir()
-    monkeypatch.setenv("PYTHONPATH", str(packages))
-    (packages / "other.py").write_text("import os\nload_dotenv = os.environ.setdefault\n")
-    (tmp_path / "reader.py").write_text("import os\ndef unit(): return os.environ.get('UNIT')\n")
-    (tmp_path / "own.py").write_text(
-        "import os\ndef keep(n): return os.environ.setdefault('N', n)\n"
-    )
-    (packages / "lab.py").write_text(
-        "import decimal, functools, os\n"
-        "@functools.cache\n"
-        "def load(): decimal.getcontext().prec, os.environ['UNIT'] = 5, 'nm'\n"
-    )
-    run("""
-        import decimal, lab, os, other
-        from lab import load
-        def look(*_): return len(str(decimal.Decimal(1) / 3)) - 2, os.getenv("UNIT")
-        def own(digits):
-            load()
-            if digits: decimal.getcontext().prec = digits
-            return look()[0]
-        def late():
-            import lab
-            return look(lab.load())
-        with space.executor(processes=1) as executor:
-            ask = lambda function: executor.submit(function).result()
-            for _ in range(2):
-                assert ask(lambda: look(lab.load(), other)) == (5, "nm")
-                assert ask(look) == (28, None)
-            assert ask(lambda: look(other)) == (28, None)
-            for function in [lambda: look(load()), lambda: look(lab.load(), other), late] * 2:
-                assert ask(function) == (5, "nm")
-            assert list(executor.map(own, [7, 0])) == [7, 5]
-            def keep(n):
-                import own
-                return other and own.keep(n)
-            for function in keep, lambda n: other.load_dotenv("N", n):
-                assert list(executor.map(function, "ab")) == ["a", "b"]
-            ask(lambda: look(other))
-            def read():
-                import reader
-                return load() or reader.unit()
-            assert [ask(read), ask(read)] == ["nm", "nm"]
-            decimal.getcontext().prec = 9
-            assert ask(lambda: look(load())) == (9, "nm")
-    """)
 
 
 def test_map_sends_the_variables_that_its_items_read_as_they_were_yielded(with_executor):

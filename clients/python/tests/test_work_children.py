@@ -18,7 +18,7 @@ import numpy
 import pytest
 
 import shardline
-from support import eventually, is_running
+from support import eventually, is_running, meet
 
 JOB = ("job", int)
 
@@ -269,3 +269,14 @@ def test_it_works_under_gevent(shardline_cluster, space, caller):
     command = [sys.executable, "-c", GREEN, shardline_cluster.addresses, space.name, caller]
     assert len(set(subprocess.check_output(command, timeout=30).split())) == 1
     assert results(space) == [7]
+
+
+def test_a_child_that_is_stopped_in_its_setup_prints_no_stack(space, tmp_path, capfd):
+    def setup():
+        meet(tmp_path, 2)
+        if os.environ["SHARDLINE_SLOT"] != "0":
+            signal.pause()
+
+    space.out("job", 1)
+    space.work(lambda job: None, "job", int, setup=setup, processes=2, until_done=True, record=True)
+    assert "most recent call" not in capfd.readouterr().err

@@ -138,6 +138,9 @@ func (w *worker) errorOf(s *slot, m *workmsg.Message) error {
 	case "release":
 		return loop.Excuse(failureOf(m))
 	default:
+		if m.Last {
+			return loop.ErrRunAgain
+		}
 		return loop.ErrNotStarted
 	}
 }
@@ -199,7 +202,7 @@ func (w *worker) awaitAnswer(ctx context.Context, s *slot, n int64) (*workmsg.Me
 			return nil, fmt.Errorf("%.40q is no type of answer; use done, fail, release, skip or abort", m.Type)
 		case m.N != c.answered+1:
 			return nil, fmt.Errorf("it answered job %d when job %d was next; give each answer its job's n", m.N, c.answered+1)
-		case m.Type == "skip" && m.N == c.lastUnqueued:
+		case m.Type == "skip" && m.N == c.lastUnqueued && (!m.Last || m.N == 1):
 			return nil, fmt.Errorf("it skipped job %d, which has no start_by_ms", m.N)
 		}
 		if c.answered, c.isLeaving = m.N, m.Last; m.Last {

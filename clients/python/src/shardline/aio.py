@@ -508,9 +508,11 @@ class Space:
         transfer = new_transfer(self._client, timeout)
         return await _transferring(transfer, partial(transfer.delete, ref))
 
-    def executor(self, name: str | None = None, processes: int = 0) -> Executor:
+    def executor(
+        self, name: str | None = None, processes: int = 0, *, setup: Setup = None
+    ) -> Executor:
         """Use it with the event loop's `run_in_executor`."""
-        return blocking.Space(self._client, self.name).executor(name, processes)
+        return blocking.Space(self._client, self.name).executor(name, processes, setup=setup)
 
     async def eval(self, *fields: object, priority: int = 0, timeout: float | None = None) -> None:
         from ._futures.live_tuples import LiveTuple

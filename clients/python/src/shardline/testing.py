@@ -20,8 +20,18 @@ from .errors import Unavailable
 
 _START_SECONDS = 60.0
 # The cluster has a process group of its own, so that it outlasts Ctrl-C or a notebook's interrupt.
-# This ends the group when its input closes, so that it does not outlast a killed program.
-_RUN_UNTIL_INPUT_ENDS = 'exec 3<&0; (read -r _ <&3; kill 0) >/dev/null 2>&1 & exec "$@"'
+# This ends the group when its input closes, so that it does not outlast a killed program. Unless a
+# line has come first, nobody else is left to remove the folder $0, in which nodes may still write.
+_RUN_UNTIL_INPUT_ENDS = """
+exec 3<&0
+(
+    trap '' TERM
+    read -r _ <&3 && is_tidied=1
+    kill 0
+    [ "$is_tidied" ] || for _ in 1 2 3 4 5; do sleep 1; rm -rf "$0"; done
+) >/dev/null 2>&1 &
+exec "$@"
+"""
 
 
 class Cluster:
@@ -87,7 +97,7 @@ def cluster(*, nodes: int = 1, shards: int = 8) -> Iterator[Cluster]:
         log = Path(folder, "dev.log")
         with open(log, "wb") as errors:
             dev = subprocess.Popen(
-                ["/bin/sh", "-c", _RUN_UNTIL_INPUT_ENDS, "shardline", *command],
+                ["/bin/sh", "-c", _RUN_UNTIL_INPUT_ENDS, folder, *command],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=errors,
@@ -97,6 +107,7 @@ def cluster(*, nodes: int = 1, shards: int = 8) -> Iterator[Cluster]:
         stack.enter_context(dev)
         stack.callback(dev.wait)
         stack.callback(dev.terminate)
+        stack.callback(print, file=dev.stdin)
         addresses = _await_ready(dev)
         if not addresses:
             raise Unavailable(f"the cluster did not start: {log.read_text()[-2000:]}")

@@ -4,9 +4,7 @@
 |---|---|
 | `tuples` | The shapes of calls and of their outcomes. |
 | `packing`, `unpacking` | Turn functions and arguments into bytes, and back. |
-| `program` | What a call takes along besides: modules' outlines, settings and seeds. |
-| `surroundings` | Gives a child a call's settings, and removes what the call leaves behind. |
-| `refusals` | Ends a call that uses what could not be copied. |
+| `caller` | Lets one thread submit calls with the settings of another. |
 | `outcomes` | Turns results and exceptions into bytes, and back. |
 | `uploads` | Stores the large parts of calls as values, once each. |
 | `executor` | Keeps the futures, sends their calls and collects their outcomes. |

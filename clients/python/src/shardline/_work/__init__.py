@@ -6,7 +6,7 @@
 | `launcher` | the program | Starts the worker, follows its events, and stops it. |
 | `bar` | the program | Shows progress. |
 | `task` | both | Carries the function and its `setup` to the children. |
-| `by_value` | both | Copies a function with its variables and the libraries' settings. |
+| `sending` | both | Gives a function the program's variables and settings, or refuses it. |
 | `randomness` | both | Keeps the global random generators from repeating numbers. |
 | `child`, `job`, `batch` | a child | Run one job or batch after another. |
 | `imports` | a child | Acts on a library once it has been imported. |

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple, NoReturn, TypeVar
 
@@ -21,7 +22,7 @@ _Job = TypeVar("_Job", bound="WorkJob")
 
 
 class NeedsNewChild(Exception):
-    """Hands a job back at no cost, since earlier ones have left this process unfit for it."""
+    """Leaves a job to the slot's next process, since earlier ones have left this one unfit."""
 
 
 class InSlot:
@@ -52,6 +53,10 @@ class WorkJob(Results, InSlot):
     """What `setup=` returned in this process, or None."""
     # The worker's cluster. A child connects to it only if a job puts a value.
     _client: ClassVar[Client]
+    # The environment variables by which the worker names that cluster.
+    _connection: ClassVar[dict[str, str]]
+    # Runs a coroutine on the child's event loop, and returns any other value as it is.
+    _resolve_coroutines: ClassVar[Callable[[object], object]]
     # Whether this process must make way for a new one after the present job.
     _is_childs_last: ClassVar[bool] = False
     # The failure that the job's results report. It may run elsewhere before they are stored.

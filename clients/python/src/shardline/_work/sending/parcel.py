@@ -1,0 +1,590 @@
+"""Pickles a value with cloudpickle, and lists all else that a child needs for it.
+
+A parcel may go on from another, as a function does from its `setup`, and arguments from their
+function. What the earlier one holds is then only referred to, and stays one object in the child.
+"""
+
+from __future__ import annotations
+
+import enum
+import functools
+import io
+import linecache
+import marshal
+import pickle
+import re
+import sys
+import zlib
+from collections.abc import Callable, Iterable
+from functools import cached_property, lru_cache
+from importlib import import_module
+from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
+from typing import Any, NamedTuple
+
+import cloudpickle
+
+from ..._transport.lifecycle import Client
+from ...errors import Invalid
+from . import changes, objects, program, receiver
+from .digests import (
+    MISSING,
+    SCALARS,
+    Digester,
+    Place,
+    changeable_entries,
+    is_programs,
+    place_of,
+    value_at,
+)
+from .objects import Reduced, Unsendable
+from .program import MAIN, is_module, namespace_of
+from .reach import IN_SETUP, Reach, cannot_change, name_of, reader_of
+
+LARGE_BYTES = 32 << 10
+"""Bytes and arrays that are larger become parts of their own."""
+
+_HOOKS = "__hash__", "__setstate__", "__new__"
+_FUNCTION_FACTS = "__qualname__", "__module__", "__doc__", "__kwdefaults__"
+# Their functions rebuild what is pickled, and use nothing of the program's.
+_HELPERS = {receiver.__name__, "cloudpickle.cloudpickle"}
+_HEAP_TYPE = 1 << 9
+# An enum makes these itself as its members are added.
+_OF_ENUM = {"_hashable_values_", "_unhashable_values_", "_unhashable_values_map_", "_new_member_"}
+_TOKEN = "has the client's token, which is never stored; use a space, which gets the worker's"
+
+
+class Options(NamedTuple):
+    client: Client | None = None
+    """If it is given, the parcel is stored in this client's cluster, and may be opened anywhere."""
+    is_setup: bool = False
+    are_arguments: bool = False
+    uses_libraries: bool = True
+    is_repeat: Callable[[object], bool] = lambda _: True
+    """Whether another copy has this random generator, which is not in a variable, as it is now."""
+
+
+class Parcel:
+    """`parts` has a manifest, a pickle, and then the pickle's large buffers."""
+
+    def __init__(
+        self,
+        value: object,
+        options: Options,
+        after: Parcel | None = None,
+        shared: Iterable[object] = (),
+    ) -> None:
+        """shared are arrays that must be sent whole, since a later parcel has views of them."""
+        self.value, self.after, self.options = value, after, options
+        # What a failed try has shown: the variables to leave out, the objects that are variables
+        # of a child, and the arrays whose views must stay views.
+        self.uncopied: set[Place] = set()
+        self.compared: dict[int, Place] = dict(after.compared) if after else {}
+        if options.is_setup:  # What `setup` does to these must be done to the originals.
+            self.compared |= _imported_objects(program.current())
+        self.shared = {id(each): each for each in shared}
+        # What `is_repeat` has said of each generator, since it is asked only once.
+        self.repeats: dict[int, bool] = {}
+        with objects.whole_molecules():
+            while not (pickler := _Pickler(self)).succeeds():
+                pass
+        self.pickler: _Pickler = pickler
+        self.reach: Reach = pickler.reach
+        self.compared = self.reach.compared
+        if options.is_setup:
+            self.reach.names_of_setup = self.reach.names
+        self.reach.check()
+        self.parts: list[bytes | memoryview] = [self._manifest(), *pickler.parts()]
+        token = options.client.target.token.encode() if options.client else b""
+        if token and any(re.search(re.escape(token), part) for part in self.parts):
+            raise Invalid(f"the call holds something that {_TOKEN}")
+
+    def _manifest(self) -> bytes:
+        reach, client = self.reach, self.options.client
+        imports = [*reach.imports, *sorted(changes.of(reach.program).configuring)]
+        own = [name for name in imports if name in reach.program.own]
+        sources = reach.program.sources([*own, *reach.unloaded])
+        token = client.target.token if client else ""
+        manifest = receiver.Manifest(
+            {name: _compressed(source, token) for name, source in sources.items()},
+            imports,
+            reach.constants,
+            {place: tuple(each) for place, each in reach.expected.items()},
+            self.pickler.lines,
+            dict.fromkeys(reach.hashing, hash(receiver.HASH_SAMPLE)),
+        )
+        return pickle.dumps(tuple(manifest), pickle.HIGHEST_PROTOCOL)
+
+    @cached_property
+    def held(self) -> dict[int, tuple[int, int]]:
+        """For the ID of each object here or in an earlier parcel: which parcel, and where in it."""
+        earlier = self.after.held if self.after else {}
+        memo = self.pickler.memo.copy()
+        return {key: (self.depth, each[0]) for key, each in memo.items()} | earlier
+
+    @property
+    def depth(self) -> int:
+        return self.after.depth + 1 if self.after else 0
+
+    def is_current(self) -> bool:
+        """Return True if a new parcel would surely be the same. This takes little time."""
+        facts = self.reach.facts
+        return (
+            facts is not None
+            and self.reach.program is program.current()
+            and all(read() is value for read, value in facts)
+        )
+
+
+class Fingerprint:
+    """Tells later whether the program has changed what a parcel holds or reaches."""
+
+    def __init__(self, parcel: Parcel) -> None:
+        digester = Digester()
+        self._value, self._digest = parcel.value, digester.of(parcel.value)
+        self._objects, self._variables = digester.parts(), {}
+        for place in parcel.reach.places:
+            self._variables[place] = digester.of(value_at(place), place)
+            self._objects |= digester.parts()
+
+    def has_changed(self) -> bool:
+        return Digester().of(self._value) != self._digest or self._any_differs(self._variables)
+
+    def has_changed_for(self, later: Parcel) -> bool:
+        """Look only at what a later parcel has from this one."""
+        for each in later.pickler.borrowed:
+            is_named = callable(each) and place_of(each)
+            if not is_named and self._objects.get(id(each), (0, b""))[1] != Digester().of(each):
+                return True
+        alone = Parcel(later.value, later.options._replace(uses_libraries=False))
+        return self._any_differs(self._variables.keys() & alone.reach.places)
+
+    def _any_differs(self, places: Iterable[Place]) -> bool:
+        return any(Digester().of(value_at(each), each) != self._variables[each] for each in places)
+
+
+def _imported_objects(whole: program.Program) -> dict[int, Place]:
+    return {
+        id(value): (module, name)
+        for module, namespace in whole.own.items()
+        for name, value in namespace.copy().items()
+        if name[:2] != "__" and whole.imports_variable(module, name)
+        if not cannot_change(value) or (type(value) is FunctionType and value.__closure__)
+    }
+
+
+@lru_cache(1024)
+def _compressed(source: program.Source, token: str) -> bytes:
+    """A function that has the token written into it then differs from the program's."""
+    if token:
+        source = source._replace(text=source.text.replace(token, "the token is not sent"))
+    return zlib.compress(marshal.dumps(tuple(source), 2))
+
+
+class _Step:
+    """Is pickled as whatever a function returns when the pickler gets here."""
+
+    def __init__(self, reduce: Callable[..., Reduced], *arguments: object) -> None:
+        self.reduce = functools.partial(reduce, *arguments)
+
+
+def _call(function: Callable[..., object], *arguments: object) -> _Step:
+    return _Step(lambda: (function, arguments))
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """A function's global variables are set in the child's own module, as statements would."""
+
+    def __init__(self, parcel: Parcel) -> None:
+        self._file = io.BytesIO()
+        super().__init__(self._file)
+        self._parcel, self._options, after = parcel, parcel.options, parcel.after
+        self._program, self._kinds = program.current(), objects.kinds()
+        self.reach: Reach
+        if after:
+            self.reach = after.reach.continued(parcel.uncopied)
+            self.reach.program = self._program
+        else:
+            self.reach = Reach(self._program, parcel.uncopied)
+        self.reach.uses_libraries = self._options.uses_libraries
+        self.reach.is_setup = self._options.is_setup
+        self._token = self._options.client.target.token if self._options.client else ""
+        self._held = after.held if after else {}
+        # What it uses of earlier parcels, and the program could have changed since.
+        self.borrowed: list[object] = []
+        self._buffers: list[bytes | memoryview] = []
+        self.lines: dict[str, dict[int, str]] = {}
+        self.cells: dict[int, tuple[CellType, CellType]] = (
+            dict(after.pickler.cells) if after else {}
+        )
+        self.views: dict[int, list[Any]] = (
+            {key: list(each) for key, each in after.pickler.views.items()} if after else {}
+        )
+        self._done: set[Place] = set()
+        self._earlier = after.reach.places | after.reach.made_by_setup if after else set()
+        # The variables that are being pickled, the innermost last. A closure's have no module.
+        self._inside: list[Place] = []
+        # The classes that are being pickled, each with the variables that its methods use.
+        self._unfinished: list[tuple[type, list[Place]]] = []
+        # What weak collections hold, which must stay alive, and the steps that come last.
+        self._last: list[object] = []
+
+    def parts(self) -> list[bytes | memoryview]:
+        return [self._file.getvalue(), *self._buffers]
+
+    def succeeds(self) -> bool:
+        """Return False after noting in the parcel what another try must do otherwise."""
+        parcel, reach = self._parcel, self.reach
+        if not cannot_change(parcel.value):
+            reach.facts = None
+        try:
+            self.dump((parcel.value, _Step(self._rest)))
+        except Exception as error:
+            if not self._leave_out():
+                raise self._refusal(error) from None
+            return False
+        memo = self.memo.copy() if reach.compared or reach.inside else {}
+        known = len(parcel.compared), len(parcel.shared), len(parcel.uncopied)
+        parcel.compared |= {key: place for key, place in reach.compared.items() if key in memo}
+        parcel.shared |= {
+            k: objects.root(v[0]) for k, v in self.views.items() if objects.overlap(v)
+        }
+        # Jobs that assign a variable of the script keep their own value, as with any module.
+        parcel.uncopied |= {
+            place for place in reach.assigned & self._done if self._is_bound_by_import(place)
+        }
+        if known != (len(parcel.compared), len(parcel.shared), len(parcel.uncopied)):
+            return False
+        if any(type(reach.inside[key]) is object for key in reach.inside.keys() & memo.keys()):
+            raise Invalid(
+                "a copy of a plain object() would not be the one that the function compares it "
+                "with, in setup= too; keep it in a variable of a module, or use an enum"
+            )
+        return True
+
+    def _is_bound_by_import(self, place: Place) -> bool:
+        return place[0] == MAIN and self._program.binds(place[1])
+
+    def _leave_out(self) -> bool:
+        """A variable that cannot be pickled is compared, if an import or `setup` may make it."""
+        reach = self.reach
+        for place in reversed(self._inside):
+            is_made = self._options.is_setup and place in reach.assigned
+            if is_made or place in reach.guessed or self._is_bound_by_import(place):
+                self._parcel.uncopied.add(place)
+                return True
+        return False
+
+    def _refusal(self, error: Exception) -> Invalid:
+        if isinstance(error, Invalid):
+            return error
+        trouble = error if isinstance(error, Unsendable) else f"cannot be copied ({error})"
+        above = "above the script's guard, " if self._program.script else ""
+        return Invalid(f"{self._subject()} {trouble}; make it {above}in a module, {IN_SETUP}")
+
+    def _subject(self) -> str:
+        if self._inside:
+            return repr(name_of(self._inside[-1]).lstrip("."))
+        return "an argument" if self._options.are_arguments else "the function"
+
+    def _rest(self) -> Reduced:
+        """Pickle the variables that imported code uses, until nothing new is reached."""
+        self.reach.follow()
+        left = [place for place in self.reach.copied if place not in self._done]
+        if left:
+            return receiver.first, (None, *self._variables(left), _Step(self._rest))
+        return receiver.first, (self._last,)
+
+    def _variables(self, places: list[Place]) -> list[_Step]:
+        """Definitions come first, since objects may run them as they are rebuilt."""
+        places = sorted(places, key=lambda place: not cannot_change(value_at(place)))
+        return [_Step(self._variable, place) for place in places]
+
+    def _variable(self, place: Place) -> Reduced:
+        if place in self._earlier:
+            self.borrowed.append(value_at(place))
+        if place in self._done or place in self._earlier or not self.reach.is_copied(place):
+            return int, ()
+        self._inside.append(place)
+        value = reader_of(place)()
+        if origin := self.reach.origin_of(place):
+            self.reach.meet_name(value, origin)
+            value = _call(receiver.imported, origin)
+        return receiver.assign, (place, value, _Step(self._leave))
+
+    def _leave(self) -> Reduced:
+        self._done.add(self._inside.pop())
+        return int, ()
+
+    def _enclosed(self, name: str, cell: CellType) -> Reduced:
+        self._inside.append(("", name))
+        return receiver.first, (cell, _Step(self._leave))
+
+    def persistent_id(self, value: Any) -> object:
+        kind = type(value)
+        if kind is str and self._token and self._token in value:
+            raise Invalid(f"{self._subject()} {_TOKEN}")
+        if kind in SCALARS and (kind is not bytes or len(value) <= LARGE_BYTES):
+            return None
+        if found := self._held.get(id(value)):
+            if not cannot_change(value) or self._is_own(value):
+                self.borrowed.append(value)
+            return "held", *found
+        if place := self._parcel.compared.get(id(value)):
+            self.reach.variable(place)
+            self.borrowed.append(value)
+            return "variable", *place
+        if kind is bytes or kind is pickle.PickleBuffer:
+            buffer = value if kind is bytes else value.raw()
+            if len(buffer) > LARGE_BYTES:
+                self._buffers.append(buffer)
+                is_writable = kind is not bytes and not buffer.readonly
+                return "buffer", len(self._buffers) - 1, is_writable
+        elif kind is dict and _has_equal_keys(value):
+            raise Unsendable("has keys that have become equal, which a copy would merge")
+        return None
+
+    def _is_own(self, value: Any) -> bool:
+        return isinstance(value, (type, FunctionType)) and is_programs(value.__module__)
+
+    def reducer_override(self, value: Any) -> Any:
+        kind = type(value)
+        if kind is _Step:
+            return value.reduce()
+        if kind is FunctionType and value.__module__ in _HELPERS:
+            return NotImplemented
+        if kind is CodeType:  # Unlike cloudpickle's way, this keeps the name of its file.
+            return marshal.loads, (marshal.dumps(value, 2),)
+        if is_module(value):
+            return self._module(value)
+        if callable(value) and (place := objects.library_name(value)):
+            self.reach.meet_name(value, place)
+            return receiver.imported, (place,)
+        if kind in (FunctionType, objects.CACHE) or issubclass(kind, type):
+            return self._definition(value)
+        return self._object(value, kind) or NotImplemented
+
+    def _module(self, module: ModuleType) -> Any:
+        name = namespace_of(module).get("__name__", "")
+        if sys.modules.get(name) is module:
+            self.reach.meet_name(module, (name,))
+            return import_module, (name,)
+        # Its functions are to have the copy's variables, and not a copy of their own.
+        if id(vars(module)) in self.globals_ref:
+            raise Unsendable(f"holds the module {name}, which is not in sys.modules")
+        self.globals_ref[id(vars(module))] = _call(vars, module)
+        self.reach.facts = None
+        return ModuleType, (name,), {k: v for k, v in vars(module).items() if k[:2] != "__"}
+
+    def _definition(self, value: Any) -> Any:
+        module, outermost = value.__module__, value.__qualname__.partition(".")[0]
+        home = module, outermost
+        has_name = value_at((module, *value.__qualname__.split("."))) is value
+        if module in self._program.own and has_name:
+            self.reach.variable(home)
+            if not self.reach.is_copied(home):
+                self.borrowed += [value] * (home in self._earlier)
+                return NotImplemented
+        elif module not in self._program.own and (has_name or place_of(value)):
+            if module is None or module.partition(".")[0] not in ("shardline", "cloudpickle"):
+                self.reach.meet_name(value, (module or "builtins", outermost))
+            return super().reducer_override(value)
+        if type(value) is objects.CACHE:
+            return self._cached(value)
+        if type(value) is FunctionType:
+            return self._function(value)
+        reduced = super().reducer_override(value)
+        return (
+            reduced
+            if reduced is NotImplemented or len(reduced) < 6
+            else self._class(value, reduced)
+        )
+
+    def _cached(self, cached: Any) -> Reduced:
+        """The copy starts empty, but for the results that the program may have changed."""
+        self.reach.facts = None
+        entries = [each for each in changeable_entries(cached) if not _is_native(each[2])]
+        return receiver.cached, (cached.__wrapped__, cached.cache_parameters(), entries)
+
+    def _function(self, function: Any) -> Reduced:
+        code, reach = function.__code__, self.reach
+        home = self._program.names.get(id(function.__globals__))
+        reach.meet_code(code, function.__globals__)
+        reach.depend_on_function(function)
+        self._note_lines(code)
+        make, arguments, (attributes, facts), _, _, fill = self._dynamic_function_reduce(
+            _bare(function, {} if home else function.__globals__)
+        )
+        reach.note_annotations(facts["__annotations__"])
+        # Functions that share a variable of their enclosing function go on sharing it.
+        cells, facts["__closure__"] = [], []
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            is_new = id(cell) not in self.cells
+            cells.append(self.cells.setdefault(id(cell), (cell, CellType()))[1])
+            facts["__closure__"].append(_Step(self._enclosed, name, cell) if is_new else CellType())
+        arguments = *arguments[:4], tuple(cells) or None
+        steps: list[object] = [_call(fill, function, (attributes, facts))]
+        if home:
+            arguments = code, _call(receiver.namespace, home), *arguments[2:]
+            used = list(reach.variables_of(code, home))
+            if self._unfinished:
+                self._unfinished[-1][1].extend(used)
+            else:
+                steps += self._variables(used)
+        return make, arguments, steps, None, None, receiver.first
+
+    def _note_lines(self, code: CodeType) -> None:
+        """Tracebacks and `inspect.getsource` need them."""
+        lines = linecache.getlines(code.co_filename)[code.co_firstlineno - 1 : _last_line(code)]
+        self.lines.setdefault(code.co_filename, {}).update(
+            (number, line)
+            for number, line in enumerate(lines, code.co_firstlineno)
+            if not (self._token and self._token in line)
+        )
+
+    def _class(self, kind: Any, reduced: Reduced) -> Reduced:
+        make, arguments, (attributes, slots), _, _, fill = reduced
+        self.reach.facts = None
+        self.reach.note_sets(kind)
+        creators = [type(kind), *(b for b in kind.__mro__[1:] if "__init_subclass__" in vars(b))]
+        is_enum = issubclass(kind, enum.Enum)
+        makes_members = is_enum and objects.is_python(kind, "_new_member_")
+        if any(is_programs(each.__module__) for each in creators) or (
+            makes_members and is_programs(kind._new_member_.__module__)
+        ):
+            self._inside.append(("", kind.__name__))
+            raise Unsendable("is a class that the program's own code helps to create")
+        steps: list[object] = []
+        if is_enum:
+            members = {name: each.value for name, each in kind.__members__.items()}
+            arguments = *arguments[:3], members, *arguments[4:]
+            attributes = {k: v for k, v in attributes.items() if k not in (*members, *_OF_ENUM)}
+            added = {
+                name: {k: v for k, v in vars(each).items() if k[:1] != "_" or k[-1:] != "_"}
+                for name, each in kind.__members__.items()
+            }
+            steps.append(_call(receiver.fill_members, kind, added))
+        else:
+            attributes = _in_order(kind, attributes)
+        if sys.version_info >= (3, 14) and (annotations := _annotations(kind)):
+            attributes["__annotations__"] = annotations
+        self.reach.note_annotations(attributes.get("__annotations__", {}))
+        self._unfinished.append((kind, []))
+        steps = [_call(fill, kind, (attributes, slots)), *steps, _Step(self._finish_class)]
+        return make, arguments, steps, None, None, receiver.first
+
+    def _finish_class(self) -> Reduced:
+        return receiver.first, (None, *self._variables(self._unfinished.pop()[1]))
+
+    def _object(self, value: Any, kind: type) -> Reduced | None:
+        kinds, client = self._kinds, self._options.client
+        if (
+            kind in (CellType, MethodType, classmethod, staticmethod, property)
+            or value is marshal.loads
+        ):
+            return None
+        if id(value) in kinds.per_process:
+            return objects.reduce(value)
+        if client and issubclass(kind, Client):  # Its token must not be stored.
+            if value.cluster != client.cluster:
+                raise Unsendable("holds a connection to another cluster")
+            return receiver.workers_client, ()
+        if client and issubclass(kind, kinds.managed):
+            raise Invalid("a worker cannot reach a multiprocessing.Manager; use the space")
+        kinds.check(value)
+        if objects.is_logged_to(value) and not self._options.is_setup:
+            raise Unsendable("is written by a logger, which would not write to a copy")
+        if kinds.is_generator(value):
+            return self._generator(value)
+        if issubclass(kind, kinds.arrays) and (reduced := self._array(value)):
+            return reduced
+        self._last += objects.weakly_held(value)
+        if not is_programs(kind.__module__):
+            return objects.reduce(value)
+        self.reach.note_sets(value)
+        is_unfinished = any(each in kind.__mro__ for each, _ in self._unfinished)
+        has_hooks = is_unfinished and any(objects.is_python(kind, hook) for hook in _HOOKS)
+        if has_hooks and not issubclass(kind, enum.Enum):
+            self._inside.append(("", kind.__name__))
+            raise Unsendable("holds one of its own instances, which a copy would make too early")
+        reduced = objects.reduce(value)
+        if objects.is_python(kind, "__del__"):
+            reduced = reduced or value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+            return objects.unfinalized, reduced[:2], *reduced[2:]
+        return reduced
+
+    def _generator(self, generator: Any) -> Reduced | None:
+        """A child refuses a job that draws from a generator of which others have a copy."""
+        repeats = self._parcel.repeats
+        if not self._inside and id(generator) not in repeats:
+            repeats[id(generator)] = self._options.is_repeat(generator)
+        if self._inside or repeats[id(generator)]:
+            self._last.append(_call(receiver.watch, generator, self._subject()))
+        return objects.reduce(generator)
+
+    def _array(self, array: Any) -> Reduced | None:
+        if mapped := objects.reduce_mapped(array, is_stored=self._options.client is not None):
+            return mapped
+        whole = objects.root(array)
+        is_simple = whole.flags.forc and whole.flags.writeable and not array.dtype.hasobject
+        if not (is_simple and array.size and type(array) in self._kinds.arrays):
+            return None
+        if id(whole) not in self._parcel.shared and id(whole) not in self._held:
+            self.views.setdefault(id(whole), []).append(array)
+            return None
+        return None if array is whole else objects.reduce_view(array)
+
+
+def _has_equal_keys(table: dict[object, object]) -> bool:
+    """A set that is made from a list hashes its members anew."""
+    is_pythons = not type(next(iter(table), None)).__flags__ & _HEAP_TYPE
+    return not is_pythons and len(set(list(table))) < len(table)  # noqa: C414
+
+
+def _is_native(value: object) -> bool:
+    """Return whether value cannot be read, as a connection cannot. A child makes its own."""
+    (digester := Digester()).of(value)
+    return any(each is value for each in digester.unreadable)
+
+
+def _bare(function: Any, namespace: dict[str, Any]) -> Any:
+    """Return a twin of a function with other global variables, and with annotations at hand."""
+    twin = FunctionType(
+        function.__code__,
+        namespace,
+        function.__name__,
+        function.__defaults__,
+        function.__closure__,
+    )
+    for name in _FUNCTION_FACTS:
+        setattr(twin, name, getattr(function, name))
+    twin.__annotations__ = _annotations(function)
+    vars(twin).update(vars(function))
+    return twin
+
+
+def _annotations(value: Any) -> Any:
+    """From Python 3.14 on they are evaluated when they are read, and may name what is missing."""
+    if sys.version_info < (3, 14):
+        return value.__annotations__
+    annotationlib = import_module("annotationlib")
+    return annotationlib.get_annotations(value, format=annotationlib.Format.FORWARDREF)
+
+
+def _in_order(kind: type, chosen: dict[str, object]) -> dict[str, object]:
+    """cloudpickle sorts a class's attributes, and drops those that a base has too."""
+    kept = {
+        name: chosen.get(name, value)
+        for name, value in vars(kind).items()
+        if name in chosen or ((name[:2] != "__" or callable(value)) and _is_inherited(kind, name))
+    }
+    return {k: v for k, v in (kept | chosen).items() if type(v) is not MemberDescriptorType}
+
+
+def _is_inherited(kind: type, name: str) -> bool:
+    return any(vars(base).get(name, MISSING) is vars(kind)[name] for base in kind.__bases__)
+
+
+@lru_cache(1 << 12)
+def _last_line(code: CodeType) -> int:
+    inner = [_last_line(each) for each in code.co_consts if type(each) is CodeType]
+    return max([code.co_firstlineno, *inner, *(line or 0 for _, _, line in code.co_lines())])

@@ -1,0 +1,231 @@
+"""A child imports the program's text. It repeats nothing that acts, and serves one program."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from textwrap import dedent
+
+import cloudpickle
+import msgpack
+import pytest
+
+import shardline
+from shardline._futures import tuples, unpacking
+from shardline._work.job import NeedsNewChild
+
+pytestmark = pytest.mark.usefixtures("own_cache")
+
+BOTH_WAYS = """
+if __name__ == "__main__":
+    space.out("job", 1)
+    for way in (
+        lambda: space.work(lambda job: None, "job", int, until_done=True),
+        lambda: executor.submit(lambda: 1).result(),
+    ):
+        with space.executor(processes=1) as executor:
+            try:
+                print(way() and None)
+            except shardline.Invalid as refusal:
+                print(refusal)
+"""
+
+
+@pytest.fixture
+def worker(space, shardline_cluster, tmp_path):
+    """A worker with one process, in a folder that has none of the program's files."""
+    (folder := tmp_path / "elsewhere").mkdir()
+    where = "--addr", shardline_cluster.addresses, "--space", space.name
+    with subprocess.Popen(
+        [sys.executable, "-m", "shardline.worker", *where], cwd=folder
+    ) as process:
+        yield
+        process.terminate()
+
+
+@pytest.mark.parametrize(
+    ("statement", "deed"),
+    [
+        ("space.out_many([('row', 1)])", "changes the space"),
+        ("space.load([(1,)], 'row', again=True)", "changes the space"),
+        ("try: space.out('row', 1)\nexcept Exception: pass", "changes the space"),
+        ("print(1, file=open('results', 'w'), flush=True)", "overwrites"),
+        ("import shutil; shutil.rmtree('old', ignore_errors=True)", "removes"),
+    ],
+)
+def test_a_statement_that_acts_above_the_guard_is_refused(space, run, tmp_path, statement, deed):
+    for refusal in run(statement + BOTH_WAYS).splitlines():
+        assert f"the program {deed}" in refusal
+        assert "at line 3 of" in refusal
+        assert "move it under" in refusal
+    assert space.count("row", int).waiting == (deed == "changes the space")
+    assert deed != "overwrites" or (tmp_path / "results").read_text() == "1\n"
+    assert space.claim("job", int, timeout=30).failures == 0
+
+
+def test_reading_appending_and_temporary_files_are_allowed_above_the_guard(run):
+    script = """
+        import os, tempfile
+        space.count("job", int), open("log", "a").close(), open(os.devnull, "w").close()
+        with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile("w"):
+            open(os.path.join(folder, "scratch"), "w").close()
+    """
+    assert run(dedent(script) + BOTH_WAYS).split() == ["None", "None"]
+
+
+@pytest.mark.parametrize("end", ["", "if __name__ == '__main__': pass"])
+def test_a_script_that_sends_a_function_from_outside_a_guard_runs_once(run, tmp_path, end):
+    run(f"""
+        print("ran", file=open("runs", "a"), flush=True)
+        def double(n): return 2 * n
+        space.out("job", 1)
+        space.work(lambda job: job.out("result", double(1)), "job", int, until_done=True)
+        with space.executor(processes=1) as executor:
+            assert executor.submit(double, 2).result() == 4
+        {end}
+    """)
+    assert (tmp_path / "runs").read_text() == "ran\n"
+
+
+def test_a_worker_elsewhere_imports_the_program_s_text_with_its_arguments(run, tmp_path, worker):
+    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/__init__.py").write_text("from .scoring import score")
+    (tmp_path / "lab/scoring.py").write_text(
+        "import sqlite3\nDB, WEIGHT = sqlite3.connect(':memory:'), 1\n"
+        "def score(n): return DB.execute('select ? * ?', (n, WEIGHT)).fetchone()[0]"
+    )
+    run("""
+        import lab, os, shutil, sys
+        NAMES = [os.path.basename(sys.argv[0])]
+        def dock(n): return lab.score(n), NAMES, space.count("job", int).waiting, os.getpid()
+        if __name__ == "__main__":
+            with space.executor() as executor:
+                found = []
+                for lab.scoring.WEIGHT in range(5):
+                    found.append(executor.submit(dock, 2).result())
+                    shutil.rmtree("lab", ignore_errors=True)
+            assert found == [(2 * n, ["script.py"], 0, found[0][3]) for n in range(5)], found
+    """)
+
+
+def test_a_seed_above_the_guard_does_not_give_children_the_same_numbers(run):
+    run("""
+        import numpy, pytest, random
+        random.seed(1), numpy.random.seed(1)
+        def draw(*_): return random.random(), numpy.random.random()
+        if __name__ == "__main__":
+            with space.executor(processes=2) as executor:
+                assert len({n for pair in executor.map(draw, range(20)) for n in pair}) == 40
+            space.out("job")
+            with pytest.raises(shardline.Invalid, match="has seeded"):
+                space.work(lambda job: job.out("drawn", *draw()), "job", until_done=True)
+    """)
+
+
+def test_setup_runs_once_in_a_process_and_again_when_its_variables_change(run):
+    run("""
+        import os, sqlite3
+        def connect():
+            global database
+            print(os.getpid(), file=open("setups", "a"), flush=True)
+            database = sqlite3.connect(":memory:")
+            database.execute(f"create table weights as select {WEIGHT}")
+        def score(n): return n * database.execute("select * from weights").fetchone()[0]
+        with space.executor(processes=1, setup=connect) as executor:
+            for WEIGHT in 2, 3:
+                assert [executor.submit(score, n).result() for n in (1, 2)] == [WEIGHT, 2 * WEIGHT]
+        assert len(set(setups := list(open("setups")))) == len(setups) == 2
+    """)
+
+
+def test_setup_may_be_a_name_or_a_coroutine_and_its_failure_costs_tries(space, tmp_path):
+    async def enter():
+        os.chdir(tmp_path)
+
+    with space.executor(processes=1, setup=enter) as executor:
+        assert executor.submit(os.getcwd).result() == str(tmp_path)
+    with space.executor(processes=1, setup="gc:disable") as executor:
+        assert not executor.submit(lambda: __import__("gc").isenabled()).result()
+    with space.executor(processes=1, setup=lambda: 1 / 0) as executor:
+        assert "ZeroDivisionError" in str(executor.submit(int).exception())
+    with pytest.raises(shardline.Invalid, match="setup must be a function"):
+        space.executor(setup=3)
+
+
+def test_two_programs_on_one_worker_see_nothing_of_each_other(spawn, worker):
+    script = """
+        import calendar, decimal, json, os, sys
+        NAME, decimal.getcontext().prec = %r, %d
+        def look(_):
+            before = os.environ.setdefault("OWNER", NAME), vars(calendar).setdefault("owner", NAME)
+            return *before, decimal.getcontext().prec, os.getpid()
+        with space.executor() as executor:
+            print("ready", flush=True)
+            input()
+            print(json.dumps([executor.submit(look, n).result() for n in range(100)]))
+    """
+    programs = {each: spawn(script % each) for each in (("first", 5), ("second", 9))}
+    for each in programs.values():
+        each.stdout.readline()
+    for each in programs.values():
+        print(file=each.stdin, flush=True)
+    for (name, digits), each in programs.items():
+        found = json.loads(each.stdout.readline())
+        assert {tuple(row[:3]) for row in found} == {(name, name, digits)}
+
+
+def test_a_child_stays_with_its_program_while_that_has_calls_but_not_for_ever(monkeypatch):
+    def verdict(at, *, may_wait=True):
+        monkeypatch.setattr(unpacking.time, "monotonic", lambda: at)
+        with pytest.raises((unpacking.NotItsTurn, NeedsNewChild)) as raised:
+            stage.admit(unpacking.Header("", b"other", [], ()), may_wait=may_wait)
+        return raised.type
+
+    stage = unpacking.Stage()
+    stage._owner, stage._start_seconds = b"own", 2
+    for stage._last_served_at in range(100, 120):
+        assert verdict(stage._last_served_at + 1) is unpacking.NotItsTurn
+    assert verdict(120, may_wait=False) is NeedsNewChild
+    stage._last_served_at = 121
+    assert verdict(122) is NeedsNewChild
+    stage._first_passed_at = 0
+    assert verdict(124) is NeedsNewChild
+
+
+def test_a_new_program_s_call_goes_to_the_next_child_without_being_handed_back(space, caplog):
+    """A call that was handed back would be logged, and its slot would rest."""
+    with space.executor(processes=1) as first, space.executor(setup=int) as second:
+        assert len({each.submit(os.getpid).result() for each in (first, second, first)}) == 3
+    assert "handed back" not in caplog.text
+
+
+def test_a_call_of_an_earlier_release_is_parked_with_the_reason(space):
+    space.out(tuples.CALL, "old", 1, tuples.join(b"\x02", b""), tuples.join(b""))
+    with space.executor(processes=1):
+        space.wait(*tuples.CALLS, allow_parked=True)
+    assert "comes from an earlier release" in next(space.parked(*tuples.CALLS)).error
+
+
+@pytest.mark.skipif(not shutil.which("python3.14"), reason="it needs python3.14")
+def test_an_unknown_annotation_leaves_the_others(space, shardline_cluster):
+    script = """if True:
+        import annotationlib, shardline
+        class Settings:
+            poses: int = 1
+            template: list[Mol] = None
+        def kinds(job: Unknown):
+            found = annotationlib.get_annotations(Settings, format=annotationlib.Format.FORWARDREF)
+            job.out("result", found["poses"]("3"), len(found))
+        space = shardline.connect()
+        space.out("job")
+        space.work(kinds, "job", tries=1, until_done=True)
+    """
+    path = ":".join(
+        str(Path(each.__file__).parents[1]) for each in (shardline, msgpack, cloudpickle)
+    )
+    settings = {"SHARDLINE_ADDR": shardline_cluster.addresses, "SHARDLINE_SPACE": space.name}
+    environment = os.environ | settings | {"PYTHONPATH": path}
+    subprocess.run(["python3.14", "-c", script], env=environment, check=True)
+    assert space.take("result", int, int) == ("result", 3, 2)

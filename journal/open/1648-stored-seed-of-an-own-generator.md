@@ -1,5 +1,0 @@
-# 1648. Calls are refused that seed a generator with its own state through a stored method
-
-This is the limit of the fix of [1646](../bugs/1646-stored-seed-is-refused.md). It takes a subclass whose `seed` never reaches that of its base class. Calling `generator.seed` directly works.
-
-Looking up such a method by name in the child was tried. If its class holds the method, the class is not yet filled, so the call got the base class's `seed` and a wrong answer. `test_a_class_that_stores_its_own_reset_keeps_it` guards against that.

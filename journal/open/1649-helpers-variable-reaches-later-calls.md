@@ -1,5 +1,0 @@
-# 1649. A variable that a call sets through a library reaches later calls
-
-The tester of the Python client suspected this. After one call has run `lab.merge(os.environ, values)`, later calls in that child which use `lab` see those values. It comes from the fix of [1562](../bugs/1562-reading-the-environment-costs-a-variable.md): installed code makes the write, just as a cached loader does.
-
-No fix was tried. Looking for `os.environ` among the library's arguments would cost a cached loader that is handed it its variable. The fix of 1562 stays, since that bug took only a read of the environment and gave results that plain calls do not give. Here, plain calls keep the variable too.
