@@ -575,7 +575,7 @@ paths:
     post:
       operationId: wait
       summary: Wait until no match is waiting, claimed or delayed, and no load of such tuples is unfinished.
-      description: It fails with jobs_left if it finds jobs that differ only by int against float, and with no_space if the space is emptied meanwhile.
+      description: It fails with jobs_left if it finds jobs that differ only by int against float, and with no_space if the space is emptied meanwhile. Unless allow_empty is set, it fails with no_jobs for a stage that has never had a job while the space has other tuples, and with past_unknown if the cluster cannot tell.
       requestBody:
         required: true
         content:
@@ -587,6 +587,7 @@ paths:
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 after: {type: array, maxItems: 16, description: Earlier stages that must be done at the same instant., items: {$ref: "#/components/schemas/Pattern"}}
+                allow_empty: {type: boolean, description: Accept a stage that is not known to have had a job.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -1113,5 +1114,5 @@ components:
       additionalProperties: false
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, conflict, id_mismatch, claim_lost, scan_lost, overflow, jobs_left, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, too_large, no_space, no_value, exists, conflict, id_mismatch, claim_lost, scan_lost, overflow, jobs_left, no_jobs, past_unknown, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
         message: {type: string}
