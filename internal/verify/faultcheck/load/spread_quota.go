@@ -75,6 +75,6 @@ func (r *Run) raceToQuota(space string, ways map[string]growth, most int64) {
 	if writers.Wait(); stored.Load() > most {
 		r.Violate(verdict.WithinQuota, "a space with room for %d tuples took %d on many shards", most, stored.Load())
 	}
-	pick(r.plain).in(space).drain(quotaRows, func(shardline.Tuple, span) {})
+	pick(r.plain).in(space).cancel(quotaRows, 2*int(most)) // Members of groups cannot be taken, and each has a last job.
 	r.Add("spaces filled on many shards", 1)
 }
