@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from contextvars import copy_context
 from functools import cache, partial
-from typing import TYPE_CHECKING, Any, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Literal, TypeVar, cast
 
 from . import blocking
 from ._jobs import campaign, claims
@@ -293,7 +293,7 @@ class Space:
         function: Function,
         *pattern: object,
         setup: Setup = None,
-        processes: int | None = None,
+        processes: int | Literal["auto"] | None = None,
         gpus: Iterable[int | str] | None = None,
         record: bool = False,
         spaces: Iterable[str] | None = None,
