@@ -23,7 +23,8 @@ with Cluster(nodes=5) as c:
 
     def take(i):
         named = {} if os.environ.get("CONTROL") else {"id": f"take-{i}"}
-        codes[i] = c.http(i % 3).post("in", pattern=[ANY, i], timeout_ms=15000, **named)[0]
+        op = "in" if named else "claim"  # Over HTTP, only a claim may have no ID.
+        codes[i] = c.http(i % 3).post(op, pattern=[ANY, i], timeout_ms=15000, **named)[0]
 
     threads(takes, take)
     waiting = c.http().must("count", pattern=[name, INT])["waiting"]

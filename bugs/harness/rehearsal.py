@@ -20,5 +20,5 @@ def census(h, kinds):
 
 def rehearse(h):
     write(h, "rehearsed", 300)
-    while h.must("inp", pattern=[STRING, "job", INT], timeout_ms=8000)["tuple"]:
+    while h.must("cancel", pattern=[STRING, "job", INT], max=1, timeout_ms=8000)["removed"]:
         pass

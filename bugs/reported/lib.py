@@ -224,7 +224,7 @@ def _bystander(addrs, stop, pipe):
             n += 1
             for op, body in (
                 ("out", {"tuple": [f"by{i}-{n % 8}", n]}),
-                ("inp", {"pattern": [f"by{i}-{n % 8}", INT]}),
+                ("inp", {"pattern": [f"by{i}-{n % 8}", INT], "id": os.urandom(8).hex()}),
             ):
                 t = time.monotonic()
                 s, r = h.post(op, **body)

@@ -34,8 +34,8 @@ with Cluster(nodes=5) as c:
         )[0]
 
     threads(TAKES, take)
-    free = c.http(up[0]).post("in", pattern=pattern, timeout_ms=5000)[1]
+    free = c.http(up[0]).post("claim", pattern=pattern, timeout_ms=5000)[1]
     verdict(
         all(s == 200 for s in codes.values()),
-        f"{sum(s != 200 for s in codes.values())} of {TAKES} claims got no job in 15 s, while a take with no id got {free}",
+        f"{sum(s != 200 for s in codes.values())} of {TAKES} claims got no job in 15 s, while a claim with no id got {free}",
     )

@@ -50,7 +50,7 @@ class Exists(Refused):
 
 
 class Conflict(Refused):
-    """A setting named a version that has passed. The library reads it again, and never raises this."""
+    """A setting's version has passed. The library then tries again, so callers never see this."""
 
     code = "conflict"
 

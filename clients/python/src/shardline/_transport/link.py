@@ -25,7 +25,7 @@ from .._threads import start_thread
 from . import claim_lists, wire
 from .addresses import AddressBook
 from .backoff import Backoff
-from .call import Call, T
+from .call import Call
 from .clock import Clock
 from .dial import Dialer, Target, Untrusted
 from .engine import SETTLE_SECONDS, Engine
