@@ -69,16 +69,18 @@ func TestACapNeedsConsentToDeleteStoredTuples(t *testing.T) {
 	require.ElementsMatch(t, left, s.scan(anyJob))
 }
 
-func TestACapOutlastsEmptyingAndRanksWhatAMoveBrings(t *testing.T) {
+func TestACapRanksWhatAMoveBringsAndEndsWhenItsSpaceIsEmptied(t *testing.T) {
 	s := newSpace(t, nil)
 	_, err := s.SetBag(s.ctx, anyJob, sl.BagSettings{Keep: 3, Lowest: true})
 	require.NoError(t, err)
-	err = s.EmptySpace(s.ctx, s.name)
-	require.NoError(t, err)
-	s = s.another()
 	source := newSpaceAt(t, s.addrs, nil)
 	require.NoError(t, source.OutMany(s.ctx, manyJobs(50)))
 	_, err = source.Move(s.ctx, anyJob, sl.ToSpace(s.name))
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return slices.EqualFunc(manyJobs(3), s.scan(anyJob), slices.Equal) }, maxWait, 10*time.Millisecond)
+
+	require.NoError(t, s.EmptySpace(s.ctx, s.name))
+	s = s.another()
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(50)))
+	require.Len(t, s.scan(anyJob), 50)
 }

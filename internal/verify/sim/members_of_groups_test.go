@@ -30,7 +30,8 @@ func TestNoTakeGetsAMember(t *testing.T) {
 		claim := worker.start(wire.Request{Op: wire.OpClaim, Space: s.space, Pattern: anyMember}, forever)
 		task.Sleep(time.Second, time.Second)
 		c.must(task, wire.Request{Op: wire.OpOut, Tuples: new(wire.Schedule).AppendGroup(nil, encode("last"), encode("member", 1))})
-		worker.must(task, wire.Request{Op: wire.OpRelease, Claim: &claim.wait(task).Claims[0]})
+		s.require(task.Await(progressTime, func() bool { return !claim.open() }), "a member was taken", s.openCalls)
+		worker.must(task, wire.Request{Op: wire.OpRelease, Claim: &claim.reply.Claims[0]})
 		for _, take := range blocked {
 			expectRefusal(take)
 		}

@@ -45,14 +45,18 @@ func (c *client) set(t *world.Task, request setting) *wire.Reply {
 	}
 }
 
-// abandonSetting reads the version for a setting and dies. The request reaches its node after the delay.
+// abandonSetting reads the version for a setting and dies. Its node gets the request after the delay, and the hang-up later still.
 func (s *simulation) abandonSetting(t *world.Task, request setting, delay time.Duration) {
 	c := s.newClient()
 	version := c.readVersion(t)
-	if c.conn != nil {
-		c.conn.up = max(c.conn.up, s.Now()+delay)
+	holdUp := func(duration time.Duration) {
+		if c.conn != nil {
+			c.conn.up = max(c.conn.up, s.Now()) + duration
+		}
 	}
+	holdUp(delay)
 	c.start(request(version), forever)
+	holdUp(time.Second)
 	c.die()
 	s.counts["settings abandoned"]++
 }

@@ -13,6 +13,11 @@ var capBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestCappedBags", "a capped bag has lost one of its best"},
 	},
 	{
+		Name:  "cap-outlasts-an-empty",
+		edits: []edit{{"internal/core/topology/catalog/bags.go", "bag.Cap = Cap{}", ""}},
+		test:  goTest{"./internal/verify/sim", "TestACapCountsWhatItDiscardsUntilItsSpaceIsEmptied", "wrong counts"},
+	},
+	{
 		Name:  "orders-carry-no-cap",
 		edits: []edit{{machineDir + "spans.go", "Cap: m.Cap(key)}", "Cap: m.Cap(key + \"?\")}"}},
 		test:  goTest{leaderTests, "TestPartsGetTheirHomesCap", "Not equal"},
