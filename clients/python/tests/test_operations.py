@@ -274,7 +274,7 @@ def test_an_operation_that_stops_partway_does_not_say_that_nothing_changed(
     stop_after(3)
     for job in space.claim_many("job", int, limit=5, tries=1):
         job.fail("bad")
-    stop_after(2)
+    stop_after(3)  # It counts, finds the shards with matches, and makes one step.
     with pytest.raises(shardline.OutcomeUnknown, match="1 jobs were put back"):
         space.requeue("job", int)
     monkeypatch.undo()
