@@ -14,8 +14,8 @@ type undo struct {
 	decided bool
 }
 
-func (o *undo) check(p *preparer) error {
-	if o.Name != "" && (wire.DrainOf(o.Name) == "" || p.view.ClusterVersion < wire.Version5) {
+func (o *undo) check(*preparer) error {
+	if o.Name != "" && wire.DrainOf(o.Name) == "" {
 		return errcode.New(errcode.Invalid, "a named take cannot be undone; repeat it to get its tuples")
 	}
 	return nil

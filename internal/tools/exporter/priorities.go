@@ -84,7 +84,7 @@ func (d *drain) mustReturn(take *wire.Reply) bool {
 // that decision, so that no later run writes them as well.
 func (d *drain) putBack(ctx context.Context, take *wire.Reply, save func() error) error {
 	if !d.state.Returning { // Only an undo keeps members in their groups.
-		d.state.Undoing = wire.HasMember(take.Notes) && d.Space.Session.ClusterVersion() >= wire.Version5
+		d.state.Undoing = wire.HasMember(take.Notes)
 	}
 	d.state.Returning, d.state.Returned = true, d.state.Returned || take.Priority > 0 && !d.state.Forgets
 	if err := save(); err != nil {

@@ -38,7 +38,7 @@ func init() {
 		// Takes
 		command.KindTake:        {describe: typed(l.describeTake), serve: l.serveTake, diskFull: typed(l.withholdMove), applied: l.takeApplied},
 		command.KindClose:       {serve: l.propose, diskFull: typed(l.withholdClose)},
-		command.KindUndo:        {serve: l.serveUndo, applied: l.undoApplied},
+		command.KindUndo:        {serve: l.propose, applied: l.undoApplied},
 		command.KindAcknowledge: {serve: l.serveAcknowledge},
 		command.KindMarkTaken:   {serve: l.propose},
 		command.KindReportTaken: {serve: l.propose},

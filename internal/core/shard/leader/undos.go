@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // An undo cannot store its tuples in a part that has closed, since the span may not list this shard. It stays undecided
@@ -21,13 +20,6 @@ type waitingUndo struct {
 
 // askAgain is how soon a home is asked again for a part that has not come.
 const askAgain = time.Second
-
-func (l *leader) serveUndo(c *call) {
-	if c.isNamed() {
-		l.reachVersion(wire.Version5)
-	}
-	l.propose(c)
-}
 
 func (l *leader) undoApplied(c *call, r result) {
 	if r.outcome.Status != command.Undecided {
