@@ -900,6 +900,35 @@ PROGRAMS = {
         # MAIN
         logging.getLogger("dock").addHandler(logging.StreamHandler(log))
     """,
+    "main deletes a module's variable": """
+        import helper
+        def compute(n): return getattr(helper, "FACTOR", 0)
+        # MAIN
+        del helper.FACTOR
+    """,
+    "main advances an iterator": """
+        numbers = (n for n in range(9))
+        def compute(n): return next(numbers)
+        # MAIN
+        first = next(numbers)
+    """,
+    "main has called a function that dispatches": """
+        import functools
+        @functools.singledispatch
+        def compute(n): return "other"
+        compute.register(int, lambda n: n * SCALE)
+        # MAIN
+        SCALE = 2
+        compute(1)
+    """,
+    "a catalog of filters": """
+        from rdkit import Chem
+        from rdkit.Chem.FilterCatalog import FilterCatalog, FilterCatalogParams
+        catalog = FilterCatalog(FilterCatalogParams.FilterCatalogs.PAINS_A)
+        def compute(n): return catalog.HasMatch(Chem.MolFromSmiles("O=C1C=CC(=O)C=C1"))
+        # MAIN
+        compute(1)
+    """,
     "a loader with a flag": """
         is_loaded, TABLE = False, []
         def compute(n):

@@ -82,6 +82,8 @@ REFUSALS = {
     "main patches a library": ("'statistics.fsum'", "'statistics.fsum'"),
     "a module is edited after its import": ("'lab.f'", "'lab.f'"),
     "main adds a handler that the job reads": ("'log'", "'log'"),
+    "main deletes a module's variable": ("'helper.FACTOR'", "'helper.FACTOR'"),
+    "main advances an iterator": ("'numbers'", "'numbers'"),
 }
 PLACES = "above", "under", "unguarded"
 

@@ -11,7 +11,7 @@ import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import blake2b, sha256
-from types import CodeType, FunctionType, MappingProxyType, MethodType
+from types import CodeType, FunctionType, GeneratorType, MappingProxyType, MethodType
 from typing import Any
 
 from . import objects
@@ -104,7 +104,8 @@ class Digester:
     def of(self, value: Any, place: Place = ()) -> bytes:
         """place is the variable that holds the value, and is no stand-in for it."""
         self._seen, self._place = {}, place
-        return _hash(self._outline(value))
+        with objects.whole_molecules():
+            return _hash(self._outline(value))
 
     def parts(self) -> dict[int, tuple[object, bytes]]:
         """Return each object inside the last value with its digest, by its ID."""
@@ -175,9 +176,14 @@ class Digester:
             return self._all([kind, value.__bases__, attributes, members])
         self.meet_code(value.__code__, value.__globals__)
         cells = [contents(each) for each in value.__closure__ or ()]
-        if "__wrapped__" in vars(value) and not is_programs(value.__globals__.get("__name__")):
-            cells = [each for each in cells if type(each) is FunctionType]  # The rest are caches.
-        facts = value.__code__, value.__defaults__, value.__kwdefaults__, vars(value), cells
+        attributes = vars(value)
+        if "__wrapped__" in attributes and not _is_programs_function(value):
+            # The rest of a library's wrapper is its machinery, which may hold caches.
+            cells = list(filter(_is_programs_function, cells))
+            attributes = {
+                k: v for k, v in attributes.items() if k == "__wrapped__" or not callable(v)
+            }
+        facts = value.__code__, value.__defaults__, value.__kwdefaults__, attributes, cells
         self.meet_object(value)
         return self._all(facts)
 
@@ -211,6 +217,10 @@ class Digester:
         return self._all([*reduced[:3], *(each and list(each) for each in reduced[3:5])])
 
 
+def _is_programs_function(value: Any) -> bool:
+    return type(value) is FunctionType and is_programs(value.__globals__.get("__name__"))
+
+
 def contents(cell: Any) -> Any:
     try:
         return cell.cell_contents
@@ -234,8 +244,11 @@ def _reduce(value: Any, kind: type) -> Any:
 
 
 def _visible_state(value: Any, kind: type) -> list[object]:
-    """Return the settings that a native object shows, and how far a file has been read."""
+    """Return the settings that a native object shows, and how far it has been read."""
     found: list[object] = []
+    if kind is GeneratorType:
+        frame = value.gi_frame
+        return [frame.f_lasti, *filter(is_constant, frame.f_locals.values())] if frame else []
     if issubclass(kind, io.IOBase):
         with suppress(OSError, ValueError):
             found += value.closed, value.readable() and value.tell()

@@ -353,7 +353,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is FunctionType and value.__module__ in _HELPERS:
             return NotImplemented
         if kind is CodeType:  # Unlike cloudpickle's way, this keeps the name of its file.
-            return marshal.loads, (marshal.dumps(value, 2),)
+            return marshal.loads, (marshal.dumps(value),)
         if is_module(value):
             return self._module(value)
         if callable(value) and (place := objects.library_name(value)):

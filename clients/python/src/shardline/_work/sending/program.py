@@ -164,6 +164,13 @@ class Program:
         """Return whether the script assigns a variable above its guard."""
         return self.script is not None and name in self.script.bound[0]
 
+    def assigned_by_text(self, module: str) -> set[str]:
+        """Return the variables that a module's import may make, even if they have been deleted."""
+        if (key := ("assigned", module)) not in self.cache:
+            self.cache[key] = set().union(*self.texts(module)[0].bound if module != MAIN else ())
+        found: set[str] = self.cache[key]
+        return found
+
     def aliases(self, module: str) -> dict[str, str]:
         """Return the full name that each of a module's imported names stands for."""
         if (key := ("aliases", module)) not in self.cache:

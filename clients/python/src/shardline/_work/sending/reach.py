@@ -327,12 +327,13 @@ class Reach(Digester):
             if module not in own:
                 self._look_in_library((module,), namespace)
                 continue
-            self.depend_on(namespace.__len__ if len(namespace) < 256 else object)
-            for name in names & namespace.keys():
+            self.depend_on(partial(_has_size, namespace, len(namespace)))
+            present = self.program.assigned_by_text(module).union(namespace)
+            for name in names & present:
                 if name[:2] != "__":
                     self.variable((module, name), is_guess=module == MAIN)
             if names & _READS_MODULES or module == MAIN:
-                self._guess(module, namespace.keys())
+                self._guess(module, present)
         for kind in list(self._classes):
             for base in kind.__mro__[:-1]:
                 self._look_in_library((base.__module__, base.__qualname__), vars(base))
@@ -425,6 +426,10 @@ class Reach(Digester):
         uses = {each for owner, each in self._attributes if owner in aliases}
         uses |= (aliases & self._globals) - {owner for owner, _ in self._attributes}
         return name not in self.names_of_setup and (uses != {"connect"} or "default" in self._words)
+
+
+def _has_size(namespace: Namespace, size: int) -> bool:
+    return len(namespace) == size
 
 
 def reader_of(place: Place) -> Callable[[], object]:
