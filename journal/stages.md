@@ -16,3 +16,5 @@ checking the stages in turn is not enough. We knew from reading the libraries: t
 
 Python's test of a circle had moved the job between the library's requests. With one request it could no longer do that, and its replacement passed nine times in nine
 against a node that was made to check the stages in turn. The simulation's test and the fault check's workload `stages` catch that node.
+
+The probe remains. What the libraries did around it is now [the gateway's verdict](marks-of-stages.md).

@@ -7,4 +7,4 @@
 - **Fix.** A list that misses a job gets a mark that is no value's hash, and then never says "none" (`machine/past_values.go`). This covers a restored backup of 0.1 or 0.2 too.
 - **Test.** `leader.TestJobsThatFinishedBeforeVersion3LeaveTheirValuesUnknown` and `machine.TestAValueThatFoundNoRoomStaysUnknownOnceThereIsRoom`.
 - **Cost.** One of a field's 64 places. The values of jobs that older releases finished are gone, so a worker that comes late to such a stage is still told that the cluster cannot tell, and exits with 1.
-  Release 0.2 kept only a count for each bag, so a stage that it finished looks the same as a misspelt one (bug 253). That is open as [457](../open/457-stage-that-02-finished.md).
+  Release 0.2 kept only a count for each bag, so a stage that it finished looks the same as a misspelt one (bug 253). That is open as [457](457-stage-that-02-finished.md).

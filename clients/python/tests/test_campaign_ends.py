@@ -5,7 +5,7 @@ import threading
 import pytest
 
 import shardline
-from shardline._jobs import campaign, survey
+from shardline._jobs import campaign, verdict
 from support import for_each
 
 
@@ -63,7 +63,7 @@ def test_a_stopped_loop_is_not_done(space):
 def test_many_other_bags_do_not_hide_whether_a_pattern_had_a_job(space, monkeypatch, pattern):
     monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
     space.out_many([(f"CHEMBL{n}", -7.5) for n in range(3000)])
-    with pytest.raises(shardline.NoJobs, match="none ever has"):
+    with pytest.raises(shardline.NoJobs, match="never had a job"):
         list(space.jobs(*pattern, until_done=True))
     space.out("job", 1)
     space.claim("job", int).finish()
@@ -88,31 +88,15 @@ def park(space, *job):
 @pytest.mark.parametrize("stage", ["job", "dock"])
 def test_a_parked_job_of_any_stage_raises_unless_it_is_allowed(space, either_api, stage):
     park(space, stage, -1)
+    either_api.wait("job", 1, allow_empty=True)
     space.out("job", 1)
-    message = f"jobs: 1 of \\('{stage}', int\\);"
+    message = rf'jobs: 1 of \("{stage}", \?int\);'
     with pytest.raises(shardline.Parked, match=message):
         for_each(either_api, lambda job: job.finish(), after=(stage, int))
     with pytest.raises(shardline.Parked, match=message):
         either_api.wait("job", int, after=(stage, int))
     for_each(either_api, pytest.fail, after=(stage, int), allow_parked=True)
     either_api.wait("job", int, after=(stage, int), allow_parked=True)
-    either_api.wait("job", 1)
-
-
-def test_a_requeue_just_after_the_wait_hides_no_job(space, monkeypatch):
-    look = campaign._is_all_finished
-
-    def requeue_and_look(*arguments):
-        space.requeue("job", int)
-        return look(*arguments)
-
-    monkeypatch.setattr(campaign, "_is_all_finished", requeue_and_look)
-    park(space, "job", 1)
-    with pytest.raises(shardline.Timeout):
-        space.wait("job", int, timeout=0.5)
-    park(space, "job", 2)
-    with_jobs(space)
-    assert space.count("result", int).waiting == 2
 
 
 @pytest.mark.parametrize("loop", [with_work, with_jobs])
@@ -128,10 +112,10 @@ def test_a_wait_that_misses_its_jobs_fails(space):
     with pytest.raises(shardline.JobsLeft):
         space.wait("job", int, float)
     space.claim("job", int, int).finish()
-    space.wait("job", 1, 2)
+    space.wait("job", int, int)
 
 
-def test_a_wait_needs_no_past(space):
+def test_an_empty_batch_is_done_in_a_space_without_jobs(space):
     space.wait("x" * 600, timeout=20)
     space.wait("raw", int, timeout=20)
     space.out("raw", 1)
@@ -139,13 +123,25 @@ def test_a_wait_needs_no_past(space):
     space.wait("hit", int, after=("raw", int), timeout=20)
 
 
-def test_a_wait_outlasts_a_search_that_gets_no_answer(space, monkeypatch):
-    def hang(name, _pattern):
-        yield from campaign.wait(name, ["endless"], (), False, None)
+def test_a_misspelt_wait_fails_beside_other_jobs(either_api):
+    either_api.out("job", 1)
+    with pytest.raises(shardline.NoJobs, match=r"jbo.* allow_empty=True"):
+        either_api.wait("jbo", int)
+    either_api.wait("jbo", int, allow_empty=True)
 
-    space.out("endless")
-    monkeypatch.setattr(survey, "find_twin", hang)
-    space.wait("job", int, timeout=20)
+
+def test_a_wait_for_jobs_that_a_wider_pattern_took_cannot_tell(either_api, space):
+    space.out("job", 1)
+    space.claim("job", int).finish()
+    with pytest.raises(shardline.PastUnknown, match="allow_empty=True"):
+        either_api.wait("job", 1)
+    either_api.wait("job", 1, allow_empty=True)
+
+
+@either_loop
+def test_a_loop_may_allow_an_empty_stage(space, run):
+    space.out("other", 1)
+    run(space, allow_empty=True, after=("rough", int))
 
 
 def test_a_wait_fails_only_if_its_space_is_emptied_meanwhile(space, behind_proxy, monkeypatch):
@@ -153,14 +149,14 @@ def test_a_wait_fails_only_if_its_space_is_emptied_meanwhile(space, behind_proxy
     behind_proxy.empty_space(space.name)
     space.wait("job", int, timeout=20)
 
-    await_end = campaign._await_end
+    request = verdict.request
 
-    def empty_and_await(*arguments):
+    def empty_and_request(*arguments, **judging):
         behind_proxy.empty_space(space.name)
-        return await_end(*arguments)
+        return request(*arguments, **judging)
 
     space.out("job", 2)
-    monkeypatch.setattr(campaign, "_await_end", empty_and_await)
+    monkeypatch.setattr(verdict, "request", empty_and_request)
     with pytest.raises(shardline.NoSpace):
         space.wait("job", int, timeout=20)
     space.out("job", 3)

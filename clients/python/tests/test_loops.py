@@ -7,7 +7,6 @@ import os
 import pickle
 import queue
 import threading
-import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures import TimeoutError as FutureTimeout
 from contextlib import suppress
@@ -17,8 +16,9 @@ import pytest
 
 import shardline
 from shardline import ANY
-from shardline._jobs import campaign, health, judge, pool_failures, survey, unended
+from shardline._jobs import campaign, health, judge, pool_failures, unended
 from shardline._jobs.process_jobs import neighbours
+from shardline._transport import wire
 from support import assert_all_back, eventually, for_each
 
 
@@ -27,7 +27,6 @@ def short_pauses(monkeypatch):
     monkeypatch.setattr(health, "_PAUSE_SECONDS", 0.001)
     monkeypatch.setattr(health, "_REPEAT_PAUSE_SECONDS", 0.001)
     monkeypatch.setattr(judge, "_FIRST_BACK_OFF_MILLIS", 1)
-    monkeypatch.setattr(campaign, "_LOOK_AGAIN_SECONDS", 0.01)
 
 
 def run(space, pattern=("job", int), is_bad=lambda _: False, **options):
@@ -177,7 +176,7 @@ def test_no_loop_ends_as_done_beside_jobs_of_the_other_number_type(
     either_api.out_many([*matching, twin])
     with pytest.raises(shardline.JobsLeft) as raised:
         run(either_api, pattern)
-    assert repr(twin) in str(raised.value)
+    assert repr(twin).replace("'", '"') in str(raised.value)
     assert either_api.count("result", ANY).waiting == len(matching)
     with pytest.raises(shardline.JobsLeft):
         list(either_api.jobs(*pattern, idle_timeout=0.01))
@@ -196,25 +195,19 @@ def test_other_tuples_do_not_hold_up_the_end(space):
     assert list(space.scan("result", ANY)) == [("result", 1)]
 
 
-@pytest.mark.parametrize("loaded_at_look", [1, 3])
-def test_a_loop_that_starts_before_its_load_waits(either_api, space, monkeypatch, loaded_at_look):
-    looks, has_had_job = [], survey.has_had_job
-
-    def load_before_a_look(*arguments):
-        looks.append(arguments)
-        if len(looks) == loaded_at_look:
-            space.out_many(("job", i) for i in range(5))
-        return has_had_job(*arguments)
-
-    monkeypatch.setattr(survey, "has_had_job", load_before_a_look)
-    run(either_api)
+def test_a_loop_that_starts_before_its_load_waits(space, behind_proxy, proxy):
+    with ThreadPoolExecutor() as threads:
+        loop = threads.submit(run, behind_proxy)
+        proxy.await_request(wire.WAIT)
+        space.out_many(("job", i) for i in range(5))
+        loop.result()
     assert space.count("result", int).waiting == 5
 
 
 def test_a_loop_ends_with_an_error_only_if_its_bag_never_had_a_job(either_api, monkeypatch):
     monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0.1)
     either_api.out_many([("job", "1"), ("other", 1), ("job", 1, 2)])
-    with pytest.raises(shardline.NoJobs, match=r"\('job', int\)"):
+    with pytest.raises(shardline.NoJobs, match=r'\("job", \?int\) has never had a job'):
         run(either_api)
     either_api.out("job", 1)
     run(either_api)
@@ -468,43 +461,13 @@ def test_a_job_that_kills_its_worker_is_parked_alone(space, spawn, form):
     assert sorted(space.scan("result", int)) == [("result", i) for i in range(3)]
 
 
-def test_a_loop_at_its_limit_is_not_failed_by_its_own_running_jobs(space):
-    space.out_many(("job", n) for n in range(3))
-    for job in space.jobs("job", int, limit=3, until_done=True):
-        threading.Timer(1, job.finish).start()
-    assert not any(space.count("job", int))
-
-
-def test_a_loop_at_its_limit_leaves_its_jobs_their_maximum_age(space):
+def test_a_loop_at_its_limit_is_unfinished_while_its_own_jobs_run(space):
+    """Such a job may yet write another."""
     space.out("job", 1)
-    for job in list(space.jobs("job", int, limit=1, until_done=True, max_age=8)):
-        job.finish()
-
-
-def test_a_loop_at_its_limit_does_not_age_jobs_that_have_not_begun(space):
-    space.out("job", 1)
-    began = time.monotonic()
-    (job,) = space.jobs("job", int, limit=1, until_done=True, max_age=60, lease=30)
-    job.finish()
-    assert time.monotonic() - began < 9
-
-
-def test_a_loop_at_its_limit_awaits_its_threads_whatever_the_maximum_age(space):
-    def dock(job):
-        with job:
-            begun.set()
-            time.sleep(3)
-            job.out("job", 2)
-
-    space.out("job", 1)
-    begun = threading.Event()
-    jobs = iter(space.jobs("job", int, limit=1, until_done=True, max_age=10))
-    with ThreadPoolExecutor() as pool:
-        docked = pool.submit(dock, next(jobs))
-        begun.wait()
-        with pytest.raises(shardline.Unfinished):
-            next(jobs)
-    docked.result()
+    jobs = iter(space.jobs("job", int, limit=1, until_done=True))
+    with next(jobs), pytest.raises(shardline.Unfinished, match="call `wait`"):
+        next(jobs)
+    space.wait("job", int)
 
 
 def test_a_loop_that_has_passed_jobs_on_fails_at_its_limit_if_others_are_left(space):
@@ -526,8 +489,9 @@ def test_a_loop_that_runs_until_done_leaves_the_next_campaign_alone(space):
     assert space.count("job", int).waiting == 1
 
 
-def test_a_loop_at_its_limit_ends_before_jobs_that_begin_only_then(space):
+def test_a_pool_with_a_limit_waits_afterwards(space):
     space.out_many(("job", n) for n in range(3))
-    for job in list(space.jobs("job", int, limit=3, until_done=True)):
+    for job in list(space.jobs("job", int, limit=3)):
         job.finish()
+    space.wait("job", int)
     assert not any(space.count("job", int))

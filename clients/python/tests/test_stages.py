@@ -11,14 +11,16 @@ from shardline._transport import wire
 ROUGH, FINE = ("rough", int), ("fine", int)
 
 
-def with_jobs(space, after=ROUGH):
-    for job in space.jobs(*FINE, until_done=True, after=after):
+def with_jobs(space, after=ROUGH, **options):
+    for job in space.jobs(*FINE, until_done=True, after=after, **options):
         with job:
             job.out("result", job.tuple[1])
 
 
-def with_work(space, after=(ROUGH,)):
-    space.work(lambda job: job.out("result", job.tuple[1]), *FINE, until_done=True, after=after)
+def with_work(space, after=(ROUGH,), **options):
+    space.work(
+        lambda job: job.out("result", job.tuple[1]), *FINE, until_done=True, after=after, **options
+    )
 
 
 @pytest.mark.parametrize("second_stage", [with_jobs, with_work])
@@ -75,10 +77,30 @@ def test_a_stage_may_follow_a_part_of_what_other_workers_did(space, second_stage
     monkeypatch.setattr(campaign, "FIRST_JOB_SECONDS", 0)
     space.out_many([("rough", 7), ("fine", 7)])
     space.claim(*ROUGH).finish()
-    second_stage(space, [("rough", shardline.where(int, ge=5))])
+    second_stage(space, [("rough", shardline.where(int, ge=5))], allow_empty=True)
     assert space.count("result", 7).waiting == 1
-    with pytest.raises(shardline.NoJobs, match="rough"):
+    with pytest.raises(shardline.PastUnknown, match="rough"):
         with_jobs(space, [("rough", 8)])
+
+
+@pytest.mark.parametrize("second_stage", [with_jobs, with_work])
+def test_a_third_stage_waits_for_the_first_without_naming_it(space, second_stage):
+    def finish_rough(number):
+        with space.claim(*ROUGH) as job:
+            job.out("fine", number)
+        space.take("result", number, timeout=30)
+
+    space.out_many(("rough", n) for n in range(2))
+    with ThreadPoolExecutor() as threads:
+        stage = threads.submit(second_stage, space)
+        finish_rough(0)
+        try:
+            with pytest.raises(shardline.Timeout):
+                space.wait("result", int, after=FINE, timeout=0.5)
+        finally:
+            finish_rough(1)
+        stage.result()
+    space.wait("result", int, after=FINE, timeout=30)
 
 
 def with_wait(space, after):
@@ -106,7 +128,7 @@ def test_a_job_that_goes_round_in_a_circle_is_waited_for(space, behind_proxy, se
 
 def test_wait_covers_the_earlier_stage(either_api):
     either_api.out("rough", 1)
-    either_api.wait(*FINE)
+    either_api.wait(*FINE, allow_empty=True)
     with pytest.raises(shardline.Timeout):
         either_api.wait(*FINE, after=ROUGH, timeout=0.1)
     either_api.take(*ROUGH)

@@ -81,7 +81,7 @@ def serve(q):
             counts = space.count(*p, **timed)
             return {**counts._asdict(), "delayed": counts.delayed}
         case "wait":
-            return space.wait(*p, after=[tuple(pattern(a)) for a in q.get("after", ())], allow_parked=q.get("allow_parked", False), **timed)
+            return space.wait(*p, after=[tuple(pattern(a)) for a in q.get("after", ())], allow_parked=q.get("allow_parked", False), allow_empty=True, **timed)
         case "scan":
             return {"tuples": list(space.scan(*p, **timed))}
         case "parked":

@@ -264,6 +264,7 @@ class Space:
         *pattern: object,
         until_done: bool = False,
         allow_parked: bool = False,
+        allow_empty: bool = False,
         after: Stages = (),
         idle_timeout: float | None = None,
         limit: int | None = None,
@@ -275,7 +276,16 @@ class Space:
     ) -> AsyncGenerator[Job, None]:
         terms = lease_terms(lease, max_age, tries)
         options = check_options(
-            self.name, pattern, terms, reads, limit, idle_timeout, until_done, after, allow_parked
+            self.name,
+            pattern,
+            terms,
+            reads,
+            limit,
+            idle_timeout,
+            until_done,
+            after,
+            allow_parked,
+            allow_empty,
         )
         loop, hand_over = JobLoop(options, keep_going), HandOver()
         try:
@@ -308,6 +318,7 @@ class Space:
         grace: float | None = None,
         until_done: bool = False,
         allow_parked: bool = False,
+        allow_empty: bool = False,
         after: Stages = (),
         idle_timeout: float | None = None,
         limit: int | None = None,
@@ -321,7 +332,16 @@ class Space:
 
         terms = lease_terms(lease, max_age, tries)
         options = check_options(
-            self.name, pattern, terms, reads, limit, idle_timeout, until_done, after, allow_parked
+            self.name,
+            pattern,
+            terms,
+            reads,
+            limit,
+            idle_timeout,
+            until_done,
+            after,
+            allow_parked,
+            allow_empty,
         )
         arguments = work_arguments(
             options,
@@ -482,9 +502,12 @@ class Space:
         *pattern: object,
         after: Stages = (),
         allow_parked: bool = False,
+        allow_empty: bool = False,
         timeout: float | None = None,
     ) -> None:
-        await self._drive(campaign.wait(self.name, pattern, after, allow_parked, timeout))
+        await self._drive(
+            campaign.wait(self.name, pattern, after, allow_parked, allow_empty, timeout)
+        )
 
     async def put(self, source: ValueSource, *, timeout: float | None = None) -> str:
         transfer = new_transfer(self._client, timeout)

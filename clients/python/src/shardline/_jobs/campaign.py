@@ -1,4 +1,4 @@
-"""A loop's view of its bag: waiting for jobs, and knowing when the campaign is really done."""
+"""A loop's view of its bag: waiting for jobs, and asking whether the campaign is over."""
 
 from __future__ import annotations
 
@@ -11,35 +11,30 @@ from typing import NamedTuple
 
 from .._log import warn
 from .._requests import operations
-from .._requests.fields import Tuple, as_fields, encode_pattern
+from .._requests.fields import as_fields, encode_pattern
 from .._requests.operations import Counts, Fields, new_call
 from .._transport import wire
-from .._transport.call import Call, Steps, T, ignore, seconds
+from .._transport.call import Call, Steps, ignore, millis, seconds
 from .._transport.wire import Message
 from ..errors import (
     Invalid,
-    JobsLeft,
-    NoJobs,
     NoSpace,
     Parked,
-    PastUnknown,
     ShardlineError,
     Timeout,
     Unavailable,
     Unfinished,
+    VersionMismatch,
 )
-from . import claims, survey
+from . import claims, survey, verdict
 from .claims import Claimed
 from .reads import Reads
-from .retry import LONGEST_PAUSE, WAITS, insist, insist_on
+from .retry import LONGEST_PAUSE, WAITS, insist_on
 
 FIRST_JOB_SECONDS = 30.0
-PARKED_REMEDY = "`space.parked` gives their errors, and allow_parked=True accepts them"
 COUNT_SECONDS = 5.0
-_OWN_JOBS_SECONDS, _OWN_JOBS_POLL_SECONDS = 10.0, 0.2
-_LOOK_AGAIN_SECONDS = 1.0
-# How long a wait searches for jobs with the other kind of number.
-_TWIN_SECONDS = 2.0
+# How long a wait searches for jobs with the other kind of number, whose shards may be down.
+_SEARCH_SECONDS = 2.0
 # A loop that is younger than this would feel a delay in asking whether it is done.
 _YOUNG_SECONDS = 0.25
 
@@ -58,6 +53,7 @@ class Options(NamedTuple):
     # The patterns of earlier stages.
     after: list[bytes]
     allow_parked: bool
+    allow_empty: bool
 
     @property
     def patience(self) -> float | None:
@@ -77,6 +73,7 @@ def check_options(
     until_done: bool,
     after: Stages,
     allow_parked: bool,
+    allow_empty: bool,
 ) -> Options:
     if after and not until_done:
         raise Invalid("after= says when the loop is done, so it needs until_done=True")
@@ -89,12 +86,18 @@ def check_options(
         None if idle_timeout is None else seconds("idle_timeout", idle_timeout),
         until_done,
         _encode_stages(after),
-        allow_parked,
+        bool(allow_parked),
+        bool(allow_empty),
     )
 
 
 def wait(
-    space: str, pattern: Fields, after: Stages, allow_parked: bool, timeout: float | None
+    space: str,
+    pattern: Fields,
+    after: Stages,
+    allow_parked: bool,
+    allow_empty: bool,
+    timeout: float | None,
 ) -> Steps[None]:
     """Return once no match is left, and no earlier stage could make one."""
     earlier, last = _encode_stages(after), encode_pattern(pattern)
@@ -103,90 +106,16 @@ def wait(
     first = survey.count(space, last)
     first.timeout = _seconds_until(deadline)
     yield first
-    space_id = first.request["space"]
-    parked = yield from _bound(
-        _await_end(space, [*earlier, last], allow_parked), space_id, deadline
+    request = verdict.request(
+        last,
+        earlier,
+        allow_parked=bool(allow_parked),
+        allow_empty=bool(allow_empty),
+        search_ms=max(1, millis(min(_SEARCH_SECONDS, (deadline - time.monotonic()) / 2))),
     )
-    now, twin = time.monotonic(), None
-    with suppress(ShardlineError):  # The other bags' shards may be down.
-        search_end = now + min(_TWIN_SECONDS, (deadline - now) / 2)
-        twin = yield from _bound(survey.find_twin(space, last), space_id, search_end)
-    _refuse_twin(last, twin)
-    if parked:
-        raise parked
-
-
-def _bound(steps: Steps[T], space_id: int, deadline: float) -> Steps[T]:
-    """Run steps with one deadline, in a space that must not be emptied meanwhile."""
-    answer = None
-    while True:
-        try:
-            step = steps.send(answer)
-        except StopIteration as end:
-            result: T = end.value
-            return result
-        if isinstance(step, Call):
-            step.space, step.request["space"] = None, space_id
-            step.timeout, step.follows_earlier_jobs = _seconds_until(deadline), True
-        answer = yield step
-
-
-def _await_end(space: str, stages: list[bytes], allow_parked: bool) -> Steps[Parked | None]:
-    while True:
-        yield new_call(space, _wait_request(stages[:-1], stages[-1]), ignore)
-        try:
-            if allow_parked or (yield from _is_all_finished(space, stages)):
-                return None
-        except Parked as parked:
-            return parked
-
-
-def _unbegun_of(pasts: dict[bytes, bool | None], last: bytes) -> dict[bytes, bool | None]:
-    # Where the cluster cannot tell, the last stage's jobs speak for the stages that make them.
-    begun = (True, None) if pasts.get(last, True) else (True,)
-    return {stage: past for stage, past in pasts.items() if past not in begun}
-
-
-def _no_jobs(space: str, stage: bytes, past: bool | None) -> NoJobs:
-    where = f"{survey.describe(stage)} in the space {space!r}"
-    advice = "check its values, and compare its types with the bags of `shardline status`"
-    if past is None:
-        return PastUnknown(
-            f"no job matches {where}, and the cluster knows of none that ever has; {advice}"
-        )
-    return NoJobs(
-        f"no job matched {where} within {FIRST_JOB_SECONDS:g} s, and none ever has; {advice}"
-    )
-
-
-def _refuse_twin(pattern: bytes, twin: Tuple | None) -> None:
-    if twin is not None:
-        raise JobsLeft(
-            f"jobs such as {twin!r:.200} are still waiting, and differ from "
-            f"{survey.describe(pattern)} only by int against float; "
-            "write them with one type, or put shardline.ANY in that field"
-        )
-
-
-def _is_all_finished(space: str, stages: list[bytes]) -> Steps[bool]:
-    """After a wait, raise Parked if a stage has parked jobs.
-
-    Return False if one has work again, since that may be parked jobs which were just requeued.
-    """
-    parked, work = {}, 0
-    for stage in dict.fromkeys(stages):
-        counts: Counts = yield survey.count(space, stage)
-        work += counts.waiting + counts.claimed
-        if counts.parked:
-            parked[stage] = counts.parked
-    if parked:
-        listed = ", ".join(f"{jobs} of {survey.describe(stage)}" for stage, jobs in parked.items())
-        raise Parked(f"the campaign ended with parked jobs: {listed}; {PARKED_REMEDY}")
-    return not work
-
-
-def _wait_request(after: list[bytes], pattern: bytes) -> Message:
-    return {"op": wire.WAIT, "pattern": pattern, **({"after": after} if after else {})}
+    call = Call({**request, "space": first.request["space"]}, verdict.check)
+    call.timeout, call.follows_earlier_jobs = _seconds_until(deadline), True
+    yield call
 
 
 def _seconds_until(deadline: float) -> float | None:
@@ -205,12 +134,13 @@ class Campaign:
     def __init__(self, options: Options) -> None:
         self.options = options
         self._began = time.monotonic()
-        # The stages that are not yet known to have had a job.
-        self._unbegun = [*options.after, options.pattern]
+        self._first_jobs_by = self._began + FIRST_JOB_SECONDS
         self._not_idle_before = -math.inf
         # With until_done, the ID of the space from its first job on. Emptying it ends the campaign.
         self._space_id: int | None = None
-        # Whether the last claim ended because all stages had begun and run out.
+        # The ID of the space that knows the loop's earlier stages.
+        self._linked_in: int | None = None
+        # Whether the last claim ended because the campaign has.
         self._has_seen_end = False
         # What the loop must raise for the jobs that were parked then.
         self.parked: Parked | None = None
@@ -229,9 +159,8 @@ class Campaign:
         troubled_at = None
         while True:
             try:
-                granted = yield from self._claim_while_busy(most, terms, idle_at)
-                if not (granted or (yield from self._confirm_end())):
-                    continue
+                yield from self._link_stages()
+                return (yield from self._claim_while_busy(most, terms, idle_at))
             except WAITS as error:
                 if isinstance(error, Timeout) and not error.paused:
                     return []
@@ -243,94 +172,93 @@ class Campaign:
                 continue
             except NoSpace:  # an emptied space has a new ID, and a dropped one fails the lookup
                 yield from insist_on(partial(operations.lookup, options.space))
-                if self._space_id is None:
-                    continue
-                self._has_seen_end = True
-                return []
-            if granted:
-                self._unbegun = [stage for stage in self._unbegun if stage != options.pattern]
-            self._has_seen_end = not granted and not self._unbegun
-            if granted or not self._unbegun or time.monotonic() >= idle_at:
-                return granted
-            # The first jobs may have come since that answer, so a loop that finds them asks again.
-            yield from self._await_first_jobs()
+                if self._space_id is not None:
+                    self._has_seen_end = True
+                    return []
+                self._linked_in, self._first_jobs_by = None, time.monotonic() + FIRST_JOB_SECONDS
+
+    def _link_stages(self) -> Steps[None]:
+        """Name the earlier stages before the first claim, so that later ones wait for them too."""
+        options = self.options
+        if options.after and self._linked_in is None:
+            request = {"op": wire.LINK_STAGE, "pattern": options.pattern, "after": options.after}
+            call = new_call(options.space, request, ignore)
+            with suppress(VersionMismatch):  # The cluster is still being upgraded.
+                yield call
+                self._linked_in = call.request["space"]
 
     def _claim_while_busy(
         self, most: int, terms: Callable[[], Message], idle_at: float
     ) -> Steps[list[Claimed]]:
-        """Keep a claim waiting. With until_done, give it up once all stages have run out."""
+        """Keep a claim waiting. With until_done, give it up at the cluster's verdict."""
         options, asked_at = self.options, time.monotonic()
         call = claims.claim(options.space, options.pattern, most, terms(), None, options.reads)
-        if options.until_done:
-            call.until_done = _wait_request(options.after, options.pattern)
-            call.asks_at_once = not self._unbegun and asked_at - self._began < _YOUNG_SECONDS
         call.timeout = _seconds_until(idle_at)
-        if self._space_id is not None:
-            call.space, call.request["space"] = None, self._space_id
-            call.until_done = {**(call.until_done or {}), "space": self._space_id}
+        if options.until_done:
+            call.until_done = self._request_verdict()
+            is_young = asked_at - self._began < _YOUNG_SECONDS
+            call.asks_at_once = is_young and self._space_id is not None
+            if space_id := self._space_id or self._linked_in:
+                call.space, call.request["space"] = None, space_id
+                call.until_done["space"] = space_id
         try:
-            if (granted := (yield call)) and options.until_done:
-                self._space_id = call.request["space"]
-            return claims.without_stale_reads(granted, asked_at)
+            granted = yield call
         except Timeout as error:
             if call.is_refused:
                 raise
             raise Unavailable("the cluster has not answered the claim") from error
+        if granted and options.until_done:
+            self._space_id = call.request["space"]
+        elif not granted and call.companion and call.companion.reply:
+            self._hear_verdict(call.companion.reply)
+        return claims.without_stale_reads(granted, asked_at)
 
-    def _confirm_end(self) -> Steps[bool]:
-        """Look for parked jobs once all stages have run out. Return False if work has come."""
-        options, self.parked = self.options, None
-        look = partial(_is_all_finished, options.space, [*options.after, options.pattern])
+    def _request_verdict(self) -> Message:
+        options = self.options
+        return verdict.request(
+            options.pattern,
+            options.after,
+            allow_parked=options.allow_parked,
+            allow_empty=options.allow_empty,
+            expects_jobs=True,
+            first_job_ms=millis(_seconds_until(self._first_jobs_by) or 0),
+            has_claimed=self._space_id is not None,
+        )
+
+    def _hear_verdict(self, reply: Message) -> None:
+        """Keep parked jobs for later, since a broken worker is the graver error."""
         try:
-            return options.allow_parked or (yield from insist(look))
+            verdict.check(reply)
         except Parked as parked:
             self.parked = parked
-            return True
+        self._has_seen_end = True
 
     def check_end(self) -> Steps[Counts | None]:
         """Raise if the campaign is not really done, and log how many jobs are parked."""
-        yield from self._refuse_twins()
-        if self.options.until_done and not self._has_seen_end:
-            raise Unfinished("no job came within idle_timeout, but the campaign is not done")
+        if not self._has_seen_end:
+            search = verdict.request(self.options.pattern, [], only_searches=True)
+            yield from insist_on(lambda: new_call(self.options.space, dict(search), verdict.check))
+            if self.options.until_done:
+                raise Unfinished("no job came within idle_timeout, but the campaign is not done")
         counts = yield from self.count()
         if counts is not None and counts.parked and not self.parked:
             pattern = survey.describe(self.options.pattern)
             warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
         return counts
 
-    def check_end_at_limit(self, running: int, patience: Callable[[], float]) -> Steps[None]:
-        """Raise unless the loop's limit of jobs were the campaign's last.
-
-        Up to `running` of them may not have ended. The program may begin those only after its
-        loop, as `Pool.map` does, so this waits only a while to see whether they leave further jobs.
-        """
-        options, counts = self.options, (yield from self.count())
-        began = time.monotonic()
-        while counts and not counts.waiting + counts.delayed and 0 < counts.claimed <= running:
-            if time.monotonic() - began >= min(_OWN_JOBS_SECONDS, patience()):
-                if not options.after or (yield from self._has_run_out(options.after)):
-                    return
-                break
-            yield _OWN_JOBS_POLL_SECONDS
-            counts = yield from self.count()
-        if not (
-            counts
-            and not counts.waiting + counts.claimed
-            and (yield from self._has_run_out([*options.after, options.pattern]))
-            and (yield from self._confirm_end())
-        ):
-            raise Unfinished("the limit of jobs was reached before the campaign was done")
-        yield from self._refuse_twins()
-        if self.parked:
-            raise self.parked
-
-    def _has_run_out(self, stages: list[bytes]) -> Steps[bool]:
-        call = new_call(self.options.space, _wait_request(stages[:-1], stages[-1]), ignore)
-        call.timeout = COUNT_SECONDS
-        with suppress(*WAITS):
-            yield call
-            return True
-        return False
+    def check_end_at_limit(self) -> Steps[None]:
+        """Raise unless the loop's limit of jobs were the campaign's last, and have all ended."""
+        counts = yield from self.count()
+        if counts is not None and not counts.waiting + counts.claimed:
+            call = new_call(self.options.space, self._request_verdict(), verdict.check)
+            call.timeout = COUNT_SECONDS
+            with suppress(*WAITS):
+                yield call
+                return
+        raise Unfinished(
+            "the limit of jobs was reached before the campaign was done; if a pool still runs "
+            "them, leave until_done out, and call `wait` after the pool has ended"
+        )
 
     def count(self, timeout: float = COUNT_SECONDS) -> Steps[Counts | None]:
         """Count the campaign's jobs, or return None if the cluster does not answer."""
@@ -341,22 +269,3 @@ class Campaign:
         except ShardlineError:
             return None
         return counts
-
-    def _await_first_jobs(self) -> Steps[None]:
-        """Note which stages have begun. If one has not, pause."""
-        found = yield from insist(partial(survey.has_had_job, self.options.space, self._unbegun))
-        expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
-        pasts = _unbegun_of(dict(zip(self._unbegun, found, strict=True)), self.options.pattern)
-        self._unbegun = list(pasts)
-        if not self._unbegun:
-            return
-        yield from self._refuse_twins()
-        if expired:
-            # Parked jobs of an earlier stage may be why a later one has had none.
-            raise self.parked or _no_jobs(self.options.space, *next(iter(pasts.items())))
-        yield _LOOK_AGAIN_SECONDS
-
-    def _refuse_twins(self) -> Steps[None]:
-        options = self.options
-        twin = yield from insist(partial(survey.find_twin, options.space, options.pattern))
-        _refuse_twin(options.pattern, twin)

@@ -26,8 +26,6 @@ Job = TypeVar("Job", bound=BaseJob)
 # A loop that asks for its next job within this long of ending one is prompt.
 _PROMPT_SECONDS = 0.02
 _TURN_POLL_SECONDS = 0.02
-# A pool that runs jobs while their loop goes on takes one up within this long.
-_TAKE_UP_SECONDS = 0.2
 _CLAIM_CHECK_SECONDS = 10.0
 # Looking for jobs that have been passed on may search the whole heap.
 _PASSED_POLL_SECONDS = 1.0
@@ -52,7 +50,7 @@ class JobLoop:
         self._judge = Judge(self._campaign)
         self._id = os.urandom(8)
         self._pid: int | None = lifecycle.pid
-        self._started = self._ended_here = self._runner = 0
+        self._started = 0
         # Jobs may be running in other processes, once one is pickled or this process forks.
         self._is_passed_on, self._forks_before = False, lifecycle.forks
         self._comebacks = Comebacks(self._campaign)
@@ -92,19 +90,11 @@ class JobLoop:
                 except (ClaimLost, Timeout):
                     continue
             self._current, job._started_at = granted[0], time.monotonic()
-            self._started, self._runner = self._started + 1, job._runner
+            self._started += 1
             return job
         if self.options.until_done:
-            unended = self._started - self._ended_here
-            running = unended if self._may_feed_pool() else self._count_held()
-            yield from self._campaign.check_end_at_limit(running, self._patience_at_limit)
+            yield from self._campaign.check_end_at_limit()
         return None
-
-    def _patience_at_limit(self) -> float:
-        """Waiting uses up the maximum age of jobs that begin only after the loop."""
-        if not self.options.patience or neighbours.runs_elsewhere(id(self), self._runner):
-            return math.inf
-        return self.options.patience if self._is_passed_on else _TAKE_UP_SECONDS
 
     def note_call(self, call: Call[Any]) -> None:
         if call.request["op"] == CLAIM:
@@ -214,7 +204,6 @@ class JobLoop:
         self._comebacks.note_own_end(job._claimed)
         if neighbours.leave(id(job)):
             self._job_ended_at = time.monotonic()
-            self._ended_here += 1
 
     def note_finish(self, job: BaseJob) -> None:
         self._judge.note_finish(job._claimed, job._started_at, time.monotonic() - job._started_at)

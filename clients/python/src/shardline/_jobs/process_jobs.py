@@ -87,10 +87,6 @@ class Neighbours:
     def count_running(self, loop: int) -> int:
         return sum(its_loop == loop for _, its_loop in self._running.copy().values())
 
-    def runs_elsewhere(self, loop: int, runner: int) -> bool:
-        """Return whether another runner has taken over one of the loop's jobs."""
-        return any(each[1] == loop and each[0] != runner for each in self._running.copy().values())
-
     def _in_the_way(self, job: int, runner: int) -> Iterator[int]:
         for suspect, its_runner in self._suspects.copy().items():
             if suspect == job:

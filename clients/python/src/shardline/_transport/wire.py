@@ -50,6 +50,7 @@ HEADER_BYTES = 4
     DELETE_VALUE,
     WATCH,
 ) = range(1, 34)
+LINK_STAGE = 35
 ADD, KEEP_MAX, KEEP_MIN, SWAP, SET = range(1, 6)
 WAITING, PARKED, LOADING, DELAYED = range(4)
 END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
@@ -60,7 +61,9 @@ UNTIL_GROUP_ENDS = 2**53 - 1
 
 TAKES = frozenset({IN, INP, CLAIM})
 CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL, SETTLE})
-READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, TOP, WAIT, HELD, BAG, GET_PIECE, VALUES, WATCH})
+READS = frozenset(
+    {SPACE, RD, RDP, COUNT, SCAN, TOP, WAIT, HELD, BAG, GET_PIECE, VALUES, WATCH, LINK_STAGE}
+)
 
 # `sys.audit` reports each request under this name, on the thread that makes it.
 AUDIT_EVENT = "shardline.request"

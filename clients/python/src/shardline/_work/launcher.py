@@ -16,8 +16,8 @@ import msgpack
 
 from .. import errors
 from .._files.program import environment, find_program
-from .._jobs import blame
-from .._jobs.campaign import PARKED_REMEDY, Options
+from .._jobs import blame, verdict
+from .._jobs.campaign import Options
 from .._log import warn
 from .._requests.schedule import tuples_of
 from .._threads import call_back, start_thread
@@ -33,11 +33,6 @@ if TYPE_CHECKING:
 _POLL_SECONDS = 0.1
 # A scheduler signals every process, and the worker's turn may come before the program's.
 _SIGNAL_SPREAD_SECONDS = 1.0
-_ERRORS = {
-    "worker_failing": errors.WorkerFailing,
-    "jobs_left": errors.JobsLeft,
-    "no_jobs": errors.NoJobs,
-}
 _CAUSES = {
     "emptied": "the space was emptied",
     "idle": "idle_timeout passed",
@@ -238,12 +233,10 @@ class Launcher:
             self._pass_on_stop_event()
         if self._stopped_by.done():
             raise self._stopped_by.result()
-        if reason == "parked":
-            raise errors.Parked(f"{text}; {PARKED_REMEDY}")
-        if end.get("code") == errors.PastUnknown.code:
-            raise errors.PastUnknown(text)
-        if reason in _ERRORS:
-            raise _ERRORS[reason](text)
+        if end.get("code") in verdict.FAILURES:
+            raise verdict.failure(end["code"], text)
+        if reason == errors.WorkerFailing.code:
+            raise errors.WorkerFailing(text)
         if reason == "stopped" and not self._is_draining:
             raise errors.Closed("the shardline program was stopped by a signal")
         if reason in ("stopped", *_CAUSES) and self._options.until_done:
@@ -251,4 +244,5 @@ class Launcher:
             raise errors.Unfinished(f"{cause} before the campaign was done")
         if reason not in ("done", "limit", "stopped", "drained", "idle"):
             code = end.get("code", errors.WorkerFailing.code)
-            raise _ERRORS[code](text) if code in _ERRORS else errors.from_code(code, text)
+            is_failing = code == errors.WorkerFailing.code
+            raise errors.WorkerFailing(text) if is_failing else errors.from_code(code, text)

@@ -65,6 +65,7 @@ def work_arguments(
         "tries": terms.get("tries"),
         "until-done": options.until_done,
         "allow-parked": options.allow_parked,
+        "allow-empty": options.allow_empty,
     }
     return [
         "work",

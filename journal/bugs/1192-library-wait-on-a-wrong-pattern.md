@@ -22,4 +22,8 @@ Every client got the command's check that each stage has had a job. The tester o
 
 A wait for `("jbo", ?int)` beside waiting `("job", 1)` is a mistake in one program. In another, `jbo` is a batch that turned out empty, and `job` is other work. Writing an empty batch stores nothing, so both programs leave the same state and send the same request. Any rule that fails the first fails the second. A better memory of the past would mend the table's middle rows, but not its first. Only the caller could say that it expects a job.
 
-The case is `bugs/reported/found/1192_library_wait_succeeds_beside_waiting_jobs.py`.
+## The fix
+
+The caller now says whether it expects a job. A pattern that has never had one fails a wait while its space has open jobs, unless the caller allows an empty stage. See [the design](../marks-of-stages.md).
+
+The tests are `TestAMisspeltWaitFailsBesideOtherJobs` in `test` and `httpapi`, and `test_a_misspelt_wait_fails_beside_other_jobs`.

@@ -1,6 +1,6 @@
 # 457. A late worker of a stage that 0.2 finished fails
 
-This is what [400](../bugs/400-upgrade-denies-a-finished-stage.md) left. It needs a pattern with a value or a range after its first field, such as `("job", "dock", ?int)`, whose jobs were all finished before cluster version 3.
+This is what [400](400-upgrade-denies-a-finished-stage.md) left. It needs a pattern with a value or a range after its first field, such as `("job", "dock", ?int)`, whose jobs were all finished before cluster version 3.
 A worker that starts afterwards with `--until-done` waits 30 s, and fails. That of 0.2 exited with 0. No job is lost or repeated.
 
 Of finished jobs, release 0.2 keeps only a count for each bag, and a bag is named by its types and first field. So take two pasts: it has finished three jobs of `"dock"`, or three of `"DOCK"`.
@@ -30,8 +30,14 @@ So such records could prove a stage only by luck, and only until they are forgot
 
 ## What was built around it
 
-The bug itself is given up, on the proof above. [938](../bugs/938-late-worker-of-a-finished-target.md) keeps more values. "Cannot tell" has the exit code 6, and `PastUnknown` in the libraries, so a script can accept it and still catch a pattern that surely had no job (`cli.TestWait`). `wait` gives that answer at once.
+The bug itself is given up, on the proof above. [938](938-late-worker-of-a-finished-target.md) keeps more values. "Cannot tell" has the exit code 6, and `PastUnknown` in the libraries, so a script can accept it and still catch a pattern that surely had no job (`cli.TestWait`). `wait` gives that answer at once.
 
 A worker still waits its 30 s. "Cannot tell" is also the answer for a new stage with a range or two values in a used bag, and for any new value once one of the bag's jobs was cancelled. A worker that was started just before such a stage's load would exit, and leave its jobs undone.
 
 The case once ran to its time limit, because it waited for cluster version 4, which an upgraded node now passes.
+
+## The fix
+
+A late worker passes `--allow-empty`, and succeeds at once. Without that it still exits with 6, which is now the rule: what the cluster cannot tell is refused, and the error names the flag. The proof above holds, so nothing else could answer. See [the design](../marks-of-stages.md).
+
+The tests are `cli.TestWait/part`, and the release samples in `tools/backup`.
