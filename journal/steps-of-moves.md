@@ -63,8 +63,9 @@ These are all its runs. Other lanes' work kept the machine's other cores busy. A
 | Before | Loaded | 2 of 3 | 5.3, 6.2, 4.4 |
 | Steps | Loaded | 2 of 3 | 6.3, 4.2, 5.3 |
 | Steps | Eight, idle | 0 of 2 | 2.2, 3.8 |
+| Steps, with that hour's other changes | Four, idle | 1 of 1 | 2.4 |
 
-Every failure was in the cluster with small thresholds, and none was a move, cancel or requeue.
+The last was the check's own mistake, with seed 581672397: it repeated an abandoned HTTP take once, at a node that `usurp` had cut off. Every other failure was in the cluster with small thresholds, and none was a move, cancel or requeue.
 
 | Seed | During or just after | What was late |
 |--:|---|---|

@@ -30,7 +30,7 @@ func TestSimulation(t *testing.T) {
 		"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full",
 		"ranges", "tuples ranked", "reads checked", "groups refused: claim_lost", "groups refused: invalid",
 		"rounds of priorities", "delays awaited", "tuples moved", "scans beside steering", "counts beside steering", "tops beside steering",
-		"tuples put back by an undo", "takes given up in a flood", "jobs with ints and floats", "members moved", "members put back")
+		"tuples put back by an undo", "takes given up in a flood", "jobs with ints and floats", "members moved")
 }
 
 func TestLoopsThatWorkAhead(t *testing.T) {

@@ -45,11 +45,17 @@ func (a *abandonment) repeatHTTP(id string) {
 	door := c.door.(httpDoor)
 	var f found
 	s := c.insist("in id="+id, pattern, func(ctx context.Context) (any, error) {
-		reply, err := door.post(context.WithoutCancel(ctx), rand.IntN(len(door.addrs)), firstTry, "in", object{"pattern": fields(pattern), "id": id})
-		if errors.Is(err, shardline.ErrTimeout) {
-			err = nil
+		for node := rand.IntN(len(door.addrs)); ; node = (node + 1) % len(door.addrs) {
+			reply, err := door.post(context.WithoutCancel(ctx), node, firstTry, "in", object{"pattern": fields(pattern), "id": id})
+			if errors.Is(err, shardline.ErrTimeout) {
+				err = nil
+			}
+			// A node may be down or cut off. The answer stays owed while the next is asked.
+			if !unknown(err) && !errors.Is(err, shardline.ErrUnavailable) || ctx.Err() != nil {
+				return f.waited(shardline.Tuple(reply.Tuple), err)
+			}
+			pause(ctx, 10*time.Millisecond)
 		}
-		return f.waited(shardline.Tuple(reply.Tuple), err)
 	})
 	if f.Tuple != nil {
 		a.receive(f.Int(3), s)
