@@ -151,6 +151,10 @@ def _deed(event: str, arguments: tuple[Any, ...]) -> str:
 
 def _refuse_in_own_module(deed: str) -> None:
     """What a library does as it is imported is its own affair."""
-    frames = [each for each in traceback.walk_stack(None) if each[0].f_code.co_name == "<module>"]
+    frames = [
+        each
+        for each in traceback.walk_stack(sys._getframe())
+        if each[0].f_code.co_name == "<module>"
+    ]
     if where := _where(frames[:1]):
         refusals.refuse(f"the program {deed}{where}, which each child would do again; {_GUARD}")

@@ -174,7 +174,7 @@ def _keep_attributes(value: Any) -> Reduced | None:
     base = next((each for each in kind.__mro__ if each in _CONTAINERS), None)
     if base and base is not kind and owner in (object, base) and not hasattr(kind, "__setstate__"):
         return _reduce_container(value, base)
-    if owner.__module__.startswith("pandas."):
+    if name_of(owner).startswith("pandas."):
         attributes = {name: each for name, each in attributes.items() if name[:1] != "_"}
     elif owner is object or (
         owner.__dictoffset__ and owner not in (collections.Counter, random.Random)
