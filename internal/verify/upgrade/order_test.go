@@ -30,6 +30,7 @@ func TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade(t *testing.T) {
 		}
 		worker := exec.CommandContext(t.Context(), program, "work", fmt.Sprintf("(%q, ?int)", name), "--", "sh", "-c", countsResults, program)
 		worker.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(f.Addrs(), ","), "FIRST="+f.Addrs()[0])
+		worker.Stderr = t.Output()
 		require.NoError(t, worker.Start())
 		workers[name] = worker
 	}
@@ -52,7 +53,7 @@ func TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade(t *testing.T) {
 
 	for name, worker := range workers {
 		require.NoError(t, worker.Process.Signal(syscall.SIGTERM))
-		require.NoError(t, worker.Wait())
+		require.NoError(t, worker.Wait(), "the %s worker", name)
 		var earlier int64
 		for result, err := range client.Scan(t.Context(), shardline.Pattern{name + " result", shardline.Int}) {
 			require.NoError(t, err)

@@ -11,7 +11,7 @@ var loadBugs = []Bug{
 			{"internal/core/shard/leader/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.shard == 0 && hasCounted && !hasStalled {\nhasStalled = true\nplanted.Sleep(4 * planted.Second)\n}"},
 			// It stalls only once and beside the greedy clients' counts, since the metrics that count the elections list the bags too.
 			{"internal/core/shard/leader/inspect.go", "var lookUpCost,", "var hasCounted, hasStalled bool\nvar lookUpCost,"},
-			{"internal/core/shard/leader/count.go", "cursor := asked.Cursor", "cursor := asked.Cursor\nhasCounted = true"},
+			{"internal/core/shard/leader/count.go", "queue := l.queueSearch", "queue := l.queueSearch\nhasCounted = true"},
 		},
 		faults: "greedy-clients", flags: []string{"--hold=12s", "--workloads=relay", "--shards=16"}, breaks: []verdict.Promise{verdict.NoElection},
 	},
