@@ -248,7 +248,7 @@ func TestLateWorkersGetJobsFromAnEarlyOne(t *testing.T) {
 				return effectsOf(job), nil
 			})
 		}
-		return s.Wait(s.ctx, sl.Pattern{"job", 599})
+		return s.Wait(s.ctx, sl.Pattern{"job", 599}, sl.AllowEmpty())
 	}), ahead, sl.UntilDone()))
 	s.requireDoneOnce(600)
 }

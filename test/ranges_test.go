@@ -21,7 +21,7 @@ func TestRangesInEveryOperation(t *testing.T) {
 			_, found, err := s.Inp(s.ctx, good)
 			require.NoError(t, err)
 			require.False(t, found)
-			require.NoError(t, s.Wait(s.ctx, good))
+			require.NoError(t, s.Wait(s.ctx, good, sl.AllowEmpty()))
 
 			claimed := make(chan *sl.Claim)
 			go func() {

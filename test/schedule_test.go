@@ -98,7 +98,7 @@ func TestADelayedTupleIsOnlyCountedAndAwaited(t *testing.T) {
 		require.Empty(t, s.scan(jobs))
 		s.requireCounts(jobs, sl.Counts{Claimed: 1, Delayed: 1})
 		require.ErrorIs(t, s.Wait(s.briefly(), jobs), sl.ErrTimeout)
-		require.NoError(t, s.Wait(s.ctx, sl.Pattern{jobs[0], 1}))
+		require.NoError(t, s.Wait(s.ctx, sl.Pattern{jobs[0], 1}, sl.AllowEmpty()))
 	})
 }
 
