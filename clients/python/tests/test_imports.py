@@ -110,6 +110,34 @@ def test_a_worker_elsewhere_imports_the_program_s_text_with_its_arguments(run, t
     """)
 
 
+@pytest.mark.parametrize("start", [["-m", "lab.cli"], ["-c", "import lab.cli; lab.cli.main()"]])
+@pytest.mark.parametrize("way", ["work", "submit"])
+def test_a_program_that_is_installed_as_a_whole_counts_as_one_s_own(
+    space, shardline_cluster, tmp_path, start, way
+):
+    (package := tmp_path / "site-packages/lab").mkdir(parents=True)
+    (package / "__init__.py").touch()
+    (package / "config.py").write_text("RADIUS = 2")
+    (package / "cli.py").write_text(
+        dedent(f"""
+        import shardline
+        from . import config
+        def dock(job): job.out("radius", config.RADIUS)
+        def main():
+            config.RADIUS = 3
+            space = shardline.connect({shardline_cluster.addresses!r}, space={space.name!r})
+            if {way == "work"}:
+                space.out("job")
+                return space.work(dock, "job", until_done=True)
+            with space.executor(processes=1) as executor:
+                executor.submit(dock, space).result()
+        if __name__ == "__main__": main()
+        """)
+    )
+    subprocess.run([sys.executable, *start], cwd=package.parent, check=True)
+    assert space.take("radius", int) == ("radius", 3)
+
+
 def test_a_seed_above_the_guard_does_not_give_children_the_same_numbers(run):
     run("""
         import numpy, pytest, random

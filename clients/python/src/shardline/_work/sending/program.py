@@ -43,6 +43,8 @@ received: dict[str, Source] = {}
 """In a child, the texts that it has been sent."""
 # The text that each module was imported from, for as long as the module has that spec.
 _first_texts: dict[str, tuple[object, str]] = {}
+# The packages that count as the program's although they may be installed.
+_adopted: set[str] = set()
 _current: Program | None = None
 # Whether the script has sent a function from above its guard, which a child must not do again.
 _acts_above_guard = False
@@ -53,6 +55,25 @@ def current() -> Program:
     if _current is None or not _current.is_current():
         _current = Program()
     return _current
+
+
+def adopt(module: str | None) -> None:
+    """Count a module's package as the program's, since a program may be installed as a whole."""
+    global _current
+    if module == MAIN:
+        module = namespace_of(sys.modules[MAIN]).get("__package__")
+    package = str(module or MAIN).partition(".")[0]
+    if package not in (*_adopted, MAIN) and package not in sys.stdlib_module_names:
+        _adopted.add(package)
+        _is_own.cache_clear()
+        _current = None
+
+
+def adopt_caller() -> None:
+    names = (
+        frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(sys._getframe())
+    )
+    adopt(next((name for name in names if name.partition(".")[0] != "shardline"), None))
 
 
 class Program:
@@ -244,6 +265,9 @@ def _is_own(name: str, location: str) -> bool:
     package = name.partition(".")[0]
     if package in _LIBRARIES or not location.endswith(".py"):
         return False
+    home = namespace_of(sys.modules[MAIN]).get("__package__") if name == MAIN else name
+    if str(home).partition(".")[0] in _adopted:
+        return True
     root = location.removesuffix("/__init__.py")
     for _ in name.split("."):
         root = os.path.dirname(root)
