@@ -118,7 +118,7 @@ def test_a_revoked_token_stops_working_in_the_library_and_over_http(secured, pro
     def http_status(operation, token):
         request = urllib.request.Request(
             f"https://{address}/v1/spaces/default/{operation}",
-            data=b'{"pattern": ["job"]}',
+            data=b'{"pattern": ["job"], "id": "look"}',
             headers={"Authorization": f"Bearer {token}"},
         )
         try:

@@ -161,6 +161,8 @@ func (r *Run) viaShell(ctx context.Context, q Req) (a Resp) {
 		a.Msg = ""
 	case code == 2 && says("emptied", "no space", "dropped"):
 		a.Code = "no_space"
+	case code == 2 && says("member of a group"):
+		a.Code = "invalid"
 	case code == 2 && says("claim", "taken back"):
 		a.Code = "claim_lost"
 	case code == 2 && says("quota", "disk"):

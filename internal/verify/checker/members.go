@@ -26,6 +26,10 @@ func (w *Work) takeOrFinish(take Req) *Ev {
 			e = w.until(ctx, w.roamer(), claim)
 			cancel()
 		}
+		if e.A.Code == "disk_full" && strings.Contains(e.A.Msg, "quota") { // A space that is far over its quota starts no job.
+			w.send(w.ctx, w.roamer(), Req{Op: "quota", Space: take.Space})
+			continue
+		}
 		if e.ok() {
 			if end := w.sure(Req{Op: "finish", Space: take.Space, Claims: e.A.Claims}); !end.ok() {
 				return end
