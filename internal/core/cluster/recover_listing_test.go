@@ -45,29 +45,42 @@ func TestARecoveryGivesUpNoMoreThanWasListed(t *testing.T) {
 	}
 }
 
-// loseCappedCatalog leaves one of three nodes, whose catalog has a cap of 10.
-func loseCappedCatalog(t *testing.T) (r *rig, n *testNode) {
+// loseCappedCatalog leaves one of three nodes, whose catalog has a cap of 10, or only the intent to set it.
+func loseCappedCatalog(t *testing.T, isDecided bool) (r *rig, n *testNode) {
 	r = found(t, 3, cluster.Config{Shards: 1})
 	n = r.nodes[0]
 	pattern, err := notation.ParsePattern(nil, []byte(`("result", ?int)`))
 	require.NoError(t, err)
 	require.NoError(t, r.admin(n, admin.SetBag, admin.BagChoice{Space: 1, Pattern: pattern, Keep: 10}, nil))
+	if isDecided {
+		n.Life().Post(func() { n.DecideCap(n.View().Bags()[0], func(error) {}) })
+		r.within(time.Second, "the cap is set", func() bool { return n.View().Bags()[0].Cap.Keep == 10 })
+	}
 	r.kill(r.nodes[1:]...)
 	return r, n
 }
 
 func TestARecoveryKeepsALiftThatOnlyAReplicaRemembers(t *testing.T) {
-	r, n := loseCappedCatalog(t)
-	lifted := catalog.StoredBag(n.View().Bags()[0])
-	lifted.Cap = catalog.Cap{Serial: lifted.Cap.Serial + 1}
-	n.contents.CappedBags = []catalog.Bag{lifted}
-	require.Empty(t, r.recover(n).Caps)
-	require.Zero(t, n.View().Bags()[0].Cap.Keep)
+	for _, isDecided := range []bool{true, false} {
+		t.Run(fmt.Sprint("decided: ", isDecided), func(t *testing.T) {
+			r, n := loseCappedCatalog(t, isDecided)
+			record := n.View().Bags()[0]
+			lifted := catalog.Bag{Space: record.Space, Signature: record.Signature}
+			lifted.Cap.Serial = max(record.Cap.Serial, record.Intent.Cap.Serial) + 1
+			n.contents.CappedBags = []catalog.Bag{lifted}
+			require.Empty(t, r.recover(n).Caps)
+			require.Equal(t, admin.Cap(lifted.Cap), n.View().Bags()[0].Cap)
+		})
+	}
 }
 
 func TestARecoveryListsTheCapsThatItMayRevive(t *testing.T) {
-	r, n := loseCappedCatalog(t)
-	require.Equal(t, []recovery.Cap{{Space: admin.DefaultSpace, Pattern: `("result", ?int)`, Keep: 10}}, r.listLosses(n).Caps)
+	for _, isDecided := range []bool{true, false} {
+		t.Run(fmt.Sprint("decided: ", isDecided), func(t *testing.T) {
+			r, n := loseCappedCatalog(t, isDecided)
+			require.Equal(t, []recovery.Cap{{Space: admin.DefaultSpace, Pattern: `("result", ?int)`, Keep: 10}}, r.listLosses(n).Caps)
+		})
+	}
 }
 
 func TestAFullCatalogIsRecovered(t *testing.T) {

@@ -50,7 +50,7 @@ func (s *Survey) latestBags() []catalog.Bag {
 	bags := slices.Clone(s.Catalog.Bags)
 	for _, r := range s.Nodes {
 		for _, known := range r.CappedBags {
-			if i := slices.IndexFunc(bags, known.Is); i >= 0 && bags[i].Cap.Serial != 0 && known.Cap.Serial > bags[i].Cap.Serial {
+			if i := slices.IndexFunc(bags, known.Is); i >= 0 && (bags[i].Cap.Serial != 0 || bags[i].Intent != nil) && known.Cap.Serial > bags[i].Cap.Serial {
 				bags[i].Cap = known.Cap
 			}
 		}
@@ -71,6 +71,9 @@ func (s *Survey) DoubtfulCaps() (caps []Cap) {
 		return nil
 	}
 	for _, bag := range s.latestBags() {
+		if intent := bag.Record().Intent; intent.IsOpen() && intent.Cap.Serial > bag.Cap.Serial { // Leaders will complete it.
+			bag.Cap = catalog.Cap(intent.Cap)
+		}
 		if space := s.Catalog.Space(bag.Space); space != nil && bag.Cap.Keep > 0 {
 			caps = append(caps, Cap{space.Name, notation.Text(tuple.Signature(bag.Signature).Pattern()), bag.Cap.Keep})
 		}
