@@ -1,31 +1,14 @@
 # The state of every bug
 
-The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3, 4 at 5b892d3d and 5 at 28d4a6db, which adds `testdata/release/0.5`. Some testers only reran a bug's case, or ran the mended code without reproducing the bug. A fixed bug's file names any limit that is left.
+The [README](../../README.md#known-issues) says what each open bug does. Released formats: 1 at b6b8831, 2 at b09b0e1, 3 at 05dc9b3, 4 at 5b892d3d and 5 at 28d4a6db, which adds `testdata/release/0.5`. Format 6 may still change. [The work towards 0.6](towards-0.6.md) has the bugs from 1800 on, and the checks since release 0.5. Some testers only reran a bug's case, or ran the mended code without reproducing the bug. A fixed bug's file names any limit that is left.
 
 | Bug | Kind | State |
 |--:|---|---|
-| 93 | Loss, Wrong answer | [Open](93-clones.md) |
-| 242 | Loss | [Open](242-no-room-for-a-kept-snapshot.md) |
-| 456 | Loss | [Open](456-first-row-of-column-words.md); given up, with a proof |
-| 941 | Loss | [Open](941-background-process.md); given up, after two attempts and with a proof |
-| 1191 | Loss | [Open](1191-silent-tcp-balancer.md); given up, with a proof |
-| 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md); given up, with a proof |
-| 457 | Wrong answer | [Open](457-stage-that-02-finished.md); given up, with a proof |
-| 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md); the rest is given up, after an attempt |
-| 926 | Wrong answer | [Open](926-earlier-results-over-http.md) |
-| 928 | Wrong answer | [Open](928-group-signal-stores-half-a-job.md) |
-| 1161 | Wrong answer | [Open](1161-late-undo-of-a-member.md); given up, with a proof |
-| 1192 | Wrong answer | [Open](1192-library-wait-on-a-wrong-pattern.md); given up, after an attempt and with a proof |
-| 1520 | Wrong answer | [Open](1520-instances-before-their-class.md) |
-| 1524 | Wrong answer | [Open](1524-copied-set-is-no-plain-set.md) |
-| 1564 | Wrong answer | [Open](1564-limit-misses-later-jobs.md) |
-| 1572 | Wrong answer | [Open](1572-short-freeze-undoes-a-pause.md) |
-| 1580 | Wrong answer | [Open](1580-own-setter-hides-a-loaders-setting.md) |
-| 1589 | Wrong answer | [Open](1589-registered-class-of-a-library.md) |
-| 1595 | Wrong answer | [Open](1595-crowded-removals-deny-a-past.md) |
-| 1596 | Wrong answer | [Open](1596-unknown-past-passes-for-a-begun-stage.md) |
-| 1649 | Wrong answer | [Open](1649-helpers-variable-reaches-later-calls.md) |
-| 1700 | Wrong answer | [Open](1700-private-settings-are-dropped.md) |
+| 93 | Loss, Wrong answer | [Open](93-clones.md); it has no fix |
+| 242 | Loss | [Open](242-no-room-for-a-kept-snapshot.md); it has no fix |
+| 456 | Loss | [Open](456-first-row-of-column-words.md); it has no fix |
+| 387 | Wrong answer | [Open](387-signal-later-than-the-grace.md); it has no fix |
+| 531 | Wrong answer | [Open](531-state-that-a-copy-cannot-see.md); it has no fix |
 | 88 | Hang | [Open](88-dead-node-and-power-cut.md); a fix was undone, since it lost data |
 | 89 | Hang | [Open](89-named-open-takes-wait.md) |
 | 171 | Hang | [Open](171-five-replicas-break-the-bound.md) |
@@ -35,14 +18,31 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | 1387 | Hang | [Open](1387-report-waits-behind-a-refused-result.md) |
 | 1424 | Hang | [Open](1424-cancel-of-noted-jobs.md) |
 | 1216 | Other | [Open](1213-script-waits-for-its-witness.md) |
-| 1452 | Other | [Open](1452-strangers-wait-for-results.md) |
-| 1584 | Other | [Open](1584-hook-reads-its-own-table.md) |
-| 1588 | Other | [Open](1588-callable-warning-hook.md) |
-| 1594 | Other | [Open](1594-interrupted-cap-bars-claims.md) |
-| 1631 | Other | [Open](1631-grown-file-refused-after-a-recovery.md) |
-| 1648 | Other | [Open](1648-stored-seed-of-an-own-generator.md) |
 | 1660 | Other | [Open](1660-claims-pass-the-memory-with-cgo.md) |
-| 1685 | Other | [Open](1685-generator-that-pickles-its-attributes.md) |
+| 941 | Loss | [Fixed](../bugs/941-background-process.md) in 0.6 |
+| 1191 | Loss | [Fixed](../bugs/1191-silent-tcp-balancer.md) in 0.6 |
+| 457 | Wrong answer | [Fixed](../bugs/457-stage-that-02-finished.md) in 0.6 |
+| 926 | Wrong answer | [Fixed](../bugs/926-earlier-results-over-http.md) in 0.6 |
+| 928 | Wrong answer | [Fixed](../bugs/928-group-signal-stores-half-a-job.md) in 0.6 |
+| 1161 | Wrong answer | [Fixed](../bugs/1161-late-undo-of-a-member.md) in 0.6 |
+| 1192 | Wrong answer | [Fixed](../bugs/1192-library-wait-on-a-wrong-pattern.md) in 0.6 |
+| 1520 | Wrong answer | [Fixed](../bugs/1520-instances-before-their-class.md) in 0.6 |
+| 1524 | Wrong answer | [Fixed](../bugs/1524-copied-set-is-no-plain-set.md) in 0.6 |
+| 1564 | Wrong answer | [Fixed](../bugs/1564-limit-misses-later-jobs.md) in 0.6 |
+| 1572 | Wrong answer | [Fixed](../bugs/1572-short-freeze-undoes-a-pause.md) in 0.6 |
+| 1580 | Wrong answer | [Fixed](../bugs/1580-own-setter-hides-a-loaders-setting.md) in 0.6 |
+| 1589 | Wrong answer | [Fixed](../bugs/1589-registered-class-of-a-library.md) in 0.6 |
+| 1595 | Wrong answer | [Fixed](../bugs/1595-crowded-removals-deny-a-past.md) in 0.6 |
+| 1596 | Wrong answer | [Fixed](../bugs/1596-unknown-past-passes-for-a-begun-stage.md) in 0.6 |
+| 1649 | Wrong answer | [Fixed](../bugs/1649-helpers-variable-reaches-later-calls.md) in 0.6 |
+| 1700 | Wrong answer | [Fixed](../bugs/1700-private-settings-are-dropped.md) in 0.6 |
+| 1452 | Other | [Fixed](../bugs/1452-strangers-wait-for-results.md) in 0.6 |
+| 1584 | Other | [Fixed](../bugs/1584-hook-reads-its-own-table.md) in 0.6 |
+| 1588 | Other | [Fixed](../bugs/1588-callable-warning-hook.md) in 0.6 |
+| 1594 | Other | [Fixed](../bugs/1594-interrupted-cap-bars-claims.md) in 0.6 |
+| 1631 | Other | [Fixed](../bugs/1631-grown-file-refused-after-a-recovery.md) in 0.6 |
+| 1648 | Other | [Fixed](../bugs/1648-stored-seed-of-an-own-generator.md) in 0.6 |
+| 1685 | Other | [Fixed](../bugs/1685-generator-that-pickles-its-attributes.md) in 0.6 |
 | 460 | Security | Fixed, and tried by a tester; `export` now refuses such text, so the original case, which forbids a refusal, fails |
 | 760 | Security | Fixed, and tried by a tester |
 | 823 | Other | Fixed, and tried by a tester; its case passes, but the fixer never saw the compaction's error itself |
@@ -459,7 +459,7 @@ The changelog has each upgrade step.
 | 1592 | The manual now says that claims stop a little late at a quota. They did at 132 to 138% of one, and not at 125%. |
 | 1613 | Beyond 16 idle scans on a shard, a move may end the oldest at once. |
 
-## The checks of the release
+## The checks of release 0.5
 
 | Check | Commit | Outcome |
 |---|---|---|

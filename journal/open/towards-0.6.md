@@ -1,0 +1,65 @@
+# The work towards 0.6
+
+This began at 2ac66ff3, which is release 0.5. [The state of every bug](README.md) has the older bugs, and the changelog has each promise that changed, with its upgrade step.
+
+## One rule for each family of bugs
+
+| Rule | Bugs | Design |
+|---|---|---|
+| Children import the program, and the rest is equal or refused | 1520, 1524, 1580, 1584, 1588, 1589, 1648, 1649, 1685, 1700, 1807, 1808, 2000; 531 is narrowed | [import-and-compare](../import-and-compare.md). It saved about 500 lines, and not the 3,000 that were hoped for. |
+| Only a lone slot stores first | 926, 1452, 1820, 1850 | [order-of-results](../order-of-results.md) |
+| A stage's beginning is a lasting mark | 457, 1192, 1564, 1595, 1596, 1811 | [marks-of-stages](../marks-of-stages.md) |
+| Only a sound process blames a job | 1802, 1803, 1805 | [sound-processes](../sound-processes.md) |
+| A run that has lost its claim is stopped | 1822, 1853 | [stopping-lost-runs](../stopping-lost-runs.md) |
+| Settings compare and set a version | 1572, 1594, 1801, 2120 | [versions-of-settings](../versions-of-settings.md) |
+| Ask where it is ambiguous | 928, 941, 1161, 1191, 1631, 1800, 1806, 1809, 1810; 93 is narrowed | [members](../members-are-never-taken.md), [HTTP takes](../http-takes.md), [restored disks](../asking-about-a-restored-disk.md), [loads](../overlapping-loads.md) |
+| Children share their machine | 1813, 1821, 1823 | [sharing-a-machine](../sharing-a-machine.md) |
+| Moves run on all shards at once | 1832 | [steps-of-moves](../steps-of-moves.md) |
+| The node makes the one estimate of the time left | 1851, 1852, 1854 to 1856 | [time-left](../time-left.md) |
+
+1804, 1812, 1824, 1833, 2150 and 2210 were fixed one by one. 1830, 1831 and 1840, which are stalls, are open and have no case in this repository yet.
+
+## Not begun
+
+- The split of `gateway`, `leader` and `machine`. Only `shard/stages` and `gateway/outlook` were born in packages of their own. The paths for releases before 0.5 [are deleted](../upgrades-start-from-05.md).
+- The one policy, admission, buckets and all speed work.
+- Saved progress and second copies, which [have a model](../saves-and-copies.md). The jobs of [the whole bill's benchmark](../whole-bill.md) have no state yet.
+- The models of five voters with changing members, and of recalling unstarted jobs.
+
+## Limits of the fixes
+
+- A lone persistent child fell from 8,400 to 1,100 empty jobs a second, and a lone script runs once a second, unless `ahead` is given. The published rates of HTTP takes are from before they needed an ID.
+- Python's `jobs` keeps its own rules for failures, and is not stopped when it loses a claim. A simpler rule either parked healthy jobs or never parked bad ones.
+- A vanished machine counts as a lone slot's company until its node notices.
+- Any tuple that is not parked counts as an open job for the refusal of a wait, results and parameters included.
+- Until three slow jobs have finished, `status` and a freshly opened dashboard call a first slow wave overdue (1852).
+- No cap can be set during the upgrade. The libraries of 0.5 name no version, cannot cancel members, and their opposite moves can chase each other.
+- A move without a cursor still takes the old path, one batch of an open take.
+- The witness for macOS has run only on Linux, and nothing has run on a GPU.
+- Two programs that each wait on one call at a time, on one futures worker, took 31 s against 20 s before. That is one run on a busy machine.
+
+## Older cases that the rules outdate
+
+| Case | Rule | Replacement |
+|---|---|---|
+| Those that take over HTTP without an ID, or set without a version | HTTP takes and settings | The same cases, with [this patch](ids-and-versions-for-older-cases.patch) to their libraries |
+| Those of 16, 21, 98 and 102, in which a take over HTTP is put back | HTTP takes | `TestHTTPRequestsOfANodeThatHasGoneLoseNothing`, `TestARepeatRecoversATupleBehindASilentBalancer`, `TestHangUpsThatRaceWithOutsLoseNoTuple` |
+| `background_process_parks_a_finished_job` | The worker asks | `TestABackgroundProcessThatKeepsTheOutputOpen` |
+| `late_worker_of_a_finished_target_fails` | A narrow pattern needs `--allow-empty` | `TestWait/part` |
+| `wait_ends_during_unnamed_pipe_load` | A lone slot stores first | The same with `--ahead` |
+| `held_stalls_a_half_upgraded_cluster`, and others that roll from before 0.5 | Upgrades start from 0.5 | `requireEachNodeListsClaims` |
+| `guide_starts_one_slot_under_omp`, which now passes vacuously | `--jobs auto` | `TestProgramsShareTheCores/auto` |
+
+## Checks that failed while the rules were built
+
+All ran on a machine with about two runnable threads for each core.
+
+| Check | Outcome |
+|---|---|
+| `TestShortForm` | It broke `live` in two of three runs beside busy loops, both before and after the new moves, and in none of five on eight cores without them. [The runs](../steps-of-moves.md#the-short-form) point to admission and changes of members. |
+| `TestARollingUpgrade`'s one failure at 3954cb38 | No cause was found. 34 upgrades from 0.5 passed. The upgrade that failed, from 0.3 or 0.4, no longer exists. |
+| `TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade` | A worker once exited with 2, and its output was lost. |
+| The second checker's `ferry` | It hung once, and then broke `live` twice, for 11 s. Its new helper finished jobs through a client that was pinned to a killed node. |
+| `test_reconnecting_loses_and_repeats_nothing` | It once took over 45 s, for no known cause. |
+
+Some new tests were never seen to fail without their fixes: those of 1191, 1594, 1804, the time left, frames, and Python's of blame.
