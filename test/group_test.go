@@ -38,7 +38,7 @@ func (s *space) parkOne() {
 func (s *space) finishJobs() {
 	require.NoError(s.t, s.Work(s.ctx, anyJob, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
 		return sl.Effects{Outs: []sl.Tuple{{"part", job[1]}}}, nil
-	}, sl.UntilDone(), sl.AllowParked()))
+	}, ahead, sl.UntilDone(), sl.AllowParked()))
 }
 
 func TestAParkedMemberHoldsItsGroupBackUnlessThatIsAllowed(t *testing.T) {

@@ -468,12 +468,13 @@ func TestLaterBatchesStayInTheFirstOnesSpace(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSpace(t, nil)
 			fill := func() {
-				s.refill(job(1), sl.Tuple{"job", 1.5}) // one request puts back jobs with the same types
+				s.refill(job(1), sl.Tuple{"job", 1.5}) // One request changes only jobs with the same types.
 				for range 2 {
 					_, err := s.claim(all, sl.WithTries(1)).Fail(s.ctx, "poison")
 					require.NoError(t, err)
 				}
 				s.out("job", 2)
+				s.out("job", 2.5)
 			}
 			fill()
 			other := s.another()
@@ -491,6 +492,22 @@ func TestLaterBatchesStayInTheFirstOnesSpace(t *testing.T) {
 			s.requireCounts(all, before)
 		})
 	}
+}
+
+// The first request of a cancel only finds the shards that have matches.
+func TestACancelRemovesNothingFromASpaceThatWasMadeAfterItsFirstRequest(t *testing.T) {
+	routes(t, func(t *testing.T, s *space, jobs sl.Pattern) {
+		s.out("job", 1)
+		requests := 0
+		removed, err := s.Cancel(beforeRequests{s.ctx, func() {
+			if requests++; requests == 2 {
+				s.refill(job(1))
+			}
+		}}, jobs)
+		require.ErrorIs(t, err, sl.ErrNoSpace)
+		require.Zero(t, removed)
+		s.requireCounts(jobs, sl.Counts{Waiting: 1})
+	})
 }
 
 // beforeRequests is a context that calls do when it is asked for a value, as it is before a request is given its space.

@@ -111,6 +111,7 @@ func tourRequests(t *testing.T, f *fixture, token string) map[wire.Op][]wire.Rep
 	ask(wire.Request{Op: wire.OpMove, Pattern: jobs, Max: 1, ToPriority: new(uint8(1))})
 	ask(wire.Request{Op: wire.OpWait, Pattern: encoded(t, `("none", ?int)`)})
 	ask(wire.Request{Op: wire.OpAnnounce})
+	ask(wire.Request{Op: wire.OpLinkStage, Pattern: encoded(t, `("score", ?int)`), After: [][]byte{jobs}})
 	ask(wire.Request{Op: wire.OpSetBag, Pattern: encoded(t, `("score", ?int)`), Body: []byte(`{"keep":10}`)})
 
 	settled := claim()

@@ -93,7 +93,6 @@ func withoutNode(log string) string {
 	return strings.Join(slices.DeleteFunc(fields, func(field string) bool { return strings.HasPrefix(field, "node=") }), " ")
 }
 
-// startHAProxy runs the shipped file in front of three nodes, and returns its address.
 // nodePEM returns the nodes' certificate and key.
 func (f *fixture) nodePEM() []byte {
 	var node struct{ Certificate, Key string }
@@ -103,6 +102,7 @@ func (f *fixture) nodePEM() []byte {
 	return []byte(node.Certificate + node.Key)
 }
 
+// startHAProxy runs the shipped file in front of three nodes, and returns its address.
 func (f *fixture) startHAProxy() (front string) { return f.startHAProxyFor(f.Addrs()) }
 
 func (f *fixture) startHAProxyFor(addrs []string) (front string) {

@@ -75,7 +75,7 @@ func TestANodeThatCannotReachTheCatalogCallsNoTokenWrong(t *testing.T) {
 
 func TestAWorkerCannotActAsAPeer(t *testing.T) {
 	f := startSecure(t, 1)
-	const body = `{"version":1,"addr":"127.0.0.1:1","to":"listener"}`
+	const body = `{"version":1,"addr":"127.0.0.1:1","to":"listener","supports":6}`
 	greeting := append([]byte(wire.PeerPreamble+"\x00\x00\x00"), append([]byte{byte(len(body))}, body...)...)
 	answer := func(config *tls.Config) string {
 		c := f.dial(0, config)

@@ -177,7 +177,8 @@ func exerciseClaims(a *api) {
 	a.expect("fail", held+`,"error":"broken"}`, `{"parked":true}`)
 	a.expect("parked", `{`+anyJob+`}`, `{"cursor":null,"jobs":[{"tuple":["job",5],"failures":2,"error":"broken"}]}`)
 	a.expect("wait", `{`+anyJob+`}`, `{"parked":1}`)
-	a.expect("wait", `{"pattern":["later"],"after":[["job",5]]}`, `{"parked":1}`)
+	a.refused("POST", inDefault+"wait", `{"pattern":["later"],"after":[["job",5]]}`, 409, "no_jobs", "later")
+	a.expect("wait", `{"pattern":["later"],"after":[["job",5]],"allow_empty":true}`, `{"parked":1}`)
 	a.expect("requeue", `{`+anyJob+`}`, `{"requeued":1}`)
 
 	batch := decode[struct{ Claims []job }](a.t, a.ok("claim", `{`+anyJob+`,"max":9}`))
@@ -189,7 +190,8 @@ func exerciseClaims(a *api) {
 			"updates":[{"kind":"add","pattern":["n",{"any":"int"}],"field":1,"delta":1,"initial":["n",0]}]}`, `{}`)
 	}
 	a.expect("wait", `{`+anyJob+`}`, `{"parked":0}`)
-	a.expect("wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]]}`, `{"parked":0}`)
+	a.refused("POST", inDefault+"wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]]}`, 409, "no_jobs", "earlier")
+	a.expect("wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]],"allow_empty":true}`, `{"parked":0}`)
 	a.refused("POST", inDefault+"wait", `{`+anyJob+`,"after":[["result",{"any":"int"}]],"timeout_ms":20}`, 504, "timeout", "")
 	a.expect("inp", `{"id":"take-7","pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)
 	a.expect("rd", `{"pattern":["n",{"any":"int"}]}`, `{"tuple":["n",1]}`)

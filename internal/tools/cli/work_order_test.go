@@ -14,7 +14,7 @@ import (
 func TestALoneSlotStoresEachResultBeforeItsNextJob(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"rdp":     nextJobFinds("rdp", `"pattern": ["result", 7]`, `["result",7]`),
-		"inp":     nextJobFinds("inp", anyResult+`, "max": 5`, `["result",7]`),
+		"inp":     nextJobFinds("inp", anyResult+`, "max": 5, "id": "take"`, `["result",7]`),
 		"rd":      nextJobFinds("rd", `"pattern": ["sum", {"any": "int"}]`, `["sum",1]`),
 		"count":   nextJobFinds("count", anyResult, `"waiting":2`),
 		"scan":    nextJobFinds("scan", anyResult, `["result",7]`),
