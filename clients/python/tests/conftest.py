@@ -1,5 +1,6 @@
 import asyncio
 import os
+import signal
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -15,6 +16,9 @@ from shardline._jobs.process_jobs import neighbours
 from support import ROOT
 
 pytest_plugins = ["failures"]
+
+# A shell's background jobs ignore Ctrl-C, and the workers that tests interrupt would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(autouse=True)

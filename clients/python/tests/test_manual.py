@@ -127,7 +127,7 @@ def test_the_commands_that_are_not_run_use_real_flags(program):
     assert lines
     for line in lines:
         words = shlex.split(line.split(" -- ")[0], comments=True)
-        command = [word for word in words[:2] if word.isalpha()]
+        command = [word for word in words[:2] if re.fullmatch(r"[a-z][a-z-]*", word)]
         assert {w for w in words if w.startswith("--")} <= flags_of(program, *command), line
 
 
@@ -161,7 +161,7 @@ def test_the_readme_links_to_every_page():
 
 
 def test_pages_lift_their_caps():
-    """A cap outlasts `space empty`, and would discard the results of the reader's next page."""
+    """A cap that is left in place would discard the results of the reader's next page."""
     for page in SESSIONS:
         last = dict(re.findall(r"\$ shardline bag set ('.*') .*--keep (\w+)", page.read_text()))
         assert set(last.values()) <= {"all"}, name(page)

@@ -90,11 +90,11 @@ def test_errors_are_sorted_as_the_shared_table_says():
 
 @pytest.mark.parametrize("code", ["overloaded", "outcome_unknown"])
 @pytest.mark.parametrize("loop", [by_jobs, by_finish, by_work])
-@pytest.mark.parametrize("check", [wire.COUNT, wire.SCAN], ids=["count", "scan"])
+@pytest.mark.parametrize("has_floats", [False, True], ids=["alone", "beside floats"])
 def test_a_loop_repeats_every_request_whose_error_will_pass(
-    space, proxy, behind_proxy, loop, code, check
+    space, proxy, behind_proxy, loop, code, has_floats
 ):
-    if check == wire.SCAN:  # A loop scans the bag of floats only if that is not empty.
+    if has_floats:  # The verdict searches the bag of floats only if that is not empty.
         space.out("job", 0.5)
         space.claim("job", float, detached=True, lease=600)
     space.out_many([("job", 0), ("param", 1)])
@@ -108,8 +108,31 @@ def test_a_loop_repeats_every_request_whose_error_will_pass(
 
     proxy.answer = refuse_each_kind_once
     loop(behind_proxy, until_done=True, tries=1, reads=[(str, 1)])
-    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.COUNT, check} <= refused
+    assert {wire.CLAIM, wire.FINISH, wire.RD, wire.COUNT, wire.WAIT} <= refused
     assert_done_once(space, 1)
+
+
+@pytest.mark.parametrize("code", ["overloaded", "outcome_unknown"])
+@pytest.mark.parametrize(
+    ("loop", "ending"),
+    [(by_jobs, "until_done"), (by_work, "until_done"), (by_jobs, "idle_timeout")],
+)
+def test_a_refused_search_hides_no_job_of_the_other_number_type(
+    space, proxy, behind_proxy, loop, code, ending
+):
+    def refuse_the_first_search(request):
+        if request.get("op") != wire.WAIT or refused:
+            return None
+        refused.append(request)
+        return {"code": code}
+
+    space.out("job", 0)
+    space.claim(*JOB).finish()
+    space.out("job", 1.0)
+    refused, proxy.answer = [], refuse_the_first_search
+    with pytest.raises(shardline.JobsLeft):
+        loop(behind_proxy, **{ending: 1})
+    assert refused
 
 
 def test_a_worker_is_not_idle_while_a_job_that_it_saw_is_on_its_way(space, proxy, behind_proxy):
