@@ -51,8 +51,10 @@ func TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade(t *testing.T) {
 	}
 	awaitProgress()
 
+	// The last release's worker panics if SIGTERM comes just before a program's start, so it gets a notice.
+	stops := map[string]os.Signal{"old": syscall.SIGUSR1, "new": syscall.SIGTERM}
 	for name, worker := range workers {
-		require.NoError(t, worker.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, worker.Process.Signal(stops[name]))
 		require.NoError(t, worker.Wait(), "the %s worker", name)
 		var earlier int64
 		for result, err := range client.Scan(t.Context(), shardline.Pattern{name + " result", shardline.Int}) {
