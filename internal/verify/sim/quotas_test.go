@@ -344,6 +344,30 @@ func TestNamedTakesKeepOnlySoMuchUnderAQuota(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAnEmptiedSpaceLosesItsCapAtOnce(t *testing.T) {
+	playQuotaScript(t, 12, func(q *quotaRun, t *world.Task, c *client) {
+		for round := range 20 {
+			best := newBoard(q.simulation, fmt.Sprint("best", round))
+			c.mustSet(t, bagSetting(q.limited.ID, best.pattern(), admin.BagChoice{Keep: 1}))
+			pair := q.shuffledServers()
+			hasten := q.Net.Slow(pair[0].Machine, pair[len(pair)-1].Machine, 100*time.Millisecond) // One node may hear the catalog late.
+			emptied, empty := q.limited, q.newClient()
+			q.Spawn(func(t *world.Task) { empty.admin(t, admin.EmptySpace, emptied) })
+			for q.limited.ID == emptied.ID {
+				q.limited, _ = c.findSpace(t, emptied.Name)
+			}
+			for score := range 2 {
+				c.mustInsist(t, wire.Request{Op: wire.OpOut, Space: q.limited.ID, Tuples: encode(best.name, score)})
+			}
+			for range 2 {
+				claim := c.start(wire.Request{Op: wire.OpClaim, Space: q.limited.ID, Pattern: best.pattern(), Lease: new(wire.Lease)}, progressTime).wait(t)
+				q.require(len(claim.Claims) == 1, "a cap has outlasted the emptying of its space", func() string { return claim.Message })
+			}
+			hasten()
+		}
+	})
+}
+
 func TestAFullSpaceRefusesOnlyAMoveThatHasAMatch(t *testing.T) {
 	playQuotaScript(t, 12, func(q *quotaRun, t *world.Task, c *client) {
 		source := c.createSpace(t, admin.Space{Name: "source"}).ID

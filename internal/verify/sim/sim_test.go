@@ -30,7 +30,8 @@ func TestSimulation(t *testing.T) {
 		"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full",
 		"ranges", "tuples ranked", "reads checked", "groups refused: claim_lost", "groups refused: invalid",
 		"rounds of priorities", "delays awaited", "tuples moved", "scans beside steering", "counts beside steering", "tops beside steering",
-		"tuples put back by an undo", "takes given up in a flood", "jobs with ints and floats", "members moved")
+		"tuples put back by an undo", "takes given up in a flood", "jobs with ints and floats", "members moved", "takes of members refused",
+		"moves in steps", "funnels judged")
 }
 
 func TestLoopsThatWorkAhead(t *testing.T) {
@@ -61,9 +62,12 @@ func TestLargeValues(t *testing.T) {
 }
 
 func TestCappedBags(t *testing.T) {
-	playSeeds(t, sim.RunCaps, "tops of capped bags", "caps lifted", "parts closed")
+	playSeeds(t, sim.RunCaps, "tops of capped bags", "caps lifted", "parts closed", "settings abandoned")
 }
-func TestPauses(t *testing.T) { playSeeds(t, sim.RunPauses, "claims beside a paused bag") }
+
+func TestPauses(t *testing.T) {
+	playSeeds(t, sim.RunPauses, "claims beside a paused bag", "settings abandoned")
+}
 
 func TestWatches(t *testing.T) {
 	playSeeds(t, sim.RunWatches, "watched tuples moved", "watched tuples taken", "cursors into pages", "watches begun", "parts closed")

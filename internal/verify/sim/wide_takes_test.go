@@ -206,6 +206,9 @@ func TestACancelLeavesMembersWhileItCannotRemoveTheirLastJob(t *testing.T) {
 			group := wire.Schedule{}.AppendGroup(nil, encode("bag0", -1), encode("bag0", 1))
 			w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: group, Attempt: &wire.Attempt{Number: 2, Shard: shard}})
 		}
+		for _, name := range someNames(12) { // These members have their homes on many shards, of which some stay up.
+			w.operator.must(w.task, wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{}.AppendGroup(nil, encode("bag0", -1), encode(name, 1))})
+		}
 		cancel := wire.Request{Op: wire.OpInp, Space: w.space, Area: wire.Delayed, OrWaiting: true, Pattern: encode(tuple.String, tuple.Int)}
 		call := w.stopHomeOf("bag0").start(cancel, forever)
 		require.False(t, w.task.Await(10*time.Second, func() bool { return !call.open() }))
