@@ -363,18 +363,11 @@ def test_jobs_that_an_abandoned_settle_brings_are_released(script, is_answered_f
     assert (release["op"], release["claim"]) == (wire.RELEASE, (3, 9))
 
 
-def test_an_out_that_was_sent_twice_may_have_run_in_a_dropped_space(script):
-    call = script.submit(operations.out("default", ("job", 1), None, 0, 0))
-    script.reconnect()
-    script.reply(script.sent_one(), code="no_space")
-    assert isinstance(call.error, shardline.OutcomeUnknown)
-
-
 @pytest.mark.parametrize("has_run", [True, False])
 def test_an_out_that_was_sent_twice_asks_whether_it_ran_in_a_dropped_space(script, has_run):
     call = script.submit(operations.out("default", ("job", 1), None, 0, 0))
     script.reconnect()
-    script.reply(script.sent_one(), code="no_space", cluster_version=4)
+    script.reply(script.sent_one(), code="no_space")
     inquiry = script.sent_one()
     assert inquiry["check"]
     if has_run:

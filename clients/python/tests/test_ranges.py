@@ -31,7 +31,7 @@ def test_a_loop_over_a_range_ends_beside_other_jobs_but_not_beside_ints_in_it(sp
             job.out("done", job.tuple[1])
     assert list(space.scan("done", int)) == [("done", 2), ("done", 4)]
     space.out("score", 6, -10)
-    with pytest.raises(shardline.JobsLeft, match=r"where\(float, lt=-9\)"):
+    with pytest.raises(shardline.JobsLeft, match=r'\?float<-9\).* such as \("score", 6, -10\)'):
         list(space.jobs(*GOOD, until_done=True))
 
 
