@@ -65,15 +65,20 @@ class Proxy:
                 if not self.may_connect():
                     client.close()
                     continue
-                node = socket.create_connection(self._upstream)
-                self.connections += 1
-                for sock in client, node:
-                    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                self._sockets += client, node
-                node.sendall(client.recv(len(wire.PREAMBLE), socket.MSG_WAITALL))
-                pass_request = partial(self._pass_request, client)
-                for way in (client, node, pass_request), (node, client, self._pass_reply):
-                    threading.Thread(target=self._pump, args=way, daemon=True).start()
+                # A cut in the middle of this must not end the proxy.
+                with suppress(OSError):
+                    self._connect(client)
+
+    def _connect(self, client):
+        node = socket.create_connection(self._upstream)
+        self.connections += 1
+        for sock in client, node:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._sockets += client, node
+        node.sendall(client.recv(len(wire.PREAMBLE), socket.MSG_WAITALL))
+        pass_request = partial(self._pass_request, client)
+        for way in (client, node, pass_request), (node, client, self._pass_reply):
+            threading.Thread(target=self._pump, args=way, daemon=True).start()
 
     def _pass_request(self, client, request):
         self.requests.put(request)
