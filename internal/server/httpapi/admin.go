@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strconv"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -114,20 +115,29 @@ func (x *exchange) changePause(command string) error {
 func dropSpace(x *exchange) error  { return x.endSpace(admin.DropSpace) }
 func emptySpace(x *exchange) error { return x.endSpace(admin.EmptySpace) }
 
+// endSpace goes by the ID that the caller has read, so a request that was delayed cannot delete what was stored after its repeat.
 func (x *exchange) endSpace(command string) error {
 	// A body such as {"pattern":…} shows that the caller expects less to be deleted.
 	if err := x.readBody(wire.OpAdmin, func(*members) {}); err != nil {
 		return err
+	}
+	read, err := strconv.ParseUint(x.r.URL.Query().Get("space_id"), 10, 64)
+	if err != nil {
+		return errcode.New(errcode.Invalid,
+			"this needs the id that GET /v1/spaces/{space} gives, as in ?space_id=17, so that it cannot delete later tuples if it is delayed")
 	}
 	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTimeout)
 	defer cancel()
 	name := x.r.PathValue("space")
 	defer x.session.ForgetSpace(name)
 	id, err := x.session.LookUpSpace(ctx, name)
-	if err == nil {
-		err = x.admin(command, admin.Space{ID: id, Name: name}, nil)
+	if err != nil {
+		return err
 	}
-	return x.reply(object{}, err)
+	if id != read {
+		return errcode.New(errcode.Conflict, "the space %.64q has been emptied or made anew since it had the id %d", name, read)
+	}
+	return x.reply(object{}, x.admin(command, admin.Space{ID: id, Name: name}, nil))
 }
 
 // located replaces the space ID and encoded pattern of an admin.Bag or admin.Blocked.

@@ -13,7 +13,7 @@ import (
 func TestAListingStaysInTheSpaceThatItBeganIn(t *testing.T) {
 	a := startNode(t)
 	refill := func() {
-		status, reply := a.do("POST", inDefault+"empty", "")
+		status, reply := a.do("POST", inDefault+"empty"+a.spaceID("default"), "")
 		require.Equal(t, http.StatusOK, status, reply)
 		a.ok("out", `{"tuples":[["job",0],["job",1],["job",2],["job",3],["job",4],["job",5],["job",6],["job",7]]}`)
 	}

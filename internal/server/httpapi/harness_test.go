@@ -96,6 +96,14 @@ func (a *api) version() string {
 	return `"version":"` + decode[struct{ Version string }](a.t, reply).Version + `",`
 }
 
+// spaceID returns the query with which a space is emptied or dropped.
+func (a *api) spaceID(name string) string {
+	a.t.Helper()
+	status, reply := a.do("GET", "/v1/spaces/"+name, "")
+	require.Equal(a.t, http.StatusOK, status, reply)
+	return "?space_id=" + decode[struct{ ID json.Number }](a.t, reply).ID.String()
+}
+
 // expect compares text, since a JSON comparison would take 1 for 1.0.
 func (a *api) expect(operation, body, reply string) {
 	a.t.Helper()

@@ -668,6 +668,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
       operationId: emptySpace
+      parameters: [{$ref: "#/components/parameters/SpaceID"}]
       summary: Delete a space's tuples, claims, request IDs and caps.
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -714,6 +715,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: dropSpace
+      parameters: [{$ref: "#/components/parameters/SpaceID"}]
       summary: Delete a space. The default space is emptied instead.
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
@@ -746,6 +748,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     Space: {name: space, in: path, required: true, schema: {type: string}, example: default}
+    SpaceID: {name: space_id, in: query, required: true, schema: {type: integer}, description: "The id that getSpace gave. The space gets another when it is emptied or made anew."}
   responses:
     Error:
       description: A 4xx changed nothing. For 503 and 504, the code says what is known.

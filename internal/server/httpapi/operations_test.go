@@ -244,11 +244,11 @@ func exerciseSpaces(a *api) {
 		contains("POST", "/v1/spaces/screen/out", `{"tuple":["job",1]}`, `{}`)
 	}
 	contains("GET", "/v1/bags", ``, `"space":"screen","pattern":["job",{"any":"int"}],"text":"(\"job\", ?int)","waiting":8`)
-	contains("POST", "/v1/spaces/screen/empty", ``, `{}`)
+	contains("POST", "/v1/spaces/screen/empty"+a.spaceID("screen"), ``, `{}`)
 	for range 8 {
 		contains("POST", "/v1/spaces/screen/count", `{`+anyJob+`}`, `"waiting":0`)
 	}
-	contains("DELETE", "/v1/spaces/screen", ``, `{}`)
+	contains("DELETE", "/v1/spaces/screen"+a.spaceID("screen"), ``, `{}`)
 	a.refused("POST", "/v1/spaces/screen/count", `{`+anyJob+`}`, 404, "no_space", "screen")
 	contains("GET", "/v1/status", ``, `"leader":"`+a.addr)
 }

@@ -12,6 +12,8 @@ import (
 var queryKeys = map[string][]string{
 	"GET /v1/bags":                  {"exact", "fleets"},
 	"GET /v1/spaces/{space}/values": {"after"},
+	"DELETE /v1/spaces/{space}":     {"space_id"},
+	"POST /v1/spaces/{space}/empty": {"space_id"},
 }
 
 // checkingQuery refuses other keys, since a request would run without the ID, delay or pattern that its caller gave there.

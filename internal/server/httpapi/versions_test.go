@@ -1,6 +1,10 @@
 package httpapi
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestASettingNamesTheVersionThatItsCallerHasRead(t *testing.T) {
 	a := startNode(t)
@@ -24,4 +28,23 @@ func TestASettingNamesTheVersionThatItsCallerHasRead(t *testing.T) {
 		}
 	}
 	a.refused("GET", "/v1/spaces/missing", ``, 404, "no_space", "missing")
+}
+
+func TestADelayedEmptyOrDropDeletesNoLaterTuples(t *testing.T) {
+	a := startNode(t)
+	must := func(method, path, body string) string {
+		status, reply := a.do(method, "/v1/spaces/lab"+path, body)
+		require.Equal(t, 200, status, reply)
+		return reply
+	}
+	must("PUT", "", "{}")
+	for _, end := range [][2]string{{"POST", "/empty"}, {"DELETE", ""}} {
+		method, path := end[0], end[1]+a.spaceID("lab")
+		must(method, path, "")
+		must("PUT", "", "{}")
+		must("POST", "/out", `{"tuple":["job",1]}`)
+		a.refused(method, "/v1/spaces/lab"+path, "", 409, "conflict", "emptied or made anew")
+		a.refused(method, "/v1/spaces/lab"+end[1], "", 400, "invalid", "space_id")
+		require.Contains(t, must("POST", "/count", `{`+anyJob+`}`), `"waiting":1,`)
+	}
 }

@@ -38,9 +38,9 @@ func TestAWaitFailsOnlyIfItsSpaceIsEmptiedMeanwhile(t *testing.T) {
 	status, reply := http.StatusOK, ""
 	for start := 100 * time.Millisecond; status == http.StatusOK && start < 10*time.Second; start *= 2 {
 		a.ok("out", `{"tuple":["job",1]}`)
-		emptied := make(chan error)
+		emptied, empty := make(chan error), inDefault+"empty"+a.spaceID("default")
 		time.AfterFunc(start, func() {
-			response, err := http.Post("http://"+a.addr+inDefault+"empty", "application/json", nil)
+			response, err := http.Post("http://"+a.addr+empty, "application/json", nil)
 			if err == nil {
 				err = response.Body.Close()
 			}
@@ -51,6 +51,6 @@ func TestAWaitFailsOnlyIfItsSpaceIsEmptiedMeanwhile(t *testing.T) {
 	}
 	require.Contains(t, reply, `"no_space"`)
 	a.expect("wait", wait, `{"parked":0}`)
-	a.do("POST", inDefault+"empty", "")
+	a.ok("empty"+a.spaceID("default"), "")
 	a.expect("wait", wait, `{"parked":0}`)
 }
