@@ -12,4 +12,6 @@ Rounds of picks are loaded under one name, as frames or as a file that is saved 
 
 The hashes are gathered in the pass that already compares the rows. They are tuples of their own, since every load reads all plans, and only one that may overlap needs these. They are written before the plan, so a concurrent load that sees the plan finds them.
 
+The last row is remembered too, since slices that share one end slipped through the sample ([bug 2360](bugs/2360-large-slices-share-an-end.md)).
+
 The 16 samples stay. They recognise plans of earlier releases, a file whose types have changed, and a grown file under another name.
