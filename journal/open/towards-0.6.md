@@ -42,7 +42,7 @@ This began at 2ac66ff3, which is release 0.5. [The state of every bug](README.md
 
 | Case | Rule | Replacement |
 |---|---|---|
-| Those that take over HTTP without an ID, or set without a version | HTTP takes and settings | The same cases, with [this patch](ids-and-versions-for-older-cases.patch) to their libraries |
+| Those that take, empty or drop over HTTP without an ID, or set without a version | HTTP takes and settings | The same cases, with [this patch](ids-and-versions-for-older-cases.patch) to their libraries |
 | Those of 16, 21, 98 and 102, in which a take over HTTP is put back | HTTP takes | `TestHTTPRequestsOfANodeThatHasGoneLoseNothing`, `TestARepeatRecoversATupleBehindASilentBalancer`, `TestHangUpsThatRaceWithOutsLoseNoTuple` |
 | `background_process_parks_a_finished_job` | The worker asks | `TestABackgroundProcessThatKeepsTheOutputOpen` |
 | `late_worker_of_a_finished_target_fails` | A narrow pattern needs `--allow-empty` | `TestWait/part` |
