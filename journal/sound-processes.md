@@ -38,7 +38,7 @@ The verdicts of `health` stay. They judge a machine whose new processes fail too
 - A run of bad jobs starts a child for each, and runs each twice for a try.
 - With several workers, a call that raises runs up to three times.
 - Three broken workers can still fail a call among them. So can one, if the others finish nothing for two minutes.
-- One call of a batch is one run. If it breaks its process and then fails the batch's other jobs one by one, each loses a try. Their later tries run alone, under the rule.
+- A call's own failures of single jobs are taken in the batch's order, which need not be the order in which it ran them. At first a call counted as one run, which [parked healthy jobs](bugs/2340-broken-batch-parks-healthy-jobs.md).
 - A Go handler's process cannot be replaced. Python's `jobs` neither leaves retries to others nor counts as a worker.
 
 Python's `jobs` keeps its own verdicts. The simpler rule, to stop after a few different failures in a row, ends a healthy loop at a short run of bad jobs. If those failures cost tries, a broken machine that is started again parks the healthy jobs at the front of the bag. If they are free, that run of bad jobs is never parked.

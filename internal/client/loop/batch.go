@@ -234,9 +234,32 @@ func (b *batch) runPart(jobs []*claimed.Job) (verdict health.Verdict, err error)
 	}
 	if b.slot.noteTry(run, jobs...); err != nil {
 		b.handBackCutShort(jobs[1:], err)
+	} else if jobs, answers = b.setRepeatsAside(jobs, answers, run); len(jobs) == 0 {
+		return verdict, nil
 	}
 	b.inOrder(jobs[0], b.slot, func() { verdict, err = b.endAnswered(jobs, run, answers) })
 	return verdict, err
+}
+
+// setRepeatsAside has the jobs that were answered with [ErrRunAgain] run again under the same claims, and returns the others.
+// They run in halves, so that a long series of bad jobs is not run once for each of them.
+func (b *batch) setRepeatsAside(jobs []*claimed.Job, answers []Answer, run jobRun) (others []*claimed.Job, _ []Answer) {
+	isRepeat := func(a Answer) bool { return errors.Is(a.Err, ErrRunAgain) }
+	var repeats []*claimed.Job
+	for i, job := range jobs {
+		if isRepeat(answers[i]) {
+			repeats, job.Try = append(repeats, job), nil // Only a job's last run is recorded.
+			b.meter.waste(run.share())
+		} else {
+			others = append(others, job)
+		}
+	}
+	if b.discardValues(repeats) != nil {
+		b.ahead.handBack(repeats...)
+	} else if !b.split(repeats) && len(repeats) > 0 {
+		b.parts = append(b.parts, repeats)
+	}
+	return others, slices.DeleteFunc(answers, isRepeat)
 }
 
 // endAnswered sees to the claims of the first jobs, which have answers. It waits for their endings if the slot stores first.

@@ -23,21 +23,33 @@ while read -r message; do
 	echo '{"type":"'$type'","n":'$(number "$message" n)'}'
 done`
 
+// oneByOneChild is broken for good by the job "bad", and then fails each job of a batch by itself.
+const oneByOneChild = `exec <&3 >&3; echo '{"type":"ready","version":1,"batch":true}'
+number() { [[ $1 =~ \"$2\":([0-9]+) ]] && echo ${BASH_REMATCH[1]}; }
+while read -r batch; do
+	for ((i = $(number "$batch" count); i > 0; i--)); do
+		read -r job; [[ $job = *'"bad"'* ]] && broken=1
+		[[ $broken ]] && echo '{"type":"fail","n":'$(number "$job" n)'}'
+	done
+	echo '{"type":"done","n":'$(number "$batch" n)'}'
+done`
+
 func TestOnlyASoundProcessBlamesAJob(t *testing.T) {
-	parksOnlyBadJobs := func(symptom string, flags ...string) func(*shell) {
+	parksOnlyBadJobs := func(program, symptom string, flags ...string) func(*shell) {
 		return func(s *shell) {
 			s.add(slices.Repeat([]string{"ok", "bad", "ok", "ok", "ok", "ok", "ok", "ok"}, 2)...)
 			s.ok(slices.Concat([]string{"work", jobs, "--persistent", "--until-done", "--allow-parked", "--signal-grace", "50ms"},
-				flags, []string{"--", "bash", "-c", fragileChild, symptom})...)
+				flags, []string{"--", "bash", "-c", program, symptom})...)
 			s.counts(`("job", ?int, "ok")`, 0, 0, 0)
 			s.counts(`("job", ?int, "bad")`, 0, 0, 2)
 		}
 	}
 	runAll(t, map[string]func(*shell){
-		"one try":    parksOnlyBadJobs("fail", "--tries", "1"),
-		"five tries": parksOnlyBadJobs("fail"),
-		"a crash":    parksOnlyBadJobs("crash", "--tries", "1"),
-		"batches":    parksOnlyBadJobs("fail", "--tries", "1", "--batch", "8"),
+		"one try":    parksOnlyBadJobs(fragileChild, "fail", "--tries", "1"),
+		"five tries": parksOnlyBadJobs(fragileChild, "fail"),
+		"a crash":    parksOnlyBadJobs(fragileChild, "crash", "--tries", "1"),
+		"batches":    parksOnlyBadJobs(fragileChild, "fail", "--tries", "1", "--batch", "8"),
+		"one by one": parksOnlyBadJobs(oneByOneChild, "fail", "--tries", "1", "--batch", "8"),
 		"queued jobs": func(s *shell) {
 			s.add(slices.Concat(amid("fail")[:1001], []string{"fail", "fail"}, slices.Repeat([]string{"ok"}, 500))...)
 			child{s, "msgpack-queue"}.work("--until-done", "--allow-parked", "--tries", "1").exits(0)

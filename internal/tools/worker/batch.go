@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tinylib/msgp/msgp"
@@ -52,15 +51,15 @@ func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]lo
 	if err != nil {
 		return nil, err
 	}
-	// A child that fails jobs one by one shows that it is sound by finishing any of them.
-	if c.hasJustFailed && !slices.ContainsFunc(said, func(j batchJob) bool { return !isJobsFailure(j.failure) }) {
-		return nil, w.runAgainInNewChild(c, jobs, said[0].failure)
-	}
-	c.hasJustFailed = said[len(said)-1].failure != nil
 	answers := make([]loop.Answer, len(jobs))
 	for i, job := range jobs {
-		if answers[i].Err = said[i].failure; said[i].failure == nil {
-			answers[i].Results = w.finishOfAnswer(job, said[i].answer)
+		switch failure := said[i].failure; {
+		case failure == nil:
+			c.hasJustFailed, answers[i].Results = false, w.finishOfAnswer(job, said[i].answer)
+		case isJobsFailure(failure) && !c.noteFailure(1):
+			answers[i].Err = w.runAgainInNewChild(c, jobs[i:i+1], failure)
+		default:
+			answers[i].Err = failure
 		}
 	}
 	return answers, nil
