@@ -52,6 +52,21 @@ def test_a_lone_worker_runs_a_call_that_raises_once(space, tmp_path):
     assert (tmp_path / "runs").read_text() == "x"
 
 
+def test_a_call_whose_own_call_raises_is_excused_only_once(space, tmp_path):
+    def outer(runs):
+        with runs.open("a") as file:
+            file.write("x")
+        if len(runs.read_text()) < 6:  # Otherwise it might never end.
+            with space.executor() as inner:
+                inner.submit(int, "no number").result()
+
+    with space.executor(processes=2) as executor:
+        # The first call leaves both processes with a failure as their last run.
+        for runs in tmp_path / "first", tmp_path / "second":
+            assert isinstance(executor.submit(outer, runs).exception(), ValueError)
+            assert len(runs.read_text()) <= 2
+
+
 @contextmanager
 def workers(space, cluster, tmp_path, paths):
     """Run a worker of futures for each import path."""

@@ -79,7 +79,7 @@ func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdi
 
 // countTry fails a job, and delays its next try for at least this long.
 func (l *loop) countTry(claim *claimed.Job, run jobRun, cause error, delay time.Duration) error {
-	l.health.Charged(hashJob(claim.Tuple), claim.Failures+1)
+	l.health.Charged(HashJob(claim.Tuple), claim.Failures+1)
 	return l.failAfterGrace(claim, run, cause, l.delay(max(l.backOff(claim), delay)))
 }
 
@@ -130,7 +130,7 @@ func (l *loop) noteFailure(claim *claimed.Job, run jobRun, cause error) health.F
 	l.lastFailure.Store(&cause)
 	markAge := l.space.Session.ClusterClock() - time.Duration(claim.PassedOver)*time.Millisecond
 	return health.Failure{
-		Job:     hashJob(claim.Tuple),
+		Job:     HashJob(claim.Tuple),
 		New:     claim.Failures == 0,
 		LastTry: l.isLastTry(claim),
 		Urgent:  claim.Priority > 0,

@@ -452,7 +452,7 @@ func (l *loop) endRun(claim *claimed.Job, slot *Slot, run jobRun, results Result
 		verdict, err = l.handlerFailed(claim, slot.Index, run, failure)
 		return nil, verdict, err
 	}
-	l.slotHealth.Succeeded(slot.Index, run.took, func() uint64 { return hashJob(claim.Tuple) })
+	l.slotHealth.Succeeded(slot.Index, run.took, func() uint64 { return HashJob(claim.Tuple) })
 	if !l.hasSucceeded.Load() {
 		l.hasSucceeded.Store(true)
 	}

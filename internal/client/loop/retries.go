@@ -80,7 +80,7 @@ func (l *loop) survey(claim *claimed.Job) health.Fleet {
 
 // leavesToOthers reports whether a job that is about to start should run on another worker.
 func (l *loop) leavesToOthers(claim *claimed.Job) bool {
-	return claim.Failures > 0 && l.health.LeavesToOthers(hashJob(claim.Tuple), claim.Failures, func() health.Fleet { return l.survey(claim) })
+	return claim.Failures > 0 && l.health.LeavesToOthers(HashJob(claim.Tuple), claim.Failures, func() health.Fleet { return l.survey(claim) })
 }
 
 // leaveToOthers returns an unstarted job to the front of its bag, after a delay in which the loop's own slots move on.

@@ -12,8 +12,9 @@ import (
 
 var jobSeed = maphash.MakeSeed()
 
-// hashJob tells a loop's jobs apart in its health records.
-func hashJob(job []any) uint64 {
+// HashJob tells a loop's jobs apart in its health records.
+// HashJob stands for a job in what a worker remembers. It differs between processes.
+func HashJob(job []any) uint64 {
 	encoded, _ := tuple.Append(nil, job...) // it came from the cluster
 	return maphash.Bytes(jobSeed, encoded)
 }
@@ -27,7 +28,7 @@ func (l *loop) chargeInSlot(claim *claimed.Job, slot int, run jobRun, cause erro
 	if _, ok := errors.AsType[elsewhereError](cause); ok {
 		return health.Verdict{}, l.countTry(claim, run, cause, 0)
 	}
-	verdict, doubted := l.slotHealth.Failed(slot, run.took, hashJob(claim.Tuple))
+	verdict, doubted := l.slotHealth.Failed(slot, run.took, HashJob(claim.Tuple))
 	if !doubted {
 		return l.charge(claim, run, cause)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/loop"
@@ -24,6 +25,31 @@ func (c *child) noteFailure(jobs int) (mayBlame bool) {
 	return mayBlame || jobs > 1
 }
 
+// mostExcused bounds excusedJobs. A job that is forgotten may only run once more.
+const mostExcused = 1 << 16
+
+// excusedJobs are those whose failure has cost no try. They start again only in a sound process. Otherwise a job that
+// causes another failure in each run, as a call does whose own call raises, could be excused for ever.
+type excusedJobs struct {
+	mu     sync.Mutex
+	hashes map[uint64]bool
+}
+
+func (e *excusedJobs) add(job *claimed.Job) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.hashes == nil || len(e.hashes) >= mostExcused {
+		e.hashes = map[uint64]bool{}
+	}
+	e.hashes[loop.HashJob(job.Tuple)] = true
+}
+
+func (e *excusedJobs) has(job *claimed.Job) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.hashes[loop.HashJob(job.Tuple)]
+}
+
 // isJobsFailure reports whether a handler's error could cost its job a try, and could come from a broken process.
 func isJobsFailure(err error) bool {
 	_, isCrash := errors.AsType[*jobFailure](err)
@@ -37,8 +63,9 @@ type failAnswer string
 func (f failAnswer) Error() string { return string(f) }
 
 // unlessUnsound returns the handler's error for a job whose run in this child has returned err.
-func (c *child) unlessUnsound(err error) error {
+func (w *worker) unlessUnsound(c *child, job *claimed.Job, err error) error {
 	if isJobsFailure(err) && !c.noteFailure(1) {
+		w.excused.add(job)
 		return loop.Unblamed(err)
 	}
 	return err
@@ -46,12 +73,13 @@ func (c *child) unlessUnsound(err error) error {
 
 // unlessFinal returns nil if the results of a child's done are to be stored. With a failure, they only report that, as a
 // future's exception does. They then take the place of parking the job, once no other process or worker is left to ask.
-func (c *child) unlessFinal(ctx context.Context, failure string) error {
+func (w *worker) unlessFinal(ctx context.Context, c *child, job *claimed.Job, failure string) error {
 	switch {
 	case failure == "":
 		c.hasJustFailed = false
 		return nil
 	case !c.noteFailure(1):
+		w.excused.add(job)
 		return loop.ErrNotStarted
 	default:
 		return loop.TryElsewhere(ctx, failAnswer(failure))

@@ -92,18 +92,22 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 	if c.queued == 0 && (!c.takesJobs() || ctx.Err() != nil) {
 		return nil, s.endUnsent(ctx)
 	}
+	if c.queued == 0 && c.hasJustFailed && w.excused.has(job) {
+		c.isRetired = true
+		return nil, loop.ErrRunAgain
+	}
 	if w.Loop.Record {
 		defer s.measure()()
 	}
 	n := s.send(c, job)
 	m, err := w.awaitAnswer(ctx, s, n)
 	if err != nil {
-		return nil, c.unlessUnsound(w.endWithoutAnswer(ctx, s, n, 1, err))
+		return nil, w.unlessUnsound(c, job, w.endWithoutAnswer(ctx, s, n, 1, err))
 	}
 	if err := w.errorOf(s, m); err != nil {
-		return nil, c.unlessUnsound(err)
+		return nil, w.unlessUnsound(c, job, err)
 	}
-	if err := c.unlessFinal(ctx, m.Error); err != nil {
+	if err := w.unlessFinal(ctx, c, job, m.Error); err != nil {
 		return nil, err
 	}
 	f := w.finishOfAnswer(job, readAnswer(m))

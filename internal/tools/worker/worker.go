@@ -74,6 +74,7 @@ type worker struct {
 	// hasAnswer is set once a child has answered a job. Until then, unreadJobs counts those that two children in a row left unread.
 	hasAnswer  atomic.Bool
 	unreadJobs atomic.Int64
+	excused    excusedJobs
 
 	// gpuEnvs has the variables for each of the GPUs.
 	gpuEnvs       [][]string
