@@ -77,3 +77,19 @@ func TestAMoveAndACancelWithACursorReachEveryMatch(t *testing.T) {
 	require.Equal(t, 4, walk("cancel", ""))
 	require.Zero(t, walk("cancel", ""))
 }
+
+func TestAMoveAndACancelStayInTheSpaceOfTheirCursor(t *testing.T) {
+	a := startNode(t)
+	a.ok("out", `{"tuple":["job",1]}`)
+	for op, members := range map[string]string{"move": `,"priority":2`, "cancel": ""} {
+		step := func(cursor string) string { return `{` + anyJob + members + `,"cursor":"` + cursor + `"}` }
+		cursor := decode[struct{ Cursor string }](t, a.ok(op, step(""))).Cursor
+		status, reply := a.do("POST", inDefault+"empty", "")
+		require.Equal(t, http.StatusOK, status, reply)
+		a.ok("out", `{"tuple":["job",1]}`)
+		for range 2 * limits.HTTPSessionsPerToken {
+			a.refused("POST", inDefault+op, step(cursor), http.StatusNotFound, "no_space", "emptied")
+		}
+		a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
+	}
+}
