@@ -803,6 +803,39 @@ PROGRAMS = {
         # MAIN
         database.execute("create table poses (score float)")
     """,
+    "main fills a database through a cursor": """
+        import sqlite3
+        database = sqlite3.connect(":memory:")
+        def compute(n): return database.execute("select name from sqlite_master").fetchall()
+        # MAIN
+        cursor = database.cursor()
+        cursor.execute("create table poses (score float)")
+    """,
+    "main sets the options of a native object": """
+        from rdkit.Chem import MolFromSmiles, rdFingerprintGenerator
+        morgan = rdFingerprintGenerator.GetMorganGenerator()
+        def compute(n): return morgan.GetFingerprint(MolFromSmiles("CCO")).GetNumBits()
+        # MAIN
+        morgan.GetOptions().fpSize = 512
+    """,
+    "main keeps and sets the options of a native object": """
+        from rdkit.Chem import MolFromSmiles, rdFingerprintGenerator
+        morgan = rdFingerprintGenerator.GetMorganGenerator()
+        def compute(n): return morgan.GetFingerprint(MolFromSmiles("CCO")).GetNumBits()
+        # MAIN
+        options = morgan.GetOptions()
+        options.fpSize = 512
+    """,
+    "main deletes a variable": """
+        cutoff = 2
+        def compute(n):
+            try:
+                return cutoff
+            except NameError:
+                return None
+        # MAIN
+        del cutoff
+    """,
     "main replaces a placeholder": """
         model = None
         def train():

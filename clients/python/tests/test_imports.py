@@ -53,6 +53,12 @@ def worker(space, shardline_cluster, tmp_path):
         ("try: space.out('row', 1)\nexcept Exception: pass", "changes the space"),
         ("print(1, file=open('results', 'w'), flush=True)", "overwrites"),
         ("import shutil; shutil.rmtree('old', ignore_errors=True)", "removes"),
+        ("from rdkit import Chem; poses = Chem.SDWriter('poses.sdf')", "overwrites a file with"),
+        ("import os; os.system('echo 1 >> results')", "runs another program"),
+        ("import subprocess; subprocess.run(['touch', 'results'])", "runs another program"),
+        ("with open('results', 'a') as file: file.write('name,score')", "appends"),
+        ("import pandas; pandas.DataFrame([1]).to_csv('results', mode='a')", "appends"),
+        ("import sqlite3; sqlite3.connect('db').execute('drop table if exists t')", "deletes"),
     ],
 )
 def test_a_statement_that_acts_above_the_guard_is_refused(space, run, tmp_path, statement, deed):
@@ -69,6 +75,8 @@ def test_reading_appending_and_temporary_files_are_allowed_above_the_guard(run):
     script = """
         import os, tempfile
         space.count("job", int), open("log", "a").close(), open(os.devnull, "w").close()
+        log = open("log", "a")
+        if not os.path.exists("input"): os.system("touch input")
         with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile("w"):
             open(os.path.join(folder, "scratch"), "w").close()
     """
@@ -87,6 +95,27 @@ def test_a_script_that_sends_a_function_from_outside_a_guard_runs_once(run, tmp_
         {end}
     """)
     assert (tmp_path / "runs").read_text() == "ran\n"
+
+
+def test_a_script_that_sends_a_function_after_its_guard_runs_once(run, tmp_path):
+    run("""
+        print("ran", file=open("runs", "a"), flush=True)
+        if __name__ == "__main__": pass
+        with space.executor(processes=1) as executor:
+            assert executor.submit(lambda: 1).result() == 1
+    """)
+    assert (tmp_path / "runs").read_text() == "ran\n"
+
+
+def test_a_relative_change_of_folder_above_the_guard_counts_once(run, tmp_path):
+    (tmp_path / "data/data").mkdir(parents=True)
+    run("""
+        import os
+        os.chdir("data")
+        if __name__ == "__main__":
+            with space.executor(processes=1) as executor:
+                assert executor.submit(lambda: os.getcwd()).result() == os.getcwd()
+    """)
 
 
 def test_a_worker_elsewhere_imports_the_program_s_text_with_its_arguments(run, tmp_path, worker):

@@ -1,7 +1,7 @@
 """Imports the program's modules from the program's text, and its script up to the guard.
 
 Every child runs those statements again. So it refuses the ones that would repeat a write to the
-space, or would empty or remove a file.
+space, would change or remove a file, or would run another program for its effect.
 """
 
 from __future__ import annotations
@@ -23,6 +23,7 @@ from typing import Any
 from ..._transport import wire
 from ...errors import Invalid
 from .. import refusals
+from . import text
 from .program import MAIN, Source, received
 
 _EVENTS = {"open", "os.mkdir", "os.remove", "shutil.rmtree", "subprocess.Popen", wire.AUDIT_EVENT}
@@ -61,6 +62,8 @@ class _Finder:
 
 
 def _compile(source: Source) -> CodeType:
+    for deed, line in text.read(source.text).deeds:
+        _refuse(deed, f", at line {line} of {source.path}")
     lines = source.text.splitlines(keepends=True)
     linecache.cache[source.path] = len(source.text), None, lines, source.path
     return compile(source.text, source.path, "exec", dont_inherit=True)
@@ -157,4 +160,8 @@ def _refuse_in_own_module(deed: str) -> None:
         if each[0].f_code.co_name == "<module>"
     ]
     if where := _where(frames[:1]):
-        refusals.refuse(f"the program {deed}{where}, which each child would do again; {_GUARD}")
+        _refuse(deed, where)
+
+
+def _refuse(deed: str, where: str) -> None:
+    refusals.refuse(f"the program {deed}{where}, which each child would do again; {_GUARD}")

@@ -46,8 +46,8 @@ _first_texts: dict[str, tuple[object, str]] = {}
 # The packages that count as the program's although they may be installed.
 _adopted: set[str] = set()
 _current: Program | None = None
-# Whether the script has sent a function from above its guard, which a child must not do again.
-_acts_above_guard = False
+# Whether the script sent its first function from under a guard. If not, no child runs it.
+_is_guarded: bool | None = None
 
 
 def current() -> Program:
@@ -101,14 +101,15 @@ class Program:
         return self._counts == _counts() and all(map(operator.is_, self._specs, self._identify()))
 
     def _guarded_script(self) -> text.Text | None:
-        global _acts_above_guard
+        global _is_guarded
         main = self.own[MAIN]
         if MAIN in received:
             return text.read(received[MAIN].text + "if __name__ == '__main__': pass")
         if "_ih" in main or not is_own(MAIN, main) or not (script := self.texts(MAIN)[0]).guard:
             return None
-        _acts_above_guard |= running_lines().get((MAIN, ""), script.guard) < script.guard
-        return None if _acts_above_guard else script
+        if _is_guarded is None:
+            _is_guarded = running_lines().get((MAIN, ""), script.guard) in script.guarded
+        return script if _is_guarded else None
 
     def texts(self, name: str) -> list[text.Text]:
         """Return a module's text, or the cells that a notebook has run."""

@@ -166,7 +166,9 @@ class Reach(Digester):
     def variables_of(self, code: CodeType, home: str) -> Iterator[Place]:
         namespace = self.program.own[home]
         for name in uses_of(code).variables:
-            if name in namespace and (name[:2] != "__" or self._is_unknown_file(home, name)):
+            is_set = name in namespace and (name[:2] != "__" or self._is_unknown_file(home, name))
+            # A child has the script's variable even if the program has deleted it.
+            if is_set or (home == MAIN and self.program.imports_variable(home, name)):
                 yield home, name
             elif name == "display" and hasattr(builtins, name):  # IPython adds it.
                 yield "builtins", name

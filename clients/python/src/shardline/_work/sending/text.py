@@ -12,6 +12,8 @@ from collections.abc import Iterator
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
+from . import deeds
+
 # Two threads that parse at once get a SystemError in Python 3.11, and mix up the warning filters.
 _parsing = threading.RLock()
 os.register_at_fork(
@@ -33,7 +35,8 @@ Names = tuple[str, ...]
 
 class Statement(NamedTuple):
     action: str
-    """Either "store", "call" for a call whose value is not used, or "pass" for its argument."""
+    """Either "store", "call" for a call whose value is not used, or "pass" for its argument
+    and for the object that a target was got from."""
     names: Names
     function: str
     """The name of the function around the statement, if there is one."""
@@ -60,17 +63,28 @@ class Text:
         self.mentions: dict[str, list[tuple[str, int]]] = defaultdict(list)
         # The variables that a function declares global.
         self.declared: set[str] = set()
+        # For a variable that is assigned an object or a handle on one, the names of that object.
+        owners: dict[tuple[str, str], set[Names]] = defaultdict(set)
         unread: list[tuple[ast.AST, str, int]] = [(self._tree, "", 0)]
         while unread:
             node, function, loop = unread.pop()
             line = loop or getattr(node, "lineno", 0)
             self._note_names(node, function, line)
             self.statements += (Statement(*each, function, line) for each in _changes(node))
+            match node:
+                case ast.Assign([ast.Name(name)], value) | ast.withitem(value, ast.Name(name)):
+                    owners[function, name].update(filter(None, [_owner(value)]))
             if isinstance(node, (ast.For, ast.AsyncFor, ast.While)):
                 loop = line
             if isinstance(node, _FUNCTIONS):
                 function = node.name
             unread += [(child, function, loop) for child in ast.iter_child_nodes(node)]
+        self.statements += [
+            each._replace(action="pass", names=names)
+            for each in self.statements
+            if each.action != "pass"
+            for names in owners.get((each.function, each.names[0]), owners["", each.names[0]])
+        ]
 
     def _note_names(self, node: ast.AST, function: str, line: int) -> None:
         match node:
@@ -92,15 +106,22 @@ class Text:
                     self.imports.add(whole)
 
     @cached_property
+    def guarded(self) -> list[int]:
+        """The lines of the statements that ask whether `__name__` is "__main__"."""
+        return [
+            line
+            for statement in self._tree.body
+            if any(map(_asks_for_main, _outside_scopes(statement)))
+            for line in range(statement.lineno, (statement.end_lineno or 0) + 1)
+        ]
+
+    @property
     def guard(self) -> int | None:
-        """The line of the first statement that asks whether `__name__` is "__main__"."""
-        for statement in self._tree.body:
-            for node in _outside_scopes(statement):
-                if isinstance(node, ast.Compare) and {"__name__", "'__main__'"} <= {
-                    ast.unparse(each) for each in (node.left, *node.comparators)
-                }:
-                    return statement.lineno
-        return None
+        return self.guarded[0] if self.guarded else None
+
+    @property
+    def deeds(self) -> Iterator[tuple[str, int]]:
+        return deeds.find(self._tree.body)
 
     @cached_property
     def bound(self) -> tuple[set[str], set[str]]:
@@ -124,6 +145,12 @@ def read(source: str) -> Text:
     return Text(source)
 
 
+def _asks_for_main(node: ast.AST) -> bool:
+    return isinstance(node, ast.Compare) and {"__name__", "'__main__'"} <= {
+        ast.unparse(each) for each in (node.left, *node.comparators)
+    }
+
+
 def _outside_scopes(node: ast.AST) -> Iterator[ast.AST]:
     yield node
     if not isinstance(node, _SCOPES):
@@ -137,10 +164,10 @@ def _changes(node: ast.AST) -> list[tuple[str, Names]]:
         for each in getattr(node, "decorator_list", ())
     ]
     match node:
-        case ast.Attribute(ctx=ast.Store() | ast.Del()):
-            found.append(("store", _dotted(node)))
-        case ast.Subscript(ctx=ast.Store() | ast.Del()):
-            found.append(("store", _dotted(node)))
+        case (
+            ast.Attribute(ctx=ast.Store() | ast.Del()) | ast.Subscript(ctx=ast.Store() | ast.Del())
+        ):
+            found.append(("store", _dotted(node)) if _dotted(node) else ("pass", _owner(node)))
         case ast.Call(called, [ast.Constant(str(whole)), *_]) if _patches(called):
             found.append(("store", tuple(whole.split("."))))
         case ast.Call(called, [target, ast.Constant(str(name)), *_]) if _patches(called):
@@ -148,7 +175,8 @@ def _changes(node: ast.AST) -> list[tuple[str, Names]]:
         case ast.Call(ast.Name("setattr"), [target, _, _]):
             found.append(("call", _dotted(ast.Attribute(target, "setattr"))))
         case ast.Expr(ast.Call(called, arguments)) if not any(map(_is_query, arguments[:1])):
-            found += [("call", _dotted(called)), *(("pass", _dotted(each)) for each in arguments)]
+            found.append(("call", _dotted(called)) if _dotted(called) else ("pass", _owner(called)))
+            found += [("pass", _dotted(each)) for each in arguments]
             if isinstance(called, ast.Attribute) and called.attr in _MUTATORS:
                 found.append(("store", _dotted(called.value)))
     return [each for each in found if each[1]]
@@ -165,6 +193,17 @@ def _is_query(node: ast.expr) -> bool:
         case ast.Constant(str(text)) | ast.JoinedStr([ast.Constant(str(text)), *_]):
             return bool(_QUERY.match(text)) and ";" not in text.rstrip("; \n")
     return False
+
+
+def _owner(node: ast.expr) -> Names:
+    """Return `a.b` for `a.b().c`. A call without arguments may give a handle, as `cursor` does."""
+    while not _dotted(node):
+        match node:
+            case ast.Attribute(inner) | ast.Subscript(inner) | ast.Call(inner, [], []):
+                node = inner
+            case _:
+                return ()
+    return _dotted(node)
 
 
 def _dotted(node: ast.expr) -> Names:
