@@ -17,6 +17,21 @@ A review ran two sets of programs. Each cell is right / loud / silently wrong.
 
 Only the last is seldom silent, so it was built. `test_copies_agree.py` now runs both sets and some thirty more, with their state above the guard, under it, and in a script without one. None is silently wrong, and the test names each refusal. They were written beside the code, so they are no blind sample.
 
+## A blind sample
+
+A tester who had read only the guide and the page on futures wrote 79 programs. Most ran plainly, through `work` and through an executor.
+
+| Outcome | At first | After the fixes |
+|---|--:|--:|
+| Equal | 34 | 36 |
+| Refused by name | 32 | 42 |
+| An error of a library, as in 0.5 (absl's flags were not parsed) | 1 | 1 |
+| Silently wrong | 12 | 0 |
+
+The twelve are bugs 2321 to 2324. The fix of 2321 knows only the usual forms, so other programs of that kind still go wrong (2320).
+
+Of the first 61 programs, 28 were refused, and 25 of those gave the right result in 0.5. Four act above the guard, and two depend on the order of a set or on `__subclasses__`. The other 19 are ordinary. Most change under the guard what was made above it, as by `model.fit`, `dropna(inplace=True)` or `args.scale += 1`. Copying such a variable of the script would accept many of them. It was not built, since a `setup` that repeats the change, as the refusal advises, would then make it twice.
+
 ## Where it differs from the prototype
 
 | The prototype | What was wrong | Now |
