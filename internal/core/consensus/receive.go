@@ -32,7 +32,9 @@ func (h *Host) receive(from NodeID, m *message) {
 	if h.Shuns(from) {
 		return
 	}
-	if tellsPast {
+	// A replica that has mended before its node's others answers with one start. That must not
+	// end the proof that the disk is older, which the groups of those others still need.
+	if m.kind == msgAsk || m.kind == msgAnswer && len(p.ancestry) != 1 {
 		h.witnessIfDescended(from, p.ancestry)
 	}
 	switch m.kind {

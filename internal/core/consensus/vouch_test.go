@@ -343,3 +343,44 @@ func TestADiskThatLacksAWitnessedStartIsKnownToBeOlder(t *testing.T) {
 	w.run(3 * time.Second)
 	require.Equal(t, 1, older.host.KnownOlder())
 }
+
+// The second group has no later history, so the older disk's replica of it mends at once.
+func TestAReplicaThatHasMendedEndsNoDisputeInAnotherGroup(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 2)
+	down, older, ahead := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.write(0, 1, 100)
+	w.run(time.Second)
+	backup := older.backup()
+	down.kill()
+	for _, n := range []*node{older, ahead} {
+		n.cutPower()
+		n.start()
+	}
+	ahead.host.LearnStart(older.id, older.host.StartOf(older.id))
+	w.run(time.Second)
+	w.drop = func(_, _ *node, m *message) bool { return m.group == 1 }
+	older.host.Vouch()
+	ahead.host.Vouch()
+	w.write(0, 1, 100)
+
+	w.isolate(older)
+	older.restore(backup, true)
+	w.run(time.Second)
+	older.cutPower() // Its start is now later than the one that it lacks.
+	older.start()
+	down.start()
+	for _, n := range []*node{down, ahead} {
+		n.host.LearnStart(older.id, older.host.StartOf(older.id))
+	}
+	w.drop = nil
+	w.heal()
+	w.until("the second group's mending", 5*time.Second, func() bool { return older.host.Unvouched() == 1 })
+	ahead.cutPower() // It asks that replica too.
+	ahead.start()
+	w.run(5 * time.Second)
+	require.Equal(t, &Dispute{Behind: []NodeID{older.id, down.id}, Ahead: ahead.id, Older: older.id}, older.host.Dispute())
+	require.Nil(t, w.leader(0))
+
+	older.host.CatchUp()
+	w.write(0, 1, 100)
+}
