@@ -20,7 +20,7 @@ func TestHTTPWaitersOnACutOffNodeAreToldWhatIsKnown(t *testing.T) {
 	c := start(t, 3)
 	stranded := c.Members[0]
 	answers := map[string]chan string{}
-	for _, request := range []string{"rd", "in", `in ,"id":"named"`} {
+	for _, request := range []string{"rd", "claim", `in ,"id":"named"`} {
 		op, keys, _ := strings.Cut(request, " ")
 		answer := make(chan string, 1)
 		answers[request] = answer
@@ -40,8 +40,8 @@ func TestHTTPWaitersOnACutOffNodeAreToldWhatIsKnown(t *testing.T) {
 	c.Network.Cut(rig.Hosts(stranded), rig.Hosts(c.Others(stranded)...))
 	require.Regexp(t, `^503.*"unavailable".*cut off`, <-answers["rd"])
 	require.Regexp(t, `^504.*"outcome_unknown".*cut off`, <-answers[`in ,"id":"named"`])
-	// A take without a name waits by reservation, so its node knows that it has taken nothing.
-	require.Regexp(t, `^503.*"unavailable".*cut off`, <-answers["in"])
+	// A claim without a name waits by reservation, so its node knows that it has taken nothing.
+	require.Regexp(t, `^503.*"unavailable".*cut off`, <-answers["claim"])
 }
 
 func TestAWorkerLeavesASlowNodeWithItsClaim(t *testing.T) {
