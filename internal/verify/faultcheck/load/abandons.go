@@ -72,11 +72,17 @@ func (a *abandonment) pattern() shardline.Pattern {
 	return shardline.Pattern{a.anyFirst, shardline.Int, a.name, shardline.Int, true, true, true}
 }
 
+// newTuple returns a match that somebody must receive before the round ends.
+func (a *abandonment) newTuple(key int64) shardline.Tuple {
+	id := a.open()
+	a.left[id] = true
+	return shardline.Tuple{a.first(key), key, a.name, id, true, true, true}
+}
+
 func (a *abandonment) play(leave leaver) {
 	var tuples []shardline.Tuple
 	for key := range 2 + rand.Int64N(4) {
-		id := a.open()
-		tuples, a.left[id] = append(tuples, shardline.Tuple{a.first(key), key, a.name, id, true, true, true}), true
+		tuples = append(tuples, a.newTuple(key))
 	}
 	// The takes find tuples, or wait for those that arrive just as their caller leaves.
 	stocked := rand.IntN(len(tuples))
@@ -107,16 +113,18 @@ func (a *abandonment) receive(id int64, s span) {
 	delete(a.left, id)
 }
 
+func (a *abandonment) take(c *client, op, id string) {
+	var f found
+	pattern := a.pattern()
+	s := c.insist(op+" id="+id, pattern, func(ctx context.Context) (any, error) { return f.matched(c.door.match(ctx, op, pattern, 0, id)) })
+	if f.Tuple != nil {
+		a.receive(f.Int(3), s)
+	}
+}
+
 // recover takes what the caller has not received.
 func (a *abandonment) recover(d departure) {
-	c, pattern := pick(a.clients), a.pattern()
-	take := func(op, id string) {
-		var f found
-		s := c.insist(op+" id="+id, pattern, func(ctx context.Context) (any, error) { return f.matched(c.door.match(ctx, op, pattern, 0, id)) })
-		if f.Tuple != nil {
-			a.receive(f.Int(3), s)
-		}
-	}
+	c := pick(a.clients)
 	ids := map[string]bool{}
 	for _, id := range undoIDs.FindAllString(d.report, -1) {
 		ids[id] = true
@@ -124,19 +132,15 @@ func (a *abandonment) recover(d departure) {
 	a.Add("abandoned takes whose undo was not confirmed", len(ids))
 	if d.carriesOn && len(ids) > 0 && !oneIn(4) {
 		for len(a.left) > 0 {
-			take("in", "")
+			a.take(c, "in", "")
 		}
 	} else {
 		for id := range maps.Keys(ids) {
-			take("inp", id)
+			a.take(c, "inp", id)
 		}
 	}
-	c.drain(pattern, func(t shardline.Tuple, s span) { a.receive(t.Int(3), s) })
-	for _, id := range d.unanswered {
-		if len(a.left) > 0 {
-			a.repeatHTTP(id)
-		}
-	}
+	a.repeatHTTP(d.unanswered)
+	c.drain(a.pattern(), func(t shardline.Tuple, s span) { a.receive(t.Int(3), s) })
 	if len(a.left) > 0 {
 		a.Violate(verdict.Durable, "%s: nobody has received the tuples %v, and they are not in the space; the caller got %+v", a.name, a.left, d)
 	}

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net/http/httptrace"
 	"time"
@@ -39,27 +38,16 @@ func (a *abandonment) leaveHTTP() (d departure) {
 	return d
 }
 
-// repeatHTTP fetches what a take without an answer has won. No match is left by now, so a time-out says that it won nothing.
-func (a *abandonment) repeatHTTP(id string) {
-	c, pattern := pick(a.clients).overHTTP(), a.pattern()
-	door := c.door.(httpDoor)
-	var f found
-	s := c.insist("in id="+id, pattern, func(ctx context.Context) (any, error) {
-		for node := rand.IntN(len(door.addrs)); ; node = (node + 1) % len(door.addrs) {
-			reply, err := door.post(context.WithoutCancel(ctx), node, firstTry, "in", object{"pattern": fields(pattern), "id": id})
-			if errors.Is(err, shardline.ErrTimeout) {
-				err = nil
-			}
-			// A node may be down or cut off. The answer stays owed while the next is asked.
-			if !unknown(err) && !errors.Is(err, shardline.ErrUnavailable) || ctx.Err() != nil {
-				return f.waited(shardline.Tuple(reply.Tuple), err)
-			}
-			pause(ctx, 10*time.Millisecond)
-		}
-	})
-	if f.Tuple != nil {
-		a.receive(f.Int(3), s)
+// repeatHTTP fetches what the takes without an answer have won. A repeat's time-out would say nothing
+// of an earlier try, so each take gets a spare match, and is repeated until it returns a tuple.
+func (a *abandonment) repeatHTTP(ids []string) {
+	for key := range int64(len(ids)) {
+		pick(a.clients).outScheduled([]shardline.Tuple{a.newTuple(key)}, schedule{})
 	}
+	for _, id := range ids {
+		a.take(pick(a.clients).overHTTP(), "in", id)
+	}
+	a.Add("abandoned takes that were repeated over HTTP", len(ids))
 }
 
 // hangingUpAfter has a request shut its connection's sending side some time after it is written.
