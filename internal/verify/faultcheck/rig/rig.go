@@ -203,8 +203,10 @@ func (r *Rig) whole(asked *Node) error {
 		return err
 	}
 	advice := strings.Join(status.Advice, " ")
-	if asked.isRestored.Load() && strings.Contains(advice, "node catch-up "+asked.Addr()+"`") {
-		r.Logf("confirming that the folder of %v was restored: %v", asked, asked.Admin(admin.CatchUpNode, nil))
+	for _, n := range r.Members {
+		if n.isRestored.Load() && strings.Contains(advice, "node catch-up "+n.Addr()+"`") {
+			r.Logf("confirming that the folder of %v was restored: %v", n, n.Admin(admin.CatchUpNode, nil))
+		}
 	}
 	if len(status.Nodes) != len(r.Members) || len(status.Shards) != r.Shards {
 		return fmt.Errorf("there are %d shards, and the nodes are %+v. %s", len(status.Shards), status.Nodes, advice)

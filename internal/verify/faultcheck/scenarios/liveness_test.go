@@ -135,6 +135,35 @@ func TestRebootedReplicaWaitsUntilVouchedFor(t *testing.T) {
 	c.served(c.take(c.client, shardline.Pattern{"kept"}))
 }
 
+func TestARestoredDiskBesideANodeThatWasDownWaitsForTheOperator(t *testing.T) {
+	c := start(t, 3)
+	down, ahead, restored := c.Members[0], c.Members[1], c.Members[2]
+	c.out("before")
+	c.CutPower(c.Members...)
+	snapshot := restored.CopyFolder()
+	ahead.Start()
+	restored.Start()
+	for _, n := range c.Others(down) {
+		require.Eventually(t, func() bool { return n.Admin(admin.VouchNode, nil) == nil }, time.Minute, 100*time.Millisecond)
+	}
+	require.NoError(t, c.client.Out(c.within(time.Minute), shardline.Tuple{"after"}))
+	c.CutPower(ahead, restored)
+	restored.ReplaceFolder(snapshot)
+	for _, n := range c.Members {
+		n.Start()
+	}
+	require.Eventually(t, func() bool {
+		status, _ := ahead.Status()
+		return strings.Contains(strings.Join(status.Advice, " "), "node catch-up "+restored.Addr())
+	}, time.Minute, 100*time.Millisecond)
+	_, _, err := c.client.Rdp(c.within(unanswered), shardline.Pattern{"after"})
+	require.Error(t, err, "the newer history might be a clone's")
+
+	require.True(t, c.AwaitWhole(), "the rig follows the advice")
+	c.read(shardline.Pattern{"before"})
+	c.read(shardline.Pattern{"after"})
+}
+
 func TestBlockedTakesOutliveBrokenConnections(t *testing.T) {
 	c := start(t, 3)
 	const each = 10
