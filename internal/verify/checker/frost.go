@@ -65,6 +65,9 @@ func checkFrost(record []*Ev) (v verdict) {
 			if changedNothing(out.A.Code) || out.A.Code == "no_space" {
 				v.add("refusal-changed-nothing", "\n%v\n%v", out, e)
 			}
+			if e.Q.Op == "inp" && out.Q.Then != nil && t[0] != "last" {
+				v.add("last-jobs", "a member was taken\n%v\n%v", out, e)
+			}
 			if other := taken[t.n(2)]; other != nil && (e.Q.Op == "inp" || other.T1 < e.T0) {
 				v.add("at-most-once", "\n%v\n%v\n%v", out, other, e)
 			} else if e.Q.Op == "inp" {

@@ -31,7 +31,7 @@ func (w *Work) takeOrFinish(take Req) *Ev {
 			continue
 		}
 		if e.ok() {
-			if end := w.brisk(Req{Op: "finish", Space: take.Space, Claims: e.A.Claims}); !end.ok() {
+			if end := w.brisk(Req{Op: "finish", Space: take.Space, Claims: e.A.Claims, Ref: take.Ref}); !end.ok() {
 				return end
 			}
 		}
