@@ -20,6 +20,8 @@ type machine struct {
 	isRationed bool
 	isStopped  bool
 	sending    int
+	// queued counts the jobs that the test has moved from the stock to a slot's queue.
+	queued int
 	// reconnects makes each reply come on a new connection, so that its jobs are as old as its request.
 	reconnects bool
 
@@ -78,7 +80,7 @@ func (m *machine) wait() {
 }
 
 func (m *machine) Conditions() supply.Conditions {
-	return supply.Conditions{IsSending: m.sending > 0, IsStopped: m.isStopped}
+	return supply.Conditions{IsSending: m.sending > 0, IsStopped: m.isStopped, Queued: m.queued}
 }
 
 func (m *machine) Start(arrived time.Duration) {

@@ -100,6 +100,23 @@ func TestALoopThatOutrunsItsClusterEndsAndReplacesItsJobsInOneRequest(t *testing
 	require.InDelta(t, 17, m.run(time.Minute).jobsPerRequest(), 1)
 }
 
+func TestALoneSlotsQueuedJobsEndTogetherWhileItsLinkIsDown(t *testing.T) {
+	m := newMachine(1, 100*time.Microsecond, ms)
+	m.run(time.Second)
+	m.free = 0
+	m.run(time.Second)
+	m.idleSince, m.roundTrip, m.queued = nil, time.Minute, 200
+	m.planner.Dismiss() // The slot no longer waits, since it has a queue.
+	for i := range m.queued {
+		m.after(time.Duration(i)*100*time.Microsecond, func() {
+			m.queued, m.gathered = m.queued-1, append(m.gathered, m.now)
+			m.planner.Gather(m.now)
+		})
+	}
+	require.LessOrEqual(t, m.run(time.Second).requests, 5)
+	require.Empty(t, m.gathered)
+}
+
 func TestAStoppedMachineAsksNoMoreOfItsNodeThanABusyOne(t *testing.T) {
 	m := newMachine(100, 10*time.Second, 10*ms)
 	m.run(time.Minute)
