@@ -20,10 +20,23 @@ import numpy
 import pytest
 
 import shardline
-from shardline._futures import unpacking
+from shardline._futures import outcomes, unpacking
 
 WEIGHT = 1
 NO_LIMIT = object()
+# What release 0.5 stored for a call that drew from a generator, and for one that raised.
+OLD_RESULT = bytes.fromhex(
+    "8004956e000000000000008c1d73686172646c696e652e5f667574757265732e67656e657261746f7273948c0f75"
+    "6e6c6573735f72657065617465649493945d9443016d946143089080dc77007f6022944320800595150000000000"
+    "00007d948c0573636f72659447c01e000000000000732e94879452942e"
+)
+OLD_ERROR = bytes.fromhex(
+    "800495c40000000000000043b6800595ab000000000000008c2373686172646c696e652e5f776f726b2e62795f76"
+    "616c75652e657863657074696f6e73948c046d616b659493948c0a73756270726f63657373948c1243616c6c6564"
+    "50726f636573734572726f729493944b038c0476696e619486948694529468008c0466696c6c94939468097d9428"
+    "8c0a72657475726e636f6465944b038c03636d649468068c066f7574707574944e8c06737464657272944e8c0461"
+    "726773946807758652302e948c0574726163659486942e"
+)
 
 
 class Model:
@@ -243,6 +256,29 @@ def test_copies_with_finalizers_do_not_fill_a_child(space):
     with space.executor(processes=1) as executor:
         peaks = list(executor.map(predict, range(40)))
     assert (max(peaks) - peaks[0]) * (1 if sys.platform == "darwin" else 1024) < 400 << 20
+
+
+def test_outcomes_that_release_0_5_stored_can_be_read(space):
+    assert outcomes.read_result(OLD_RESULT, space._client) == {"score": -7.5}
+    error = outcomes.read_error(OLD_ERROR, space._client)
+    assert (type(error), error.returncode, error.cmd) == (subprocess.CalledProcessError, 3, "vina")
+
+
+def test_every_way_sees_a_function_and_a_variable_that_were_edited_since_its_last_use(run):
+    run("""
+        def every_way():
+            space.out("job")
+            space.work(lambda job: job.out("work", called()), "job", tries=1, until_done=True)
+            space.eval("eval", called)
+            written = [space.take(way, str, timeout=60)[1] for way in ("work", "eval")]
+            return {*written, executor.submit(called).result(), *executor.map(called, [1, 2])}
+        def called(*_): return f"{edition()} {EDITED}"
+        with space.executor(processes=1) as executor:
+            edition, EDITED = lambda: "first", False
+            assert every_way() == {"first False"}
+            edition.__code__, EDITED = (lambda: "second").__code__, True
+            assert every_way() == {"second True"}
+    """)
 
 
 def test_a_worker_with_another_python_fails_the_try(call, monkeypatch):
