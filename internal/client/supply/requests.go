@@ -168,7 +168,7 @@ func (p *Planner[J]) sendTime(c *Conditions, amounts depth.Amounts) time.Duratio
 		return p.gatheredAt + max(stopLinger, p.gauge.Linger())
 	case p.hasReturns || c.IsFull:
 		return 0
-	case p.ask.Jobs > 0 || c.IsSending && (p.Slots > 1 || len(p.stock)+c.Queued > 0):
+	case p.ask.Jobs > 0 || c.IsSending && (p.Slots > 1 || c.Queued > 0):
 		return p.gatheredAt + max(p.gauge.Linger(), 2*p.gauge.Latency(), leastAskLinger)
 	case len(p.stock) == 0 && p.idle > 0, !amounts.InBursts && (p.gathered >= amounts.Batch || len(p.stock) == 0):
 		return 0
