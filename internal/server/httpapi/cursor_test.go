@@ -84,7 +84,7 @@ func TestAMoveAndACancelStayInTheSpaceOfTheirCursor(t *testing.T) {
 	for op, members := range map[string]string{"move": `,"priority":2`, "cancel": ""} {
 		step := func(cursor string) string { return `{` + anyJob + members + `,"cursor":"` + cursor + `"}` }
 		cursor := decode[struct{ Cursor string }](t, a.ok(op, step(""))).Cursor
-		status, reply := a.do("POST", inDefault+"empty", "")
+		status, reply := a.do("POST", inDefault+"empty"+a.spaceID("default"), "")
 		require.Equal(t, http.StatusOK, status, reply)
 		a.ok("out", `{"tuple":["job",1]}`)
 		for range 2 * limits.HTTPSessionsPerToken {
