@@ -93,8 +93,9 @@ func (l *load) checkOverlap(h *history, p *plan, readRows func() (map[string][]u
 		if old.Run == l.run || h.starts[old.ID] > 0 || l.owned[old.ID] || !bytes.Equal(old.Pattern, p.Pattern) {
 			continue
 		}
-		// Slices of one table overlap at an end, often by too few rows for a sample.
-		if old.Values != nil && (h.found[old.Values.First] || h.found[old.Values.Last]) {
+		// Slices of one table overlap at an end, often by too few rows for a sample. A plan with a base
+		// has only the file's new rows, so an end that was found may be among the others.
+		if p.Base == "" && old.Values != nil && (h.found[old.Values.First] || h.found[old.Values.Last]) {
 			return errLoadedTwice("an earlier version of it", old.Rows)
 		}
 		rows, err := readRows()
