@@ -4,6 +4,12 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 
 | Bug | Kind | State |
 |--:|---|---|
+| 2320 | Loss | [Open](2320-child-repeats-an-unseen-write.md) |
+| 2363 | Loss | [Open](2363-delayed-cancel.md) |
+| 2362 | Wrong answer | [Open](2362-large-loads-share-a-few-rows.md) |
+| 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md) |
+| 2343 | Hang | [Open](2343-nested-errors-take-ever-longer.md) |
+| 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |
 | 93 | Loss, Wrong answer | [Open](93-clones.md); it has no fix |
 | 242 | Loss | [Open](242-no-room-for-a-kept-snapshot.md); it has no fix |
 | 456 | Loss | [Open](456-first-row-of-column-words.md); it has no fix |
