@@ -33,3 +33,7 @@ A test may be replaced only by one as strict. A reviewer who wrote none of these
 | Workers' output and `status` are kept after a failure | No check has changed. |
 | `TestAnUpgradedNodeServesNobodyWhileAnnouncementsMayStand` is new | It cannot fail by chance. A restart that is slow anyway would let it pass without the wait. |
 | `TestLoneSlotsOfBothReleases…` is new, and failed once | The cause is [a panic in the worker of 0.5](bugs/2280-stop-before-a-start-panics.md). That worker now gets SIGUSR1, and the present one still SIGTERM. Both must exit with 0, and every result is checked as before. |
+
+## Runs
+
+Each ran once on three shared cores, and passed: all of `sim` before the mends (24 minutes), its two mended scripts, `TestSimulation -first 5001 -seeds 80` with the new events required, all of `upgrade` with Python workers (9 minutes), `racecheck`, `vectors`, and the test that every bug can still be planted.
