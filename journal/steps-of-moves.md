@@ -55,7 +55,7 @@ None of these was built.
 
 ## The short form
 
-These are all its runs. Other lanes' work kept the machine's other cores busy. A loaded run had four cores, shared with four busy loops.
+These are all its runs. Other work kept the machine's other cores busy. A loaded run had four cores, shared with four busy loops.
 
 | Build | Cores | Runs that failed | Longest stall of each run, s |
 |---|---|--:|---|
