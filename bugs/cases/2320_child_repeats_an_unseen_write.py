@@ -1,12 +1,13 @@
 """A child does not repeat a write from the top of a script, or the script is refused. CONTROL=1
 has the write under the guard."""
 
+import os
 import sqlite3
 import subprocess
 import sys
 from pathlib import Path
 
-from lib import *
+from harness.cluster import Cluster, verdict
 
 ABOVE, UNDER = ("", "note_run()") if os.environ.get("CONTROL") else ("note_run()", "")
 SCRIPT = f"""
