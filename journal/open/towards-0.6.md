@@ -19,6 +19,34 @@ This began at 2ac66ff3, which is release 0.5. [The state of every bug](README.md
 
 1804, 1812, 1824, 1833, 2150 and 2210 were fixed one by one. 1830, 1831 and 1840, which are stalls, are open and have no case in this repository yet.
 
+## What the testers found
+
+Testers who wrote none of the code then tried each rule on real processes.
+
+| Bug | Kind | State |
+|--:|---|---|
+| 2320 | Loss | **Open, and new since 0.5.** A child runs a script up to its guard, and so repeats a write there that it cannot recognise. The fix of 2321 is a list of patterns, which is a guess, so the design should change. |
+| 2363 | Loss | **Open.** A delayed HTTP `cancel` removes later jobs. A design is left to try. |
+| 2362 | Wrong answer | **Open.** Beyond 250,000 rows, a load's overlap is only sampled. Remembering every row would end it, and would also replace the special case of 2360. |
+| 2342, 2343, 2344 | Hang, Hang, Other | Open. The first two come from rules of this release: links of `after` cannot be removed, and a retry waits for another worker. |
+| 2300, 2321, 2340, 2361 | Loss | Fixed. The test of 2361 was not seen to fail without its fix. |
+| 2322 to 2324, 2360 | Wrong answer | Fixed. The first fix of 2360 refused a grown file, and was narrowed. |
+| 2260, 2280, 2341 | Other, Other, Hang | Fixed |
+
+Of 79 Python programs that were written without sight of the design, 12 were silently wrong before those fixes. Now 42 are refused by name, and 19 of those worked in 0.5.
+
+Two leads come from reading, and have no case. With a parked job upstream and an empty later stage, the libraries say "parked" and HTTP can say `no_jobs`. An HTTP `move` looks up its target at each step, so it goes on into one that was emptied meanwhile.
+
+| Check | Outcome |
+|---|---|
+| [Records of requests under faults](../record-of-the-rules.md) | No loss or wrong answer. The second checker passed three runs. **The default fault check broke its bound of 5 s** after 441 s, and so did the first of two runs of the short form. |
+| The cases of sections A and B | All 22 pass, one of them vacuously. |
+| The cases of earlier bugs | **Only about 150 of some 540 were run,** by those whose changes they bear on. Those that failed are outdated by a rule, and listed below. |
+| Changed tests | [The simulation's](../checks-of-changed-simulations.md), the fault check's, Go's and Python's were each read by someone else. The testers' own mends of Go's, Python's and the simulation's tests were not. |
+| Planted bugs | Those that were planted anew were mostly only checked to apply. |
+
+Some tests are weaker than before. Those of one slot without `ahead` no longer cover working ahead, `test_copies_agree.py` does not pin which ways refuse, and the race of a requeue with a wait no longer runs on real nodes.
+
 ## Not begun
 
 - The split of `gateway`, `leader` and `machine`. Only `shard/stages` and `gateway/outlook` were born in packages of their own. The paths for releases before 0.5 [are deleted](../upgrades-start-from-05.md).
@@ -43,7 +71,7 @@ This began at 2ac66ff3, which is release 0.5. [The state of every bug](README.md
 | Case | Rule | Replacement |
 |---|---|---|
 | Those that take, empty or drop over HTTP without an ID, or set without a version | HTTP takes and settings | The same cases, with [this patch](ids-and-versions-for-older-cases.patch) to their libraries |
-| Those of 16, 21, 98 and 102, in which a take over HTTP is put back | HTTP takes | `TestHTTPRequestsOfANodeThatHasGoneLoseNothing`, `TestARepeatRecoversATupleBehindASilentBalancer`, `TestHangUpsThatRaceWithOutsLoseNoTuple` |
+| Those of 16, 21, 98 and 102, and others that send a raw take without an ID, and now pass vacuously | HTTP takes | `TestHTTPRequestsOfANodeThatHasGoneLoseNothing`, `TestARepeatRecoversATupleBehindASilentBalancer`, `TestHangUpsThatRaceWithOutsLoseNoTuple` |
 | `background_process_parks_a_finished_job` | The worker asks | `TestABackgroundProcessThatKeepsTheOutputOpen` |
 | `late_worker_of_a_finished_target_fails` | A narrow pattern needs `--allow-empty` | `TestWait/part` |
 | `wait_ends_during_unnamed_pipe_load` | A lone slot stores first | The same with `--ahead` |
@@ -58,8 +86,8 @@ All ran on a machine with about two runnable threads for each core.
 |---|---|
 | `TestShortForm` | It broke `live` in two of three runs beside busy loops, both before and after the new moves, and in none of five on eight cores without them. [The runs](../steps-of-moves.md#the-short-form) point to admission and changes of members. |
 | `TestARollingUpgrade`'s one failure at 3954cb38 | No cause was found. 34 upgrades from 0.5 passed. The upgrade that failed, from 0.3 or 0.4, no longer exists. |
-| `TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade` | A worker once exited with 2, and its output was lost. |
+| `TestLoneSlotsOfBothReleasesFindTheirResultsDuringAnUpgrade` | A worker of 0.5 once panicked, which is bug 2280. |
 | The second checker's `ferry` | It hung once, and then broke `live` twice, for 11 s. Its new helper finished jobs through a client that was pinned to a killed node. |
-| `test_reconnecting_loses_and_repeats_nothing` | It once took over 45 s, for no known cause. |
+| `test_reconnecting_loses_and_repeats_nothing` | It once took over 45 s, which was bug 2260. |
 
 Some new tests were never seen to fail without their fixes: those of 1191, 1594, 1804, the time left, frames, and Python's of blame.
