@@ -41,7 +41,7 @@ Two leads come from reading, and have no case. With a parked job upstream and an
 |---|---|
 | [Records of requests under faults](../record-of-the-rules.md) | No loss or wrong answer. The second checker passed three runs. **The default fault check broke its bound of 5 s** after 441 s, and so did the first of two runs of the short form. |
 | The cases of sections A and B | All 22 pass, one of them vacuously. |
-| The cases of earlier bugs | **Only about 150 of some 540 were run,** by those whose changes they bear on. Those that failed are outdated by a rule, and listed below. |
+| The cases of earlier bugs | **At most a third of some 540 were run,** by those whose changes they bear on. Those that failed are outdated by a rule, and listed below. |
 | Changed tests | [The simulation's](../checks-of-changed-simulations.md), the fault check's, Go's and Python's were each read by someone else. The testers' own mends of Go's, Python's and the simulation's tests were not. |
 | Planted bugs | Those that were planted anew were mostly only checked to apply. |
 
