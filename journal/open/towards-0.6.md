@@ -43,6 +43,7 @@ Two leads come from reading, and have no case. With a parked job upstream and an
 | The cases of sections A and B | All 22 pass, one of them vacuously. |
 | The cases of earlier bugs | **At most a third of some 540 were run,** by those whose changes they bear on. Those that failed are outdated by a rule, and listed below. |
 | Changed tests | [The simulation's](../checks-of-changed-simulations.md), the fault check's, Go's and Python's were each read by someone else. The testers' own mends of Go's, Python's and the simulation's tests were not. |
+| [The whole bill](../whole-bill.md), beside 0.5 | A million slots counted every job once in the four audits that finished. **Their end may have become longer:** 49 s and over 64 s, against 38 and 43 s, with no known cause. The simulations gave no figure, and no run of the bundles ended. |
 | Planted bugs | Those that were planted anew were mostly only checked to apply. |
 
 Some tests are weaker than before. Those of one slot without `ahead` no longer cover working ahead, `test_copies_agree.py` does not pin which ways refuse, and the race of a requeue with a wait no longer runs on real nodes.
