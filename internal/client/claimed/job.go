@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/history"
+	"github.com/shardline/shardline/internal/client/progress"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/claimid"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -35,6 +36,8 @@ type Job struct {
 	Losses int
 	// Streak last passed the job over, when the cluster's clock read PassedOver. It is 0 if none has.
 	Streak, PassedOver uint64
+	// Saved is the job's state, or nil.
+	Saved *progress.Saved
 	// Size is the encoded job's.
 	Size int
 	// Requested is when a loop asked for the job, and Arrived is when it got it. The reads were made in between.
@@ -49,6 +52,7 @@ type Job struct {
 // Terms is what a chain of claims has in common.
 type Terms struct {
 	Session *session.Session
+	Saver   *progress.Saver
 	Space   uint64
 	Pattern []byte // nil for a resumed claim
 	Lease   *wire.Lease
@@ -97,10 +101,18 @@ func (n *Notes) Next(i int) (note wire.Note) {
 // Handle returns the ID by which any client can use the job's claim.
 func (c *Job) Handle() claimid.Handle { return claimid.Handle{Space: c.Terms.Space, Claim: c.ID} }
 
-// Call makes a request about the job's claim.
+// Call makes a request about the job's claim. One that hands the job back follows its newest state.
 func (c *Job) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
+	handsBack := request.Op == wire.OpRelease || request.Op == wire.OpFail
+	if handsBack {
+		c.Flush(ctx)
+	}
 	request.Space, request.Claim = c.Terms.Space, &c.ID
-	return c.Terms.Session.Call(ctx, request)
+	reply, err := c.Terms.Session.Call(ctx, request)
+	if err == nil && (handsBack || request.Op == wire.OpFinish) || err != nil && errcode.Is(err, errcode.ClaimLost) {
+		c.EndProgress()
+	}
+	return reply, err
 }
 
 // Finish makes a request that ends the claim with these effects.

@@ -331,7 +331,7 @@ func (b *batch) setUnreadyAside(jobs []*claimed.Job) (ready []*claimed.Job) {
 
 // call turns a panic into an error until it is one job's.
 func (b *batch) call(jobs []*claimed.Job) (answers []Answer, err error) {
-	_, err = b.callHandler(jobs[0], jobs[1:], b.slot, func(ctx context.Context, _ []any) (_ Results, err error) {
+	_, err = b.callHandler(jobs[0], jobs[1:], b.slot, clock(), func(ctx context.Context, _ []any) (_ Results, err error) {
 		hasReturned := false
 		defer func() {
 			switch {

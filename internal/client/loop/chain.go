@@ -44,7 +44,7 @@ func (l *loop) serve(index int) {
 	}
 	defer c.leave() // after a panic
 	for c.awaitJob() {
-		results, err := l.callHandler(c.job, nil, c.slot, l.Handle)
+		results, err := l.callHandler(c.job, nil, c.slot, c.started, l.Handle)
 		switch {
 		case l.Limit == 0:
 		case errors.Is(err, ErrNotStarted):

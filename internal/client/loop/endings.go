@@ -134,6 +134,7 @@ func (l *loop) releaseOnStop(claim *claimed.Job) error {
 	if l.ahead == nil {
 		return l.release(claim, nil)
 	}
+	claim.Flush(l.ending)
 	l.ahead.release(claim)
 	return nil
 }
@@ -193,6 +194,7 @@ func (l *loop) ended(claim *claimed.Job, outcome Outcome, cause, callErr error) 
 // standing, the client releases it when it can, since its connection may outlive the loop.
 func (l *loop) letGo(claim *claimed.Job, callErr error) {
 	l.hold(-1)
+	claim.EndProgress()
 	if callErr != nil && errcode.Is(callErr, errcode.NoSpace) {
 		l.lostToEmptying.Store(true)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/client/history"
+	"github.com/shardline/shardline/internal/client/progress"
 )
 
 // Handler does one job. An error fails the job, and comes without results.
@@ -106,6 +107,9 @@ type handling struct {
 	// claims counts those that the run still has, and stop ends it.
 	claims atomic.Int32
 	stop   context.CancelCauseFunc
+	// started is when the run began. progress is nil until the handler asks for it.
+	started  time.Duration
+	progress atomic.Pointer[progress.Run]
 }
 
 type handlingKey struct{}

@@ -24,7 +24,9 @@ func (l *loop) awaitNotice() {
 	case <-l.working.Done():
 		return
 	}
-	if l.stopSoftly(ErrDrained); l.Grace > 0 && pace.Sleep(l.working, l.Grace) {
+	l.stopSoftly(ErrDrained)
+	l.space.Saver.Hurry()
+	if l.giveNotice(); l.Grace > 0 && pace.Sleep(l.working, l.Grace) {
 		l.stopWorking()
 	}
 }

@@ -88,6 +88,10 @@ type loop struct {
 	// unstopped is the caller's context. Unlike working, it outlasts an error of the loop's own.
 	unstopped context.Context
 
+	// noticed ends with the notice, or when working does.
+	noticed    context.Context
+	giveNotice context.CancelFunc
+
 	// unclaimed ends with the loop's first claim, or when claiming does.
 	unclaimed context.Context
 	noteClaim context.CancelFunc
@@ -176,6 +180,7 @@ func (l *loop) run(ctx context.Context) error {
 	l.working, l.stopWorking = context.WithCancel(ctx)
 	l.claiming, l.stopClaiming = context.WithCancelCause(l.working)
 	l.starting, l.stopStarting = context.WithCancel(l.working)
+	l.noticed, l.giveNotice = context.WithCancel(l.working)
 	l.unstopped = ctx
 	l.unclaimed, l.noteClaim = context.WithCancel(l.claiming)
 	l.ending, stopEnding = context.WithCancel(context.WithoutCancel(ctx))
@@ -338,7 +343,7 @@ func (l *loop) claimUpTo(ctx context.Context, jobs int) []claimed.Job {
 func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 	l.blocked.Add(1)
 	defer l.blocked.Add(-1)
-	terms := &claimed.Terms{Session: l.space.Session, SpaceName: l.space.Name, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
+	terms := &claimed.Terms{Session: l.space.Session, Saver: l.space.Saver, SpaceName: l.space.Name, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
 	request, sentAt := terms.Request(wire.OpClaim), clock()
 	request.Max = uint32(jobs)
 	if err := l.linkStages(ctx, &request); err != nil {
@@ -490,8 +495,8 @@ func (l *loop) finishInSlot(slot *Slot, e *ending) (*claimed.Job, health.Verdict
 }
 
 // callHandler runs a job, or a batch of it and others.
-func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot, handle Handler) (results Results, err error) {
-	h := slot.beginRun(claim, others)
+func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot, started time.Duration, handle Handler) (results Results, err error) {
+	h := slot.beginRun(claim, others, started)
 	if h.claims.Load() == 0 && !slot.wasQueued && h.end() {
 		return nil, ErrNotStarted
 	}
@@ -499,7 +504,11 @@ func (l *loop) callHandler(claim *claimed.Job, others []*claimed.Job, slot *Slot
 	l.meter.begin(slot.Index)
 	l.enterCallback()
 	defer func() {
-		if h.end() && err != nil && !errors.Is(err, ErrNotStarted) {
+		switch wasStopped := h.end(); {
+		case wasStopped && err == nil && slot.defers && results != nil && claim.HasParted(): // A program may trap its signal, and exit with 0.
+			results.Release()
+			results, err = nil, errLost
+		case wasStopped && err != nil && !errors.Is(err, ErrNotStarted):
 			err = errLost
 		}
 		l.meter.end(slot.Index)
@@ -521,7 +530,7 @@ func (l *loop) handlerFailed(claim *claimed.Job, slot int, run jobRun, cause err
 	_, aborted := errors.AsType[abortError](cause)
 	_, interrupted := errors.AsType[Interruption](cause)
 	switch {
-	case wasStoppedForLoss(cause), l.isChargeable(cause) && l.wasTakenAway(claim, run):
+	case wasStoppedForLoss(cause), l.isChargeable(cause) && (claim.HasParted() || l.wasTakenAway(claim, run)):
 		return verdict, l.release(claim, nil) // Its refusal says why.
 	case l.isChargeable(cause):
 		return l.chargeInSlot(claim, slot, run, cause)

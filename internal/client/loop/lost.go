@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/shardline/shardline/internal/client/claimed"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -27,11 +28,11 @@ func wasStoppedForLoss(err error) bool {
 
 // beginRun returns the context for a handler that is to run these jobs. A slot's runs share one until that ends,
 // so that a job costs no lock of the loop's.
-func (s *Slot) beginRun(first *claimed.Job, others []*claimed.Job) *handling {
+func (s *Slot) beginRun(first *claimed.Job, others []*claimed.Job, started time.Duration) *handling {
 	if s.running == nil {
 		s.running, s.stopRun = context.WithCancelCause(s.loop.working)
 	}
-	h := &handling{Context: s.running, stop: s.stopRun, loop: s.loop, claim: first, slot: s}
+	h := &handling{Context: s.running, stop: s.stopRun, loop: s.loop, claim: first, slot: s, started: started}
 	h.claims.Store(int32(1 + len(others)))
 	if !first.Terms.Lease.Detached { // No connection holds such a claim.
 		first.Terms.Session.WatchClaim(first.ID, h)
@@ -51,7 +52,7 @@ func (h *handling) ClaimEnded() {
 
 // end follows the handler's return, and reports whether the run had lost its claims by then. Later ends stop nothing.
 func (h *handling) end() (wasLost bool) {
-	if wasLost = h.claims.Swap(math.MaxInt32) == 0; wasLost {
+	if wasLost = h.claims.Swap(math.MaxInt32) <= 0; wasLost {
 		h.slot.running = nil
 	}
 	return wasLost

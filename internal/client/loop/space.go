@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/shardline/shardline/internal/client/progress"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -14,6 +15,7 @@ import (
 type Space struct {
 	Session *session.Session
 	Name    string
+	Saver   *progress.Saver
 	// pipelines belong to the loops that work ahead on this connection.
 	pipelines *pipelineSet
 	listing   *listing
@@ -21,11 +23,13 @@ type Space struct {
 
 // NewSpace returns the first space of a connection.
 func NewSpace(s *session.Session, name string) *Space {
-	return &Space{s, name, new(pipelineSet), new(listing)}
+	return &Space{s, name, progress.NewSaver(progress.Over(s)), new(pipelineSet), new(listing)}
 }
 
 // Other returns another space on the same connection.
-func (s *Space) Other(name string) *Space { return &Space{s.Session, name, s.pipelines, s.listing} }
+func (s *Space) Other(name string) *Space {
+	return &Space{s.Session, name, s.Saver, s.pipelines, s.listing}
+}
 
 // Call runs a request on the space, and leaves the space's ID in it. A later page or batch brings the first
 // one's ID, so that it fails if the space was emptied meanwhile.

@@ -13,7 +13,7 @@ import (
 // A loop that has been stopped still ends its claims. It succeeds only if it knows that it holds none.
 
 const (
-	// lastCallWait is how long a stopped loop tries to end its claims, once no handler or observer is running.
+	// lastCallWait is how long a stopped loop tries to end its claims, once no handler or observer is running and no state is getting through.
 	lastCallWait = 12 * time.Second
 	// strayPoll is how often an ending loop looks whether the requests that it has given up are settled.
 	strayPoll = 5 * time.Millisecond
@@ -43,7 +43,7 @@ func (l *loop) awaitLastCall() {
 	for wait := lastCallWait; wait > 0 && pace.Sleep(l.ending, wait); {
 		wait = lastCallWait
 		if l.callbacks.running.Load() == 0 {
-			wait -= clock() - time.Duration(l.callbacks.lastReturn.Load())
+			wait -= min(clock()-time.Duration(l.callbacks.lastReturn.Load()), l.space.Saver.Stillness())
 		}
 	}
 }

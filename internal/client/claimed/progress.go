@@ -1,0 +1,31 @@
+package claimed
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/client/progress"
+)
+
+func (c *Job) run() progress.Claim { return progress.Claim{Space: c.Terms.Space, ID: c.ID} }
+
+// Progress returns the job's run. Only the first call's start counts, and it needs no state.
+func (c *Job) Progress(start progress.Start) *progress.Run {
+	start.Saved = c.Saved
+	return c.Terms.Saver.Run(c.run(), start)
+}
+
+// Flush sends the job's newest state, and waits for that. It precedes every ending but a finish.
+func (c *Job) Flush(ctx context.Context) {
+	if run := c.Terms.Saver.Find(c.run()); run != nil {
+		_ = run.Flush(ctx) // A refusal has been logged, and the ending meets any other error itself.
+	}
+}
+
+// HasParted reports whether the job has saved since its notice.
+func (c *Job) HasParted() bool {
+	run := c.Terms.Saver.Find(c.run())
+	return run != nil && run.HasParted()
+}
+
+// EndProgress follows the end of the claim.
+func (c *Job) EndProgress() { c.Terms.Saver.End(c.run()) }

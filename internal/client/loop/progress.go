@@ -1,0 +1,56 @@
+package loop
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/progress"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// Package progress sends the states that jobs save. The loop tells it when a run began, and when the worker has notice.
+
+// ErrSavedAtNotice is the cause with which a handler's context ends once a state that it saved during the grace
+// is stored. The rest of the grace would be lost work, so the job goes back at no cost.
+var ErrSavedAtNotice = errors.New("the worker has notice, and the job has saved its progress")
+
+// ErrBatchSaves refuses a save in a batch.
+var ErrBatchSaves = errcode.New(errcode.Invalid, "a job in a batch cannot save its progress; run such jobs one at a time")
+
+// ProgressOf returns the saves of the job that a [Handler] was given ctx for. Any goroutine may use them until the handler returns.
+// The loop then sends the newest state before it hands the job back or fails it.
+func ProgressOf(ctx context.Context) (*progress.Run, error) {
+	h := handlingOf(ctx)
+	switch {
+	case h == nil:
+		return nil, errcode.New(errcode.Invalid, "only a job's handler can save its progress")
+	case h.loop.Batches.Size > 0:
+		return nil, ErrBatchSaves
+	}
+	if run := h.progress.Load(); run != nil {
+		return run, nil
+	}
+	start := progress.Start{At: time.Now().Add(h.started - clock()), Notice: h.loop.noticed.Done()}
+	if h.loop.Grace > 0 {
+		start.Part = h.part
+	}
+	run := h.claim.Progress(start)
+	h.progress.Store(run)
+	return run, nil
+}
+
+// NoticeOf returns a channel that is closed once the worker of a handler's context has notice, or is stopped. It is nil for other contexts.
+func NoticeOf(ctx context.Context) <-chan struct{} {
+	if h := handlingOf(ctx); h != nil {
+		return h.loop.noticed.Done()
+	}
+	return nil
+}
+
+// part stops the run as the loss of its claim would, unless its handler has returned.
+func (h *handling) part() {
+	if h.claims.CompareAndSwap(1, 0) {
+		h.stop(ErrSavedAtNotice)
+	}
+}

@@ -1,0 +1,233 @@
+package progress
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+var errEnded = errcode.New(errcode.ClaimLost, "the job's claim has ended, so its state was not saved")
+
+// Run is the progress of one job under one claim. It is safe for concurrent use.
+type Run struct {
+	saver *Saver
+	claim Claim
+	start Start
+	// life ends with the claim.
+	life context.Context
+	end  context.CancelFunc
+
+	// The saver's lock guards the rest. waiting is the newest state that has not left, and sending the one that is on its way.
+	waiting, sending *draft
+	// These are the serials of the last save that was made, of the last that the cluster has stored, and of the last that it has refused.
+	made, stored, refused uint64
+	refusal               error
+	// hurried is the serial of the last save that does not wait for the pace, and parting that of the first after the notice.
+	hurried, parting uint64
+	// isShadowed is set while a second copy of the job keeps this run from saving.
+	isShadowed bool
+	// unread is why the state from which the run starts could not be fetched.
+	unread error
+	// retryAt is when a save that did not get through is sent again.
+	retryAt time.Duration
+	pacer   pacer
+	alarm   pace.Alarm
+	// changed is made for whoever waits, and closed at the next answer.
+	changed chan struct{}
+}
+
+// draft is a save that the cluster has not answered yet.
+type draft struct {
+	State
+	serial  uint64
+	runTime time.Duration
+	// value is set once a large state has been put.
+	value *wire.Value
+}
+
+// Start is what a run begins with.
+type Start struct {
+	// Saved is nil if the job has no state.
+	Saved *Saved
+	// At is when the run began.
+	At time.Time
+	// Notice, unless it is nil, is closed when the machine is about to go. The first save after that leaves at once.
+	Notice <-chan struct{}
+	// Part, unless it is nil, is called once such a save is stored, and before anybody hears of that. It must not block or use the run.
+	Part func()
+}
+
+// Saved is a state that the cluster keeps.
+type Saved struct {
+	// Value takes the place of Bytes unless it is nil.
+	Bytes []byte
+	Value *wire.Value
+	// RunTime is how long the job's runs took to reach the state.
+	RunTime time.Duration
+}
+
+// Save returns at once. The state leaves when it is due, unless a newer one has replaced it by then. If the cluster
+// refuses it, that is logged. An error means that the state was not even taken, and the last one stands.
+func (r *Run) Save(state State) error {
+	_, err := r.save(state, false)
+	return err
+}
+
+// SaveAndWait returns nil once the cluster has stored this state or a newer one. If ctx ends first, the save goes on.
+func (r *Run) SaveAndWait(ctx context.Context, state State) error {
+	serial, err := r.save(state, true)
+	if err != nil {
+		return err
+	}
+	return r.await(ctx, serial, false)
+}
+
+// Flush waits until the newest state is stored or refused, or has turned out to be shadowed by a second copy.
+func (r *Run) Flush(ctx context.Context) error {
+	r.saver.mu.Lock()
+	serial := r.made
+	r.retryAt = 0
+	r.hurry()
+	r.saver.mu.Unlock()
+	return r.await(ctx, serial, true)
+}
+
+func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
+	if state, err = state.forSending(); err != nil {
+		return 0, err
+	}
+	s := r.saver
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.life.Err() != nil {
+		err = errEnded
+	} else if r.unread != nil {
+		err = errcode.New(errcode.Invalid, "this run could not fetch the job's saved state, so it may not replace it: %v", r.unread)
+	}
+	if err != nil {
+		state.discard()
+		return 0, err
+	}
+	s.drop(r, r.waiting)
+	r.made = s.nextSerial()
+	r.waiting = &draft{State: state, serial: r.made, runTime: time.Since(r.start.At)}
+	if r.start.Saved != nil {
+		r.waiting.runTime += r.start.Saved.RunTime
+	}
+	select {
+	case <-r.start.Notice:
+		if r.parting == 0 {
+			r.parting, isHurried = r.made, true
+		}
+	default:
+	}
+	if isHurried {
+		r.hurried = r.made
+	}
+	s.schedule(r)
+	return r.made, nil
+}
+
+func (r *Run) hurry() {
+	r.hurried = r.made
+	r.saver.schedule(r)
+}
+
+func (r *Run) isHurried() bool { return r.hurried > max(r.stored, r.refused) }
+
+// due returns when the waiting state may leave.
+func (r *Run) due() time.Duration {
+	if r.isHurried() {
+		return r.retryAt
+	}
+	return max(r.retryAt, r.pacer.due(r.waiting.size))
+}
+
+func (r *Run) await(ctx context.Context, serial uint64, isFlush bool) error {
+	r.saver.mu.Lock()
+	defer r.saver.mu.Unlock()
+	for hasHeard := false; ; hasHeard = true {
+		switch {
+		case r.stored >= serial:
+			return nil
+		case r.refused >= serial:
+			return r.refusal
+		case r.life.Err() != nil:
+			return errEnded
+		case isFlush && hasHeard && r.isShadowed:
+			return ErrShadowed
+		case ctx.Err() != nil:
+			return unconfirmed(ctx.Err())
+		case r.changed == nil:
+			r.changed = make(chan struct{})
+		}
+		changed := r.changed
+		r.saver.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		r.saver.mu.Lock()
+	}
+}
+
+func (r *Run) wake() {
+	if r.changed != nil {
+		close(r.changed)
+		r.changed = nil
+	}
+}
+
+// HasParted reports whether the run has saved since its notice.
+func (r *Run) HasParted() bool {
+	r.saver.mu.Lock()
+	defer r.saver.mu.Unlock()
+	return r.parting > 0
+}
+
+// HasSaved reports whether the run starts from a saved state, which may be empty.
+func (r *Run) HasSaved() bool { return r.start.Saved != nil }
+
+// Saved returns the state from which the run starts, or nil if there is none. An empty state is not nil.
+func (r *Run) Saved(ctx context.Context) ([]byte, error) {
+	if !r.HasSaved() {
+		return nil, nil
+	}
+	state := bytes.NewBuffer([]byte{})
+	if value := r.start.Saved.Value; value != nil {
+		state.Grow(int(value.Size))
+	}
+	if err := r.WriteSaved(ctx, state); err != nil {
+		return nil, err
+	}
+	return state.Bytes(), nil
+}
+
+// WriteSaved copies that state to w, which holds nothing of use after an error. The run cannot save then, until
+// another call has succeeded. A large state is gone once the run has replaced it.
+func (r *Run) WriteSaved(ctx context.Context, w io.Writer) (err error) {
+	switch saved := r.start.Saved; {
+	case saved == nil:
+	case saved.Value == nil:
+		_, err = w.Write(saved.Bytes)
+	default:
+		err = r.saver.cluster.Fetch(ctx, r.claim, *saved.Value, w)
+	}
+	r.saver.mu.Lock()
+	defer r.saver.mu.Unlock()
+	if r.made == 0 {
+		r.unread = err
+	} else if errcode.Is(err, errcode.NoValue) {
+		err = errcode.New(errcode.Invalid, "this run has replaced the state from which it began; fetch that before the first save")
+	}
+	return err
+}
+
+// unconfirmed is the error of a wait for a save that may yet be stored.
+func unconfirmed(cause error) error { return errcode.OfLaterStep(session.TimedOut(cause)) }

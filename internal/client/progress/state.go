@@ -1,0 +1,90 @@
+package progress
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// spoolBytes is how much of a reader's state is kept in memory.
+const spoolBytes = limits.PieceBytes
+
+// State is what a job saves. It never changes, and belongs to the [Run] that it is given to, even if that refuses it.
+type State struct {
+	data []byte
+	// file takes the place of data unless it is nil.
+	file *os.File
+	size int64
+}
+
+// Bytes returns a state whose memory nobody may change any more.
+func Bytes(data []byte) State { return State{data: data, size: int64(len(data))} }
+
+// File returns all of a file that nobody will write to any more. It may be renamed or removed. The state closes it, also after an error.
+func File(file *os.File) (State, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return State{}, errors.Join(err, file.Close())
+	}
+	return State{file: file, size: info.Size()}, nil
+}
+
+// Copy returns all that source has. A large state waits in a temporary file that has no name.
+func Copy(source io.Reader) (State, error) {
+	head, err := io.ReadAll(io.LimitReader(source, spoolBytes))
+	if err != nil || len(head) < spoolBytes {
+		return Bytes(head), err
+	}
+	file, err := os.CreateTemp("", "shardline-save-")
+	if err != nil {
+		return State{}, err
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		_, err = io.Copy(file, io.LimitReader(io.MultiReader(bytes.NewReader(head), source), MostBytes+1))
+	}
+	if err != nil {
+		return State{}, errors.Join(err, file.Close())
+	}
+	return File(file)
+}
+
+func (s State) check() error {
+	if s.size > MostBytes {
+		return errcode.New(errcode.TooLarge, "a saved state may have at most %d bytes; the job's last save stays", int64(MostBytes))
+	}
+	return nil
+}
+
+func (s State) isSmall() bool { return s.size <= smallBytes }
+
+func (s State) reader() *io.SectionReader {
+	if s.file != nil {
+		return io.NewSectionReader(s.file, 0, s.size)
+	}
+	return io.NewSectionReader(bytes.NewReader(s.data), 0, s.size)
+}
+
+// forSending returns the state in memory if it is small, or why it cannot be saved.
+func (s State) forSending() (State, error) {
+	err := s.check()
+	if err == nil && (s.file == nil || !s.isSmall()) {
+		return s, nil
+	}
+	defer s.discard()
+	if err != nil {
+		return State{}, err
+	}
+	data := make([]byte, s.size)
+	_, err = io.ReadFull(s.reader(), data)
+	return Bytes(data), err
+}
+
+func (s State) discard() {
+	if s.file != nil {
+		_ = s.file.Close() // It is only read.
+	}
+}
