@@ -38,12 +38,18 @@ type Config struct {
 	UntilDone bool
 	// IdleLimit ends the loop after this long without a job, unless it is 0.
 	IdleLimit time.Duration
+	// UnreachableLimit ends the loop with [ErrUnreachable] once no node has served it for this long, unless it is 0.
+	UnreachableLimit time.Duration
+	// unreachable is closed then.
+	unreachable <-chan struct{}
 	// Limit ends the loop with [ErrLimit] once this many jobs have run, unless it is 0.
 	Limit int64
 	// Notice, when it is closed, ends the loop with [ErrDrained] once the running jobs have ended.
 	Notice <-chan struct{}
 	// Grace is how long they then have before they are stopped, unless it is 0.
 	Grace time.Duration
+	// GraceOver, when it is closed, ends the grace. It is for a notice that brings its own deadline.
+	GraceOver <-chan struct{}
 	// SignalGrace is how long an ending waits after [Slot.Defer].
 	SignalGrace time.Duration
 }

@@ -2,8 +2,7 @@ package loop
 
 import (
 	"errors"
-
-	"github.com/shardline/shardline/internal/sys/pace"
+	"time"
 )
 
 // The reasons for which a loop starts no more jobs, and ends once the running ones have.
@@ -26,8 +25,13 @@ func (l *loop) awaitNotice() {
 	}
 	l.stopSoftly(ErrDrained)
 	l.space.Saver.Hurry()
-	if l.giveNotice(); l.Grace > 0 && pace.Sleep(l.working, l.Grace) {
+	if l.giveNotice(); l.Grace > 0 {
+		defer time.AfterFunc(l.Grace, l.stopWorking).Stop()
+	}
+	select {
+	case <-l.GraceOver:
 		l.stopWorking()
+	case <-l.working.Done():
 	}
 }
 

@@ -133,6 +133,13 @@ type loop struct {
 
 // Run works until ctx ends, or until the loop ends by itself.
 func Run(ctx context.Context, space *Space, config Config) error {
+	if config.UnreachableLimit > 0 {
+		return runWhileReachable(ctx, space, config)
+	}
+	return run(ctx, space, config)
+}
+
+func run(ctx context.Context, space *Space, config Config) error {
 	if _, err := history.Pattern(config.Pattern); config.Record && err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (s *Slot) Queue() []*claimed.Job {
 
 // mayStartUnchecked reports whether a job needs no request before it starts at this time.
 func (s *Slot) mayStartUnchecked(job *claimed.Job, at time.Duration) bool {
-	return job.Losses < losses.Suspect && job.Failures == 0 && at-job.Arrived < s.loop.startLimit && s.missingReads(job, at) == 0
+	return job.Losses < losses.Suspect && job.Failures == 0 && job.Saved == nil && at-job.Arrived < s.loop.startLimit && s.missingReads(job, at) == 0
 }
 
 // lengthOf returns how long the job took whose handler has just returned. The answers to queued jobs come in

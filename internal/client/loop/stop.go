@@ -40,7 +40,14 @@ func (l *loop) leaveCallback() {
 
 // awaitLastCall follows the loop's stop, and returns when it should no longer try to end its claims.
 func (l *loop) awaitLastCall() {
-	for wait := lastCallWait; wait > 0 && pace.Sleep(l.ending, wait); {
+	for wait := lastCallWait; wait > 0; {
+		select {
+		case <-time.After(wait):
+		case <-l.ending.Done():
+			return
+		case <-l.unreachable:
+			return
+		}
 		wait = lastCallWait
 		if l.callbacks.running.Load() == 0 {
 			wait -= min(clock()-time.Duration(l.callbacks.lastReturn.Load()), l.space.Saver.Stillness())
