@@ -109,6 +109,9 @@ func (s *Session) begin(ctx context.Context, request *wire.Request, mayWait bool
 	if err := checkSize(request); err != nil {
 		return nil, err
 	}
+	if err := s.checkSaving(request); err != nil {
+		return nil, err
+	}
 	if err := s.awaitGate(ctx, request); err != nil {
 		return nil, err
 	}
@@ -344,7 +347,7 @@ func changesSetting(r *wire.Request) bool {
 func cancellable(op wire.Op) bool {
 	switch op {
 	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpUpdate, wire.OpRequeue, wire.OpMove,
-		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpWait, wire.OpLinkStage, wire.OpWatch, wire.OpBag, wire.OpGetPiece, wire.OpValues:
+		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpGetState, wire.OpWait, wire.OpLinkStage, wire.OpWatch, wire.OpBag, wire.OpGetPiece, wire.OpValues:
 		return true
 	default:
 		return false

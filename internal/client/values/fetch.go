@@ -29,13 +29,24 @@ func (c Client) read(ctx context.Context, request wire.Request) (wire.Reply, err
 
 // Fetch copies a value from the cluster to w. It writes the last piece only if the hash is right.
 func (c Client) Fetch(ctx context.Context, ref valueref.Ref, w io.Writer) error {
+	return c.fetch(ctx, ref, func(ctx context.Context, piece uint32) (wire.Reply, error) {
+		request := ref.Request(wire.OpGetPiece)
+		request.Value.Piece = piece
+		return c.read(ctx, request)
+	}, w)
+}
+
+// pieceGetter asks for one piece of a value.
+type pieceGetter func(ctx context.Context, piece uint32) (wire.Reply, error)
+
+func (c Client) fetch(ctx context.Context, ref valueref.Ref, get pieceGetter, w io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var fetchErr error
 	hashed := make(chan []byte, 2)
 	go func() {
 		defer close(hashed)
-		fetchErr = c.fetchPieces(ctx, ref, hashed)
+		fetchErr = c.fetchPieces(ctx, ref, get, hashed)
 	}()
 	for piece := range hashed {
 		if _, err := w.Write(piece); err != nil {
@@ -45,14 +56,13 @@ func (c Client) Fetch(ctx context.Context, ref valueref.Ref, w io.Writer) error 
 	return fetchErr
 }
 
-func (c Client) fetchPieces(ctx context.Context, ref valueref.Ref, hashed chan<- []byte) error {
+func (c Client) fetchPieces(ctx context.Context, ref valueref.Ref, get pieceGetter, hashed chan<- []byte) error {
 	var inFlight []session.Awaited
 	hash, count := sha256.New(), wire.Pieces(ref.Size)
 	for next, asked := uint64(0), uint64(0); next < count; next++ {
 		for ; asked < min(count, next+uint64(c.window())); asked++ {
-			request := ref.Request(wire.OpGetPiece)
-			request.Value.Piece = uint32(asked)
-			inFlight = append(inFlight, session.InBackground(func() (wire.Reply, error) { return c.read(ctx, request) }))
+			piece := uint32(asked)
+			inFlight = append(inFlight, session.InBackground(func() (wire.Reply, error) { return get(ctx, piece) }))
 		}
 		reply, err := inFlight[0]()
 		if inFlight = inFlight[1:]; err != nil {

@@ -29,15 +29,21 @@ var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // Put stores all that source has. With a claim, the value appears when that is finished.
 // If an outage is so long that the cluster gives the put up, it starts again, provided that source can seek.
 func (c Client) Put(ctx context.Context, space uint64, claim *wire.ClaimID, source io.Reader) (valueref.Ref, error) {
+	value, err := c.put(ctx, put{space: space, claim: claim, source: source})
+	return valueref.Of(space, value), err
+}
+
+func (c Client) put(ctx context.Context, asked put) (wire.Value, error) {
 	for {
-		p := put{Client: c, space: space, claim: claim, source: source, hash: sha256.New()}
+		p := asked
+		p.Client, p.hash = c, sha256.New()
 		err := p.run(ctx)
-		if seeker, canSeek := source.(io.Seeker); canSeek && errcode.Is(err, errcode.NoValue) {
+		if seeker, canSeek := p.source.(io.Seeker); canSeek && errcode.Is(err, errcode.NoValue) {
 			if _, seekErr := seeker.Seek(-int64(p.value.Size), io.SeekCurrent); seekErr == nil {
 				continue
 			}
 		}
-		return valueref.Of(space, p.value), err
+		return p.value, err
 	}
 }
 
@@ -46,6 +52,8 @@ type put struct {
 	space  uint64
 	claim  *wire.ClaimID
 	source io.Reader
+	// isState is set if the value is for a save.
+	isState bool
 	// hash and the value's Size cover all that has been read.
 	hash  hash.Hash
 	value wire.Value
@@ -79,7 +87,7 @@ func (p *put) run(ctx context.Context) error {
 }
 
 func (p *put) send(ctx context.Context, op wire.Op, value *wire.Value, piece []byte) (wire.Reply, error) {
-	return p.call(ctx, wire.Request{Op: op, Space: p.space, ForClaim: p.claim, Value: value, Body: piece})
+	return p.call(ctx, wire.Request{Op: op, Space: p.space, ForClaim: p.claim, AsState: p.isState, Value: value, Body: piece})
 }
 
 // read returns the next piece, which is short only at the end.

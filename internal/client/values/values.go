@@ -45,7 +45,7 @@ func (c Client) call(ctx context.Context, request wire.Request) (wire.Reply, err
 	}
 	for {
 		reply, err := call(ctx, &request)
-		passes := errcode.Is(err, errcode.Overloaded) || request.ForClaim != nil && errcode.Is(err, errcode.DiskFull)
+		passes := errcode.Is(err, errcode.Overloaded) || request.ForClaim != nil && !request.AsState && errcode.Is(err, errcode.DiskFull)
 		if !passes || !pace.Sleep(ctx, retryPause) {
 			return reply, err
 		}

@@ -108,6 +108,8 @@ func (o *settle) checkTotals() error {
 		claims, tupleBytes, updates = claims+len(g.Claims), tupleBytes+int(g.TupleBytes), updates+int(g.Updates)
 	}
 	switch {
+	case len(o.Saves) > 0:
+		return wire.ErrNeedsUpgrade
 	case o.Shard >= o.placement.Shards:
 		return errcode.New(errcode.Invalid, "the request names no shard of this cluster")
 	case tupleBytes != len(o.Tuples) || updates != len(o.Updates):

@@ -61,6 +61,14 @@ const (
 	PutIdle = 30 * time.Second
 )
 
+// Saved progress. A state has at most ValueBytes.
+const (
+	// InlineStateBytes is the largest state that travels inside its save.
+	InlineStateBytes = 16 << 10
+	// One request has at most Saves saves, whose inline states have SavesBytes.
+	Saves, SavesBytes = 1024, 1 << 20
+)
+
 // Schedules of tuples.
 const (
 	Priority = 9 // the highest

@@ -91,7 +91,7 @@ const (
 	OpRequeue                   // Pattern, Max, Walk, Cursor → Count parked jobs put back, Cursor, Walked; without Walk, 0 is "none"
 	OpAdmin                     // Name, Body → Body. See package admin.
 	OpAcknowledge               // a named take's, claim's or update's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
-	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
+	OpSettle                    // Shard, Saves, Groups, Tuples, Updates → Unsaved, Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
 	OpTop                       // Pattern, Field, Lowest, Max → Tuples (the best first), Count
 	OpMove                      // Pattern, Max, ToSpace, ToPriority, Walk, Cursor → Count waiting matches moved, Cursor, Walked; without Walk, 0 is "none"
 	OpHeld                      // Pattern, Max, Cursor → Tuples (claimed matches), Count, Held, Space, Cursor (empty at the end)
@@ -107,9 +107,10 @@ const (
 	OpWatch                     // Pattern, Max, Cursor → Tuples, Count, Cursor, Body. See watch.go.
 	OpAnnounce                  // Only workers of release 0.5 send it. Its empty reply makes them store a result before the next job
 	OpLinkStage                 // Pattern, After. It records for good that the jobs of those stages may make the pattern's, and needs Version6
+	OpGetState                  // Claim, Value with a Saved.Number for its Serial, and its Piece → Tuples, a PieceTuple. It needs Version6
 
-	// LastOp is the highest.
-	LastOp = iota
+	// LastOp is the highest that nodes serve.
+	LastOp = iota - 1
 )
 
 // Area is a part of a space. Patterns see only the area that they ask for.
@@ -178,6 +179,11 @@ type Request struct {
 	// Shard holds all the claims of an OpSettle, and Groups say how they end.
 	Shard  uint32  `msg:"shard,omitempty"`
 	Groups []Group `msg:"groups,omitempty,limit=1024"`
+	// Saves, in an OpSettle, are stored before any of its Groups end. One that is refused does not stop the others, or a group.
+	Saves []Save `msg:"saves,omitempty,limit=1024"`
+	// AsState marks the requests of a put that is for a Save. Afresh makes an OpRequeue drop its jobs' saves. Both need Version6.
+	AsState bool `msg:"as_state,omitempty"`
+	Afresh  bool `msg:"afresh,omitempty"`
 	// After, in an OpWait, are further patterns that must have no work at the same instant.
 	After Templates `msg:"after,omitempty,omitzero"`
 	// Judging has an OpWait end with a Verdict. Nodes before release 0.6 ignore it.
@@ -290,7 +296,7 @@ type Group struct {
 	DelayMillis uint64 `msg:"delay_ms,omitempty"`
 }
 
-// Refusal says why the Index'th group of an OpSettle changed nothing.
+// Refusal says why the Index'th group or save of an OpSettle changed nothing.
 type Refusal struct {
 	Index   uint32 `msg:"index,omitempty"`
 	Code    string `msg:"code"`
@@ -444,6 +450,8 @@ type Reply struct {
 	// indexes of those whose failure parked a job.
 	Refusals     []Refusal `msg:"refusals,omitempty"`
 	ParkedGroups []uint32  `msg:"parked_groups,omitempty"`
+	// Unsaved are the saves of an OpSettle that were not stored. All its others are confirmed.
+	Unsaved []Refusal `msg:"unsaved,omitempty"`
 	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
 	// Each part is scanned to its own end, and several may be at once.
 	Later [][]byte `msg:"later,omitempty"`
@@ -480,7 +488,7 @@ const ListedClaims = 4096
 const HintMillis = 100
 
 // Note is the history of the Index'th tuple of a reply. A job that has never
-// failed or been lost has none, unless it is in a group.
+// failed, been lost or saved has none, unless it is in a group.
 type Note struct {
 	Index    uint32 `msg:"index,omitempty"`
 	Failures uint32 `msg:"failures"`
@@ -492,6 +500,8 @@ type Note struct {
 	// Streak and PassedOver are the Streak and Stamp of the last request that passed the job over.
 	Streak     uint64 `msg:"streak,omitempty"`
 	PassedOver uint64 `msg:"passed_over,omitempty"`
+	// Saved is the job's last save, or nil.
+	Saved *Saved `msg:"saved,omitempty"`
 	// Group is the ID of the group that the job is a member of, whose last job is on GroupShard. GroupSpace is that job's space
 	// if the member is in another. Clients need none of these four.
 	Group       uint64 `msg:"g,omitempty"`
@@ -514,6 +524,11 @@ type Holding struct {
 	Process uint32 `msg:"process,omitempty"`
 	// Gone is set if the claim is not detached, and that client is connected to no node.
 	Gone bool `msg:"gone,omitempty"`
+	// HasSave is set if the job has a save. That was stored SaveAgeMillis ago, and embodies SaveRanMillis of run time.
+	HasSave       bool   `msg:"has_save,omitempty"`
+	SaveAgeMillis uint64 `msg:"save_age_ms,omitempty"`
+	SaveRanMillis uint64 `msg:"save_ran_ms,omitempty"`
+	SaveBytes     uint64 `msg:"save_bytes,omitempty"`
 }
 
 // Value is a large value, or one of its pieces. Shard and Serial name it.

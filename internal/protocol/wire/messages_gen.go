@@ -613,8 +613,8 @@ func (z *Hello) Msgsize() (s int) {
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Shard == 0 {
 		zb0001Len--
@@ -651,6 +651,22 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Gone == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.HasSave == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.SaveAgeMillis == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.SaveRanMillis == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.SaveBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -701,6 +717,26 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "gone"
 			o = append(o, 0xa4, 0x67, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Gone)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "has_save"
+			o = append(o, 0xa8, 0x68, 0x61, 0x73, 0x5f, 0x73, 0x61, 0x76, 0x65)
+			o = msgp.AppendBool(o, z.HasSave)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "save_age_ms"
+			o = append(o, 0xab, 0x73, 0x61, 0x76, 0x65, 0x5f, 0x61, 0x67, 0x65, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint64(o, z.SaveAgeMillis)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "save_ran_ms"
+			o = append(o, 0xab, 0x73, 0x61, 0x76, 0x65, 0x5f, 0x72, 0x61, 0x6e, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint64(o, z.SaveRanMillis)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "save_bytes"
+			o = append(o, 0xaa, 0x73, 0x61, 0x76, 0x65, 0x5f, 0x62, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendUint64(o, z.SaveBytes)
 		}
 	}
 	return
@@ -778,6 +814,30 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Gone")
 				return
 			}
+		case "has_save":
+			z.HasSave, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasSave")
+				return
+			}
+		case "save_age_ms":
+			z.SaveAgeMillis, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SaveAgeMillis")
+				return
+			}
+		case "save_ran_ms":
+			z.SaveRanMillis, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SaveRanMillis")
+				return
+			}
+		case "save_bytes":
+			z.SaveBytes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SaveBytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -792,7 +852,7 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holding) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size + 9 + msgp.Uint8Size + 9 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 5 + msgp.BoolSize
+	s = 1 + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size + 9 + msgp.Uint8Size + 9 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size
 	return
 }
 
@@ -1000,8 +1060,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -1027,21 +1087,25 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Group == 0 {
+	if z.Saved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.GroupShard == 0 {
+	if z.Group == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.GroupSpace == 0 {
+	if z.GroupShard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.AllowParked == false {
+	if z.GroupSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1082,21 +1146,34 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.PassedOver)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "saved"
+			o = append(o, 0xa5, 0x73, 0x61, 0x76, 0x65, 0x64)
+			if z.Saved == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Saved.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Saved")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendUint64(o, z.Group)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "gs"
 			o = append(o, 0xa2, 0x67, 0x73)
 			o = msgp.AppendUint32(o, z.GroupShard)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "gn"
 			o = append(o, 0xa2, 0x67, 0x6e)
 			o = msgp.AppendUint64(o, z.GroupSpace)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "gp"
 			o = append(o, 0xa2, 0x67, 0x70)
 			o = msgp.AppendBool(o, z.AllowParked)
@@ -1165,6 +1242,23 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PassedOver")
 				return
 			}
+		case "saved":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Saved = nil
+			} else {
+				if z.Saved == nil {
+					z.Saved = new(Saved)
+				}
+				bts, err = z.Saved.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Saved")
+					return
+				}
+			}
 		case "g":
 			z.Group, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1203,7 +1297,13 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.Uint64Size + 3 + msgp.BoolSize
+	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 6
+	if z.Saved == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Saved.Msgsize()
+	}
+	s += 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.Uint64Size + 3 + msgp.BoolSize
 	return
 }
 
@@ -1330,8 +1430,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(47)
-	var zb0001Mask uint64 /* 47 bits */
+	zb0001Len := uint32(48)
+	var zb0001Mask uint64 /* 48 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1465,53 +1565,57 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Later == nil {
+	if z.Unsaved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Walked == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.FromLoad == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.TakenBack == false {
+	if z.FromLoad == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.HeldBack == false {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Paused == false {
+	if z.HeldBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Held == nil {
+	if z.Paused == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Values == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Addrs == nil {
+	if z.Values == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Lost == nil {
+	if z.Receipt == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
+	}
+	if z.Lost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1766,89 +1870,127 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
-			// string "later"
-			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
-			for za0006 := range z.Later {
-				o = msgp.AppendBytes(o, z.Later[za0006])
+			// string "unsaved"
+			o = append(o, 0xa7, 0x75, 0x6e, 0x73, 0x61, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
+			for za0006 := range z.Unsaved {
+				// check for omitted fields
+				zb0003Len := uint32(3)
+				var zb0003Mask uint8 /* 3 bits */
+				_ = zb0003Mask
+				if z.Unsaved[za0006].Index == 0 {
+					zb0003Len--
+					zb0003Mask |= 0x1
+				}
+				if z.Unsaved[za0006].Message == "" {
+					zb0003Len--
+					zb0003Mask |= 0x4
+				}
+				// variable map header, size zb0003Len
+				o = append(o, 0x80|uint8(zb0003Len))
+
+				// skip if no fields are to be emitted
+				if zb0003Len != 0 {
+					if (zb0003Mask & 0x1) == 0 { // if not omitted
+						// string "index"
+						o = append(o, 0xa5, 0x69, 0x6e, 0x64, 0x65, 0x78)
+						o = msgp.AppendUint32(o, z.Unsaved[za0006].Index)
+					}
+					// string "code"
+					o = append(o, 0xa4, 0x63, 0x6f, 0x64, 0x65)
+					o = msgp.AppendString(o, z.Unsaved[za0006].Code)
+					if (zb0003Mask & 0x4) == 0 { // if not omitted
+						// string "message"
+						o = append(o, 0xa7, 0x6d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+						o = msgp.AppendString(o, z.Unsaved[za0006].Message)
+					}
+				}
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "later"
+			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+			for za0007 := range z.Later {
+				o = msgp.AppendBytes(o, z.Later[za0007])
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "walked"
 			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Walked)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "from_load"
 			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendBool(o, z.FromLoad)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "held_back"
 			o = append(o, 0xa9, 0x68, 0x65, 0x6c, 0x64, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.HeldBack)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "paused"
 			o = append(o, 0xa6, 0x70, 0x61, 0x75, 0x73, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Paused)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-			for za0007 := range z.Held {
-				o, err = z.Held[za0007].MarshalMsg(o)
+			for za0008 := range z.Held {
+				o, err = z.Held[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0007)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "values"
-			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
-			for za0008 := range z.Values {
-				o, err = z.Values[za0008].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Values", za0008)
+					err = msgp.WrapError(err, "Held", za0008)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
-			// string "addrs"
-			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
-			for za0009 := range z.Addrs {
-				o = msgp.AppendString(o, z.Addrs[za0009])
+			// string "values"
+			o = append(o, 0xa6, 0x76, 0x61, 0x6c, 0x75, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+			for za0009 := range z.Values {
+				o, err = z.Values[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Values", za0009)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+			// string "addrs"
+			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
+			for za0010 := range z.Addrs {
+				o = msgp.AppendString(o, z.Addrs[za0010])
+			}
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "lost"
 			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-			for za0010 := range z.Lost {
+			for za0011 := range z.Lost {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint32(o, z.Lost[za0010].Shard)
-				o = msgp.AppendUint64(o, z.Lost[za0010].Secret)
+				o = msgp.AppendUint32(o, z.Lost[za0011].Shard)
+				o = msgp.AppendUint64(o, z.Lost[za0011].Secret)
 			}
 		}
 	}
@@ -2275,22 +2417,76 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "later":
+		case "unsaved":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsaved")
+				return
+			}
+			if cap(z.Unsaved) >= int(zb0012) {
+				z.Unsaved = (z.Unsaved)[:zb0012]
+			} else {
+				z.Unsaved = make([]Refusal, zb0012)
+			}
+			for za0006 := range z.Unsaved {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unsaved", za0006)
+					return
+				}
+				for zb0013 > 0 {
+					zb0013--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Unsaved", za0006)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "index":
+						z.Unsaved[za0006].Index, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Unsaved", za0006, "Index")
+							return
+						}
+					case "code":
+						z.Unsaved[za0006].Code, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Unsaved", za0006, "Code")
+							return
+						}
+					case "message":
+						z.Unsaved[za0006].Message, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Unsaved", za0006, "Message")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Unsaved", za0006)
+							return
+						}
+					}
+				}
+			}
+		case "later":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Later")
 				return
 			}
-			if cap(z.Later) >= int(zb0012) {
-				z.Later = (z.Later)[:zb0012]
+			if cap(z.Later) >= int(zb0014) {
+				z.Later = (z.Later)[:zb0014]
 			} else {
-				z.Later = make([][]byte, zb0012)
+				z.Later = make([][]byte, zb0014)
 			}
-			for za0006 := range z.Later {
-				z.Later[za0006], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0006])
+			for za0007 := range z.Later {
+				z.Later[za0007], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0007])
 				if err != nil {
-					err = msgp.WrapError(err, "Later", za0006)
+					err = msgp.WrapError(err, "Later", za0007)
 					return
 				}
 			}
@@ -2325,59 +2521,59 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "held":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
 				return
 			}
-			if cap(z.Held) >= int(zb0013) {
-				z.Held = (z.Held)[:zb0013]
+			if cap(z.Held) >= int(zb0015) {
+				z.Held = (z.Held)[:zb0015]
 			} else {
-				z.Held = make([]Holding, zb0013)
+				z.Held = make([]Holding, zb0015)
 			}
-			for za0007 := range z.Held {
-				bts, err = z.Held[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Held {
+				bts, err = z.Held[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0007)
+					err = msgp.WrapError(err, "Held", za0008)
 					return
 				}
 			}
 		case "values":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Values")
 				return
 			}
-			if cap(z.Values) >= int(zb0014) {
-				z.Values = (z.Values)[:zb0014]
+			if cap(z.Values) >= int(zb0016) {
+				z.Values = (z.Values)[:zb0016]
 			} else {
-				z.Values = make([]Value, zb0014)
+				z.Values = make([]Value, zb0016)
 			}
-			for za0008 := range z.Values {
-				bts, err = z.Values[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Values {
+				bts, err = z.Values[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Values", za0008)
+					err = msgp.WrapError(err, "Values", za0009)
 					return
 				}
 			}
 		case "addrs":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addrs")
 				return
 			}
-			if cap(z.Addrs) >= int(zb0015) {
-				z.Addrs = (z.Addrs)[:zb0015]
+			if cap(z.Addrs) >= int(zb0017) {
+				z.Addrs = (z.Addrs)[:zb0017]
 			} else {
-				z.Addrs = make([]string, zb0015)
+				z.Addrs = make([]string, zb0017)
 			}
-			for za0009 := range z.Addrs {
-				z.Addrs[za0009], bts, err = msgp.ReadStringBytes(bts)
+			for za0010 := range z.Addrs {
+				z.Addrs[za0010], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Addrs", za0009)
+					err = msgp.WrapError(err, "Addrs", za0010)
 					return
 				}
 			}
@@ -2394,36 +2590,36 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "lost":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lost")
 				return
 			}
-			if cap(z.Lost) >= int(zb0016) {
-				z.Lost = (z.Lost)[:zb0016]
+			if cap(z.Lost) >= int(zb0018) {
+				z.Lost = (z.Lost)[:zb0018]
 			} else {
-				z.Lost = make([]ClaimID, zb0016)
+				z.Lost = make([]ClaimID, zb0018)
 			}
-			for za0010 := range z.Lost {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0011 := range z.Lost {
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0010)
+					err = msgp.WrapError(err, "Lost", za0011)
 					return
 				}
-				if zb0017 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0017}
+				if zb0019 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0019}
 					return
 				}
-				z.Lost[za0010].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				z.Lost[za0011].Shard, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0010, "Shard")
+					err = msgp.WrapError(err, "Lost", za0011, "Shard")
 					return
 				}
-				z.Lost[za0010].Secret, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Lost[za0011].Secret, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0010, "Secret")
+					err = msgp.WrapError(err, "Lost", za0011, "Secret")
 					return
 				}
 			}
@@ -2471,21 +2667,25 @@ func (z *Reply) Msgsize() (s int) {
 	for za0004 := range z.Refusals {
 		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0004].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0004].Message)
 	}
-	s += 14 + msgp.ArrayHeaderSize + (len(z.ParkedGroups) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize
-	for za0006 := range z.Later {
-		s += msgp.BytesPrefixSize + len(z.Later[za0006])
-	}
-	s += 7 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
-	for za0007 := range z.Held {
-		s += z.Held[za0007].Msgsize()
-	}
-	s += 7 + msgp.ArrayHeaderSize
-	for za0008 := range z.Values {
-		s += z.Values[za0008].Msgsize()
+	s += 14 + msgp.ArrayHeaderSize + (len(z.ParkedGroups) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize
+	for za0006 := range z.Unsaved {
+		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Unsaved[za0006].Code) + 8 + msgp.StringPrefixSize + len(z.Unsaved[za0006].Message)
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0009 := range z.Addrs {
-		s += msgp.StringPrefixSize + len(z.Addrs[za0009])
+	for za0007 := range z.Later {
+		s += msgp.BytesPrefixSize + len(z.Later[za0007])
+	}
+	s += 7 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	for za0008 := range z.Held {
+		s += z.Held[za0008].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0009 := range z.Values {
+		s += z.Values[za0009].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0010 := range z.Addrs {
+		s += msgp.StringPrefixSize + len(z.Addrs[za0010])
 	}
 	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize + (len(z.Lost) * (14 + msgp.Uint32Size + msgp.Uint64Size))
 	return
@@ -2495,8 +2695,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(51)
-	var zb0001Mask uint64 /* 51 bits */
+	zb0001Len := uint32(54)
+	var zb0001Mask uint64 /* 54 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2570,125 +2770,137 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.After.IsZero() {
+	if z.Saves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Judging == nil {
+	if z.AsState == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Field == 0 {
+	if z.Afresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Lowest == false {
+	if z.After.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Numbers == 0 {
+	if z.Judging == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Split == false {
+	if z.Field == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Walk == false {
+	if z.Lowest == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Alone == false {
+	if z.Numbers == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.ToSpace == 0 {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.ToPriority == nil {
+	if z.Walk == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.StopAtLoads == false {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Interrupted == false {
+	if z.ToSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Streak == 0 {
+	if z.ToPriority == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.DelayMillis == 0 {
+	if z.StopAtLoads == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Attempt == nil {
+	if z.Interrupted == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Token == 0 {
+	if z.Streak == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Fresh == false {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Offers == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.PatienceMillis == 0 {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Cancel == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Kept == 0 {
+	if z.Offers == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Claims == nil {
+	if z.PatienceMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Check == false {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Columns == false {
+	if z.Kept == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Value == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.ForClaim == nil {
+	if z.Check == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Park == false {
+	if z.Columns == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.ForJobs == false {
+	if z.Value == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.OrWaiting == false {
+	if z.ForClaim == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.Discard == false {
+	if z.Park == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
+	}
+	if z.ForJobs == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000000
+	}
+	if z.OrWaiting == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000000
+	}
+	if z.Discard == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2828,6 +3040,28 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "saves"
+			o = append(o, 0xa5, 0x73, 0x61, 0x76, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Saves)))
+			for za0003 := range z.Saves {
+				o, err = z.Saves[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Saves", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "as_state"
+			o = append(o, 0xa8, 0x61, 0x73, 0x5f, 0x73, 0x74, 0x61, 0x74, 0x65)
+			o = msgp.AppendBool(o, z.AsState)
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "afresh"
+			o = append(o, 0xa6, 0x61, 0x66, 0x72, 0x65, 0x73, 0x68)
+			o = msgp.AppendBool(o, z.Afresh)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "after"
 			o = append(o, 0xa5, 0x61, 0x66, 0x74, 0x65, 0x72)
 			o, err = z.After.MarshalMsg(o)
@@ -2836,7 +3070,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "judging"
 			o = append(o, 0xa7, 0x6a, 0x75, 0x64, 0x67, 0x69, 0x6e, 0x67)
 			if z.Judging == nil {
@@ -2849,42 +3083,42 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "field"
 			o = append(o, 0xa5, 0x66, 0x69, 0x65, 0x6c, 0x64)
 			o = msgp.AppendUint32(o, z.Field)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "lowest"
 			o = append(o, 0xa6, 0x6c, 0x6f, 0x77, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.Lowest)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "numbers"
 			o = append(o, 0xa7, 0x6e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendUint64(o, z.Numbers)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "split"
 			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendBool(o, z.Split)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "walk"
 			o = append(o, 0xa4, 0x77, 0x61, 0x6c, 0x6b)
 			o = msgp.AppendBool(o, z.Walk)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "alone"
 			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "to_space"
 			o = append(o, 0xa8, 0x74, 0x6f, 0x5f, 0x73, 0x70, 0x61, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.ToSpace)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "to_priority"
 			o = append(o, 0xab, 0x74, 0x6f, 0x5f, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			if z.ToPriority == nil {
@@ -2893,27 +3127,27 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, *z.ToPriority)
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "stop_at_loads"
 			o = append(o, 0xad, 0x73, 0x74, 0x6f, 0x70, 0x5f, 0x61, 0x74, 0x5f, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			o = msgp.AppendBool(o, z.StopAtLoads)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "interrupted"
 			o = append(o, 0xab, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Interrupted)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "streak"
 			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendUint64(o, z.Streak)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -2926,58 +3160,58 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "token"
 			o = append(o, 0xa5, 0x74, 0x6f, 0x6b, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "offers"
 			o = append(o, 0xa6, 0x6f, 0x66, 0x66, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.Offers)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "patience_ms"
 			o = append(o, 0xab, 0x70, 0x61, 0x74, 0x69, 0x65, 0x6e, 0x63, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.PatienceMillis)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "claims"
 			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-			for za0003 := range z.Claims {
+			for za0004 := range z.Claims {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint32(o, z.Claims[za0003].Shard)
-				o = msgp.AppendUint64(o, z.Claims[za0003].Secret)
+				o = msgp.AppendUint32(o, z.Claims[za0004].Shard)
+				o = msgp.AppendUint64(o, z.Claims[za0004].Secret)
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "check"
 			o = append(o, 0xa5, 0x63, 0x68, 0x65, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.Check)
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "columns"
 			o = append(o, 0xa7, 0x63, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
 			o = msgp.AppendBool(o, z.Columns)
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "value"
 			o = append(o, 0xa5, 0x76, 0x61, 0x6c, 0x75, 0x65)
 			if z.Value == nil {
@@ -2990,7 +3224,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "for_claim"
 			o = append(o, 0xa9, 0x66, 0x6f, 0x72, 0x5f, 0x63, 0x6c, 0x61, 0x69, 0x6d)
 			if z.ForClaim == nil {
@@ -3002,22 +3236,22 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.ForClaim.Secret)
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "park"
 			o = append(o, 0xa4, 0x70, 0x61, 0x72, 0x6b)
 			o = msgp.AppendBool(o, z.Park)
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "for_jobs"
 			o = append(o, 0xa8, 0x66, 0x6f, 0x72, 0x5f, 0x6a, 0x6f, 0x62, 0x73)
 			o = msgp.AppendBool(o, z.ForJobs)
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "or_waiting"
 			o = append(o, 0xaa, 0x6f, 0x72, 0x5f, 0x77, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.OrWaiting)
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "discard"
 			o = append(o, 0xa7, 0x64, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64)
 			o = msgp.AppendBool(o, z.Discard)
@@ -3249,6 +3483,41 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "saves":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Saves")
+				return
+			}
+			if zb0007 > 1024 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Saves) >= int(zb0007) {
+				z.Saves = (z.Saves)[:zb0007]
+			} else {
+				z.Saves = make([]Save, zb0007)
+			}
+			for za0003 := range z.Saves {
+				bts, err = z.Saves[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Saves", za0003)
+					return
+				}
+			}
+		case "as_state":
+			z.AsState, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AsState")
+				return
+			}
+		case "afresh":
+			z.Afresh, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Afresh")
+				return
+			}
 		case "after":
 			bts, err = z.After.UnmarshalMsg(bts)
 			if err != nil {
@@ -3366,14 +3635,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Attempt == nil {
 					z.Attempt = new(Attempt)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Attempt")
 					return
 				}
-				if zb0007 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
+				if zb0008 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0008}
 					return
 				}
 				z.Attempt.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -3429,40 +3698,40 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "claims":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims")
 				return
 			}
-			if zb0008 > 4096 {
+			if zb0009 > 4096 {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Claims) >= int(zb0008) {
-				z.Claims = (z.Claims)[:zb0008]
+			if cap(z.Claims) >= int(zb0009) {
+				z.Claims = (z.Claims)[:zb0009]
 			} else {
-				z.Claims = make([]ClaimID, zb0008)
+				z.Claims = make([]ClaimID, zb0009)
 			}
-			for za0003 := range z.Claims {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0004 := range z.Claims {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0003)
+					err = msgp.WrapError(err, "Claims", za0004)
 					return
 				}
-				if zb0009 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+				if zb0010 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 					return
 				}
-				z.Claims[za0003].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				z.Claims[za0004].Shard, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0003, "Shard")
+					err = msgp.WrapError(err, "Claims", za0004, "Shard")
 					return
 				}
-				z.Claims[za0003].Secret, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Claims[za0004].Secret, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0003, "Secret")
+					err = msgp.WrapError(err, "Claims", za0004, "Secret")
 					return
 				}
 			}
@@ -3506,14 +3775,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ForClaim == nil {
 					z.ForClaim = new(ClaimID)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ForClaim")
 					return
 				}
-				if zb0010 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+				if zb0011 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0011}
 					return
 				}
 				z.ForClaim.Shard, bts, err = msgp.ReadUint32Bytes(bts)
@@ -3585,7 +3854,11 @@ func (z *Request) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += 6 + z.After.Msgsize() + 8
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Saves {
+		s += z.Saves[za0003].Msgsize()
+	}
+	s += 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + z.After.Msgsize() + 8
 	if z.Judging == nil {
 		s += msgp.NilSize
 	} else {

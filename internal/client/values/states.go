@@ -1,0 +1,72 @@
+package values
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/valueref"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Save stores all that source has as the state of a claim's job, and returns nil once that is confirmed.
+// The serial counts the claim's saves from 1, and ran is all the run time that the state embodies.
+func (c Client) Save(ctx context.Context, space uint64, claim wire.ClaimID, serial uint64, ran time.Duration, source io.Reader) error {
+	save := wire.Save{Claim: claim.Secret, Serial: serial, RanMillis: uint64(max(ran.Milliseconds(), 0))}
+	head, err := io.ReadAll(io.LimitReader(source, limits.InlineStateBytes+1))
+	if err != nil {
+		return err
+	}
+	if len(head) <= limits.InlineStateBytes {
+		save.State = head
+	} else if save.Value, err = c.PutState(ctx, space, claim, unread(source, head)); err != nil {
+		return err
+	}
+	reply, err := c.call(ctx, wire.Request{Op: wire.OpSettle, Space: space, Shard: claim.Shard, Saves: []wire.Save{save}})
+	if err != nil {
+		return err
+	}
+	return reply.SaveErr(0)
+}
+
+// unread returns a source from before its head was read. It can still seek, if it could.
+func unread(source io.Reader, head []byte) io.Reader {
+	if seeker, canSeek := source.(io.Seeker); canSeek {
+		if _, err := seeker.Seek(-int64(len(head)), io.SeekCurrent); err == nil {
+			return source
+		}
+	}
+	return io.MultiReader(bytes.NewReader(head), source)
+}
+
+// PutState uploads a large state, and returns the Value of the [wire.Save] that is to store it. That save uses the value up,
+// whatever its answer. Unlike a job's other puts, it fails at once for lack of room.
+func (c Client) PutState(ctx context.Context, space uint64, claim wire.ClaimID, source io.Reader) (*wire.Value, error) {
+	value, err := c.put(ctx, put{space: space, claim: &claim, source: source, isState: true})
+	if err != nil {
+		return nil, err
+	}
+	return &value, nil
+}
+
+// Saved copies to w the state that a claim's note describes. It writes the last piece only if the state is whole.
+// Read it before the run's first save. It fails with "no_value" once a later save has replaced it, and with "claim_lost".
+func (c Client) Saved(ctx context.Context, space uint64, claim wire.ClaimID, saved *wire.Saved, w io.Writer) error {
+	get := func(ctx context.Context, piece uint32) (wire.Reply, error) {
+		return c.call(ctx, wire.Request{Op: wire.OpGetState, Space: space, Claim: &claim, Value: &wire.Value{Serial: saved.Number, Piece: piece}})
+	}
+	if saved.Value != nil {
+		return c.fetch(ctx, valueref.Of(space, *saved.Value), get, w)
+	}
+	reply, err := get(ctx, 0)
+	if err != nil {
+		return err
+	} else if uint64(len(reply.Piece())) != saved.Size {
+		return errcode.New(errcode.NoValue, "the state is damaged: it has %d bytes, and not %d", len(reply.Piece()), saved.Size)
+	}
+	_, err = w.Write(reply.Piece())
+	return err
+}

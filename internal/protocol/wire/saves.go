@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+// Save is a job's progress, as its run sends it in an OpSettle. It needs Version6.
+type Save struct {
+	// Claim is the secret of the run's claim, which is on the request's Shard.
+	Claim uint64 `msg:"claim"`
+	// Serial counts the claim's saves from 1. One that is not above the last stored one changes nothing, and is confirmed.
+	Serial uint64 `msg:"serial"`
+	// RanMillis is all the run time that the state embodies, with that of the save which the run began from.
+	RanMillis uint64 `msg:"ran_ms,omitempty"`
+	// State has up to limits.InlineStateBytes, and may be empty. A larger state is a Value that the claim has put and sealed with AsState.
+	State []byte `msg:"state,omitempty,zerocopy"`
+	Value *Value `msg:"value,omitempty"`
+}
+
+// Saved describes a job's last save, in its Note. OpGetState reads the state. A Saved never changes once it has been made.
+type Saved struct {
+	// Number counts the job's saves, and names this one to OpGetState.
+	Number    uint64 `msg:"number"`
+	Size      uint64 `msg:"size,omitempty"`
+	RanMillis uint64 `msg:"ran_ms,omitempty"`
+	// Stamp is the cluster's clock when the save was stored.
+	Stamp uint64 `msg:"stamp,omitempty"`
+	// Value is set for a state that was put. Clients need only its Hash.
+	Value *Value `msg:"value,omitempty"`
+
+	// Clients need none of the rest. ID names the job's records on its shard, and Space is where Value was put.
+	ID    uint64 `msg:"i,omitempty"`
+	Space uint64 `msg:"n,omitempty"`
+	// Serial is that of the last save under the present claim, or 0.
+	Serial uint64 `msg:"s,omitempty"`
+	// Kept counts the values that the job's runs had sealed before this save.
+	Kept uint32 `msg:"k,omitempty"`
+}
+
+// SaveErr returns nil if the i'th save of the request that r answers is confirmed, and otherwise why it was not stored.
+func (r *Reply) SaveErr(i int) error {
+	if at := slices.IndexFunc(r.Unsaved, func(refusal Refusal) bool { return int(refusal.Index) == i }); at >= 0 {
+		return &errcode.Error{Code: errcode.Code(r.Unsaved[at].Code), Message: r.Unsaved[at].Message}
+	}
+	return r.Err()
+}
+
+// SaveBytes is the size of the request's inline states.
+func (r *Request) SaveBytes() (size int) {
+	for i := range r.Saves {
+		size += len(r.Saves[i].State)
+	}
+	return size
+}
