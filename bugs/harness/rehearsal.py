@@ -1,5 +1,7 @@
 """What an original cluster and a rehearsal on its copies write, and how to count it."""
 
+import os
+
 from harness.cluster import INT, STRING
 
 
@@ -20,5 +22,5 @@ def census(h, kinds):
 
 def rehearse(h):
     write(h, "rehearsed", 300)
-    while h.must("cancel", pattern=[STRING, "job", INT], max=1, timeout_ms=8000)["removed"]:
+    while h.must("cancel", pattern=[STRING, "job", INT], max=1, timeout_ms=8000, id=os.urandom(8).hex())["removed"]:
         pass

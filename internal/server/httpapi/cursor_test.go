@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"testing"
@@ -68,7 +69,7 @@ func TestAMoveAndACancelWithACursorReachEveryMatch(t *testing.T) {
 			step := decode[struct {
 				Cursor         *string
 				Moved, Removed int
-			}](t, a.ok(op, `{`+anyJob+members+`,"max":2,"cursor":"`+*cursor+`"}`))
+			}](t, a.ok(op, `{`+anyJob+members+`,"max":2,"id":"`+rand.Text()+`","cursor":"`+*cursor+`"}`))
 			cursor, total = step.Cursor, total+step.Moved+step.Removed
 		}
 		return total
@@ -82,7 +83,9 @@ func TestAMoveAndACancelStayInTheSpaceOfTheirCursor(t *testing.T) {
 	a := startNode(t)
 	a.ok("out", `{"tuple":["job",1]}`)
 	for op, members := range map[string]string{"move": `,"priority":2`, "cancel": ""} {
-		step := func(cursor string) string { return `{` + anyJob + members + `,"cursor":"` + cursor + `"}` }
+		step := func(cursor string) string {
+			return `{` + anyJob + members + `,"id":"` + rand.Text() + `","cursor":"` + cursor + `"}`
+		}
 		cursor := decode[struct{ Cursor string }](t, a.ok(op, step(""))).Cursor
 		status, reply := a.do("POST", inDefault+"empty"+a.spaceID("default"), "")
 		require.Equal(t, http.StatusOK, status, reply)

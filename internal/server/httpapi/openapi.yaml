@@ -553,6 +553,7 @@ paths:
     post:
       operationId: cancel
       summary: Remove a batch of delayed or waiting matches.
+      description: Give each request a new id, and repeat it until it is answered.
       requestBody:
         required: true
         content:
@@ -560,11 +561,12 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [pattern]
+              required: [pattern, id]
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 max: {$ref: "#/components/schemas/Max"}
                 cursor: {type: string, nullable: true, description: Empty at first and then from the previous reply. Each request then takes a batch on all shards at once.}
+                id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
       responses:

@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -52,7 +54,7 @@ var operations = map[string]operation{
 	"parked":      {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
 	"requeue":     {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, replyChanged("requeued")},
 	"move":        {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, replyChanged("moved")},
-	"cancel":      {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples), readWalk}, replyChanged("removed")},
+	"cancel":      {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID, requireCancelID}, replyChanged("removed")},
 	"wait":        {wire.OpWait, readers{readPattern, readStages, readAllowEmpty, ignoreID}, printer.replyWaited},
 	"bag":         {wire.OpBag, readers{readPattern, ignoreID}, printer.replyBody},
 	"set_bag":     {wire.OpSetBag, readers{readPattern, readBagSettings}, printer.replyBody},
@@ -137,6 +139,7 @@ func (o operation) serveCancel(ctx context.Context, x *exchange, request *wire.R
 	request.Discard = true
 	waiting := *request
 	waiting.Area, waiting.Walk, request.OrWaiting = wire.Waiting, false, true
+	waiting.Name = fmt.Sprintf("cancel %x", sha256.Sum256([]byte(request.Name))) // An ID names only one request.
 	d, err := x.callInSpace(ctx, request)
 	if err == nil && !d.Walked && d.EndsWalk() {
 		d, err = x.callInSpace(ctx, &waiting)

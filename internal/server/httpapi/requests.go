@@ -40,6 +40,14 @@ func requireID(m *members, r *wire.Request) {
 	}
 }
 
+// requireCancelID follows readID for a cancel. A try without an answer may still run, and only a repeat under its ID makes that harmless.
+func requireCancelID(m *members, r *wire.Request) {
+	if r.Name == "" {
+		m.fail("id", errors.New(`a cancel needs one, since a delayed try could remove later tuples. Add a new one for each request, `+
+			`as in "id": "cancel-1", and repeat the request until it is answered`))
+	}
+}
+
 // version reads the one that a setting must name.
 func (m *members) version() (version admin.Version) {
 	if m.decode("version", &version, "a string of digits"); version == 0 {

@@ -414,7 +414,7 @@ func (r *Run) viaHTTP(ctx context.Context, addr string, q Req) Resp {
 		delete(body, "allow_parked")
 		body["allow_empty"] = true
 	}
-	if (q.Op == "in" || q.Op == "inp") && q.ID == "" {
+	if (q.Op == "in" || q.Op == "inp" || q.Op == "cancel") && q.ID == "" {
 		body["id"] = fmt.Sprint("take", r.serial.Add(1))
 	}
 	// Half of the calls with a deadline tell the node of it. The others hang up.
@@ -643,7 +643,7 @@ func sameAnswer(a, b *Ev) bool {
 
 // sure gets a definite answer in one of the ways that the manual offers.
 func (r *Run) sure(q Req) *Ev {
-	if rand.N(3) > 0 || q.Op == "cancel" { // over HTTP that takes no ID
+	if rand.N(3) > 0 || q.Op == "cancel" {
 		if q.Op == "scan" || q.Op == "held" || q.Op == "parked" || q.Op == "move" || q.Op == "requeue" {
 			q.Max = 0
 		}
