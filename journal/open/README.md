@@ -5,8 +5,8 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 | Bug | Kind | State |
 |--:|---|---|
 | 2320 | Loss | [Open](2320-child-repeats-an-unseen-write.md) |
-| 2363 | Loss | [Open](2363-delayed-cancel.md) |
-| 2362 | Wrong answer | [Open](2362-large-loads-share-a-few-rows.md) |
+| 2363 | Loss | [Fixed](../bugs/2363-delayed-cancel.md) in 0.6 |
+| 2362 | Wrong answer | [Fixed](../bugs/2362-large-loads-share-a-few-rows.md) in 0.6 |
 | 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md) |
 | 2343 | Hang | [Open](2343-nested-errors-take-ever-longer.md) |
 | 2344 | Other | [Open](2344-tight-process-limit-dumps-stacks.md) |

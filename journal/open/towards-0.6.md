@@ -26,8 +26,8 @@ Testers who wrote none of the code then tried each rule on real processes.
 | Bug | Kind | State |
 |--:|---|---|
 | 2320 | Loss | **Open, and new since 0.5.** A child runs a script up to its guard, and so repeats a write there that it cannot recognise. The fix of 2321 is a list of patterns, which is a guess, so the design should change. |
-| 2363 | Loss | **Open.** A delayed HTTP `cancel` removes later jobs. A design is left to try. |
-| 2362 | Wrong answer | **Open.** Beyond 250,000 rows, a load's overlap is only sampled. Remembering every row would end it, and would also replace the special case of 2360. |
+| 2363 | Loss | Fixed. An HTTP `cancel` needs an ID. |
+| 2362 | Wrong answer | Fixed. A load remembers every row. |
 | 2342, 2343, 2344 | Hang, Hang, Other | Open. The first two come from rules of this release: links of `after` cannot be removed, and a retry waits for another worker. |
 | 2300, 2321, 2340, 2361 | Loss | Fixed. The test of 2361 was not seen to fail without its fix. |
 | 2322 to 2324, 2360 | Wrong answer | Fixed. The first fix of 2360 refused a grown file, and was narrowed. |
@@ -71,7 +71,7 @@ Some tests are weaker than before. Those of one slot without `ahead` no longer c
 
 | Case | Rule | Replacement |
 |---|---|---|
-| Those that take, empty or drop over HTTP without an ID, or set without a version | HTTP takes and settings | The same cases, with [this patch](ids-and-versions-for-older-cases.patch) to their libraries |
+| Those that take, cancel, empty or drop over HTTP without an ID, or set without a version | HTTP takes and settings | The same cases, with [this patch](ids-and-versions-for-older-cases.patch) to their libraries |
 | Those of 16, 21, 98 and 102, and others that send a raw take without an ID, and now pass vacuously | HTTP takes | `TestHTTPRequestsOfANodeThatHasGoneLoseNothing`, `TestARepeatRecoversATupleBehindASilentBalancer`, `TestHangUpsThatRaceWithOutsLoseNoTuple` |
 | `background_process_parks_a_finished_job` | The worker asks | `TestABackgroundProcessThatKeepsTheOutputOpen` |
 | `late_worker_of_a_finished_target_fails` | A narrow pattern needs `--allow-empty` | `TestWait/part` |

@@ -257,7 +257,7 @@ func (f *file) baseName() string { return filepath.Base(f.source.name) }
 
 func (l *load) startComparison(f *file, earlier *ledger, s shape) {
 	f.past, f.compared = earlier.history(f.baseName(), s.pattern(l.name), l.Again), f.columnsAs(s)
-	f.past.newFrom, f.past.newRows.most = max(l.FromRow, 1)-1, rememberedRows/len(l.sources)
+	f.past.newFrom, f.past.newRows.spool = max(l.FromRow, 1)-1, l.spool
 	f.past.continues = func(cut *unendedRow) bool { return f.source.tail(cut.Size) == cut.Tail }
 }
 

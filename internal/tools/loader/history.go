@@ -26,7 +26,7 @@ type history struct {
 	// text and values are the sketches of the rows from newFrom on, which no plan has.
 	text, values sketch
 	newFrom      uint64
-	newRows      rowSet
+	newRows      rowList
 	// head is the sketch of the values of all the rows.
 	head sketch
 	// last is the last row's values.
@@ -176,7 +176,7 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 	if err := h.startAt(p, o.FromRow); err != nil {
 		return nil, err
 	}
-	p.Unended, p.rowHashes = h.unended, h.newRows.sorted()
+	p.Unended, p.newRows = h.unended, h.newRows
 	if err := h.checkUncertainPast(p); err != nil {
 		return nil, err
 	}

@@ -94,6 +94,7 @@ type load struct {
 	sources []*source
 	results []Result
 	input   *input
+	spool   *rowSpool
 	// run is shared by the plans that the load makes.
 	run string
 
@@ -113,7 +114,7 @@ type load struct {
 
 func newLoad(given []string, o Options) *load {
 	l := &load{Options: o, given: given, name: o.As, run: rand.Text(), progress: io.Discard, owned: map[string]bool{}}
-	l.input = newInput(l.run, given)
+	l.input, l.spool = newInput(l.run, given), &rowSpool{room: spoolMemory}
 	return l
 }
 
@@ -157,6 +158,7 @@ func (l *load) close() {
 	for _, s := range l.sources {
 		s.close()
 	}
+	l.spool.close()
 }
 
 // stage starts the display of a stage's progress, and returns the function that ends it.

@@ -2,68 +2,49 @@ package loader
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // rowsTag starts the ("loaded rows", name, text) tuples of the loading area. The text is a plan's ID, a space,
 // and some hashes of its rows' values. They are written before the plan, and read only if a file may overlap it.
 const rowsTag = "loaded rows"
 
-const (
-	// rememberedRows is how many rows one command remembers, which its files share equally.
-	rememberedRows = 250_000
-	// hashesInNote and notesInRequest keep a request well below its limit.
-	hashesInNote, notesInRequest = 1024, 64
-)
+// notesInRequest keeps a request well below its limit.
+const notesInRequest = 64
 
-// rowSet holds the hashes of rows, or the lowest of them if there are over most.
-// Two such sets keep the same of their shared rows, as far as both reach.
-type rowSet struct {
-	hashes []uint64
-	most   int
-	// ceiling is the highest hash that may still be kept. It is 0 until some have been dropped.
-	ceiling uint64
-}
-
-func (s *rowSet) reset() { s.hashes, s.ceiling = s.hashes[:0], 0 }
-
-func (s *rowSet) add(rowHash uint64) {
-	if s.most == 0 || s.ceiling != 0 && rowHash > s.ceiling {
-		return
-	}
-	if s.hashes = append(s.hashes, rowHash); len(s.hashes) > 2*s.most {
-		s.sorted()
-	}
-}
-
-func (s *rowSet) sorted() []uint64 {
-	slices.Sort(s.hashes)
-	if s.hashes = slices.Compact(s.hashes); len(s.hashes) > s.most {
-		s.hashes, s.ceiling = s.hashes[:s.most], s.hashes[s.most-1]
-	}
-	return s.hashes
-}
-
-// rememberRows stores the rows of new plans. A repeat does no harm, and neither does a plan that is never recorded.
+// rememberRows stores every row of the new plans. A repeat does no harm, and neither does a plan that is never recorded.
 func (l *load) rememberRows(ctx context.Context, fresh []*plan) error {
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(4)
 	var texts []string
+	send := func() {
+		some := texts
+		texts = nil
+		writers.Go(func() error { return putNamedNote(ctx, l.space, "", rowsTag, l.name, some...) })
+	}
 	for _, p := range fresh {
-		for hashes := range slices.Chunk(p.rowHashes, hashesInNote) {
-			packed, _ := binary.Append(nil, binary.LittleEndian, hashes) // of a fixed size
-			texts = append(texts, p.ID+" "+base64.StdEncoding.EncodeToString(packed))
+		err := p.newRows.each(func(packed []byte) error {
+			if texts = append(texts, p.ID+" "+base64.StdEncoding.EncodeToString(packed)); len(texts) == notesInRequest {
+				send()
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return cmp.Or(writers.Wait(), err)
 		}
 	}
-	for some := range slices.Chunk(texts, notesInRequest) {
-		if err := putNamedNote(ctx, l.space, "", rowsTag, l.name, some...); err != nil {
-			return err
-		}
+	if len(texts) > 0 {
+		send()
 	}
-	return nil
+	return writers.Wait()
 }
 
 // readRows returns the remembered rows of each plan of the name.
@@ -76,9 +57,7 @@ func (l *load) readRows(ctx context.Context) (map[string][]uint64, error) {
 		if err != nil {
 			return nil, fmt.Errorf("cannot read the record of an earlier load: %w", err)
 		}
-		for ; len(packed) >= 8; packed = packed[8:] {
-			rows[id] = append(rows[id], binary.LittleEndian.Uint64(packed))
-		}
+		rows[id] = appendHashes(rows[id], packed)
 	}
 	return rows, err
 }
@@ -89,21 +68,21 @@ func (l *load) checkOverlap(h *history, p *plan, readRows func() (map[string][]u
 	if l.Again {
 		return nil
 	}
+	sortedRows := sync.OnceValues(p.newRows.sorted)
 	for _, old := range h.namesakes() {
 		if old.Run == l.run || h.starts[old.ID] > 0 || l.owned[old.ID] || !bytes.Equal(old.Pattern, p.Pattern) {
 			continue
-		}
-		// Slices of one table overlap at an end, often by too few rows for a sample. A plan with a base
-		// has only the file's new rows, so an end that was found may be among the others.
-		if p.Base == "" && old.Values != nil && (h.found[old.Values.First] || h.found[old.Values.Last]) {
-			return errLoadedTwice("an earlier version of it", old.Rows)
 		}
 		rows, err := readRows()
 		if err != nil {
 			return err
 		}
+		own, err := sortedRows()
+		if err != nil {
+			return err
+		}
 		isShared := func(rowHash uint64) bool {
-			_, found := slices.BinarySearch(p.rowHashes, rowHash)
+			_, found := slices.BinarySearch(own, rowHash)
 			return found
 		}
 		if slices.ContainsFunc(rows[old.ID], isShared) {

@@ -28,33 +28,49 @@ func TestOneSharedRowRefusesAFileOfTheSameName(t *testing.T) {
 	require.Len(t, l.jobs()["mol3999"], 2)
 }
 
-func TestSlicesThatShareAnEndAreRefusedBeyondTheSample(t *testing.T) {
+func TestEveryRowOfALargeLoadIsRemembered(t *testing.T) {
 	l := newLab(t, startSpace(t))
-	slice := func(first, end int) string {
+	picks := func(numbers ...int) string {
 		text := []byte("name\n")
-		for i := first; i < end; i++ {
-			text = fmt.Appendf(text, "mol%d\n", i)
+		for _, n := range numbers {
+			text = fmt.Appendf(text, "mol%d\n", n)
 		}
-		return l.save("slice.csv", string(text))
+		return l.save("picks.csv", string(text))
 	}
-	// The files share the remembered rows equally, so only a twentieth of the slice's are kept.
-	const first, end, files = 1000, 21_000, rememberedRows / 1000
-	for i := 1; i < files; i++ {
-		l.save(fmt.Sprintf("empty%d.csv", i), "name\n")
+	all := make([]int, 600_000)
+	for i := range all {
+		all[i] = i
 	}
-	slice(first, end)
-	l.mustLoad(l.dir, Options{})
-	for _, rows := range [][2]int{{end - 1, end + 100}, {end - 2, end + 100}, {0, first + 1}} {
-		_, err := l.load(t.Context(), slice(rows[0], rows[1]), Options{})
-		require.ErrorIs(t, err, errTwice, rows)
+	l.mustLoad(picks(all...), Options{})
+	for shared := len(all) - 1; shared > 0; shared -= len(all) / 8 {
+		_, err := l.load(t.Context(), picks(-shared, shared), Options{})
+		require.ErrorIs(t, err, errTwice, shared)
+	}
+	l.mustLoad(picks(-1, -2), Options{})
+}
+
+func TestRowListsShareASpoolBeyondItsMemory(t *testing.T) {
+	spool := &rowSpool{room: 3 * chunkBytes}
+	defer spool.close()
+	lists, want := [2]rowList{{spool: spool}, {spool: spool}}, [2][]uint64{}
+	for i := range uint64(20_001) {
+		lists[i%2].add(i)
+		want[i%2] = append(want[i%2], i)
+	}
+	require.NotZero(t, spool.size)
+	for i := range lists {
+		got, err := lists[i].sorted()
+		require.NoError(t, err)
+		require.Equal(t, want[i], got)
 	}
 }
 
-func TestARowSetKeepsTheLowestHashes(t *testing.T) {
-	s := rowSet{most: 3}
-	for i := range uint64(1000) {
-		s.add(1 + (i*37+50)%101)
-		require.LessOrEqual(t, len(s.hashes), 6)
+func TestARowListNamesATemporaryFolderThatCannotBeWritten(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir()+"/absent")
+	list := rowList{spool: &rowSpool{}}
+	for i := range uint64(2000) {
+		list.add(i)
 	}
-	require.Equal(t, []uint64{1, 2, 3}, s.sorted())
+	_, err := list.sorted()
+	require.ErrorContains(t, err, "TMPDIR")
 }

@@ -44,8 +44,8 @@ type plan struct {
 
 	// turn is a new plan's place among those of its name. Of concurrent plans with one turn, only one is recorded.
 	turn int
-	// rowHashes are the sorted hashes that a new plan remembers of its rows.
-	rowHashes []uint64
+	// newRows are the rows of a new plan.
+	newRows rowList
 }
 
 type unendedRow struct {

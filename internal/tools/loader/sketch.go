@@ -24,8 +24,6 @@ type sketch struct {
 	// First is the hash of the plan's first row. Sample is the lowest hashes from there on.
 	First  uint64   `json:"first"`
 	Sample []uint64 `json:"sample"`
-	// Last is the hash of its last row. Releases before 0.6 kept none.
-	Last uint64 `json:"last,omitempty"`
 }
 
 // sample takes in a row, which is the plan's first if first is set.
@@ -33,7 +31,6 @@ func (s *sketch) sample(rowHash uint64, first bool) {
 	if first {
 		s.First, s.Sample = rowHash, nil
 	}
-	s.Last = rowHash
 	if len(s.Sample) < sampleSize || rowHash < s.Sample[sampleSize-1] {
 		if at, found := slices.BinarySearch(s.Sample, rowHash); !found {
 			s.Sample = slices.Insert(s.Sample, at, rowHash)[:min(len(s.Sample)+1, sampleSize)]
@@ -41,7 +38,7 @@ func (s *sketch) sample(rowHash uint64, first bool) {
 	}
 }
 
-func (s *sketch) rows() []uint64 { return append([]uint64{s.First, s.Last}, s.Sample...) }
+func (s *sketch) rows() []uint64 { return append([]uint64{s.First}, s.Sample...) }
 
 // digest sums up a sequence of rows.
 type digest struct {
