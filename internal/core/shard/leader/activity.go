@@ -35,7 +35,7 @@ func (l *leader) inspectActivity(bags []admin.Bag) (report []command.Activity) {
 func (l *leader) inspectClaims(activity *command.Activity, bag store.BagKey, most int) {
 	var previous *machine.Claim
 	var oldest, ofClients []*machine.Claim // The second has one claim for each client.
-	now, seen := l.host.links.Clock.Now(), 0
+	now, seen := l.term.Links.Clock.Now(), 0
 	for claim := range l.machine.ClaimsOn(bag) {
 		seen++
 		if seen > most {
@@ -58,7 +58,7 @@ func (l *leader) inspectClaims(activity *command.Activity, bag store.BagKey, mos
 			ofClients = keepOldest(slices.Delete(ofClients, i, i+1), claim, now)
 		}
 	}
-	l.spend(seen)
+	l.term.Spend(seen)
 	oldest = append(oldest, slices.DeleteFunc(ofClients, func(c *machine.Claim) bool { return slices.Contains(oldest, c) })...)
 	for _, claim := range oldest {
 		job := l.describeClaim(claim)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 )
 
@@ -38,16 +39,16 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 	if !l.host.hasRoomForStock() {
 		return 0
 	}
-	bag, claimed := g.bag, l.machine.ClaimCount()
+	bag, claimed := g.Bag, l.machine.ClaimCount()
 	if bag != "" {
 		claimed = l.machine.Claimed(bag)
 	}
-	if bag == "" || g.priorities().AnyAbove(0) {
+	if bag == "" || g.Priorities().AnyAbove(0) {
 		at := l.firstStocked(g, budget)
 		if at == nil {
 			return 0
 		}
-		bag = at.bag
+		bag = at.Bag
 	}
 	reserved := l.reservations.bags[bag].tuples
 	claimed += reserved
@@ -55,7 +56,7 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 	if free-claimed < 2*c.want {
 		claimed -= l.countInForce(c.settle().Claims, bag) // c ends these before it claims
 	}
-	if bag.Priority() > 0 && l.isSpread(bag.Plain()) {
+	if bag.Priority() > 0 && l.term.IsSpread(bag.Plain()) {
 		claimed = max(claimed, 1) // The worker is busy with a job of some shard.
 	}
 	// Each job that is granted narrows the lead by two.
@@ -63,13 +64,13 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 }
 
 // firstStocked returns the place that g's next taker would look at, passing over empty bags.
-func (l *leader) firstStocked(g *group, budget *int) *lead {
+func (l *leader) firstStocked(g *group, budget *int) *search.Lead {
 	for {
-		at := g.free.current(&g.query, l.store, budget)
-		if at == nil || l.store.Bag(at.bag).Live > 0 {
+		at := g.free.Current(&g.Query, l.store, budget)
+		if at == nil || l.store.Bag(at.Bag).Live > 0 {
 			return at
 		}
-		g.free.dropCurrent()
+		g.free.DropCurrent()
 	}
 }
 
@@ -86,7 +87,7 @@ func (l *leader) countInForce(secrets []uint64, bag store.BagKey) (count int) {
 func (l *leader) countMatches(g *group, bag store.BagKey, enough int, budget *int) int {
 	info := l.store.Bag(bag)
 	now := command.BagVersion{Tail: info.Tail, Live: info.Live}
-	if !g.pattern.Selective() {
+	if !g.Pattern.Selective() {
 		return int(now.Live)
 	}
 	if g.census == nil {
@@ -102,7 +103,7 @@ func (l *leader) countMatches(g *group, bag store.BagKey, enough int, budget *in
 	if s.matches < enough && !s.reader.Waiting() {
 		slice := *budget / 2
 		*budget -= slice
-		s.next, s.ended = s.reader.Find(l.store, bag, g.pattern, s.next, &slice, func(uint64, []byte) bool {
+		s.next, s.ended = s.reader.Find(l.store, bag, g.Pattern, s.next, &slice, func(uint64, []byte) bool {
 			s.matches++
 			return true
 		})

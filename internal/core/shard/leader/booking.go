@@ -120,7 +120,7 @@ func (l *leader) book(sizes command.Sizes, done func([]command.Total)) *link.Cal
 	all := &l.quotas
 	all.serial++
 	booking := &command.Booking{Shard: l.shard, Term: all.term, Serial: all.serial, Sizes: sizes}
-	return l.host.links.Call(bookingShard, booking, func(a *command.Answer) {
+	return l.term.Links.Call(bookingShard, booking, func(a *command.Answer) {
 		if a.Outcome.Status == command.Missed {
 			l.passLaterTerm(a.Outcome.Count)
 		}
@@ -138,9 +138,9 @@ func (l *leader) passLaterTerm(term uint64) { l.afterBarrier(l.newCall(&command.
 func (l *leader) stopBooking() {
 	l.withdrawAll(l.quotas.finding)
 	for _, shard := range slices.Sorted(maps.Keys(l.quotas.asking)) {
-		l.host.links.Withdraw(l.quotas.asking[shard], nil)
+		l.term.Links.Withdraw(l.quotas.asking[shard], nil)
 	}
 	if l.quotas.booking != nil {
-		l.host.links.Withdraw(l.quotas.booking, nil)
+		l.term.Links.Withdraw(l.quotas.booking, nil)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -31,12 +32,12 @@ func (l *leader) followIntents(view *topology.View) {
 			l.endVote(v)
 			return true
 		}
-		voting[keyOf(command.Bag{Space: v.bag.Space, Signature: v.bag.Signature})] = true
+		voting[kernel.KeyOf(command.Bag{Space: v.bag.Space, Signature: v.bag.Signature})] = true
 		return false
 	})
 	for _, record := range view.Bags() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
-		if record.Intent.IsOpen() && !voting[keyOf(bag)] && l.isHomeOf(bag) {
+		if record.Intent.IsOpen() && !voting[kernel.KeyOf(bag)] && l.term.IsHomeOf(bag) {
 			l.beginVote(&capVote{bag: record, pending: view.Shards}, bag)
 		}
 	}
@@ -46,7 +47,7 @@ func (l *leader) beginVote(v *capVote, bag command.Bag) {
 	l.caps.votes = append(l.caps.votes, v)
 	bar := &command.BarClaims{Bag: bag, After: v.bag.Intent.Cap.Serial - 1}
 	for shard := range v.pending {
-		v.calls = append(v.calls, l.host.links.Call(shard, bar, func(a *command.Answer) {
+		v.calls = append(v.calls, l.term.Links.Call(shard, bar, func(a *command.Answer) {
 			switch {
 			case v.pending == 0:
 			case a.Outcome.Status == command.Done:
@@ -69,7 +70,7 @@ func (l *leader) reportVote(v *capVote) {
 
 func (l *leader) endVote(v *capVote) {
 	for _, call := range v.calls {
-		l.host.links.Withdraw(call, nil)
+		l.term.Links.Withdraw(call, nil)
 	}
 }
 

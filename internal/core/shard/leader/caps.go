@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
 )
@@ -26,15 +27,15 @@ func (l *leader) followCaps(view *topology.View) {
 	l.followIntents(view)
 	for _, record := range view.Bags() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
-		if record.Cap.Serial > l.machine.Cap(keyOf(bag)).Serial && l.isHomeOf(bag) {
+		if record.Cap.Serial > l.machine.Cap(kernel.KeyOf(bag)).Serial && l.term.IsHomeOf(bag) {
 			l.proposeOwn(&command.SetCap{Bag: bag, Cap: command.Cap(record.Cap)})
 		}
 	}
 }
 
 func (l *leader) serveSetCap(c *call, asked *command.SetCap) {
-	c.ticket.Await(c)
-	if asked.Cap.Serial > l.machine.Cap(keyOf(asked.Bag)).Serial {
+	c.Ticket.Await(c)
+	if asked.Cap.Serial > l.machine.Cap(kernel.KeyOf(asked.Bag)).Serial {
 		l.propose(c)
 	} else {
 		l.capSet(c, result{})
@@ -69,9 +70,9 @@ func (l *leader) trimNext() {
 	bags := l.machine.CappedBags()
 	at := slices.IndexFunc(bags, l.machine.IsUntrimmed)
 	l.caps.isTrimmed = at < 0
-	if trimmer := l.host.trimmer; at >= 0 && (trimmer == nil || trimmer.deposed) {
+	if trimmer := l.host.trimmer; at >= 0 && (trimmer == nil || trimmer.term.Deposed) {
 		l.host.trimmer = l
-		l.proposeOwn(&command.Trim{Bag: bagOf(bags[at]), Max: trimmedAtOnce})
+		l.proposeOwn(&command.Trim{Bag: kernel.BagOf(bags[at]), Max: trimmedAtOnce})
 		l.log.endEntry()
 	}
 }
@@ -79,20 +80,20 @@ func (l *leader) trimNext() {
 // answersSetCap answers a SetCap unless that is to wait, and reports whether it did.
 func (l *leader) answersSetCap(c *call) bool {
 	switch {
-	case c.withdrawn:
-		c.answer(command.Outcome{Status: command.Cancelled})
+	case c.Withdrawn:
+		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.machine.Dropped(c.Space):
-		c.answer(command.SpaceDropped())
-	case l.machine.IsUntrimmed(keyOf(c.Command.(*command.SetCap).Bag)):
+		c.Answer(command.SpaceDropped())
+	case l.machine.IsUntrimmed(kernel.KeyOf(c.Command.(*command.SetCap).Bag)):
 		return false
 	default:
-		c.answer(command.Outcome{Status: command.Done})
+		c.Answer(command.Outcome{Status: command.Done})
 	}
 	return true
 }
 
 func (l *leader) describeBag(c *call, asked *command.Describe) {
-	bag := keyOf(asked.Bag)
+	bag := kernel.KeyOf(asked.Bag)
 	description := &command.Description{Cap: l.machine.Cap(bag), Tuples: l.machine.Size(bag), HasJobs: l.machine.HasJobs(bag)}
-	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{Description: description}})
+	c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{Description: description}})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 )
 
@@ -28,25 +29,18 @@ type observers struct {
 
 type observation struct {
 	observer
-	query query
+	query search.Query
 }
 
-func (q *query) plainBag() store.BagKey {
-	if q.bag == "" {
-		return ""
-	}
-	return q.bag.Plain()
-}
-
-func (s *observers) add(o observer, q query) {
+func (s *observers) add(o observer, q search.Query) {
 	if s.byBag == nil {
 		s.byBag = map[store.BagKey][]observation{}
 	}
-	s.byBag[q.plainBag()] = append(s.byBag[q.plainBag()], observation{o, q})
+	s.byBag[q.PlainBag()] = append(s.byBag[q.PlainBag()], observation{o, q})
 }
 
-func (s *observers) remove(o observer, q query) {
-	key := q.plainBag()
+func (s *observers) remove(o observer, q search.Query) {
+	key := q.PlainBag()
 	s.byBag[key] = slices.DeleteFunc(s.byBag[key], func(other observation) bool { return other.observer == o })
 	if len(s.byBag[key]) == 0 {
 		delete(s.byBag, key)
@@ -64,7 +58,7 @@ func (s *observers) each(bag store.BagKey, visit func(observer)) {
 	if open := s.byBag[""]; len(open) > 0 {
 		space, signature := bag.Space(), bag.Signature()
 		for i := range open {
-			if o := &open[i]; o.query.space == space && o.query.pattern.Admits(signature) {
+			if o := &open[i]; o.query.Space == space && o.query.Pattern.Admits(signature) {
 				visit(o.observer)
 			}
 		}
@@ -92,14 +86,14 @@ type walk interface {
 
 // runWalk answers c with the walk that begin makes in its turn in the queue. Only one that outlasts its first step has to observe.
 func (l *leader) runWalk(c *call, queue func(step func()), begin func() (walk, *pager)) {
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	queue(func() {
 		w, p := begin()
 		switch s := &l.observers; {
 		case l.stepWalk(c, w, p):
-			s.walks.wake(&p.query)
-		case s.walks.enter(&p.query, func() { l.runWalk(c, l.queueSearch, begin) }):
-			s.add(w, p.query)
+			s.walks.wake(&p.Query)
+		case s.walks.enter(&p.Query, func() { l.runWalk(c, l.term.QueueSearch, begin) }):
+			s.add(w, p.Query)
 			l.continueWalk(c, w, p)
 		}
 	})
@@ -107,16 +101,16 @@ func (l *leader) runWalk(c *call, queue func(step func()), begin func() (walk, *
 
 // stepWalk reports whether it has answered c.
 func (l *leader) stepWalk(c *call, w walk, p *pager) bool {
-	if c.withdrawn {
-		c.answer(command.Outcome{Status: command.Cancelled})
+	if c.Withdrawn {
+		c.Answer(command.Outcome{Status: command.Cancelled})
 		return true
 	}
 	budget := p.stepBudget
 	p.budget = budget
 	ended := w.step()
-	l.spend(budget - p.budget)
+	l.term.Spend(budget - p.budget)
 	if ended {
-		l.answerPage(c, w.answer())
+		l.term.AnswerPage(&c.Call, w.answer())
 	}
 	return ended
 }
@@ -128,17 +122,17 @@ func (l *leader) continueWalk(c *call, w walk, p *pager) {
 			return
 		}
 		w.stop()
-		l.observers.remove(w, p.query)
-		l.observers.walks.leave(&p.query)
+		l.observers.remove(w, p.Query)
+		l.observers.walks.leave(&p.Query)
 	}
 	reader := &p.reader
 	if p.inner != nil {
 		reader = &p.inner.reader
 	}
 	if reader.Waiting() {
-		reader.Then(func() { l.resume(step) })
+		reader.Then(func() { l.term.Resume(step) })
 	} else {
-		l.queueSearch(step)
+		l.term.QueueSearch(step)
 	}
 }
 
@@ -154,5 +148,5 @@ func (p *pager) eachMatchIn(bag store.BagKey, span command.Span, visit func(seq 
 
 // hasLeft reports whether the pager is through with a bag of its area.
 func (p *pager) hasLeft(bag store.BagKey) bool {
-	return p.ended || p.at.bag != "" && (p.at.bag.WalksAfter(bag) || p.passed && bag == p.at.bag)
+	return p.ended || p.at.Bag != "" && (p.at.Bag.WalksAfter(bag) || p.passed && bag == p.at.Bag)
 }

@@ -78,7 +78,7 @@ func (l *leader) serveReport(c *call, report *command.Report) {
 			if h.State == command.ConnectionOpen {
 				l.noteOpen(t, r, h)
 			} else {
-				l.noteClosed(t, c.ticket.Caller(), h)
+				l.noteClosed(t, c.Ticket.Caller(), h)
 			}
 			if t.standing != before {
 				assign.Add(t.standing, secret)
@@ -90,7 +90,7 @@ func (l *leader) serveReport(c *call, report *command.Report) {
 		}
 	}
 	if l.logUsages(&used); isLogged {
-		c.become(&assign)
+		c.Become(&assign)
 		l.propose(c)
 	} else {
 		l.confirm(c)

@@ -50,7 +50,7 @@ func (l *leader) beginConversions() {
 func (l *leader) stepConversion(w *conversionWalk) {
 	x, step := &l.updates.conversions, w.next
 	step.Orders = l.machine.FamilyOrders(step.Space, &step.Update, w.shard)
-	w.call = l.host.links.Call(w.shard, &step, func(a *command.Answer) {
+	w.call = l.term.Links.Call(w.shard, &step, func(a *command.Answer) {
 		switch o := &a.Outcome; {
 		case o.Status == command.Missed:
 			l.proposeOwn(&command.Converted{Space: step.Space, Number: w.number, Shard: w.shard, Unstored: bytes.Clone(o.Tuples)})
@@ -77,14 +77,14 @@ func (l *leader) tickConversions() {
 
 func (l *leader) stopConversions() {
 	for _, w := range l.updates.conversions.walks {
-		l.host.links.Withdraw(w.call, nil)
+		l.term.Links.Withdraw(w.call, nil)
 	}
 }
 
 // serveConvert turns a step away near a full disk, since floats take more room.
 func (l *leader) serveConvert(c *call) {
-	if l.host.diskFull(l.shard) && !l.machine.Dropped(c.Space) {
-		c.answer(command.Outcome{})
+	if l.term.DiskFull(l.shard) && !l.machine.Dropped(c.Space) {
+		c.Answer(command.Outcome{})
 		return
 	}
 	l.propose(c)

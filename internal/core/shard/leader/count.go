@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -35,9 +36,9 @@ type counting struct {
 var areasOfJobs = []wire.Area{wire.Delayed, wire.Waiting, wire.Parked}
 
 func (l *leader) count(c *call) {
-	queue := l.queueSearch
-	if q := l.newQuery(c.Space, c.Area, c.Pattern); q.bag != "" && !q.pattern.Selective() {
-		queue = l.atOnce // a whole bag needs no search
+	queue := l.term.QueueSearch
+	if q := search.NewQuery(l.machine, c.Space, c.Area, c.Pattern); q.Bag != "" && !q.Pattern.Selective() {
+		queue = l.term.AtOnce // a whole bag needs no search
 	}
 	l.runWalk(c, queue, func() (walk, *pager) {
 		n := &counting{pager: l.newPager(c, nil), leader: l, areas: []wire.Area{c.Area}}
@@ -46,7 +47,7 @@ func (l *leader) count(c *call) {
 			if l.machine.HasDelayed(c.Space) {
 				n.enter(wire.Delayed)
 			}
-			n.stage = n.stageOf(n.area)
+			n.stage = n.stageOf(n.Area)
 		}
 		return n, n.pager
 	})
@@ -60,7 +61,9 @@ func (n *counting) stageOf(area wire.Area) (stage int) {
 	return stage
 }
 
-func (n *counting) enter(area wire.Area) { n.start(n.leader.newQuery(n.space, area, n.asked.Encoded)) }
+func (n *counting) enter(area wire.Area) {
+	n.start(search.NewQuery(n.leader.machine, n.Space, area, n.asked.Encoded))
+}
 
 func (n *counting) step() (ended bool) {
 	isFirst := !n.hasStepped
@@ -71,9 +74,9 @@ func (n *counting) step() (ended bool) {
 	if ended = n.countStored(); !ended || len(n.areas) == 1 {
 		return ended
 	}
-	n.claimed, ended = n.machine.CountClaimed(n.space, n.asked, &n.budget)
+	n.claimed, ended = n.Machine.CountClaimed(n.Space, n.asked, &n.budget)
 	if !ended && !isFirst {
-		n.claimWalk = n.machine.WalkMatches(n.space, n.asked, func(*machine.Claim) { n.claimed++ })
+		n.claimWalk = n.Machine.WalkMatches(n.Space, n.asked, func(*machine.Claim) { n.claimed++ })
 	}
 	return ended
 }
@@ -83,7 +86,7 @@ func (n *counting) stop() { n.claimWalk.Stop() }
 func (n *counting) countStored() (ended bool) {
 	for {
 		for n.more() {
-			n.sums[n.area] += n.countSome()
+			n.sums[n.Area] += n.countSome()
 		}
 		if !n.ended || n.stage+1 >= len(n.areas) {
 			return n.ended
@@ -94,23 +97,23 @@ func (n *counting) countStored() (ended bool) {
 }
 
 func (n *counting) countSome() (count uint64) {
-	switch bag := n.at.bag; {
-	case n.pattern.Selective():
+	switch bag := n.at.Bag; {
+	case n.Pattern.Selective():
 		return n.search()
-	case !n.pattern.Fields[0].Wild:
+	case !n.Pattern.Fields[0].Wild:
 		// This does not wait, so that a whole bag is counted in one step.
 		count, n.passed = n.shard.Bag(bag).Live, true
 	default:
-		if live, last := n.reader.Tally(n.shard, bag, n.pattern); !n.reader.Waiting() {
-			count, n.at.bag, n.passed, n.budget = live, last, true, n.budget-tallyCost
+		if live, last := n.reader.Tally(n.shard, bag, n.Pattern); !n.reader.Waiting() {
+			count, n.at.Bag, n.passed, n.budget = live, last, true, n.budget-tallyCost
 		}
 	}
 	return count
 }
 
 func (n *counting) search() (count uint64) {
-	if n.searched != n.at.bag {
-		n.searched, n.tail = n.at.bag, math.MaxUint64
+	if n.searched != n.at.Bag {
+		n.searched, n.tail = n.at.Bag, math.MaxUint64
 	}
 	n.find(func(seq uint64, _ []byte) bool {
 		if seq < n.tail {
@@ -119,9 +122,9 @@ func (n *counting) search() (count uint64) {
 		return seq < n.tail
 	})
 	if n.tail == math.MaxUint64 && !n.passed && !n.reader.Waiting() { // the bag is in memory now
-		n.tail = n.shard.Bag(n.at.bag).Tail
+		n.tail = n.shard.Bag(n.at.Bag).Tail
 	}
-	n.passed = n.passed || n.at.from >= n.tail
+	n.passed = n.passed || n.at.From >= n.tail
 	return count
 }
 
@@ -132,9 +135,9 @@ func (n *counting) passedIn(bag store.BagKey, span command.Span) (count uint64) 
 	}
 	stage := n.stageOf(bag.Area())
 	isLeft := stage < n.stage || stage == n.stage && n.hasLeft(bag)
-	if isLeft || bag == n.at.bag {
+	if isLeft || bag == n.at.Bag {
 		n.eachMatchIn(bag, span, func(seq uint64, _ []byte) {
-			if isLeft || seq < n.at.from || bag == n.searched && seq >= n.tail {
+			if isLeft || seq < n.at.From || bag == n.searched && seq >= n.tail {
 				count++
 			}
 		})
@@ -159,10 +162,10 @@ func (n *counting) answer() *command.Answer {
 		Outcome: command.Outcome{Status: command.Done, Count: n.sums[wire.Waiting] + n.sums[wire.Loading]},
 		Delayed: n.sums[wire.Delayed], Parked: n.sums[wire.Parked],
 	}
-	answer.Outcome.Changed = n.machine.Replacements(n.space, wire.Waiting, n.asked) > machine.NoReplacements
+	answer.Outcome.Changed = n.Machine.Replacements(n.Space, wire.Waiting, n.asked) > machine.NoReplacements
 	if len(n.areas) > 1 {
 		answer.Claimed = uint64(n.claimed)
-		n.leader.addPast(answer, n.space, n.asked)
+		n.leader.addPast(answer, n.Space, n.asked)
 	}
 	return answer
 }

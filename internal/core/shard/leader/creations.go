@@ -61,7 +61,7 @@ func (l *leader) awaitsCreation(c *call) bool {
 	if c.lastInstant == 0 {
 		c.lastInstant = l.updates.instants
 	}
-	pattern := c.group.pattern
+	pattern := c.group.Pattern
 	hasParts := func(span command.WideBag) bool { return len(span.Parts) > 0 && pattern.Admits(span.Signature) }
 	if !l.mayCreate(c.Space, pattern, c.lastInstant) || slices.ContainsFunc(l.machine.WideBags(c.Space), hasParts) {
 		return false

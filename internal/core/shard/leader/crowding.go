@@ -36,14 +36,14 @@ func (l *leader) turnsAway(c *call) bool {
 	if used <= share || c.IfNone != command.Wait || c.Kind == command.KindSettle {
 		return false
 	}
-	if g := c.group; used <= share+memory/2 && len(c.encoded) <= smallCallBytes && (g.users > 0 || !g.pattern.Selective()) {
+	if g := c.group; used <= share+memory/2 && len(c.Encoded) <= smallCallBytes && (g.users > 0 || !g.Pattern.Selective()) {
 		return false
 	}
-	if r := c.request(); r != nil { // Only the log can tell that no other copy has won.
-		c.become(&command.Close{Request: *r, Ending: command.Refused})
+	if r := c.Request(); r != nil { // Only the log can tell that no other copy has won.
+		c.Become(&command.Close{Request: *r, Ending: command.Refused})
 		l.propose(c)
 	} else {
-		c.answer(command.Refuse(errcode.New(errcode.Overloaded,
+		c.Answer(command.Refuse(errcode.New(errcode.Overloaded,
 			"waiting requests fill their share of the memory of shard %d's node; try again later, or raise --memory", l.shard)))
 	}
 	return true

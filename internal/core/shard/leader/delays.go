@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -47,10 +48,8 @@ type delays struct {
 	insertedBytes int
 }
 
-func (l *leader) wallMillis() uint64 { return uint64(max(l.host.env.Wall().UnixMilli(), 0)) }
-
 func (l *leader) startShardClock() {
-	last, wall := l.machine.Time(), l.wallMillis()
+	last, wall := l.machine.Time(), l.term.WallMillis()
 	passed := max(uint64((l.now() - l.timeAppliedAt).Milliseconds()), wall-min(wall, last.Wall))
 	l.delays = delays{start: last.Now + passed, since: l.now(), leastWall: last.Wall + passed}
 	l.delays.starts.needed = l.hasUnstartedTimers()
@@ -62,14 +61,14 @@ func (l *leader) shardNow() uint64 {
 
 func (l *leader) shardTime() command.ShardTime {
 	d, now := &l.delays, l.shardNow()
-	d.leastWall = max(d.leastWall+now-d.start, l.wallMillis()) - (now - d.start)
+	d.leastWall = max(d.leastWall+now-d.start, l.term.WallMillis()) - (now - d.start)
 	return command.ShardTime{Now: now, Wall: d.leastWall + now - d.start}
 }
 
 // dueSpaces returns the spaces that need a Promote now.
 func (l *leader) dueSpaces() []uint64 {
 	d := &l.delays
-	mayOverlap := d.isBehind && d.promoting < mostPromoting && !l.host.majorityOutOfRoom(l.shard)
+	mayOverlap := d.isBehind && d.promoting < mostPromoting && !l.term.MajorityOutOfRoom(l.shard)
 	if d.promoting > 0 && !mayOverlap || l.now() < d.lookAt {
 		return nil
 	}
@@ -122,7 +121,7 @@ func (l *leader) noteDelayed(bag store.BagKey, first uint64, batch []byte) {
 	l.delays.lookAt, l.delays.starts.needed = 0, true
 	l.waiters.eachMatch(bag.In(wire.Waiting), batch, func(g *group, _ []byte, _ uint64) {
 		if g.delayed != nil {
-			g.delayed.add(bag, first)
+			g.delayed.Add(bag, first)
 		}
 		answerWaits(g)
 	})
@@ -135,32 +134,32 @@ func answerWaits(g *group) {
 		place = place.Next()
 		if c.inProgress {
 			c.unpark()
-			c.answer(command.Outcome{Status: command.Done})
+			c.Answer(command.Outcome{Status: command.Done})
 		}
 	}
 }
 
 // answerWaitsWithDelayed calls answerWaits if a match is delayed. If it cannot tell yet, it returns the reader that had to stop.
 func (l *leader) answerWaitsWithDelayed(g *group, budget *int) (unfinished *store.Reader) {
-	if !l.machine.HasDelayed(g.space) || g.area != wire.Waiting || !slices.ContainsFunc(g.undecided, func(c *call) bool { return c.inProgress }) {
+	if !l.machine.HasDelayed(g.Space) || g.Area != wire.Waiting || !slices.ContainsFunc(g.undecided, func(c *call) bool { return c.inProgress }) {
 		return nil
 	}
 	if g.delayed == nil {
-		g.delayed = new(delayedSearch{query: l.newQuery(g.space, wire.Delayed, g.pattern.Encoded)})
-		g.delayed.restart()
+		g.delayed = new(delayedSearch{Query: search.NewQuery(l.machine, g.Space, wire.Delayed, g.Pattern.Encoded)})
+		g.delayed.Restart()
 	}
 	s := g.delayed
-	switch match := s.findAny(&s.query, l.store, budget); {
+	switch match := s.FindAny(&s.Query, l.store, budget); {
 	case match != nil:
 		answerWaits(g)
-	case !s.exhausted():
-		return &s.reader
+	case !s.Exhausted():
+		return &s.Reader
 	}
 	return nil
 }
 
 // delayedSearch finds any delayed match of a group's pattern.
 type delayedSearch struct {
-	query
-	search
+	search.Query
+	search.Places
 }

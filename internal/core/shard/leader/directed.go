@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 )
@@ -17,7 +18,7 @@ var turnedAwayInStep = threshold.Of(2048, 2)
 
 // isOutgrown reports whether c is one of those calls, and its bag is wide.
 func (l *leader) isOutgrown(c *call) bool {
-	isDirected := c.Kind == command.KindRead || c.isQueued || c.Kind == command.KindTake && c.IfNone != command.Once && c.request().Attempt == 0
+	isDirected := c.Kind == command.KindRead || c.isQueued || c.Kind == command.KindTake && c.IfNone != command.Once && c.Request().Attempt == 0
 	return isDirected && l.machine.IsWide(c.Space, c.Area, c.Pattern)
 }
 
@@ -30,7 +31,7 @@ func (l *leader) turnAway(c *call) {
 		l.release(c.takeFound())
 		l.answerRetry(c, l.decided(c))
 	} else {
-		c.answer(command.Outcome{Status: command.Wide})
+		c.Answer(command.Outcome{Status: command.Wide})
 	}
 }
 
@@ -39,7 +40,7 @@ func (l *leader) turnAwayDirected(space uint64) {
 	var parked []*call
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		g := place.Value.(*group)
-		if g.space != space || g.bag == "" || l.machine.Span(space, g.bag.Signature()) == nil {
+		if g.Space != space || g.Bag == "" || l.machine.Span(space, g.Bag.Signature()) == nil {
 			continue
 		}
 		for _, queue := range [...]*list.List{&g.takers, &g.readers, &g.peekers} {
@@ -49,8 +50,8 @@ func (l *leader) turnAwayDirected(space uint64) {
 		}
 	}
 	for calls := range slices.Chunk(parked, turnedAwayInStep) {
-		l.queueSearch(func() {
-			l.spend(len(calls) * stepCost)
+		l.term.QueueSearch(func() {
+			l.term.Spend(len(calls) * kernel.StepCost)
 			for _, c := range calls {
 				switch update, isUpdate := c.Command.(*command.Update); {
 				case c.place == nil:

@@ -5,12 +5,13 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // A tuple that falls due is copied, and its old copy keeps its room for a while. So while a shard has no majority
 // outside the last bytes of its disks, a space's tuples fall due only as fast as its tuples are taken there. The
-// retry of a failed job is thus paid for by its claim. Beyond that, a node lends mostLentBytes to all together.
+// retry of a failed job is thus paid for by its claim. Beyond that, a node lends kernel.MostLentBytes to all together.
 
 // ownBytes is what each space may copy on a node when others have used up the loan. So its jobs keep coming
 // back, also those whose claims were not counted, as before an election. ownBudget moves about that much.
@@ -47,7 +48,7 @@ func (r *dueRoom) allowance(l *leader, space uint64) uint32 {
 
 // measure counts a Promote that is under way as a whole batch.
 func (r *dueRoom) measure(h *Host) {
-	r.bytes, r.owed = mostLentBytes, map[uint64]int{}
+	r.bytes, r.owed = kernel.MostLentBytes, map[uint64]int{}
 	for _, l := range h.leaders {
 		d := &l.delays
 		if d.copiedBytes == nil {
@@ -67,7 +68,7 @@ func (r *dueRoom) measure(h *Host) {
 // followRoom counts copies and takes for as long as the shard has no room, whether or not anything is due.
 func (l *leader) followRoom() {
 	switch d := &l.delays; {
-	case !l.host.majorityOutOfRoom(l.shard):
+	case !l.term.MajorityOutOfRoom(l.shard):
 		d.copiedBytes = nil
 	case d.copiedBytes == nil:
 		d.copiedBytes = map[uint64]int{}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
@@ -65,8 +66,8 @@ func (l *leader) noteUsage(t *timer, entry *command.Elapse) {
 }
 
 func (l *leader) logUsages(entry *command.Elapse) {
-	for from := 0; from < len(entry.Claims); from += expiriesAtOnce {
-		to := min(from+expiriesAtOnce, len(entry.Claims))
+	for from := 0; from < len(entry.Claims); from += kernel.ClaimsPerCommand {
+		to := min(from+kernel.ClaimsPerCommand, len(entry.Claims))
 		l.proposeForLeases(&command.Elapse{Claims: entry.Claims[from:to], Usages: entry.Usages[from:to]})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
@@ -20,10 +21,10 @@ import (
 // mayBeBehindFreeMatch reports whether a match that goes before an offer's may have come, or come free, since the offer was made.
 func (l *leader) mayBeBehindFreeMatch(offered *reservation) bool {
 	free, bag := &offered.group.free, offered.bag
-	if free.mayOutrank(&offered.group.query, bag.Priority()) {
+	if free.MayOutrank(&offered.group.Query, bag.Priority()) {
 		return true
 	}
-	from, ok := free.resumesAt(bag)
+	from, ok := free.ResumesAt(bag)
 	if !ok || l.store.Bag(bag).Live <= uint64(offered.count) {
 		return false
 	}
@@ -34,7 +35,7 @@ func (l *leader) mayBeBehindFreeMatch(offered *reservation) bool {
 // exchangeWithOffers gives held, a take's reservation, the offered matches that should be taken before
 // its own. It keeps to the size of a batch.
 func (l *leader) exchangeWithOffers(held *reservation) {
-	budget := searchBudget
+	budget := kernel.SearchBudget
 	for ahead := l.offersAhead(held); len(ahead) > 0; ahead = l.offersAhead(held) {
 		most := max(held.count, 1)
 		if foremost := ahead[0]; foremost.bag != held.bag || held.count == 0 {

@@ -48,7 +48,7 @@ type expecting struct {
 
 // awaitsShipment reports whether a call that has no match must not be told so yet.
 func (l *leader) awaitsShipment(c *call) bool {
-	awaits := len(l.machine.ExpectedShipments()) > 0 && l.expectsShipment(c, c.group.space, c.group.pattern)
+	awaits := len(l.machine.ExpectedShipments()) > 0 && l.expectsShipment(c, c.group.Space, c.group.Pattern)
 	if awaits {
 		l.listExpecting(c.group)
 	}
@@ -91,9 +91,9 @@ func (l *leader) listExpecting(g *group) {
 }
 
 func (l *leader) tellOfOverdue(c *call, source uint32) {
-	if t := (telling{c.ticket.Caller(), source}); !l.expecting.told[t] {
+	if t := (telling{c.Ticket.Caller(), source}); !l.expecting.told[t] {
 		l.expecting.told[t] = true
-		c.ticket.AnswerOverdue(source)
+		c.Ticket.AnswerOverdue(source)
 	}
 }
 
@@ -142,7 +142,7 @@ func (l *leader) tickExpecting() {
 	overdue := x.overdue
 	for _, e := range l.machine.ExpectedShipments() {
 		if x.overdue = e.Serial; e.Serial <= overdue {
-			x.reminders = append(x.reminders, l.host.links.Call(e.From, &command.Abandon{Shipment: e.Shipment, Expecter: &l.shard, Space: e.Space}, func(*command.Answer) {}))
+			x.reminders = append(x.reminders, l.term.Links.Call(e.From, &command.Abandon{Shipment: e.Shipment, Expecter: &l.shard, Space: e.Space}, func(*command.Answer) {}))
 		}
 	}
 	x.remindAt = l.now() + remindEvery
@@ -150,7 +150,7 @@ func (l *leader) tickExpecting() {
 
 func (l *leader) withdrawReminders() {
 	for _, reminder := range l.expecting.reminders {
-		l.host.links.Withdraw(reminder, nil)
+		l.term.Links.Withdraw(reminder, nil)
 	}
 	l.expecting.reminders = nil
 }

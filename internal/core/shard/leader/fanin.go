@@ -13,11 +13,11 @@ type fanIns struct {
 }
 
 // serveKeepTaken is for a gateway of release 0.5. No timer needs putting off, since taken members hold their groups until version 6.
-func (l *leader) serveKeepTaken(c *call) { c.answer(command.Outcome{Status: command.Done}) }
+func (l *leader) serveKeepTaken(c *call) { c.Answer(command.Outcome{Status: command.Done}) }
 
 // recountGroups logs Recount once for each RecountBase, and then for each step. A shard that has lost writes does so before it serves a call.
 func (l *leader) recountGroups() {
-	view := l.host.links.View()
+	view := l.term.Links.View()
 	if view == nil {
 		return
 	}
@@ -37,5 +37,5 @@ func (l *leader) recountGroups() {
 
 func (l *leader) recountApplied(c *call, r result) {
 	l.fanIns.isStepping = false
-	c.answer(r.outcome)
+	c.Answer(r.outcome)
 }

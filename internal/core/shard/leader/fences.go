@@ -1,10 +1,8 @@
 package leader
 
 import (
-	"time"
-
 	"github.com/shardline/shardline/internal/core/link"
-	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
 // fences are the calls by which gateways size their windows. See link/flight.go.
@@ -22,28 +20,6 @@ type fence struct {
 	entries int
 }
 
-// NoteTurn tells the leaders how long a turn of their node has taken.
-func (h *Host) NoteTurn(took time.Duration) {
-	b := &h.budget
-	b.longestTurn, b.mostLoad, b.load = max(b.longestTurn, took), max(b.mostLoad, b.load), 0
-}
-
-// nodeLoad counts only as much of a turn as the windows' calls can explain. Smaller windows would not help a node that is
-// busy with copies, probes or counts, or starved by other programs, and would leave it a few calls for each slow turn.
-func (b *budget) nodeLoad() command.NodeLoad {
-	const slowestCall = 100 * time.Microsecond
-	return command.NodeLoad{LongestTurn: min(b.longestTurn, time.Duration(b.mostLoad)*slowestCall), HasSmallCalls: b.smallCallTicks > 0}
-}
-
-// noteWork has gateways keep their loads to a trickle while this node has small requests, even as a follower.
-// Those would wait behind large entries in its connections and its log.
-func (h *Host) noteWork(bytes int) {
-	const smallBytes, lastsTicks = 16 << 10, 5
-	if bytes < smallBytes {
-		h.budget.smallCallTicks = lastsTicks
-	}
-}
-
 func (l *leader) flushFences() {
 	f := &l.fences
 	for _, ticket := range f.arrived {
@@ -51,7 +27,7 @@ func (l *leader) flushFences() {
 	}
 	f.arrived = nil
 	for len(f.waiting) > 0 && f.waiting[0].entries <= f.applied {
-		f.waiting[0].ticket.Answer(l.host.budget.nodeLoad().Answer())
-		f.waiting = dropFirst(f.waiting)
+		f.waiting[0].ticket.Answer(l.term.Budget.NodeLoad().Answer())
+		f.waiting = kernel.DropFirst(f.waiting)
 	}
 }

@@ -24,7 +24,7 @@ func (c *call) isMove() bool {
 
 // searchesOn reports whether a move keeps its matches and stays queued, since its search was only cut short.
 func (l *leader) searchesOn(c *call, held *reservation, budget int) bool {
-	if held == nil || held.count >= c.want || held.bytes >= limits.BatchBytes || budget > 0 && !held.group.free.reader.Waiting() || !c.isMove() {
+	if held == nil || held.count >= c.want || held.bytes >= limits.BatchBytes || budget > 0 && !held.group.free.Reader.Waiting() || !c.isMove() {
 		return false
 	}
 	if c.filling == nil {

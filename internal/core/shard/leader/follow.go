@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
@@ -61,7 +63,7 @@ type following struct {
 }
 
 func (l *leader) beginTenure() {
-	l.followings.tenure = l.host.env.Random() | 1
+	l.followings.tenure = l.term.Env.Random() | 1
 	l.proposeOwn(&command.BeginTenure{ID: l.followings.tenure})
 }
 
@@ -78,28 +80,28 @@ func (l *leader) follow(c *call) {
 	}
 	switch asked, numbers := followOf(c); {
 	case l.machine.Instant().Tenure != l.followings.tenure:
-		c.ticket.Await(c)
+		c.Ticket.Await(c)
 		l.followings.early = append(l.followings.early, c)
 	case asked.Max == 0 && asked.At.Tenure != 0 && !l.machine.HasPassed(asked.At):
-		c.answer(command.Refuse(command.ErrOtherHistory))
+		c.Answer(command.Refuse(command.ErrOtherHistory))
 	case asked.Max == 0:
 		l.answerFollow(c, command.Outcome{}, nil, nil)
 	case asked.At.Tenure != l.followings.tenure:
-		c.answer(command.Outcome{Status: command.Missed})
+		c.Answer(command.Outcome{Status: command.Missed})
 	default:
 		f := &following{pager: l.newPager(c, nil), call: c, asked: asked, numbers: numbers}
-		if f.own, f.ownBag = f.pattern, f.bag; numbers != 0 {
-			f.start(l.newQuery(c.Space, c.Area, f.own.Opened(numbers)))
+		if f.own, f.ownBag = f.Pattern, f.Bag; numbers != 0 {
+			f.start(search.NewQuery(l.machine, c.Space, c.Area, f.own.Opened(numbers)))
 		}
 		if !f.readsPosition() {
-			c.answer(command.Refuse(command.ErrWatchCursor))
+			c.Answer(command.Refuse(command.ErrWatchCursor))
 			return
 		}
-		c.ticket.Await(f)
+		c.Ticket.Await(f)
 		f.place = l.followings.all.PushBack(f)
-		l.observers.add(f, f.query)
+		l.observers.add(f, f.Query)
 		l.countWaiters(f.bytes())
-		l.queueSearch(f.step)
+		l.term.QueueSearch(f.step)
 	}
 }
 
@@ -113,15 +115,15 @@ func followOf(c *call) (_ *command.Follow, numbers uint64) {
 func (l *leader) answerFollow(c *call, page command.Outcome, position, runs []byte) {
 	page.Status = command.Done
 	followed := &command.Followed{At: l.machine.Instant(), Position: position, Runs: runs}
-	c.reply(&command.Answer{Outcome: page, Shown: &command.Shown{Followed: followed}})
+	c.Reply(&command.Answer{Outcome: page, Shown: &command.Shown{Followed: followed}})
 }
 
-func (f *following) bytes() int { return groupBytes + 2*len(f.call.encoded) }
+func (f *following) bytes() int { return groupBytes + 2*len(f.call.Encoded) }
 
 // readsPosition reports whether the call's position may be one that this shard has given.
 func (f *following) readsPosition() (ok bool) {
 	f.position, ok = command.ReadPosition(f.asked.Position)
-	return ok && len(f.position.Bags) <= limits.WatchedBags && f.position.Moves <= f.machine.Moves(f.space) &&
+	return ok && len(f.position.Bags) <= limits.WatchedBags && f.position.Moves <= f.Machine.Moves(f.Space) &&
 		!slices.ContainsFunc(f.position.Bags, func(seen command.Seen) bool {
 			return len(seen.Key) == 0 || seen.Key[0] > limits.Priority || (f.ownBag == "" || len(seen.Key) > 1) && !tuple.Signature(seen.Key[1:]).IsValid()
 		})
@@ -138,30 +140,30 @@ func (f *following) bagOf(key string) store.BagKey {
 	if len(key) == 1 {
 		return f.ownBag.At(key[0])
 	}
-	return store.NewBagKey(f.space, wire.Waiting.At(key[0]), tuple.Signature(key[1:]))
+	return store.NewBagKey(f.Space, wire.Waiting.At(key[0]), tuple.Signature(key[1:]))
 }
 
 // step does a bounded part of the search, and then answers, sleeps or has another step follow.
 func (f *following) step() {
 	l := f.call.leader
 	if len(f.position.Bags) == 0 {
-		f.position.Moves = f.machine.Moves(f.space)
+		f.position.Moves = f.Machine.Moves(f.Space)
 	}
 	switch {
-	case f.call.withdrawn:
-		f.end().answer(command.Outcome{Status: command.Cancelled})
+	case f.call.Withdrawn:
+		f.end().Answer(command.Outcome{Status: command.Cancelled})
 		return
-	case f.machine.Dropped(f.space):
-		f.end().answer(command.SpaceDropped())
+	case f.Machine.Dropped(f.Space):
+		f.end().Answer(command.SpaceDropped())
 		return
-	case f.machine.Moves(f.space)-f.position.Moves > limits.WatchedMoves:
-		f.end().answer(command.Refuse(errMovesForgotten))
+	case f.Machine.Moves(f.Space)-f.position.Moves > limits.WatchedMoves:
+		f.end().Answer(command.Refuse(errMovesForgotten))
 		return
 	}
-	f.budget = pageBudget
-	defer func() { l.spend(pageBudget - f.budget + len(f.page.Tuples)/bytesPerCost) }()
+	f.budget = kernel.PageBudget
+	defer func() { l.term.Spend(kernel.PageBudget - f.budget + len(f.page.Tuples)/kernel.BytesPerCost) }()
 	if !f.followsMoves() {
-		l.queueSearch(f.step)
+		l.term.QueueSearch(f.step)
 		return
 	}
 	f.fill()
@@ -170,15 +172,15 @@ func (f *following) step() {
 	})
 	switch {
 	case len(f.position.Bags) > limits.WatchedBags:
-		f.end().answer(command.Refuse(errManyBags))
+		f.end().Answer(command.Refuse(errManyBags))
 	case f.page.Count > 0 || f.isOverdue && f.hasProgressed():
 		l.answerFollow(f.end(), f.page, f.encodedPosition(), wire.Append(nil, &f.runs))
 	case f.reader.Waiting():
-		f.reader.Then(func() { l.resume(f.step) })
+		f.reader.Then(func() { l.term.Resume(f.step) })
 	case f.ended && !f.isBehind:
 		f.isAsleep, f.isOverdue = true, false
 	default:
-		l.queueSearch(f.step)
+		l.term.QueueSearch(f.step)
 	}
 }
 
@@ -198,19 +200,19 @@ func (f *following) hasProgressed() bool {
 func (f *following) end() *call {
 	l := f.call.leader
 	l.followings.all.Remove(f.place)
-	l.observers.remove(f, f.query)
+	l.observers.remove(f, f.Query)
 	l.countWaiters(-f.bytes())
 	return f.call
 }
 
 // followsMoves marks the new numbers of moved tuples that had been seen, and reports whether it has got to the last move.
 func (f *following) followsMoves() bool {
-	for p := &f.position; p.Moves < f.machine.Moves(f.space); p.Moves++ {
+	for p := &f.position; p.Moves < f.Machine.Moves(f.Space); p.Moves++ {
 		if f.budget <= 0 {
 			return false
 		}
-		f.budget -= lookUpCost
-		for _, moved := range f.machine.Relocations(f.space, p.Moves) {
+		f.budget -= kernel.LookUpCost
+		for _, moved := range f.Machine.Relocations(f.Space, p.Moves) {
 			f.followMove(&moved)
 			f.budget -= len(moved.Steps)
 		}
@@ -220,7 +222,7 @@ func (f *following) followsMoves() bool {
 
 func (f *following) followMove(moved *machine.Relocation) {
 	from := f.keyOf(moved.From, moved.Signature)
-	if !f.pattern.Admits(moved.Signature) || !f.position.Has(from) {
+	if !f.Pattern.Admits(moved.Signature) || !f.position.Has(from) {
 		return
 	}
 	before := *f.position.Bag(from)
@@ -238,18 +240,18 @@ func (f *following) hasRoom() bool {
 
 func (f *following) fill() {
 	if f.ended {
-		f.start(f.query)
+		f.start(f.Query)
 		f.isBehind = false
 	}
 	for f.hasRoom() && f.more() {
 		pattern := f.own
-		if f.numbers != 0 && !pattern.Admits(f.at.bag.Signature()) {
-			if pattern = f.own.WithNumbersOf(f.at.bag.Signature(), f.numbers); pattern == nil {
+		if f.numbers != 0 && !pattern.Admits(f.at.Bag.Signature()) {
+			if pattern = f.own.WithNumbersOf(f.at.Bag.Signature(), f.numbers); pattern == nil {
 				f.passed = true
 				continue
 			}
 		}
-		seen := f.position.Bag(f.keyOf(f.at.bag.Priority(), f.at.bag.Signature()))
+		seen := f.position.Bag(f.keyOf(f.at.Bag.Priority(), f.at.Bag.Signature()))
 		if unseen := seen.FirstUnseen(); pattern.Selective() || !f.copiesRun(seen, unseen) {
 			f.copyMatches(pattern, seen, unseen)
 		}
@@ -259,14 +261,14 @@ func (f *following) fill() {
 // copiesRun is copyMatches for tuples that have no gap in their numbers. It reports false if the next ones have.
 func (f *following) copiesRun(seen *command.Seen, unseen command.Span) bool {
 	most := min(uint64(f.asked.Max)-f.page.Count, unseen.End-unseen.First)
-	first, end, count, _ := f.reader.Span(f.shard, f.at.bag, unseen.First, int(most), int(f.asked.Bytes)-len(f.page.Tuples))
+	first, end, count, _ := f.reader.Span(f.shard, f.at.Bag, unseen.First, int(most), int(f.asked.Bytes)-len(f.page.Tuples))
 	switch {
 	case count == 0:
 		f.passed = !f.reader.Waiting()
 	case uint64(count) != end-first || end > unseen.End:
 		return f.reader.Waiting()
 	default:
-		f.page.Tuples, _ = f.shard.Read(f.at.bag, first, end, f.page.Tuples)
+		f.page.Tuples, _ = f.shard.Read(f.at.Bag, first, end, f.page.Tuples)
 		f.noteCopied(seen, command.Span{First: first, End: end})
 		seen.Add(command.Span{First: unseen.First, End: end})
 	}
@@ -276,7 +278,7 @@ func (f *following) copiesRun(seen *command.Seen, unseen command.Span) bool {
 // copyMatches moves past some of the current bag's first unseen numbers, and adds their matches to the page.
 func (f *following) copyMatches(pattern *tuple.Pattern, seen *command.Seen, unseen command.Span) {
 	copied := unseen.First
-	next, done := f.reader.Find(f.shard, f.at.bag, pattern, unseen.First, &f.budget, func(seq uint64, match []byte) bool {
+	next, done := f.reader.Find(f.shard, f.at.Bag, pattern, unseen.First, &f.budget, func(seq uint64, match []byte) bool {
 		if seq >= unseen.End {
 			return false
 		}
@@ -297,8 +299,8 @@ func (f *following) noteCopied(seen *command.Seen, span command.Span) {
 // wake passes over the moves since f fell asleep. None had a match, since that would have woken it before it was counted.
 func (f *following) wake() {
 	if f.isAsleep {
-		f.isAsleep, f.position.Moves = false, f.machine.Moves(f.space)
-		f.call.leader.queueSearch(f.step)
+		f.isAsleep, f.position.Moves = false, f.Machine.Moves(f.Space)
+		f.call.leader.term.QueueSearch(f.step)
 	}
 }
 
@@ -313,7 +315,7 @@ func (f *following) removing(store.BagKey, command.Span, bool) {}
 
 // Withdraw has the next step end the call.
 func (f *following) Withdraw() {
-	f.call.withdrawn = true
+	f.call.Withdrawn = true
 	f.wake()
 }
 
@@ -329,7 +331,7 @@ func (l *leader) tickFollowings() {
 	}
 	l.followings.progressAt = l.now() + progressEvery
 	l.followings.each(func(f *following) {
-		if f.isOverdue = f.hasProgressed() || f.position.Moves != l.machine.Moves(f.space); f.isOverdue {
+		if f.isOverdue = f.hasProgressed() || f.position.Moves != l.machine.Moves(f.Space); f.isOverdue {
 			f.wake()
 		}
 	})

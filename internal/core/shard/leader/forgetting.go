@@ -42,11 +42,11 @@ func (l *leader) tickForgetting() {
 }
 
 func (l *leader) scheduleForgetting() {
-	l.upkeep.forgetting = forgetting{dueAt: l.now() + limits.CrowdedRecordAge, lastRound: l.host.links.Clock.Now()}
+	l.upkeep.forgetting = forgetting{dueAt: l.now() + limits.CrowdedRecordAge, lastRound: l.term.Links.Clock.Now()}
 }
 
 func (l *leader) forgetRecords() {
-	now, lastRound := l.host.links.Clock.Now(), l.upkeep.forgetting.lastRound
+	now, lastRound := l.term.Links.Clock.Now(), l.upkeep.forgetting.lastRound
 	ago := func(age time.Duration) uint64 { return min(lastRound, now-min(now, uint64(age.Milliseconds()))) }
 	mustWait := l.upkeep.forgetting.sawLongStall
 	l.scheduleForgetting()
@@ -68,7 +68,7 @@ func (l *leader) forgetRecords() {
 func (l *leader) keepBlockedTakers(before uint64) {
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		for taker := place.Value.(*group).takers.Front(); taker != nil; taker = taker.Next() {
-			for r := range taker.Value.(*call).requests {
+			for r := range taker.Value.(*call).Requests {
 				if r.Client != 0 && r.Name == "" && r.Stamp < before {
 					l.proposeOwn(&command.Keep{Request: *r})
 				}

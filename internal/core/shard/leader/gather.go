@@ -12,18 +12,18 @@ import (
 func (l *leader) gather(c *call) (count, bytes int) {
 	first, g := c.held, c.held.group
 	count, bytes = first.count, first.bytes
-	if g.bag != "" || first.count == 0 {
+	if g.Bag != "" || first.count == 0 {
 		return count, bytes
 	}
-	allowed := turnBudget - l.host.budget.bulk
+	allowed := l.term.Budget.BulkLeft()
 	budget := allowed
 	for count < c.want && bytes < limits.BatchBytes {
-		at := g.free.current(&g.query, l.store, &budget)
-		if at == nil || !at.bag.IsAlike(first.bag) {
+		at := g.free.Current(&g.Query, l.store, &budget)
+		if at == nil || !at.Bag.IsAlike(first.bag) {
 			break
 		}
 		// It starts with the bytes so far, so that the whole batch keeps to the limit.
-		part := &reservation{group: g, bag: at.bag, bytes: bytes, bytesBefore: bytes}
+		part := &reservation{group: g, bag: at.Bag, bytes: bytes, bytesBefore: bytes}
 		l.reserve(g, part, c.want-count, &budget)
 		if part.count > 0 {
 			g.users++
@@ -32,6 +32,6 @@ func (l *leader) gather(c *call) (count, bytes int) {
 			c.Pick.More = append(c.Pick.More, command.BagSpans{Signature: part.bag.Signature(), Spans: part.spans})
 		}
 	}
-	l.spend(allowed - budget)
+	l.term.Spend(allowed - budget)
 	return count, bytes
 }

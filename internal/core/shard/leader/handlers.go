@@ -73,7 +73,7 @@ func init() {
 		command.KindDropView:    {applied: l.viewDropped},
 		command.KindTop:         {serve: l.confirm, confirmed: typed(l.top)},
 		command.KindHeld:        {serve: l.confirm, confirmed: l.queueHeld},
-		command.KindCheckLeader: {serve: l.confirm, confirmed: func(_ *leader, c *call) { c.answer(command.Outcome{Status: command.Done}) }},
+		command.KindCheckLeader: {serve: l.confirm, confirmed: func(_ *leader, c *call) { c.Answer(command.Outcome{Status: command.Done}) }},
 		command.KindInspect:     {serve: l.confirm, confirmed: l.inspect},
 
 		// Finishes and their outboxes

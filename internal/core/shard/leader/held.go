@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -48,8 +49,8 @@ func (c listedClaim) compare(other listedClaim) int {
 }
 
 func (l *leader) queueHeld(c *call) {
-	c.ticket.Await(c)
-	l.queueSearch(func() { l.listHeld(c, c.Command.(*command.Held)) })
+	c.Ticket.Await(c)
+	l.term.QueueSearch(func() { l.listHeld(c, c.Command.(*command.Held)) })
 }
 
 func (l *leader) listHeld(c *call, asked *command.Held) {
@@ -58,8 +59,8 @@ func (l *leader) listHeld(c *call, asked *command.Held) {
 		return list.id == asked.After.Listing && list.space == c.Space && list.pattern == string(c.Pattern)
 	})
 	switch {
-	case c.withdrawn:
-		c.answer(command.Outcome{Status: command.Cancelled})
+	case c.Withdrawn:
+		c.Answer(command.Outcome{Status: command.Cancelled})
 	case i >= 0:
 		list := s.kept[i]
 		s.kept = slices.Delete(s.kept, i, i+1)
@@ -77,14 +78,14 @@ func (l *leader) listHeld(c *call, asked *command.Held) {
 
 // answerScout says whether there may be claims to list, without sorting them.
 func (l *leader) answerScout(c *call, asked *command.Held) {
-	budget := stepBudget
+	budget := kernel.StepBudget
 	claimed, isKnown := l.machine.CountClaimed(c.Space, tuple.MustParsePattern(c.Pattern), &budget)
-	l.spend(stepBudget - budget)
+	l.term.Spend(kernel.StepBudget - budget)
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
 	if claimed > 0 || !isKnown {
 		answer.Cursor = wire.Append(nil, &asked.After)
 	}
-	l.answerPage(c, &answer)
+	l.term.AnswerPage(&c.Call, &answer)
 }
 
 func (l *leader) startListing(c *call, asked *command.Held) {
@@ -95,21 +96,21 @@ func (l *leader) startListing(c *call, asked *command.Held) {
 	})
 	var step func()
 	step = func() {
-		budget := stepBudget
+		budget := kernel.StepBudget
 		if walk.Step(&budget) {
 			l.sortListing(c, asked, claims)
 		} else {
-			l.queueSearch(step)
+			l.term.QueueSearch(step)
 		}
-		l.spend(stepBudget - budget)
+		l.term.Spend(kernel.StepBudget - budget)
 	}
 	step()
 }
 
 func (l *leader) sortListing(c *call, asked *command.Held, claims []listedClaim) {
-	s, list := &l.listings, &listing{id: l.host.env.Random() | 1, space: c.Space, pattern: string(c.Pattern), claims: claims}
-	l.host.env.Go(func() { sortClaims(claims) }, func() {
-		if l.deposed {
+	s, list := &l.listings, &listing{id: l.term.Env.Random() | 1, space: c.Space, pattern: string(c.Pattern), claims: claims}
+	l.term.Env.Go(func() { sortClaims(claims) }, func() {
+		if l.term.Deposed {
 			return
 		}
 		waiting := s.waiting
@@ -146,7 +147,7 @@ func (l *leader) answerHeld(c *call, asked *command.Held, list *listing) {
 	}
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: &command.Shown{}}
 	page, more := &answer.Outcome, func() bool { return len(rest) > 0 && rest[0].stamp <= at.Until }
-	budget := pageBudget
+	budget := kernel.PageBudget
 	for ; more() && budget > 0 && page.Count < uint64(asked.Max) && len(page.Tuples) < limits.BatchBytes; rest = rest[1:] {
 		at.Listing, at.Stamp, at.Tag, budget = list.id, rest[0].stamp, rest[0].tag, budget-heldCost
 		if claim := l.machine.Claim(rest[0].secret); claim != nil {
@@ -154,17 +155,17 @@ func (l *leader) answerHeld(c *call, asked *command.Held, list *listing) {
 			answer.Shown.Held = append(answer.Shown.Held, l.describeClaim(claim))
 		}
 	}
-	l.spend(pageBudget - budget)
+	l.term.Spend(kernel.PageBudget - budget)
 	if s := &l.listings; more() {
 		answer.Cursor, list.readAt = wire.Append(nil, &at), l.now()
 		s.kept = append(slices.Delete(s.kept, 0, max(len(s.kept)+1-keptListings, 0)), list)
 	}
-	l.answerPage(c, &answer)
+	l.term.AnswerPage(&c.Call, &answer)
 }
 
 func (l *leader) describeClaim(claim *machine.Claim) command.HeldJob {
 	return command.HeldJob{Client: claim.Client(), Holding: wire.Holding{
-		Shard: l.shard, Secret: claim.Secret(), AgeMillis: claim.Age(l.host.links.Clock.Now()),
+		Shard: l.shard, Secret: claim.Secret(), AgeMillis: claim.Age(l.term.Links.Clock.Now()),
 		Failures: claim.Note().Failures, Priority: claim.Bag().Priority(), Detached: claim.Lease().Detached,
 	}}
 }

@@ -7,8 +7,8 @@ import (
 
 func (l *leader) answerInquiry(c *call, asked *command.Inquire) {
 	if l.machine.MissedItsSpace(&asked.Request) {
-		c.answer(command.Outcome{Status: command.None})
+		c.Answer(command.Outcome{Status: command.None})
 	} else {
-		c.answer(command.Refuse(wire.ErrDroppedMeanwhile))
+		c.Answer(command.Refuse(wire.ErrDroppedMeanwhile))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -29,8 +30,8 @@ const (
 	markerBytes = 8 << 10
 )
 
-// lookUpCost is the budget for finding a bag that may be on disk, and rowCost that for all the areas of one.
-var lookUpCost, rowCost = threshold.Of(256, 2), threshold.Of(768, 6)
+// rowCost is the budget for measuring all the areas of one bag.
+var rowCost = threshold.Of(768, 6)
 
 // inspection takes a sample of the bags and measures them, a step at a time. It then reports the
 // largest as they are at one instant.
@@ -57,12 +58,12 @@ func (l *leader) inspect(c *call) {
 	if l.nextInspection == nil {
 		x := new(inspection)
 		l.nextInspection = x
-		l.queueSearch(func() {
+		l.term.QueueSearch(func() {
 			l.nextInspection, x.places = nil, l.firstPlaces()
 			l.advanceInspection(x)
 		})
 	}
-	l.nextInspection.callers = append(l.nextInspection.callers, c.ticket)
+	l.nextInspection.callers = append(l.nextInspection.callers, c.Ticket)
 }
 
 func (l *leader) firstPlaces() (places []samplePlace) {
@@ -77,7 +78,7 @@ func (l *leader) firstPlaces() (places []samplePlace) {
 }
 
 func (l *leader) advanceInspection(x *inspection) {
-	for l.host.budget.bulk < turnBudget {
+	for l.term.Budget.BulkLeft() > 0 {
 		switch {
 		case len(x.places) > 0 && x.further < inspectedBags:
 			l.extendSample(x)
@@ -95,11 +96,11 @@ func (l *leader) advanceInspection(x *inspection) {
 			return
 		}
 	}
-	l.queueSearch(func() { l.advanceInspection(x) })
+	l.term.QueueSearch(func() { l.advanceInspection(x) })
 }
 
 func (l *leader) extendSample(x *inspection) {
-	l.spend(lookUpCost)
+	l.term.Spend(kernel.LookUpCost)
 	place := x.places[0]
 	x.places = x.places[1:]
 	if bag, ok := l.store.NextBag(place.space, place.area, nil, place.after); ok {
@@ -151,7 +152,7 @@ func (l *leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 	}
 	for bag, removed := range l.machine.Removed() {
 		// Every bag that was ever taken from has this count, which alone does not earn a row.
-		if bag.Area() == wire.Parked || rows[bag.Plain()] == nil && !l.isSpread(bag.Plain()) {
+		if bag.Area() == wire.Parked || rows[bag.Plain()] == nil && !l.term.IsSpread(bag.Plain()) {
 			continue
 		}
 		row(bag).Removed += removed
@@ -160,12 +161,12 @@ func (l *leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 		}
 	}
 	maps.DeleteFunc(rows, func(bag store.BagKey, _ *admin.Bag) bool { return holdsMergeNotices(bag) })
-	l.spend(stepCost * len(rows))
+	l.term.Spend(kernel.StepCost * len(rows))
 	return rows, cut
 }
 
 func (l *leader) measure(bag store.BagKey, r *admin.Bag) {
-	l.spend(rowCost)
+	l.term.Spend(rowCost)
 	r.Waiting, r.Parked, r.Delayed = l.machine.Live(bag), l.machine.Live(bag.In(wire.Parked)), l.machine.Live(bag.In(wire.Delayed))
 	r.Claimed = uint64(l.machine.Claimed(bag)) + r.Delayed
 }
@@ -176,7 +177,7 @@ func (l *leader) largest(rows map[store.BagKey]*admin.Bag) []store.BagKey {
 	for _, bag := range slices.Sorted(maps.Keys(rows)) {
 		switch {
 		case len(bag) > reportedBytes:
-		case l.isSpread(bag), rows[bag].Discarded > 0:
+		case l.term.IsSpread(bag), rows[bag].Discarded > 0:
 			spread = append(spread, bag)
 		default:
 			plain = append(plain, bag)
@@ -202,7 +203,7 @@ func (l *leader) report(x *inspection) {
 			l.measure(bag, r)
 			r.Pattern = bag.Signature().Pattern()
 			r.Urgent, r.Retries = l.waitingByPriority(bag), l.machine.HasRetries(bag)
-			r.Paused, r.OverQuota = l.paused.hides(bag), l.refusesClaims(l.quotas.bySpace[bag.Space()])
+			r.Paused, r.OverQuota = l.paused.patterns.Hides(bag), l.refusesClaims(l.quotas.bySpace[bag.Space()])
 			l.failures[bag].describe(r, l.now())
 			report.Bags = append(report.Bags, *r)
 		}
@@ -216,17 +217,6 @@ func (l *leader) report(x *inspection) {
 	for _, caller := range x.callers {
 		caller.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body, Shown: shown})
 	}
-}
-
-// isSpread reports whether a bag is keyed or wide.
-func (l *leader) isSpread(bag store.BagKey) bool {
-	view := l.host.links.View()
-	if view == nil {
-		return false
-	}
-	space, _ := view.SpaceByID(bag.Space())
-	placement := tuple.Placement{Keys: space.Keys}
-	return view.IsListed(bag.Space(), bag.Signature()) || len(space.Keys) > 0 && placement.KeyField(tuple.Fields(bag.Signature().Pattern(), nil)) > 0
 }
 
 func holdsMergeNotices(bag store.BagKey) bool {
@@ -268,8 +258,8 @@ func (l *leader) inspectBlocked() []admin.Blocked {
 	for place := l.waiters.all.Front(); place != nil && len(blocked) < inspectedQueue; place = place.Next() {
 		g := place.Value.(*group)
 		waiters := g.takers.Len() + g.readers.Len()
-		if waiters > 0 && g.area == wire.Waiting && len(g.pattern.Encoded) <= reportedBytes {
-			blocked = append(blocked, admin.Blocked{Space: g.space, Pattern: g.pattern.Encoded, Waiters: uint64(waiters), OnlyReads: g.takers.Len() == 0})
+		if waiters > 0 && g.Area == wire.Waiting && len(g.Pattern.Encoded) <= reportedBytes {
+			blocked = append(blocked, admin.Blocked{Space: g.Space, Pattern: g.Pattern.Encoded, Waiters: uint64(waiters), OnlyReads: g.takers.Len() == 0})
 		}
 	}
 	return top(blocked, reportedRows, func(b admin.Blocked) uint64 { return b.Waiters })

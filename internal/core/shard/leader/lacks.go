@@ -3,6 +3,7 @@ package leader
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -44,11 +45,11 @@ func (l *leader) lackOf(space uint64, p *tuple.Pattern) (lack wire.Lack) {
 
 // lacksBags reports whether a glance shows that no bag which a pattern admits is wanted.
 func (l *leader) lacksBags(space uint64, area wire.Area, p *tuple.Pattern, isWanted func(tuple.Signature) bool) bool {
-	q, reader := query{space: space, area: area, pattern: p, machine: l.machine}, new(store.Reader)
+	q, reader := search.Query{Space: space, Area: area, Pattern: p, Machine: l.machine}, new(store.Reader)
 	var bag store.BagKey
 	for range glancedBags {
 		var found bool
-		if bag, found = q.nextBag(reader, l.store, bag); !found {
+		if bag, found = q.NextBag(reader, l.store, bag); !found {
 			return true
 		}
 		if reader.Waiting() || isWanted(bag.Signature()) {

@@ -90,5 +90,5 @@ func (c *call) useGroupsPattern() {
 	default:
 		return
 	}
-	c.Pattern, query.Pattern, c.encoded = c.group.text.encoded, c.group.text.encoded, nil
+	c.Pattern, query.Pattern, c.Encoded = c.group.text.encoded, c.group.text.encoded, nil
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -27,8 +27,6 @@ const leastPause = limits.MinLease / 2
 
 // youngFor ends just before the use of an unreported claim's lease would first be logged.
 const youngFor = limits.MinLease - leaseCheckEvery
-
-var expiriesAtOnce = threshold.Of(4096, 2)
 
 // The budget that starting or looking at a timer uses up, and that which an expiry adds.
 const timerCost, expiryCost = 8, 24
@@ -135,9 +133,9 @@ func (l *leader) startLeases() {
 			l.noteFresh(secrets{claim.Secret(), 1}, claim.Lease())
 		}
 	})
-	budget := l.beginSearch()
+	budget := l.term.BeginSearch()
 	l.findInherited(&budget)
-	l.endSearch(&budget)
+	l.term.EndSearch(&budget)
 	l.queueLeaseWork()
 }
 
@@ -312,7 +310,7 @@ func (l *leader) serveRenew(c *call, renew *command.Renew) {
 	}
 	l.restartTimer(t, l.now())
 	t.noted.LeaseLeft = 0
-	if t.expiring || t.everNoted || renew.Alone || c.isNamed() {
+	if t.expiring || t.everNoted || renew.Alone || c.IsNamed() {
 		l.propose(c)
 	} else {
 		l.confirm(c)
@@ -321,9 +319,9 @@ func (l *leader) serveRenew(c *call, renew *command.Renew) {
 
 func (l *leader) answerRenew(c *call, renew *command.Renew) {
 	if l.machine.ClaimIn(c.Space, renew.Claim) == nil {
-		c.answer(command.ClaimLost())
+		c.Answer(command.ClaimLost())
 	} else {
-		c.answer(command.Outcome{Status: command.Done})
+		c.Answer(command.Outcome{Status: command.Done})
 	}
 }
 
@@ -335,8 +333,8 @@ func (l *leader) checkLeases() {
 		s.stalled, s.nextCheck = late+leaseCheckEvery, now+leaseCheckEvery
 		return
 	}
-	budget := l.beginSearch()
-	defer l.endSearch(&budget)
+	budget := l.term.BeginSearch()
+	defer l.term.EndSearch(&budget)
 	// After a pause of its own, the leader cannot know who tried to renew meanwhile.
 	var paused time.Duration
 	if late > leastPause || s.stalled > 0 {
@@ -370,12 +368,12 @@ func (l *leader) queueLeaseWork() {
 		return
 	}
 	s.isQueued = true
-	l.queueSearch(func() {
+	l.term.QueueSearch(func() {
 		// Each kind gets a part, so that no flood of new claims keeps old ones from ending.
 		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.timeClaimsOfSilent, l.wakeTimers, l.sweepSpared, l.expireClaims, l.continuePauses} {
-			budget := stepBudget
+			budget := kernel.StepBudget
 			work(&budget)
-			l.spend(stepBudget - budget)
+			l.term.Spend(kernel.StepBudget - budget)
 		}
 		s.isQueued = false
 		l.queueLeaseWork()
@@ -455,7 +453,7 @@ func (l *leader) expireClaims(budget *int) {
 			heap.Fix(queue, t.place)
 			continue
 		}
-		t.expiring, *budget = true, *budget-expiryCost-len(t.claim.Tuple)/bytesPerCost
+		t.expiring, *budget = true, *budget-expiryCost-len(t.claim.Tuple)/kernel.BytesPerCost
 		heap.Remove(queue, t.place)
 		// A backstop is reached only by a worker that was frozen, which is no more the job's fault than a death is.
 		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || l.leases.horizon < at || t.spared != nil || t.claim.Lease().Backstop) {
@@ -469,10 +467,10 @@ func (l *leader) expireClaims(budget *int) {
 	slices.Sort(charged)
 	slices.Sort(orphans)
 	l.host.Stats.Expired += uint64(len(charged) + len(orphans))
-	for secrets := range slices.Chunk(charged, expiriesAtOnce) {
+	for secrets := range slices.Chunk(charged, kernel.ClaimsPerCommand) {
 		l.proposeForLeases(&command.Expire{Charged: secrets})
 	}
-	for secrets := range slices.Chunk(orphans, expiriesAtOnce) {
+	for secrets := range slices.Chunk(orphans, kernel.ClaimsPerCommand) {
 		l.proposeForLeases(&command.Expire{Orphans: secrets})
 	}
 }

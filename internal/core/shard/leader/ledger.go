@@ -102,7 +102,7 @@ func (g *ledger) totalsBeside(booking *command.Booking, now time.Duration) (tota
 
 // serveBooking works out the answer at once, so that of two bookings only the later sees the other.
 func (l *leader) serveBooking(c *call, asked *command.Booking) {
-	g, view := &l.ledger, l.host.links.View()
+	g, view := &l.ledger, l.term.Links.View()
 	if g.byShard == nil {
 		g.byShard, g.bySpace, g.beganAt = make([]heardBooking, view.Shards), map[uint64]spaceTotal{}, l.now()
 		for _, logged := range l.machine.Bookings() {
@@ -111,7 +111,7 @@ func (l *leader) serveBooking(c *call, asked *command.Booking) {
 	}
 	latest := g.byShard[asked.Shard].Booking
 	if asked.IsBefore(&latest) {
-		c.answer(command.Outcome{Status: command.Missed, Count: latest.Term})
+		c.Answer(command.Outcome{Status: command.Missed, Count: latest.Term})
 		return
 	}
 	g.enter(heardBooking{*asked, l.now()})
@@ -136,8 +136,8 @@ func (l *leader) bookingConfirmed(c *call, booking *command.Booking) {
 	if c.totals == nil {
 		l.quotas.term = max(l.quotas.term, booking.Term+1)
 	} else {
-		c.reply(c.totals)
+		c.Reply(c.totals)
 	}
 }
 
-func (l *leader) bookingApplied(c *call, _ result) { c.reply(c.totals) }
+func (l *leader) bookingApplied(c *call, _ result) { c.Reply(c.totals) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -87,21 +88,21 @@ func (l *leader) propose(c *call) {
 		}
 		l.withholdForQuota(c)
 	}
-	if l.host.diskFull(l.shard) || l.isRationed(c) {
+	if l.term.DiskFull(l.shard) || l.isRationed(c) {
 		l.run(handlers[c.Kind].diskFull, c)
 	}
-	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command)))
+	l.reachVersion(max(command.VersionOf(c.Encoded), command.Needs(c.Command)))
 	g := &l.log
 	if n := len(g.unsent); n == 0 || g.unsent[n-1].isFull() {
-		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})
+		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.term.Links.Clock.Now())})
 	}
 	last := &g.unsent[len(g.unsent)-1]
 	start := len(last.data)
-	last.data = command.AppendLogged(last.data, &c.Logged, c.encoded)
+	last.data = command.AppendLogged(last.data, &c.Logged, c.Encoded)
 	// Search hints only shorten the replicas' searches, so a command can do without them.
 	for len(last.data)-start > commandBytes && len(c.SearchHints) > 0 {
 		c.SearchHints = c.SearchHints[:len(c.SearchHints)/2]
-		last.data = command.AppendLogged(last.data[:start], &c.Logged, c.encoded)
+		last.data = command.AppendLogged(last.data[:start], &c.Logged, c.Encoded)
 	}
 	if size := len(last.data) - start; size > commandBytes {
 		last.data = last.data[:start]
@@ -122,7 +123,7 @@ func (l *leader) refuseOversize(c *call, size int) {
 	l.release(c.held)
 	c.held = nil
 	l.countPicked(-c.pickedBytes)
-	c.answer(command.Refuse(errcode.New(errcode.TooLarge, "a command of %d bytes is over the log's limit of %d", size, commandBytes)))
+	c.Answer(command.Refuse(errcode.New(errcode.TooLarge, "a command of %d bytes is over the log's limit of %d", size, commandBytes)))
 }
 
 // A pick of this many bytes outruns reading ahead, and one this far from its bag's end may be on disk.
@@ -138,13 +139,13 @@ func (l *leader) mayNeedDisk(c *call) bool {
 		return true
 	case c.Kind == command.KindUpdate:
 		// An update has a pick in a bag of few tuples only if those are large or on disk.
-		if bag := l.store.Bag(c.group.bag.At(p.Priority)); p.Spans[0].First+farTuples < bag.Tail || bag.Live <= farTuples {
+		if bag := l.store.Bag(c.group.Bag.At(p.Priority)); p.Spans[0].First+farTuples < bag.Tail || bag.Live <= farTuples {
 			return true
 		}
-	case min(p.Spans[0].First, p.Spans[len(p.Spans)-1].First)+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
+	case min(p.Spans[0].First, p.Spans[len(p.Spans)-1].First)+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.Pattern.Selective()):
 		return true
 	}
-	return c.isNamed() || len(c.SearchHints) > 0 || c.Kind == command.KindTrim || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
+	return c.IsNamed() || len(c.SearchHints) > 0 || c.Kind == command.KindTrim || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
 }
 
 // proposeOwn logs a command that no caller waits for.
@@ -165,18 +166,9 @@ func (l *leader) flushLog() (proposed bool) {
 			g.movedAt = l.now()
 		}
 		g.inFlight = append(g.inFlight, entry{calls: g.unsent[0].calls})
-		g.unsent, proposed = dropFirst(g.unsent), true
+		g.unsent, proposed = kernel.DropFirst(g.unsent), true
 	}
 	return proposed
-}
-
-// dropFirst keeps the memory of a short queue, which would otherwise be made anew for nearly every item.
-func dropFirst[T any](queue []T) []T {
-	if len(queue) <= openEntries {
-		return slices.Delete(queue, 0, 1)
-	}
-	clear(queue[:1])
-	return queue[1:]
 }
 
 // A node keeps this many entries' buffers, up to this size, for reuse.
@@ -197,7 +189,7 @@ func (h *Host) returnBuffer(buffer []byte) {
 
 func (l *leader) apply(data []byte) {
 	calls := l.log.inFlight[0].calls
-	l.log.inFlight, l.log.movedAt = dropFirst(l.log.inFlight), l.now()
+	l.log.inFlight, l.log.movedAt = kernel.DropFirst(l.log.inFlight), l.now()
 	l.confirmedUntil = l.now() + justCommitted
 	l.fences.applied++
 	l.host.Stats.Entries++
@@ -281,7 +273,7 @@ func (l *leader) confirmed(ticket uint64) {
 	b := &l.barrier
 	for len(b.inFlight) > 0 && l.lastTicket-uint64(len(b.inFlight)) < ticket {
 		calls := b.inFlight[0]
-		b.inFlight = dropFirst(b.inFlight)
+		b.inFlight = kernel.DropFirst(b.inFlight)
 		l.host.Stats.Reads += uint64(len(calls))
 		for _, c := range calls {
 			l.serveConfirmed(c)
@@ -289,3 +281,15 @@ func (l *leader) confirmed(ticket uint64) {
 	}
 	l.markDirty()
 }
+
+// termLog is the log and the barrier as the features see them.
+type termLog struct{ l *leader }
+
+func (t termLog) NewCall(c command.Command) *kernel.Call { return &t.l.newCall(c).Call }
+func (t termLog) Propose(c *kernel.Call)                 { t.l.propose(callOf(c)) }
+func (t termLog) ProposeOwn(c command.Command)           { t.l.proposeOwn(c) }
+func (t termLog) Holds(kind command.Kind) bool           { return t.l.log.holds(kind) }
+func (t termLog) EndEntry()                              { t.l.log.endEntry() }
+func (t termLog) Confirm(c *kernel.Call)                 { t.l.confirm(callOf(c)) }
+func (t termLog) ServeConfirmed(c *kernel.Call)          { t.l.serveConfirmed(callOf(c)) }
+func (t termLog) MarkDirty()                             { t.l.markDirty() }

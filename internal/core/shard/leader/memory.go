@@ -132,7 +132,7 @@ func (l *leader) spill(age time.Duration) {
 	parts := l.spillParts()
 	h.memory.spills++
 	l.nextSpill = l.now() + max(age/time.Duration(2*parts), 2*env.TickInterval)
-	before := h.links.Clock.Now() - uint64(age.Milliseconds())
+	before := h.node.Links.Clock.Now() - uint64(age.Milliseconds())
 	if age == 0 { // even those whose stamps are ahead
 		before += uint64(limits.StampLead.Milliseconds())
 	}
@@ -180,7 +180,7 @@ func (l *leader) withholdJobs(c *call) {
 		return
 	}
 	if l.dropPick(c); c.Kind == command.KindTake {
-		c.become(&command.Close{Request: *c.request(), Ending: command.Refused})
+		c.Become(&command.Close{Request: *c.Request(), Ending: command.Refused})
 	}
 }
 

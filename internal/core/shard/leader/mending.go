@@ -39,7 +39,7 @@ type mendingCall struct {
 }
 
 func (l *leader) tickMending() {
-	base, view := l.machine.Respanned(), l.host.links.View()
+	base, view := l.machine.Respanned(), l.term.Links.View()
 	if base == l.machine.ValuesMended() || l.mending != nil && l.mending.base == base || view == nil {
 		return
 	}
@@ -51,7 +51,7 @@ func (l *leader) tickMending() {
 func (l *leader) stopMending() {
 	if l.mending != nil {
 		for _, call := range l.mending.calls {
-			l.host.links.Withdraw(call, nil)
+			l.term.Links.Withdraw(call, nil)
 		}
 	}
 	l.mending = nil
@@ -64,7 +64,7 @@ func (m *mending) ask(calls []mendingCall, next func(answers []*command.Answer))
 		if pending--; pending > 0 {
 			return
 		}
-		m.l.queueSearch(func() {
+		m.l.term.QueueSearch(func() {
 			if m.l.mending == m {
 				next(answers)
 			}
@@ -72,7 +72,7 @@ func (m *mending) ask(calls []mendingCall, next func(answers []*command.Answer))
 	}
 	m.calls = nil
 	for i, c := range calls {
-		m.calls = append(m.calls, m.l.host.links.Call(c.shard, c.command, func(a *command.Answer) {
+		m.calls = append(m.calls, m.l.term.Links.Call(c.shard, c.command, func(a *command.Answer) {
 			answers[i] = command.WithSerials(a.Serials())
 			answers[i].Outcome.Count = a.Outcome.Count
 			arrive()
@@ -118,7 +118,7 @@ func (m *mending) checkValues(sealed []wire.Value, from uint64) {
 		}
 		from = page[len(page)-1].Serial + 1
 	}
-	m.l.spend(len(page))
+	m.l.term.Spend(len(page))
 	m.ask(m.pieceChecks(space, page), func(answers []*command.Answer) {
 		var deletions []mendingCall
 		for _, a := range answers {
@@ -160,7 +160,7 @@ func (m *mending) checkPieces(after command.ValueID) {
 		m.beginSpace()
 		return
 	}
-	m.l.spend(len(page))
+	m.l.term.Spend(len(page))
 	serials := map[uint32][]uint64{}
 	for _, id := range page {
 		serials[id.Home] = append(serials[id.Home], id.Serial)
@@ -206,8 +206,8 @@ func (l *leader) answerCheckValues(c *call, asked *command.CheckValues) {
 
 // answerCheck says nothing if the store has failed, since all then seems to be missing.
 func (l *leader) answerCheck(c *call, count int, look func(i int) (serial uint64, isMissing bool)) {
-	l.queueSearch(func() {
-		l.spend(count)
+	l.term.QueueSearch(func() {
+		l.term.Spend(count)
 		var missing []uint64
 		for i := range count {
 			if serial, isMissing := look(i); isMissing {
@@ -216,7 +216,7 @@ func (l *leader) answerCheck(c *call, count int, look func(i int) (serial uint64
 		}
 		answer := command.WithSerials(missing)
 		if answer.Outcome.Count = l.machine.PieceFloor(); !l.machine.Failed() {
-			c.reply(answer)
+			c.Reply(answer)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 )
 
@@ -27,17 +28,17 @@ type earlyNotice struct {
 
 // noticeEarly is for a call that has just been given its place in the log.
 func (l *leader) noticeEarly(c *call) {
-	if c.Kind != command.KindSettle || c.held == nil || c.group.bag == "" || !c.settle().WantNotice || len(c.settle().Messages) > 0 {
+	if c.Kind != command.KindSettle || c.held == nil || c.group.Bag == "" || !c.settle().WantNotice || len(c.settle().Messages) > 0 {
 		return
 	}
 	l.earlyNotices = append(l.earlyNotices, &earlyNotice{settle: c})
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}})
+	c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}})
 }
 
 // lastNoticeFor returns the last early notice whose claims a read could see, or nil.
 func (l *leader) lastNoticeFor(read *call) *earlyNotice {
 	for _, n := range slices.Backward(l.earlyNotices) {
-		if l.maySee(read, n.settle.group.bag) {
+		if l.maySee(read, n.settle.group.Bag) {
 			return n
 		}
 	}
@@ -66,7 +67,7 @@ func (l *leader) takeNotice(c *call) *earlyNotice {
 		return nil
 	}
 	n := l.earlyNotices[0]
-	l.earlyNotices = dropFirst(l.earlyNotices)
+	l.earlyNotices = kernel.DropFirst(l.earlyNotices)
 	// If an update has replaced the picked jobs, the call may get one that is younger than its notice.
 	picked := c.Pick.Spans[0].First
 	first, _, count, _ := l.store.Span(c.held.bag, picked, 1, math.MaxInt32)

@@ -65,14 +65,14 @@ func (l *leader) pickForUpdate(c *call, g *group, budget *int) (d command.Decisi
 	if g.firstTwos == nil {
 		g.firstTwos = map[uint8]*firstTwo{}
 	}
-	for bag := range l.machine.EachPriority(g.bag) {
+	for bag := range l.machine.EachPriority(g.Bag) {
 		s := g.firstTwos[bag.Priority()]
 		if s == nil {
 			s = new(firstTwo)
 			g.firstTwos[bag.Priority()] = s
 		}
 		if s.dryFor != c {
-			if unfinished = s.search(bag, g.pattern, l.store, budget); unfinished != nil {
+			if unfinished = s.search(bag, g.Pattern, l.store, budget); unfinished != nil {
 				return command.Decision{}, unfinished
 			}
 		}
@@ -80,7 +80,7 @@ func (l *leader) pickForUpdate(c *call, g *group, budget *int) (d command.Decisi
 			d.Pick = &command.Pick{Spans: []command.Span{{First: s.first, End: s.first + 1}}, From: s.next, Priority: bag.Priority()}
 			break
 		}
-		s.dryFor, d.SearchHints = c, append(d.SearchHints, s.hint(bag, g.pattern))
+		s.dryFor, d.SearchHints = c, append(d.SearchHints, s.hint(bag, g.Pattern))
 	}
 	for _, s := range g.firstTwos {
 		s.dryFor = nil
@@ -90,10 +90,10 @@ func (l *leader) pickForUpdate(c *call, g *group, budget *int) (d command.Decisi
 
 // pickNone is the decision for an update that has no match at this instant.
 func (l *leader) pickNone(g *group) command.Decision {
-	d := command.Decision{Pick: &command.Pick{From: l.store.Bag(g.bag).Tail}}
-	for bag := range l.machine.EachPriority(g.bag) {
+	d := command.Decision{Pick: &command.Pick{From: l.store.Bag(g.Bag).Tail}}
+	for bag := range l.machine.EachPriority(g.Bag) {
 		if bag.Priority() > 0 {
-			d.SearchHints = append(d.SearchHints, (&firstTwo{next: l.store.Bag(bag).Tail}).hint(bag, g.pattern))
+			d.SearchHints = append(d.SearchHints, (&firstTwo{next: l.store.Bag(bag).Tail}).hint(bag, g.Pattern))
 		}
 	}
 	return d

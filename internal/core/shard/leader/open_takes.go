@@ -5,23 +5,23 @@ import "github.com/shardline/shardline/internal/core/shard/command"
 // These are a leader's steps in an open take, which gateway/opentake.go describes.
 
 func (l *leader) serveReserve(c *call) {
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	l.enqueue(c)
 }
 
 func (l *leader) serveQueue(c *call) {
 	c.isQueued = true
-	c.become(&command.Reserve{Query: c.Query})
+	c.Become(&command.Reserve{Query: c.Query})
 	l.serveReserve(c)
 }
 
 func (l *leader) answerReserve(c *call) {
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: c.Token})
+	c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: c.Token})
 }
 
 func (l *leader) serveDecline(c *call, asked *command.Decline) {
 	l.decline(asked.Token)
-	c.answer(command.Outcome{Status: command.Done})
+	c.Answer(command.Outcome{Status: command.Done})
 }
 
 // answerHome waits for the batch of a move that has run as attempt 0.
@@ -31,9 +31,9 @@ func (l *leader) answerHome(c *call, asked *command.Home) {
 
 func (l *leader) findNotes(c *call) {
 	if l.machine.HasNotesIn(c.Space) {
-		c.answer(command.Outcome{Status: command.Done})
+		c.Answer(command.Outcome{Status: command.Done})
 	} else {
-		c.answer(command.Outcome{Status: command.None})
+		c.Answer(command.Outcome{Status: command.None})
 	}
 }
 
@@ -41,11 +41,11 @@ func (l *leader) findNotes(c *call) {
 func (l *leader) serveHurry(c *call) {
 	takers := &l.groupFor(c).takers
 	for place := takers.Back(); place != nil; place = place.Prev() {
-		if taker := place.Value.(*call); taker.Kind == command.KindReserve && !taker.isQueued && taker.ticket.Caller() == c.ticket.Caller() {
-			taker.arrival = 0
+		if taker := place.Value.(*call); taker.Kind == command.KindReserve && !taker.isQueued && taker.Ticket.Caller() == c.Ticket.Caller() {
+			taker.Arrival = 0
 			takers.MoveToFront(place)
 			break
 		}
 	}
-	c.answer(command.Outcome{Status: command.Done})
+	c.Answer(command.Outcome{Status: command.Done})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
@@ -22,7 +23,7 @@ var closeEvery = threshold.Of(200*time.Millisecond, 20*time.Millisecond)
 
 // serveObey logs only an order that is new, since every leader of the home repeats them.
 func (l *leader) serveObey(c *call, asked *command.Obey) {
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	if asked.Epoch > l.machine.Part(asked.Space, asked.Signature).Epoch {
 		l.propose(c)
 	} else {
@@ -43,12 +44,12 @@ func (l *leader) obeyed(c *call, _ result) {
 func (l *leader) answersOrder(c *call) bool {
 	asked := c.Command.(*command.Obey)
 	switch part := l.machine.Part(asked.Space, asked.Signature); {
-	case c.withdrawn || part.Epoch != asked.Epoch:
-		c.answer(command.Outcome{Status: command.Missed})
+	case c.Withdrawn || part.Epoch != asked.Epoch:
+		c.Answer(command.Outcome{Status: command.Missed})
 	case part.IsDraining():
 		return false
 	default:
-		c.answer(command.Outcome{Status: command.Done})
+		c.Answer(command.Outcome{Status: command.Done})
 	}
 	return true
 }
@@ -67,7 +68,7 @@ func (l *leader) tickParts() {
 		return
 	}
 	for _, c := range l.parts.draining {
-		if bag := c.Command.(*command.Obey).Bag; l.machine.HasDrained(keyOf(bag)) {
+		if bag := c.Command.(*command.Obey).Bag; l.machine.HasDrained(kernel.KeyOf(bag)) {
 			l.proposeOwn(&command.ClosePart{Bag: bag})
 		}
 	}
@@ -86,7 +87,7 @@ func (l *leader) isForAnyPart(c *call) bool {
 		claim := l.machine.ClaimIn(c.Space, asked.Claims[0])
 		return claim != nil && l.machine.IsOfWideBag(claim.Bag())
 	case *command.Out, *command.Take:
-		return c.request().Attempt > 0
+		return c.Request().Attempt > 0
 	case *command.Update, *command.Deliver, *command.Read, *command.BagVersions, *command.Queue:
 		return false
 	default: // Leases, offers and surveys follow the work.

@@ -7,9 +7,8 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/topology"
-	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -24,17 +23,8 @@ import (
 type pausedBags struct {
 	copies map[uint64]command.Pause
 	// patterns has only the spaces with paused bags.
-	patterns map[uint64][]*tuple.Pattern
+	patterns search.Paused
 	view     *topology.View
-}
-
-// hides reports whether a bag is paused. p may be nil.
-func (p *pausedBags) hides(bag store.BagKey) bool {
-	return p != nil && slices.ContainsFunc(p.patterns[bag.Space()], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused).Has(bag.Signature()) })
-}
-
-func (p *pausedBags) meet(space uint64, pattern *tuple.Pattern) bool {
-	return slices.ContainsFunc(p.patterns[space], func(paused *tuple.Pattern) bool { return catalog.PausedBags(paused).Meets(pattern) })
 }
 
 func (p *pausedBags) adopt(pause command.Pause) {
@@ -56,7 +46,7 @@ func (l *leader) inheritPauses() {
 
 // followPauses completes the commands whose gateways have died, and those that an emptied or restored space has inherited.
 func (l *leader) followPauses() {
-	p, view := &l.paused, l.host.links.View()
+	p, view := &l.paused, l.term.Links.View()
 	if view == p.view {
 		return
 	}
@@ -79,14 +69,14 @@ func (l *leader) servePause(c *call, asked *command.Pause) {
 
 func (l *leader) serveReserveJob(c *call, asked *command.ReserveJob) {
 	c.isForJobs, c.isQueued = true, asked.IsQueue
-	c.become(&command.Reserve{Query: c.Query})
+	c.Become(&command.Reserve{Query: c.Query})
 	l.serveReserve(c)
 }
 
 func (l *leader) serveWatchJobs(c *call) {
 	watch := &command.Watch{Query: c.Query}
 	c.isForJobs = true
-	c.become(watch)
+	c.Become(watch)
 	l.acceptWatch(c, watch)
 }
 
@@ -95,8 +85,8 @@ func (c *call) seeksJobs() bool { return c.lease != nil || c.isForJobs }
 // groupFor returns the group in which a call looks for free matches.
 func (l *leader) groupFor(c *call) *group {
 	g := l.groupOf(c.Space, c.Area, c.Pattern, nil)
-	if len(l.paused.patterns) > 0 && c.seeksJobs() && l.paused.meet(c.Space, g.pattern) {
-		return l.groupOf(c.Space, c.Area, c.Pattern, &l.paused)
+	if len(l.paused.patterns) > 0 && c.seeksJobs() && l.paused.patterns.Meet(c.Space, g.Pattern) {
+		return l.groupOf(c.Space, c.Area, c.Pattern, &l.paused.patterns)
 	}
 	return g
 }
@@ -105,12 +95,12 @@ func (l *leader) groupFor(c *call) *group {
 func (l *leader) regroupClaims(space uint64) {
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		g := place.Value.(*group)
-		if g.space != space {
+		if g.Space != space {
 			continue
 		}
-		if g.paused != nil {
-			g.free.restart()
-			g.present.restart()
+		if g.Paused != nil {
+			g.free.Restart()
+			g.present.Restart()
 			missWatches(g)
 			l.wake(g)
 		}
@@ -129,7 +119,7 @@ func missWatches(g *group) {
 	for g.readers.Len() > 0 {
 		c := g.readers.Front().Value.(*call)
 		c.unpark()
-		c.answer(command.Outcome{Status: command.Missed})
+		c.Answer(command.Outcome{Status: command.Missed})
 	}
 }
 
@@ -147,7 +137,7 @@ func (l *leader) moveClaims(from *group) {
 	to := l.groupFor(claims[0])
 	later := to.takers.Front()
 	for _, c := range claims {
-		for later != nil && later.Value.(*call).arrival < c.arrival {
+		for later != nil && later.Value.(*call).Arrival < c.Arrival {
 			later = later.Next()
 		}
 		from.takers.Remove(c.place)

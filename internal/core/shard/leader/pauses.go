@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
 // pauseRound goes through the claims of the finishes that waited at one check. While a shard is
@@ -103,7 +104,7 @@ func (l *leader) continuePauses(budget *int) {
 	for round := &l.leases.round; *budget > 0 && round.isUnderWay(); *budget -= timerCost {
 		if len(round.spans) == 0 {
 			finish := round.finishes[0]
-			round.finishes = dropFirst(round.finishes)
+			round.finishes = kernel.DropFirst(round.finishes)
 			switch asked := finish.call.Command.(type) {
 			case *command.Standby:
 				round.spans = append(round.spans, pausedSpan{listed: asked.Claims, finish: finish})
@@ -116,11 +117,11 @@ func (l *leader) continuePauses(budget *int) {
 		span := &round.spans[0]
 		secret, ok := span.next()
 		if !ok {
-			round.spans = dropFirst(round.spans)
+			round.spans = kernel.DropFirst(round.spans)
 			continue
 		}
-		if f := span.finish; f != nil && f.isWaiting() && !f.call.withdrawn {
-			l.noteConnected(secret, f.call.ticket.Caller())
+		if f := span.finish; f != nil && f.isWaiting() && !f.call.Withdrawn {
+			l.noteConnected(secret, f.call.Ticket.Caller())
 		}
 		l.pauseLeases(secret)
 	}
@@ -129,7 +130,7 @@ func (l *leader) continuePauses(budget *int) {
 // holdNextJobs stands in for the gateway, which learns of the next jobs only with the finish's answer.
 func (l *leader) holdNextJobs(finish *pendingFinish) {
 	for i := range 1 + len(finish.answer.Others) {
-		if next := finish.answer.OutcomeOf(i); next.Count > 0 && !finish.call.withdrawn {
+		if next := finish.answer.OutcomeOf(i); next.Count > 0 && !finish.call.Withdrawn {
 			l.leases.round.spans = append(l.leases.round.spans, pausedSpan{made: secrets{next.Secret, next.Count}, finish: finish})
 		}
 	}

@@ -21,7 +21,7 @@ type updates struct {
 
 // awaitsPending keeps a call that has been applied without an outcome, if its request is pending.
 func (l *leader) awaitsPending(c *call) bool {
-	if r := c.request(); r == nil || !l.machine.IsPending(r) {
+	if r := c.Request(); r == nil || !l.machine.IsPending(r) {
 		return false
 	}
 	l.updates.requests = append(l.updates.requests, l.waiting(c))
@@ -30,8 +30,8 @@ func (l *leader) awaitsPending(c *call) bool {
 
 // confirmDelivery answers a Deliver, with the numbers of its messages that are still running.
 func (l *leader) confirmDelivery(c *call, outcome command.Outcome) {
-	if c.withdrawn {
-		c.answer(command.Outcome{Status: command.Cancelled})
+	if c.Withdrawn {
+		c.Answer(command.Outcome{Status: command.Cancelled})
 		return
 	}
 	running := l.machine.RunningFrom(c.Command.(*command.Deliver).From)
@@ -49,19 +49,19 @@ func (l *leader) followPending() {
 func (l *leader) releasesRequest(c *call) bool {
 	update, isUpdate := c.Command.(*command.Update)
 	switch {
-	case c.withdrawn:
-		c.answer(command.Outcome{Status: command.Cancelled})
+	case c.Withdrawn:
+		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.machine.Dropped(c.Space):
-		c.answer(command.Refuse(wire.ErrDroppedMeanwhile))
-	case l.machine.IsPending(c.request()) && (isUpdate || l.machine.IsSent(c.request())):
+		c.Answer(command.Refuse(wire.ErrDroppedMeanwhile))
+	case l.machine.IsPending(c.Request()) && (isUpdate || l.machine.IsSent(c.Request())):
 		return false
 	case l.decided(c).Status != command.Undecided:
-		c.answer(l.decided(c))
+		c.Answer(l.decided(c))
 		l.answerTwins(c)
 	case !isUpdate:
 		l.propose(c)
 	case len(update.Update.Initial) == 0:
-		c.answer(command.Outcome{Status: command.Wide})
+		c.Answer(command.Outcome{Status: command.Wide})
 	default: // The copy that was pending has been cancelled.
 		l.serveUpdate(c, update)
 	}
@@ -69,7 +69,7 @@ func (l *leader) releasesRequest(c *call) bool {
 }
 
 func (l *leader) acceptSeek(c *call, asked *command.Seek) {
-	c.become(&asked.Watch)
+	c.Become(&asked.Watch)
 	c.isSeek = true
 	l.acceptWatch(c, &asked.Watch)
 }
@@ -80,5 +80,5 @@ func (l *leader) tryApplied(c *call, r result) {
 		_, answer.Others = l.machine.LastTry(c.Command.(*command.Try))
 		c.explainRefusals(answer.Others)
 	}
-	c.reply(&answer)
+	c.Reply(&answer)
 }

@@ -30,7 +30,7 @@ type pendingRoom struct {
 }
 
 func (l *leader) waiting(c *call) waitingCall {
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	return waitingCall{call: c, since: l.now()}
 }
 
@@ -69,8 +69,8 @@ func (l *leader) followPendingRoom() {
 	x := &l.updates
 	x.deferred = slices.DeleteFunc(x.deferred, func(c waitingCall) bool {
 		switch {
-		case c.withdrawn:
-			c.answer(command.Outcome{Status: command.Cancelled})
+		case c.Withdrawn:
+			c.Answer(command.Outcome{Status: command.Cancelled})
 		case l.takesPendingRoom(c.call):
 			l.propose(c.call)
 		default:
@@ -83,30 +83,30 @@ func (l *leader) followPendingRoom() {
 	}
 	oldest := map[uint64]uint64{}
 	for _, c := range slices.Concat(x.requests, x.deferred) {
-		if arrival, isKnown := oldest[c.Space]; !isKnown || c.arrival < arrival {
-			oldest[c.Space] = c.arrival
+		if arrival, isKnown := oldest[c.Space]; !isKnown || c.Arrival < arrival {
+			oldest[c.Space] = c.Arrival
 		}
 	}
 	x.standbys = slices.DeleteFunc(x.standbys, func(c waitingCall) bool {
-		if arrival, isKnown := oldest[c.Space]; isKnown && arrival < c.arrival && !c.withdrawn {
+		if arrival, isKnown := oldest[c.Space]; isKnown && arrival < c.Arrival && !c.Withdrawn {
 			return false
 		}
-		c.answer(command.Outcome{})
+		c.Answer(command.Outcome{})
 		return true
 	})
 }
 
 func (l *leader) standByForUpdates(c *call, space uint64) {
-	c.Space, c.arrival = space, l.served
+	c.Space, c.Arrival = space, l.served
 	l.updates.standbys = append(l.updates.standbys, l.waiting(c))
 }
 
 func (l *leader) tellOfLongWaits() {
 	for _, calls := range [...][]waitingCall{l.updates.requests, l.updates.deferred} {
 		for i := range calls {
-			if c := &calls[i]; !c.isTold && l.hasStalled(c.since) {
+			if c := &calls[i]; !c.isTold && l.term.HasStalled(c.since) {
 				c.isTold = true
-				c.ticket.AnswerPending(l.shard, c.Space)
+				c.Ticket.AnswerPending(l.shard, c.Space)
 			}
 		}
 	}

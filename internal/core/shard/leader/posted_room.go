@@ -95,7 +95,7 @@ func (l *leader) askReceiver(shard uint32) {
 	if all.asking == nil {
 		all.asking = map[uint32]*link.Call{}
 	}
-	all.asking[shard] = l.host.links.Call(shard, &command.Measure{Catalog: view.Version}, func(a *command.Answer) {
+	all.asking[shard] = l.term.Links.Call(shard, &command.Measure{Catalog: view.Version}, func(a *command.Answer) {
 		delete(all.asking, shard)
 		var sizes command.Sizes
 		if _, err := sizes.UnmarshalMsg(a.Body); a.Outcome.Status != command.Done || err != nil {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -30,10 +32,10 @@ type preSearches struct {
 // proposeEffects logs a Settle, Deliver, Resolve or Try, once it has the search hints that it needs.
 func (l *leader) proposeEffects(c *call) {
 	l.machine.UpdatesToSearch(c.Command, func(space uint64, pattern []byte) {
-		q := l.newQuery(space, wire.Waiting, pattern)
-		for bag := range l.machine.EachPriority(q.bag) {
+		q := search.NewQuery(l.machine, space, wire.Waiting, pattern)
+		for bag := range l.machine.EachPriority(q.Bag) {
 			c.preSearches++
-			l.wakePreSearch(&preSearch{bag: bag, pattern: q.pattern, call: c})
+			l.wakePreSearch(&preSearch{bag: bag, pattern: q.Pattern, call: c})
 		}
 	})
 	switch {
@@ -57,7 +59,7 @@ func (l *leader) wakePreSearch(s *preSearch) {
 }
 
 func (l *leader) servePreSearches() {
-	for budget := 2 * searchBudget; budget > 0 && len(l.preSearches.awake) > 0; {
+	for budget := 2 * kernel.SearchBudget; budget > 0 && len(l.preSearches.awake) > 0; {
 		s := l.preSearches.awake[0]
 		l.preSearches.awake[0], l.preSearches.awake = nil, l.preSearches.awake[1:]
 		switch unfinished := s.search(s.bag, s.pattern, l.store, &budget); {

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 )
 
@@ -38,14 +39,14 @@ type progressSearch struct {
 // checkProgress answers the Watch of a wait, which has no match at this instant.
 func (l *leader) checkProgress(c *call, budget *int) {
 	g := c.group
-	if claim := l.machine.ClaimIn(g.space, l.progress.witnesses[g.witnessKey()]); claim != nil && g.pattern.Matches(claim.Tuple) {
+	if claim := l.machine.ClaimIn(g.Space, l.progress.witnesses[g.witnessKey()]); claim != nil && g.Pattern.Matches(claim.Tuple) {
 		l.tellProgress(c, true)
 		return
 	}
-	claimed, isKnown := l.machine.CountClaimed(g.space, g.pattern, budget)
+	claimed, isKnown := l.machine.CountClaimed(g.Space, g.Pattern, budget)
 	found := claimed > 0
 	if isKnown && !found {
-		found, isKnown = new(machine.OutboxSearch).Step(l.machine, g.space, g.pattern, budget)
+		found, isKnown = new(machine.OutboxSearch).Step(l.machine, g.Space, g.Pattern, budget)
 	}
 	if isKnown {
 		l.tellProgress(c, found)
@@ -55,19 +56,19 @@ func (l *leader) checkProgress(c *call, budget *int) {
 	if !g.isQueuedForProgress {
 		g.isQueuedForProgress, l.progress.queue = true, append(l.progress.queue, g)
 		if len(l.progress.queue) == 1 {
-			l.queueSearch(l.beginProgressSearch)
+			l.term.QueueSearch(l.beginProgressSearch)
 		}
 	}
 }
 
 func isAnswered(watch *call) bool { return watch.place == nil }
 
-func (g *group) witnessKey() uint64 { return xxhash.Sum64(g.pattern.Encoded) + g.space }
+func (g *group) witnessKey() uint64 { return xxhash.Sum64(g.Pattern.Encoded) + g.Space }
 
 func (l *leader) tellProgress(c *call, found bool) {
 	if found {
 		c.unpark()
-		c.answer(command.Outcome{Status: command.Done})
+		c.Answer(command.Outcome{Status: command.Done})
 	} else {
 		l.tellDry(c)
 	}
@@ -78,7 +79,7 @@ func (l *leader) beginProgressSearch() {
 	g := p.queue[0]
 	s := &progressSearch{group: g, watches: g.needProgress}
 	g.needProgress, g.isQueuedForProgress = nil, false
-	s.claims = l.machine.WalkMatches(g.space, g.pattern, func(claim *machine.Claim) {
+	s.claims = l.machine.WalkMatches(g.Space, g.Pattern, func(claim *machine.Claim) {
 		if s.found {
 			return
 		}
@@ -92,20 +93,20 @@ func (l *leader) beginProgressSearch() {
 
 func (l *leader) advanceProgressSearch(s *progressSearch) {
 	s.watches = slices.DeleteFunc(s.watches, isAnswered)
-	budget, ended := stepBudget, len(s.watches) == 0
+	budget, ended := kernel.StepBudget, len(s.watches) == 0
 	if !ended && s.claims.Step(&budget) && !s.found {
-		s.found, ended = s.outbox.Step(l.machine, s.group.space, s.group.pattern, &budget)
+		s.found, ended = s.outbox.Step(l.machine, s.group.Space, s.group.Pattern, &budget)
 	}
-	l.spend(stepBudget - budget)
+	l.term.Spend(kernel.StepBudget - budget)
 	if !ended && !s.found {
-		l.queueSearch(func() { l.advanceProgressSearch(s) })
+		l.term.QueueSearch(func() { l.advanceProgressSearch(s) })
 		return
 	}
 	s.claims.Stop()
 	for _, c := range s.watches {
 		l.tellProgress(c, s.found)
 	}
-	if l.progress.queue = dropFirst(l.progress.queue); len(l.progress.queue) > 0 {
-		l.queueSearch(l.beginProgressSearch)
+	if l.progress.queue = kernel.DropFirst(l.progress.queue); len(l.progress.queue) > 0 {
+		l.term.QueueSearch(l.beginProgressSearch)
 	}
 }

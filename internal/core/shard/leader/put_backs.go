@@ -25,7 +25,7 @@ func (l *leader) servesPutBack(c *call) bool {
 	}
 	calls, unanswered := make([]*link.Call, all.view.Shards), all.view.Shards
 	for shard := range unanswered {
-		calls[shard] = l.host.links.Call(shard, find, func(a *command.Answer) {
+		calls[shard] = l.term.Links.Call(shard, find, func(a *command.Answer) {
 			if unanswered--; a.Outcome.Status == command.Done {
 				l.withdrawAll(calls)
 				l.serveOut(c, out)
@@ -40,16 +40,16 @@ func (l *leader) servesPutBack(c *call) bool {
 
 func (l *leader) withdrawAll(calls []*link.Call) {
 	for _, call := range calls {
-		l.host.links.Withdraw(call, nil)
+		l.term.Links.Withdraw(call, nil)
 	}
 }
 
 func (l *leader) findTake(c *call, asked *command.FindTake) {
 	l.store.GetLater(asked.Space, machine.NameKey(asked.Name), func(record []byte) {
 		if tuples := machine.TuplesOfName(record); len(tuples) > 0 && command.SumOfRows(tuples) == asked.Sum {
-			c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}})
+			c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}})
 		} else {
-			c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.None}})
+			c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.None}})
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 )
 
@@ -32,7 +33,7 @@ func (l *leader) noteRequeued(f *family, count uint64) {
 		}
 	}
 	if f.resting.requests = requests; l.now() >= f.resting.until {
-		f.resting.until = l.now() + restWithoutRoom*l.host.links.View().TimeoutScale()
+		f.resting.until = l.now() + restWithoutRoom*l.term.Links.View().TimeoutScale()
 	}
 }
 
@@ -42,7 +43,7 @@ func (l *leader) awakePending(f *family) []*machine.Pending {
 	if l.now() >= r.until {
 		return queue
 	}
-	putOff, clients := &command.PutOff{Bag: bagOf(f.bag)}, map[uint64]bool{}
+	putOff, clients := &command.PutOff{Bag: kernel.BagOf(f.bag)}, map[uint64]bool{}
 	awake, holdsUpOthers := 0, false
 	for _, p := range queue {
 		switch {
@@ -62,7 +63,7 @@ func (l *leader) awakePending(f *family) []*machine.Pending {
 }
 
 func (l *leader) putOffApplied(c *call, _ result) {
-	if f := l.updates.families[keyOf(c.Command.(*command.PutOff).Bag)]; f != nil {
+	if f := l.updates.families[kernel.KeyOf(c.Command.(*command.PutOff).Bag)]; f != nil {
 		f.resting.isBeingPassed = false
 	}
 }

@@ -12,14 +12,14 @@ import (
 func (c *call) park(queue *list.List) {
 	c.group.users++
 	c.useGroupsPattern()
-	c.parkedBytes = parkedBytes + len(c.encoded)
+	c.parkedBytes = parkedBytes + len(c.Encoded)
 	c.leader.countWaiters(c.parkedBytes)
-	if back := queue.Back(); back == nil || back.Value.(*call).arrival < c.arrival {
+	if back := queue.Back(); back == nil || back.Value.(*call).Arrival < c.Arrival {
 		c.place = queue.PushBack(c)
 		return
 	}
 	later := queue.Front()
-	for later.Value.(*call).arrival < c.arrival {
+	for later.Value.(*call).Arrival < c.Arrival {
 		later = later.Next()
 	}
 	c.place = queue.InsertBefore(c, later)
@@ -40,7 +40,7 @@ func (c *call) unpark() {
 	if c.reads() {
 		c.readQueue().Remove(c.place)
 		if watches := c.leader.waiters.watches; watches[c.watch].calls > 1 {
-			watches[c.watch] = standing{c.group.pattern, watches[c.watch].calls - 1, watches[c.watch].isForWait}
+			watches[c.watch] = standing{c.group.Pattern, watches[c.watch].calls - 1, watches[c.watch].isForWait}
 		} else {
 			delete(watches, c.watch)
 		}
@@ -55,10 +55,10 @@ func (c *call) unpark() {
 
 // Withdraw ends c if it waits, and otherwise keeps it from waiting later.
 func (c *call) Withdraw() {
-	c.withdrawn = true
+	c.Withdrawn = true
 	if c.place != nil {
 		c.unpark()
-		c.answer(command.Outcome{Status: command.Cancelled})
+		c.Answer(command.Outcome{Status: command.Cancelled})
 	}
 }
 
@@ -66,10 +66,10 @@ func (l *leader) refuseWaiters(space uint64) {
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		g := place.Value.(*group)
 		for _, queue := range [...]*list.List{&g.takers, &g.readers, &g.peekers} {
-			for g.space == space && queue.Len() > 0 {
+			for g.Space == space && queue.Len() > 0 {
 				c := queue.Front().Value.(*call)
 				c.unpark()
-				c.answer(command.SpaceDropped())
+				c.Answer(command.SpaceDropped())
 			}
 		}
 	}
@@ -81,5 +81,5 @@ func (l *leader) dropApplied(c *call, r result) {
 	l.forgetSpans(c.Space)
 	l.followPending()
 	l.leases.wakeAll() // See dropTimer.
-	c.answer(r.outcome)
+	c.Answer(r.outcome)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -207,7 +208,7 @@ func (l *leader) endWaits(q *quota) {
 			certain = q.least(certain)
 		}
 		switch {
-		case w.call.endsIfWithdrawn():
+		case w.call.EndsIfWithdrawn():
 		case hasPassedStep && w.call.isStep():
 			passed = append(passed, w)
 		case l.keepsTooMuch(q):
@@ -224,7 +225,7 @@ func (l *leader) endWaits(q *quota) {
 		default:
 			passed, hasPassedStep = append(passed, w), hasPassedStep || w.call.isStep()
 		}
-		q.waiting = dropFirst(q.waiting)
+		q.waiting = kernel.DropFirst(q.waiting)
 	}
 }
 
@@ -260,7 +261,7 @@ func (l *leader) refuseWrite(c *call, refusal string) {
 }
 
 func (c *call) refuseForQuota(refusal string) {
-	c.become(&command.Close{Request: *c.request(), Ending: command.OverQuota})
+	c.Become(&command.Close{Request: *c.Request(), Ending: command.OverQuota})
 	c.refusal = refusal
 }
 
@@ -280,7 +281,7 @@ func (l *leader) withholdForQuota(c *call) {
 	q, claims := l.quotas.bySpace[c.Space], c.Pick != nil && c.lease != nil
 	var refusal string
 	switch {
-	case (claims || c.Kind == command.KindUpdate && c.isNamed()) && l.keepsFarTooMuch(q):
+	case (claims || c.Kind == command.KindUpdate && c.IsNamed()) && l.keepsFarTooMuch(q):
 		refusal = l.refusalForKept(q)
 	case claims && l.refusesClaims(q):
 		refusal = q.refusal(l.recentSize(q), "no further job starts")
@@ -351,7 +352,7 @@ func (l *leader) noteSizes(c *call, outcome *command.Outcome) {
 
 // followQuotas takes them from the catalog.
 func (l *leader) followQuotas() {
-	all, view := &l.quotas, l.host.links.View()
+	all, view := &l.quotas, l.term.Links.View()
 	if view == all.view {
 		return
 	}
@@ -369,7 +370,7 @@ func (l *leader) followQuotas() {
 	}
 	for _, space := range slices.Sorted(maps.Keys(before)) {
 		for _, w := range before[space].waiting {
-			if !w.call.endsIfWithdrawn() {
+			if !w.call.EndsIfWithdrawn() {
 				l.serveWithRoom(w.call)
 			}
 		}
@@ -397,16 +398,16 @@ func (l *leader) tickWaiting(q *quota) {
 	all, kept, covered := &l.quotas, q.waiting[:0], q.covered
 	for i, w := range q.waiting {
 		switch {
-		case w.call.endsIfWithdrawn():
+		case w.call.EndsIfWithdrawn():
 			if i < covered {
 				q.covered--
 			}
 			continue
-		case l.now()-w.since < stalledAfter*all.view.TimeoutScale():
+		case l.now()-w.since < kernel.StalledAfter*all.view.TimeoutScale():
 			all.isDue = true
 		case !w.isStalled:
 			w.isStalled = true
-			w.call.ticket.AnswerStalled(l.awaitedShard())
+			w.call.Ticket.AnswerStalled(l.awaitedShard())
 		}
 		kept = append(kept, w)
 	}

@@ -54,7 +54,7 @@ func (c *class) addRanged(g *group, boundKey []byte) {
 		set = &rangeSet{key: string(boundKey), hull: tuple.NoNumber}
 		c.sets[set.key] = set
 	}
-	v := lastRange(g.pattern).Interval
+	v := lastRange(g.Pattern).Interval
 	g.set, g.inSet = set, len(set.groups)
 	set.groups, set.intervals, set.hull = append(set.groups, g), append(set.intervals, v), set.hull.Including(v)
 }
@@ -111,7 +111,7 @@ func (s *rangeSet) visitMatches(batch []byte, visit matchVisitor) {
 				skipped = 0
 				break
 			}
-			if value := values[at]; value.index < first.index && (len(g.pattern.Ranges) == 1 || g.pattern.InRanges(batch[value.offset:])) {
+			if value := values[at]; value.index < first.index && (len(g.Pattern.Ranges) == 1 || g.Pattern.InRanges(batch[value.offset:])) {
 				first, skipped = value, value.index
 			}
 		}

@@ -19,14 +19,14 @@ func (l *leader) serveConfirmed(c *call) {
 	case c.follows != nil && !c.follows.isApplied:
 		c.follows.reads = append(c.follows.reads, c)
 	case c.Kind == command.KindTake:
-		c.answer(l.decided(c))
-	case c.Kind == command.KindReserve && c.withdrawn:
+		c.Answer(l.decided(c))
+	case c.Kind == command.KindReserve && c.Withdrawn:
 		l.release(l.reservations.redeem(c.Token))
 		fallthrough
-	case c.withdrawn:
-		c.answer(command.Outcome{Status: command.Cancelled})
+	case c.Withdrawn:
+		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.machine.Dropped(c.Space) && c.Kind != command.KindInquire:
-		c.answer(command.SpaceDropped())
+		c.Answer(command.SpaceDropped())
 	default:
 		l.run(handlers[c.Kind].confirmed, c)
 	}
@@ -34,16 +34,16 @@ func (l *leader) serveConfirmed(c *call) {
 
 func (l *leader) acceptRead(c *call, asked *command.Read) {
 	if c.IfNone = asked.IfNone; c.IfNone == command.Wait {
-		c.ticket.Await(c)
+		c.Ticket.Await(c)
 	}
 	l.confirm(c)
 }
 
 func (l *leader) acceptWatch(c *call, asked *command.Watch) {
 	c.inProgress = asked.InProgress
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	if asked.Marked && !l.markLasts(c) {
-		c.become(&command.Mark{Query: c.Query, Token: l.host.env.Random() | 1})
+		c.Become(&command.Mark{Query: c.Query, Token: l.term.Env.Random() | 1})
 		l.propose(c)
 	} else {
 		l.confirm(c)
@@ -52,7 +52,7 @@ func (l *leader) acceptWatch(c *call, asked *command.Watch) {
 
 // markApplied goes on with the Watch that logged a Mark. That entry has confirmed the leader.
 func (l *leader) markApplied(c *call, _ result) {
-	c.become(&command.Watch{Query: c.Query, InProgress: c.inProgress})
+	c.Become(&command.Watch{Query: c.Query, InProgress: c.inProgress})
 	l.serveConfirmed(c)
 }
 
@@ -67,16 +67,16 @@ func (l *leader) answerVersions(c *call, asked *command.BagVersions) {
 	if c.needsAttester {
 		status = command.Dry
 	}
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: status}, Versions: versions})
+	c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: status}, Versions: versions})
 }
 
 // answerRead gives a Read or Watch of c.group the outcome that it has at this instant.
 func (c *call) answerRead(outcome command.Outcome) {
 	answer := command.Answer{Outcome: outcome}
 	if read, ok := c.Command.(*command.Read); ok && read.WantVersion {
-		answer.Versions = []command.BagVersion{c.leader.versionOf(c.group.bag)}
+		answer.Versions = []command.BagVersion{c.leader.versionOf(c.group.Bag)}
 	}
-	c.reply(&answer)
+	c.Reply(&answer)
 }
 
 // lastRead holds until the next entry, so that a crowd's reads of one tuple share one copy.
@@ -92,9 +92,9 @@ func (l *leader) serveRead(c *call) {
 		c.answerRead(found(l.lastRead.match))
 		return
 	}
-	budget := l.beginSearch()
-	defer l.endSearch(&budget)
-	if match := g.present.findAny(&g.query, l.store, &budget); match != nil {
+	budget := l.term.BeginSearch()
+	defer l.term.EndSearch(&budget)
+	if match := g.present.FindAny(&g.Query, l.store, &budget); match != nil {
 		if !l.waiters.applying {
 			l.lastRead = lastRead{g, match}
 		}
@@ -131,7 +131,7 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 			l.turnAway(c)
 		case c.Kind == command.KindReserve:
 			c.blocked = true
-			c.answer(command.Outcome{Status: command.Dry})
+			c.Answer(command.Outcome{Status: command.Dry})
 		case c.Kind == command.KindSettle:
 			c.unpark()
 			l.propose(c)
@@ -145,7 +145,7 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 	if len(g.undecided) == 0 {
 		return nil
 	}
-	if match := g.present.findAny(&g.query, l.store, budget); match != nil {
+	if match := g.present.FindAny(&g.Query, l.store, budget); match != nil {
 		// Probing takes are left: what they found is reserved, and may or may not be taken.
 		answerReads(&g.readers, match)
 		answerReads(&g.peekers, match)
@@ -157,14 +157,14 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 		// They must not wait behind thousands of blocked takers, so the next free match is theirs.
 		for _, c := range slices.Backward(g.undecided) {
 			if c.place != nil {
-				c.arrival, c.lastInstant = 0, 0
+				c.Arrival, c.lastInstant = 0, 0
 				g.takers.MoveToFront(c.place)
 			}
 		}
 		return nil
 	}
-	if !g.present.exhausted() {
-		return &g.present.reader
+	if !g.present.Exhausted() {
+		return &g.present.Reader
 	}
 	unfinished = l.answerWaitsWithDelayed(g, budget)
 	g.undecided = slices.DeleteFunc(g.undecided, func(c *call) bool {
@@ -212,16 +212,16 @@ func (l *leader) tellDry(c *call) {
 	var token uint64
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Dry}}
 	if !c.isForJobs { // It sees fewer bags, so it must not confirm other watches.
-		token, _ = l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
-		answer.DryFrom, answer.NextEntry = l.machine.DryEntries(c.Space, c.Area, c.group.pattern)
+		token, _ = l.machine.MarkOf(&c.Query, l.term.Links.Clock.Now())
+		answer.DryFrom, answer.NextEntry = l.machine.DryEntries(c.Space, c.Area, c.group.Pattern)
 	}
-	c.watch = cmp.Or(token, l.host.env.Random()|1)
+	c.watch = cmp.Or(token, l.term.Env.Random()|1)
 	if c.inProgress {
 		c.watch ^= waitTokenBit
 	}
-	l.waiters.watches[c.watch] = standing{c.group.pattern, l.waiters.watches[c.watch].calls + 1, c.inProgress && c.Area == wire.Waiting}
+	l.waiters.watches[c.watch] = standing{c.group.Pattern, l.waiters.watches[c.watch].calls + 1, c.inProgress && c.Area == wire.Waiting}
 	answer.Token = c.watch
-	c.reply(&answer)
+	c.Reply(&answer)
 }
 
 // tellDryToTheEnd has the watches that stand at the end of a term say Dry once more. The next leader, whose
@@ -231,7 +231,7 @@ func (l *leader) tellDryToTheEnd() {
 		g := place.Value.(*group)
 		for reader := g.readers.Front(); reader != nil && len(g.undecided) == 0; reader = reader.Next() { // A search may yet answer them.
 			if c := reader.Value.(*call); c.watch != 0 && !c.isForJobs {
-				c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch, DryFrom: 1, NextEntry: l.machine.NextEntry()})
+				c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch, DryFrom: 1, NextEntry: l.machine.NextEntry()})
 			}
 		}
 	}
@@ -243,7 +243,7 @@ const waitTokenBit = 2
 
 // markLasts reports whether c's pattern has a mark that will stand for a while.
 func (l *leader) markLasts(c *call) bool {
-	_, lasts := l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
+	_, lasts := l.machine.MarkOf(&c.Query, l.term.Links.Clock.Now())
 	return lasts
 }
 
@@ -263,7 +263,7 @@ func (l *leader) answerRecheck(c *call) {
 	if watch := l.waiters.watches[token]; watch.isForWait {
 		answer.Lacks = uint8(l.lackOf(c.Space, watch.pattern))
 	}
-	c.reply(&answer)
+	c.Reply(&answer)
 }
 
 // standingWatch returns the pattern of the watch or mark with this token, or nil if neither is left.

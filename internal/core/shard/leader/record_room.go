@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -22,8 +22,7 @@ import (
 // outcome, so a retry gets what its request has won all the same.
 
 const (
-	// mostLentBytes bounds the records of updates, and apart from them those of takes.
-	mostLentBytes = 4 * limits.BatchBytes
+
 	// emptyRecordBytes is about what a record takes without its name and tuples.
 	emptyRecordBytes = 64
 	// smallAnswerBytes is by how much an unnamed request may enlarge its slot's record in the last bytes of a disk.
@@ -50,16 +49,16 @@ func (c *call) keepsTuples() bool {
 }
 
 func (c *call) recordBytes(answerBytes int) int {
-	return emptyRecordBytes + len(c.request().Name) + answerBytes
+	return emptyRecordBytes + len(c.Request().Name) + answerBytes
 }
 
 // admitsUpdate is for a full disk, and an update that leaves its tuple as large as it was.
 func (l *leader) admitsUpdate(c *call, answerBytes int) bool {
-	lent, isOut := &l.host.lent, l.host.outOfRoom(l.shard)
-	if !c.isNamed() {
-		return !isOut || answerBytes <= l.machine.AnswerBytes(c.request())+smallAnswerBytes
+	lent, isOut := &l.host.lent, l.term.OutOfRoom(l.shard)
+	if !c.IsNamed() {
+		return !isOut || answerBytes <= l.machine.AnswerBytes(c.Request())+smallAnswerBytes
 	}
-	if isOut || lent.updateBytes >= mostLentBytes {
+	if isOut || lent.updateBytes >= kernel.MostLentBytes {
 		return false
 	}
 	lent.updateBytes += c.recordBytes(answerBytes)
@@ -69,11 +68,11 @@ func (l *leader) admitsUpdate(c *call, answerBytes int) bool {
 // admitsTake reports whether a named take of this size may go ahead. Past the bound each drain still gets
 // one take, its first that is not acknowledged, since it can acknowledge no later one before that.
 func (l *leader) admitsTake(c *call, bytes int) bool {
-	if !l.host.outOfRoom(l.shard) {
+	if !l.term.OutOfRoom(l.shard) {
 		return true
 	}
 	lent, id := &l.host.lent, c.requestID()
-	if lent.takeBytes >= mostLentBytes && !lent.isNextOfDrain(id) {
+	if lent.takeBytes >= kernel.MostLentBytes && !lent.isNextOfDrain(id) {
 		return false
 	}
 	if lent.takes == nil {
@@ -101,10 +100,10 @@ func (r *lentRoom) isNextOfDrain(id requestID) bool {
 // admitsEmptyRecord is for a named take that is recorded without tuples. A drain needs a few of those to end.
 func (l *leader) admitsEmptyRecord(c *call) bool {
 	lent := &l.host.lent
-	if !l.host.outOfRoom(l.shard) || wire.DrainOf(c.request().Name) != "" {
+	if !l.term.OutOfRoom(l.shard) || wire.DrainOf(c.Request().Name) != "" {
 		return true
 	}
-	if lent.takeBytes >= mostLentBytes {
+	if lent.takeBytes >= kernel.MostLentBytes {
 		return false
 	}
 	lent.takeBytes += c.recordBytes(0)
@@ -131,17 +130,17 @@ func (h *Host) forgiveLoans() {
 	ledAny := func(test func(shard uint32) bool) bool {
 		return slices.ContainsFunc(h.leaders, func(l *leader) bool { return test(l.shard) })
 	}
-	if lent.updateBytes > 0 && !ledAny(h.diskFull) {
+	if lent.updateBytes > 0 && !ledAny(h.node.DiskFull) {
 		lent.updateBytes = 0
 	}
-	if lent.takeBytes > 0 && !ledAny(h.outOfRoom) {
+	if lent.takeBytes > 0 && !ledAny(h.node.OutOfRoom) {
 		lent.takeBytes, lent.takes = 0, nil
 	}
 	maps.DeleteFunc(lent.takes, func(_ requestID, l loan) bool {
-		if l.lender.deposed {
+		if l.lender.term.Deposed {
 			lent.takeBytes -= l.bytes
 		}
-		return l.lender.deposed
+		return l.lender.term.Deposed
 	})
 }
 

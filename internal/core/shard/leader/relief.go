@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
 // A node whose disk stays full asks every shard for its stuck jobs (stuck_jobs.go). If their values are what
@@ -36,11 +37,11 @@ type relief struct {
 // RelieveDisk is called at each tick with how many bytes this node's disk must gain before it takes writes again.
 // It returns how many jobs it has asked to be taken back.
 func (h *Host) RelieveDisk(lack uint64) (takenBack int) {
-	r, view := &h.relief, h.links.View()
+	r, view := &h.relief, h.node.Links.View()
 	switch {
 	case lack == 0 || view == nil:
 		h.beginReliefStep(lack, reliefGap)
-	case h.env.Now() < r.next:
+	case h.node.Env.Now() < r.next:
 	case lack+leastGain < r.lack:
 		h.beginReliefStep(lack, reliefGap)
 	case r.isListing:
@@ -57,9 +58,9 @@ func (h *Host) RelieveDisk(lack uint64) (takenBack int) {
 
 func (h *Host) beginReliefStep(lack uint64, length time.Duration) {
 	for _, call := range h.relief.calls {
-		h.links.Withdraw(call, nil)
+		h.node.Links.Withdraw(call, nil)
 	}
-	h.relief = relief{lack: lack, next: h.env.Now() + length}
+	h.relief = relief{lack: lack, next: h.node.Env.Now() + length}
 }
 
 func (h *Host) listStuck(shards uint32) {
@@ -69,7 +70,7 @@ func (h *Host) listStuck(shards uint32) {
 	}
 	r.isListing = true
 	for shard := range shards {
-		r.calls = append(r.calls, h.links.Call(shard, asked, func(a *command.Answer) {
+		r.calls = append(r.calls, h.node.Links.Call(shard, asked, func(a *command.Answer) {
 			var jobs command.StuckJobs
 			if _, err := jobs.UnmarshalMsg(a.Body); err == nil {
 				r.jobs = append(r.jobs, jobs...)
@@ -108,8 +109,8 @@ func (h *Host) giveBack(jobs command.StuckJobs) {
 		claims[job.Shard] = append(claims[job.Shard], job.Claim)
 	}
 	for _, shard := range slices.Sorted(maps.Keys(claims)) {
-		for some := range slices.Chunk(claims[shard], expiriesAtOnce) {
-			h.relief.calls = append(h.relief.calls, h.links.Call(shard, &command.GiveBack{Claims: some}, nil))
+		for some := range slices.Chunk(claims[shard], kernel.ClaimsPerCommand) {
+			h.relief.calls = append(h.relief.calls, h.node.Links.Call(shard, &command.GiveBack{Claims: some}, nil))
 		}
 	}
 }

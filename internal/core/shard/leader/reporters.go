@@ -80,7 +80,7 @@ func (l *leader) hearReporter(c *call, token uint64) *reporter {
 	s := &l.leases
 	i := slices.IndexFunc(s.reporters, func(r *reporter) bool { return r.token == token })
 	if i < 0 {
-		r := &reporter{token: l.host.env.Random() | 1, heardAt: l.now(), keepers: map[uint64]*keeper{}}
+		r := &reporter{token: l.term.Env.Random() | 1, heardAt: l.now(), keepers: map[uint64]*keeper{}}
 		s.reporters = append(s.reporters, r)
 		c.answerGateway(r.token, nil)
 		return nil
@@ -95,7 +95,7 @@ func (l *leader) hearReporter(c *call, token uint64) *reporter {
 }
 
 func (c *call) answerGateway(token uint64, ended []uint64) {
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: token, Claims: ended})
+	c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: token, Claims: ended})
 }
 
 // serveHeartbeat needs no barrier, since a deposed leader's answer is as true.

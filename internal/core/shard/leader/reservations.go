@@ -8,6 +8,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -81,31 +82,31 @@ func newReservations() reservations {
 // `want`. All come from one bag, whose returned jobs go first. It returns nil if there is still none.
 func (l *leader) reserve(g *group, held *reservation, want int, budget *int) *reservation {
 	for held == nil || held.count < want && held.bytes < limits.BatchBytes {
-		at := g.free.current(&g.query, l.store, budget)
-		if at == nil || held != nil && at.bag != held.bag {
+		at := g.free.Current(&g.Query, l.store, budget)
+		if at == nil || held != nil && at.Bag != held.bag {
 			break
 		}
-		from, until := &at.from, uint64(math.MaxUint64)
-		returned, isReturned := l.machine.NextReturned(at.bag, max(at.from, at.returnedFrom))
+		from, until := &at.From, uint64(math.MaxUint64)
+		returned, isReturned := l.machine.NextReturned(at.Bag, max(at.From, at.ReturnedFrom))
 		if isReturned {
-			at.returnedFrom = max(at.from, at.returnedFrom, returned.First)
-			from, until = &at.returnedFrom, returned.End
+			at.ReturnedFrom = max(at.From, at.ReturnedFrom, returned.First)
+			from, until = &at.ReturnedFrom, returned.End
 		}
-		span, count, bytes, done := l.nextFree(g, at.bag, from, until, want-held.size(), limits.BatchBytes-held.weight(), budget)
+		span, count, bytes, done := l.nextFree(g, at.Bag, from, until, want-held.size(), limits.BatchBytes-held.weight(), budget)
 		if count > 0 {
 			if held == nil {
-				held = &reservation{group: g, bag: at.bag, tail: l.store.Bag(at.bag).Tail}
+				held = &reservation{group: g, bag: at.Bag, tail: l.store.Bag(at.Bag).Tail}
 				g.users++
 			}
 			if len(held.spans) == 0 {
-				held.spans, held.fallback = held.lone[:0], at.from
+				held.spans, held.fallback = held.lone[:0], at.From
 			}
 			held.spans, held.count, held.bytes = append(held.spans, span), held.count+count, held.bytes+bytes
 			held.want = want
-			l.reservations.add(at.bag, span, count)
+			l.reservations.add(at.Bag, span, count)
 		}
 		if done && !isReturned {
-			g.free.dropCurrent()
+			g.free.DropCurrent()
 		}
 	}
 	return held
@@ -131,9 +132,9 @@ func (l *leader) nextFree(g *group, bag store.BagKey, from *uint64, until uint64
 	span command.Span, count, bytes int, done bool,
 ) {
 	others := l.reservations.bags[bag]
-	if g.pattern.Selective() {
+	if g.Pattern.Selective() {
 		var next uint64
-		*from, done = g.free.reader.Find(l.store, bag, g.pattern, *from, budget, func(seq uint64, match []byte) bool {
+		*from, done = g.free.Reader.Find(l.store, bag, g.Pattern, *from, budget, func(seq uint64, match []byte) bool {
 			if seq >= until {
 				next = seq
 			} else if !others.has(seq) {
@@ -148,9 +149,9 @@ func (l *leader) nextFree(g *group, bag store.BagKey, from *uint64, until uint64
 	}
 	*budget--
 	maxCount = int(min(uint64(maxCount), until-*from))
-	span.First, span.End, count, bytes = g.free.reader.Span(l.store, bag, *from, maxCount, maxBytes)
+	span.First, span.End, count, bytes = g.free.Reader.Span(l.store, bag, *from, maxCount, maxBytes)
 	if count == 0 {
-		return span, 0, 0, !g.free.reader.Waiting()
+		return span, 0, 0, !g.free.Reader.Waiting()
 	}
 	switch other, found := others.after(span.First); {
 	case !found || other.First >= span.End:
@@ -198,11 +199,11 @@ func (l *leader) release(held *reservation) {
 // that has been silent since it let an offer run out is probably dead. It is told of the match, with
 // the token zero, but nothing is kept for it.
 func (l *leader) offer(c *call, held *reservation) uint64 {
-	if at, ok := l.reservations.ignoredAt[c.ticket.Caller()]; ok && c.ticket.HeardAt() <= at {
+	if at, ok := l.reservations.ignoredAt[c.Ticket.Caller()]; ok && c.Ticket.HeardAt() <= at {
 		l.release(held)
 		return 0
 	}
-	held.token, held.offeredAt, held.offeredTo = l.host.env.Random()|1, l.now(), c.ticket.Caller()
+	held.token, held.offeredAt, held.offeredTo = l.term.Env.Random()|1, l.now(), c.Ticket.Caller()
 	held.isFirm = c.isQueued && c.blocked
 	l.reservations.offers[held.token] = held
 	l.reservations.byAge = append(l.reservations.byAge, held)
@@ -225,7 +226,7 @@ func (l *leader) collect(c *call) *reservation {
 		return held
 	}
 	delete(r.lapsed, c.Token)
-	g, budget := l.groupFor(c), searchBudget
+	g, budget := l.groupFor(c), kernel.SearchBudget
 	if free := l.reserve(g, nil, 1, &budget); free != nil {
 		return free
 	}
@@ -236,7 +237,7 @@ func (l *leader) collect(c *call) *reservation {
 			return r.redeem(other.token)
 		case len(r.byAge)-i <= yieldingOffers && l.holdsMatch(other, g):
 			l.release(r.redeem(other.token))
-			budget = searchBudget
+			budget = kernel.SearchBudget
 			return l.reserve(g, nil, 1, &budget)
 		}
 	}
@@ -245,12 +246,12 @@ func (l *leader) collect(c *call) *reservation {
 
 func (l *leader) holdsMatch(held *reservation, g *group) bool {
 	bag := held.bag
-	if len(held.spans) == 0 || bag.Space() != g.space || bag.Area() != g.area.Whole() || g.area.Excludes(bag.Priority()) || !g.pattern.Admits(bag.Signature()) ||
-		g.paused.hides(bag) {
+	if len(held.spans) == 0 || bag.Space() != g.Space || bag.Area() != g.Area.Whole() || g.Area.Excludes(bag.Priority()) || !g.Pattern.Admits(bag.Signature()) ||
+		g.Paused.Hides(bag) {
 		return false
 	}
 	tuples, count := l.store.Read(held.bag, held.spans[0].First, held.spans[0].End, nil)
-	return count > 0 && g.pattern.Matches(tuples)
+	return count > 0 && g.Pattern.Matches(tuples)
 }
 
 // decline ends an offer that its gateway has given up. A slow client may accept it all the same.

@@ -14,7 +14,7 @@ type respanning struct {
 
 // followRecovery logs Respan once for each generation of the catalog. A shard that has lost writes has a new leader, which does so first of all.
 func (l *leader) followRecovery() {
-	view := l.host.links.View()
+	view := l.term.Links.View()
 	if view == nil || l.respanning.isPending {
 		return
 	}
@@ -24,7 +24,7 @@ func (l *leader) followRecovery() {
 	}
 	respan := &command.Respan{Base: base, Shards: view.Shards}
 	for _, record := range view.Bags() {
-		if bag := (command.Bag{Space: record.Space, Signature: record.Signature}); record.Token != 0 && l.isHomeOf(bag) {
+		if bag := (command.Bag{Space: record.Space, Signature: record.Signature}); record.Token != 0 && l.term.IsHomeOf(bag) {
 			respan.Bags = append(respan.Bags, bag)
 		}
 	}

@@ -13,10 +13,10 @@ import (
 const fullDiskErrorBytes = 64
 
 func (l *leader) checkRoom(c *call) {
-	if l.host.diskFull(l.shard) {
-		c.answer(command.DiskFullOn(l.shard))
+	if l.term.DiskFull(l.shard) {
+		c.Answer(command.DiskFullOn(l.shard))
 	} else {
-		c.answer(command.Outcome{Status: command.Done})
+		c.Answer(command.Outcome{Status: command.Done})
 	}
 }
 
@@ -26,7 +26,7 @@ func (l *leader) withholdOut(c *call, asked *command.Out) {
 	p := &asked.Parcel
 	hasOnlyMembers := len(p.Runs) > 0 && p.Runs[0].FanIn.ID != 0 && !p.HasLastJobOn(l.shard)
 	if asked.Attempt > 0 && (p.Shard != l.shard || hasOnlyMembers) {
-		c.become(&command.Close{Request: asked.Request, Ending: command.Missed})
+		c.Become(&command.Close{Request: asked.Request, Ending: command.Missed})
 	} else {
 		l.refuseForRoom(c)
 	}
@@ -42,7 +42,7 @@ func (l *leader) withholdUpdate(c *call, asked *command.Update) {
 func (l *leader) noteDiskFull(c *call) { c.DiskFull = true }
 
 func (l *leader) withholdClose(c *call, asked *command.Close) {
-	if asked.Ending == command.None && c.isNamed() && !l.admitsEmptyRecord(c) {
+	if asked.Ending == command.None && c.IsNamed() && !l.admitsEmptyRecord(c) {
 		l.refuseForRoom(c)
 	}
 }
@@ -63,13 +63,9 @@ func (l *leader) withholdEffects(c *call, asked *command.Settle) {
 	c.DiskFull = asked.HasEffects()
 	for i := range asked.Groups {
 		if group := &asked.Groups[i]; len(group.Error) > fullDiskErrorBytes {
-			group.Error, c.encoded = strings.ToValidUTF8(group.Error[:fullDiskErrorBytes], "")+"... (cut: disk full)", nil
+			group.Error, c.Encoded = strings.ToValidUTF8(group.Error[:fullDiskErrorBytes], "")+"... (cut: disk full)", nil
 		}
 	}
 }
 
-// refuseForRoom logs the refusal without the request's tuples. It must be logged, or a late copy could still run.
-func (l *leader) refuseForRoom(c *call) {
-	c.become(&command.Out{Request: *c.request()})
-	c.DiskFull = true
-}
+func (l *leader) refuseForRoom(c *call) { c.RefuseForRoom() }

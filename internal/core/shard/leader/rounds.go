@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/probe"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -102,7 +103,7 @@ func (l *leader) startRound(f *family, r *round) {
 			}
 		}
 	}
-	r.probe = probe.Probe{Links: l.host.links, Shards: shards, Own: len(own), IsForUpdate: true}
+	r.probe = probe.Probe{Links: l.term.Links, Shards: shards, Own: len(own), IsForUpdate: true}
 	r.probe.Watch = func(i int) *command.Watch {
 		return &command.Watch{Query: command.Query{Space: space, Pattern: []byte(patterns[i])}}
 	}
@@ -143,7 +144,7 @@ func (l *leader) logFindings(f *family) {
 	if len(ready) == 0 {
 		return
 	}
-	resolve, isEarly := &command.Resolve{Bag: bagOf(f.bag)}, l.earlyRounds(f, ready)
+	resolve, isEarly := &command.Resolve{Bag: kernel.BagOf(f.bag)}, l.earlyRounds(f, ready)
 	for _, r := range f.rounds {
 		if ready[r.Sought] == r && !isEarly[r] {
 			r.resolve, resolve.Findings = resolve, append(resolve.Findings, r.Finding)
@@ -179,7 +180,7 @@ func (l *leader) earlyRounds(f *family, ready map[command.Sought]*round) map[*ro
 
 func (l *leader) resolveApplied(c *call, applied result) {
 	resolve := c.Command.(*command.Resolve)
-	f := l.updates.families[keyOf(resolve.Bag)]
+	f := l.updates.families[kernel.KeyOf(resolve.Bag)]
 	f.mayOweTries = true
 	l.noteRequeued(f, applied.outcome.Count)
 	l.endRounds(f, func(r *round) bool { return r.resolve == resolve })
@@ -213,7 +214,7 @@ func (l *leader) sendTries(f *family) {
 }
 
 func (l *leader) sendTry(f *family, shard uint32, try *command.Try) {
-	f.tries[shard] = l.host.links.Call(shard, try, func(a *command.Answer) {
+	f.tries[shard] = l.term.Links.Call(shard, try, func(a *command.Answer) {
 		f.isStuck = f.isStuck || len(a.Others) == 0
 		if status := a.Outcome.Status; status == command.Done || status == command.Missed {
 			l.proposeOwn(&command.Tried{Bag: try.Bag, Number: try.Number, Shard: shard, Outcomes: a.Others, IsForgotten: status == command.Missed})
@@ -231,7 +232,7 @@ func (f *family) endTry(shard uint32) {
 // triedApplied also sends the orders that have waited for the Try.
 func (l *leader) triedApplied(c *call, r result) {
 	tried := c.Command.(*command.Tried)
-	if f := l.updates.families[keyOf(tried.Bag)]; f != nil { // Otherwise its space has been dropped.
+	if f := l.updates.families[kernel.KeyOf(tried.Bag)]; f != nil { // Otherwise its space has been dropped.
 		f.endTry(tried.Shard)
 		l.noteRequeued(f, r.outcome.Count)
 		l.markDirty()
@@ -264,7 +265,7 @@ func (l *leader) tickRounds() {
 		l.endCreators(f)
 		l.endRounds(f, func(r *round) bool {
 			number, isWanted := oldest[r.Sought]
-			return r.resolve == nil && (!isWanted || number > r.Through || r.hasFound && l.hasStalled(r.foundAt))
+			return r.resolve == nil && (!isWanted || number > r.Through || r.hasFound && l.term.HasStalled(r.foundAt))
 		})
 		if f.isStuck = false; len(queue)+len(f.rounds) == 0 {
 			l.stopFamily(f)
@@ -287,6 +288,6 @@ func (l *leader) stopFamily(f *family) {
 		r.probe.Stop()
 	}
 	for _, shard := range slices.Sorted(maps.Keys(f.tries)) {
-		l.host.links.Withdraw(f.tries[shard], nil)
+		l.term.Links.Withdraw(f.tries[shard], nil)
 	}
 }

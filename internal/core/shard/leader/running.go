@@ -84,7 +84,7 @@ func (l *leader) awaitRuns(c *sender) {
 	for i := range r.messages {
 		asked.Numbers = append(asked.Numbers, l.numberOf(&r.messages[i]))
 	}
-	r.await = l.host.links.Call(c.shard, asked, func(a *command.Answer) {
+	r.await = l.term.Links.Call(c.shard, asked, func(a *command.Answer) {
 		if a.Outcome.Status == command.Done {
 			l.endRuns(c, last, a.Claims)
 		}
@@ -93,7 +93,7 @@ func (l *leader) awaitRuns(c *sender) {
 
 func (l *leader) stopAwaitingRuns(c *sender) {
 	if r := &c.running; r.await != nil {
-		l.host.links.Withdraw(r.await, nil)
+		l.term.Links.Withdraw(r.await, nil)
 		r.await = nil
 	}
 }
@@ -102,10 +102,10 @@ func (l *leader) stopAwaitingRuns(c *sender) {
 func (l *leader) tellOfLongRuns(c *sender) {
 	c.running.finishes = slices.DeleteFunc(c.running.finishes, func(f runningFinish) bool { return f.endsIfWithdrawn() })
 	for i := range c.running.finishes {
-		if f := &c.running.finishes[i]; !f.isTold && l.hasStalled(f.since) {
+		if f := &c.running.finishes[i]; !f.isTold && l.term.HasStalled(f.since) {
 			at, _ := machine.FindRunning(c.running.messages, f.receipts[0].Position)
 			f.isTold = true
-			f.call.ticket.AnswerPending(c.shard, c.running.messages[at].Space)
+			f.call.Ticket.AnswerPending(c.shard, c.running.messages[at].Space)
 		}
 	}
 }
@@ -117,14 +117,14 @@ func (l *leader) serveCarryOn(c *call, carry *command.CarryOn) {
 
 func (l *leader) serveAwaitRuns(c *call) {
 	if !l.answersRuns(c) {
-		c.ticket.Await(c)
+		c.Ticket.Await(c)
 		l.updates.runs = append(l.updates.runs, c)
 	}
 }
 
 func (l *leader) answersRuns(c *call) bool {
-	if c.withdrawn {
-		c.answer(command.Outcome{Status: command.Cancelled})
+	if c.Withdrawn {
+		c.Answer(command.Outcome{Status: command.Cancelled})
 		return true
 	}
 	asked := c.Command.(*command.AwaitRuns)
@@ -134,7 +134,7 @@ func (l *leader) answersRuns(c *call) bool {
 		return !isRunning
 	})
 	if hasAnyEnded {
-		c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: numbers})
+		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: numbers})
 	}
 	return hasAnyEnded
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -19,7 +20,7 @@ type scanPage struct {
 	page command.Outcome
 	most uint64
 	// first is where the page begins.
-	first lead
+	first search.Lead
 	// keepsColumns lets the page have column blocks. saved is then how much smaller they make it.
 	keepsColumns bool
 	saved        int
@@ -34,14 +35,14 @@ func (l *leader) scan(c *call, scan *command.Scan) {
 	}
 	at, ok := command.ReadCursor(scan.Cursor)
 	if !ok {
-		c.answer(command.Refuse(command.ErrCursor))
+		c.Answer(command.Refuse(command.ErrCursor))
 		return
 	}
 	goOn := func(v *view) {
 		if v.Replacements == at.Replacements {
 			l.readPage(c, scan, v)
 		} else {
-			c.answer(command.Refuse(command.ErrScanLost))
+			c.Answer(command.Refuse(command.ErrScanLost))
 		}
 	}
 	switch name := c.viewName(at.View); {
@@ -50,7 +51,7 @@ func (l *leader) scan(c *call, scan *command.Scan) {
 	case at.Replacements != 0 && at.Replacements == l.machine.Replacements(c.Space, c.Area, tuple.MustParsePattern(c.Pattern)):
 		l.openView(name, goOn)
 	default:
-		c.answer(command.Refuse(command.ErrScanLost))
+		c.Answer(command.Refuse(command.ErrScanLost))
 	}
 }
 
@@ -69,9 +70,9 @@ func (l *leader) readPage(c *call, scan *command.Scan, v *view) {
 		p.view, before = v.View, v.Replacements
 		v.noteUnserved(scan.Cursor, true)
 	}
-	queue := l.queueSearch
+	queue := l.term.QueueSearch
 	if int(scan.Max) >= command.LargeBatch {
-		queue = l.queueCopy
+		queue = l.term.QueueCopy
 	}
 	fill := func() {
 		if before == 0 {
@@ -80,14 +81,14 @@ func (l *leader) readPage(c *call, scan *command.Scan, v *view) {
 		p.fill()
 	}
 	l.fillPage(c, p.pager, queue, fill, func() {
-		l.spendOnPage(&p.page) // The answer may have to wait for the log, while further pages are filled.
+		l.term.SpendOnPage(&p.page) // The answer may have to wait for the log, while further pages are filled.
 		switch {
 		case v != nil && v.place == nil && before != replacements():
-			c.answer(command.Refuse(command.ErrScanLost))
+			c.Answer(command.Refuse(command.ErrScanLost))
 		case v != nil || p.ended && before == replacements():
 			l.answerScan(c, scan, p, v)
 		default:
-			l.openView(c.viewName(l.host.env.Random()|1), func(v *view) {
+			l.openView(c.viewName(l.term.Env.Random()|1), func(v *view) {
 				if p.view = v.View; v.Replacements == before {
 					l.answerScan(c, scan, p, v)
 				} else {
@@ -104,14 +105,14 @@ func (l *leader) answerScan(c *call, scan *command.Scan, p *scanPage, v *view) {
 		p.page.MixedBytes = uint32(p.rowBytes())
 	}
 	answer := command.Answer{Outcome: p.page, Cursor: p.cursor()}
-	if scan.Split && !p.ended && p.first.bag == p.at.bag {
-		parts := p.split(p.at.from-p.first.from, min(mostParts, partsBytes/len(answer.Cursor)))
+	if scan.Split && !p.ended && p.first.Bag == p.at.Bag {
+		parts := p.split(p.at.From-p.first.From, min(mostParts, partsBytes/len(answer.Cursor)))
 		answer.Cursor, answer.Later = parts[0], parts[1:]
 	}
 	if v != nil {
 		l.noteServed(v, scan.Cursor, &answer)
 	}
-	l.sendPage(c, &answer)
+	l.term.SendPage(&c.Call, &answer)
 }
 
 func (l *leader) noteServed(v *view, cursor []byte, answer *command.Answer) {
@@ -134,16 +135,16 @@ func (p *scanPage) hasRoom() bool {
 func (p *scanPage) fill() {
 	for p.more() && p.hasRoom() {
 		at, wasEmpty := p.at, p.page.Count == 0
-		if !wasEmpty && at.bag.Priority() != p.page.Priority { // a page has one priority
+		if !wasEmpty && at.Bag.Priority() != p.page.Priority { // a page has one priority
 			break
 		}
-		if p.pattern.Selective() {
+		if p.Pattern.Selective() {
 			p.copyMatches()
 		} else {
 			p.copySpan()
 		}
 		if wasEmpty && p.page.Count > 0 {
-			p.first, p.page.Priority = lead{bag: at.bag, from: cmp.Or(at.from, p.first.from)}, at.bag.Priority()
+			p.first, p.page.Priority = search.Lead{Bag: at.Bag, From: cmp.Or(at.From, p.first.From)}, at.Bag.Priority()
 		}
 	}
 }
@@ -151,8 +152,8 @@ func (p *scanPage) fill() {
 // split cuts the rest of the scan into parts that should each fill most of a page, given how
 // many of the bag's numbers the last page covered. The last part has all that the others leave.
 func (p *scanPage) split(covered uint64, most int) (cursors [][]byte) {
-	from, stride := p.at.from, max(covered-covered/8, 1)
-	end := min(cmp.Or(p.until, p.shard.Bag(p.at.bag).Tail), p.end())
+	from, stride := p.at.From, max(covered-covered/8, 1)
+	end := min(cmp.Or(p.until, p.shard.Bag(p.at.Bag).Tail), p.end())
 	for ; len(cursors)+1 < most && from < end && stride < end-from; from += stride {
 		cursors = append(cursors, p.cursorOf(from, from+stride))
 	}
@@ -165,22 +166,22 @@ func (p *scanPage) end() uint64 {
 	if p.view == nil {
 		return until
 	}
-	return min(until, p.view.Tails.Of(p.at.bag))
+	return min(until, p.view.Tails.Of(p.at.Bag))
 }
 
 // advance moves past the numbers from first to end, whose matches have been added to the page.
 func (p *scanPage) advance(first, end uint64) {
-	p.first.from, p.at.from = cmp.Or(p.first.from, first), end
+	p.first.From, p.at.From = cmp.Or(p.first.From, first), end
 }
 
 // copyMatches moves past some of the current bag's matches, and adds them to the page.
 func (p *scanPage) copyMatches() {
-	bag, end := p.at.bag, p.end()
-	next, done := p.reader.Find(p.shard, bag, p.pattern, p.at.from, &p.budget, func(seq uint64, match []byte) bool {
+	bag, end := p.at.Bag, p.end()
+	next, done := p.reader.Find(p.shard, bag, p.Pattern, p.at.From, &p.budget, func(seq uint64, match []byte) bool {
 		if p.copyKept(min(seq, end)); seq >= end || !p.hasRoom() {
 			return false
 		}
-		p.machine.CopyMatch(bag, seq, match, &p.page)
+		p.Machine.CopyMatch(bag, seq, match, &p.page)
 		p.advance(seq, seq+1)
 		return p.hasRoom()
 	})
@@ -190,24 +191,24 @@ func (p *scanPage) copyMatches() {
 		p.copyKept(min(next, end))
 	}
 	if p.hasRoom() {
-		p.at.from, p.passed = max(p.at.from, next), done || next >= end
+		p.at.From, p.passed = max(p.at.From, next), done || next >= end
 	}
 }
 
 // copySpan is copyMatches for a pattern that matches the whole bag.
 func (p *scanPage) copySpan() {
-	bag, end := p.at.bag, p.end()
-	run, until := p.view.KeptFrom(bag, p.at.from), end
+	bag, end := p.at.Bag, p.end()
+	run, until := p.view.KeptFrom(bag, p.at.From), end
 	if run != nil {
 		until = min(end, run.First)
 	}
-	if p.at.from < until {
-		first, past, count, _ := p.reader.Span(p.shard, bag, p.at.from, int(min(p.most-p.page.Count, until-p.at.from)), limits.BatchBytes-p.rowBytes())
+	if p.at.From < until {
+		first, past, count, _ := p.reader.Span(p.shard, bag, p.at.From, int(min(p.most-p.page.Count, until-p.at.From)), limits.BatchBytes-p.rowBytes())
 		if count > 0 && first < until {
 			if span := (command.Span{First: first, End: min(past, until)}); p.keepsColumns {
-				p.saved += p.machine.CopyMixed(bag, span, &p.page)
+				p.saved += p.Machine.CopyMixed(bag, span, &p.page)
 			} else {
-				p.machine.Copy(bag, span, &p.page)
+				p.Machine.Copy(bag, span, &p.page)
 			}
 			p.advance(first, min(past, until))
 			return
@@ -216,15 +217,15 @@ func (p *scanPage) copySpan() {
 			return
 		}
 	}
-	if p.passed = until == end || p.at.from >= end; !p.passed {
+	if p.passed = until == end || p.at.From >= end; !p.passed {
 		p.copyKept(min(end, run.End()))
 	}
 }
 
 // copyKept adds the view's copies from the current place up to a number, while the page has room.
 func (p *scanPage) copyKept(end uint64) {
-	for p.at.from < end && p.hasRoom() {
-		run := p.view.KeptFrom(p.at.bag, p.at.from)
+	for p.at.From < end && p.hasRoom() {
+		run := p.view.KeptFrom(p.at.Bag, p.at.From)
 		if run == nil || run.First >= end {
 			return
 		}
@@ -233,13 +234,13 @@ func (p *scanPage) copyKept(end uint64) {
 			var kept []byte
 			kept, tuples = tuple.Cut(tuples)
 			if len(notes) > 0 && uint64(notes[0].Index) == seq-run.First {
-				if note := notes[0]; seq >= p.at.from {
+				if note := notes[0]; seq >= p.at.From {
 					note.Index = uint32(p.page.Count)
 					p.page.Notes = append(p.page.Notes, note)
 				}
 				notes = notes[1:]
 			}
-			if seq >= p.at.from {
+			if seq >= p.at.From {
 				p.page.Tuples, p.page.Count = append(p.page.Tuples, kept...), p.page.Count+1
 				p.advance(seq, seq+1)
 			}

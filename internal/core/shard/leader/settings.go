@@ -21,7 +21,7 @@ type settings struct {
 }
 
 func (l *leader) followSettings() {
-	s, view := &l.settings, l.host.links.View()
+	s, view := &l.settings, l.term.Links.View()
 	if view == s.view {
 		return
 	}
@@ -36,7 +36,7 @@ func (l *leader) serveEarlyCalls() {
 	early := l.settings.early
 	l.settings.early = nil
 	for _, c := range early {
-		if !c.endsIfWithdrawn() {
+		if !c.EndsIfWithdrawn() {
 			l.serveCall(c)
 		}
 	}
@@ -45,7 +45,7 @@ func (l *leader) serveEarlyCalls() {
 func (l *leader) inheritSettings() {
 	l.settings.needed = map[uint64]uint64{}
 	for _, pause := range l.machine.Pauses() {
-		if view := l.host.links.View(); view != nil && pause.Cluster == view.ClusterID && pause.Catalog > view.Version {
+		if view := l.term.Links.View(); view != nil && pause.Cluster == view.ClusterID && pause.Catalog > view.Version {
 			l.settings.needed[pause.Space] = pause.Catalog
 		}
 	}
@@ -77,19 +77,12 @@ func (l *leader) awaitSettings(c *call) {
 
 func (l *leader) tickSettings() {
 	l.followSettings()
-	l.settings.early = slices.DeleteFunc(l.settings.early, (*call).endsIfWithdrawn)
+	l.settings.early = slices.DeleteFunc(l.settings.early, (*call).EndsIfWithdrawn)
 }
 
 // allowWithdrawal is for a call that waits before it is served. Only one that may go on to wait for a match needs that.
 func (c *call) allowWithdrawal() {
 	if c.Kind == command.KindUpdate && !c.holdsRoomOnly || c.Kind == command.KindShip || c.Kind == command.KindTake || c.Kind == command.KindReserveJob {
-		c.ticket.Await(c)
+		c.Ticket.Await(c)
 	}
-}
-
-func (c *call) endsIfWithdrawn() bool {
-	if c.withdrawn {
-		c.answer(command.Outcome{Status: command.Cancelled})
-	}
-	return c.withdrawn
 }

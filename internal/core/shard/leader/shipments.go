@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
 // This is a source's part in a shipment (machine/shipments.go). Between its two entries the Take waits here for its
@@ -45,13 +46,13 @@ func (l *leader) awaitArrivals(c *call) {
 	l.awaitDelivery(c, &command.Outcome{Status: command.Done, Receipts: l.machine.MovedTo(c.Space)}, nil, 0)
 }
 
-func (l *leader) grantTurn(c *call) { c.answer(command.Outcome{Status: command.Done}) }
+func (l *leader) grantTurn(c *call) { c.Answer(command.Outcome{Status: command.Done}) }
 
 func (l *leader) serveShip(c *call, asked *command.Ship) {
 	take := l.newCall(&asked.Take)
-	take.ticket, take.arrival, take.step = c.ticket, c.arrival, c.step
-	take.shipping = &shipping{shipment: l.host.env.Random() | 1, stopsAtLoads: asked.StopsAtLoads, refusal: c.refusal}
-	take.ticket.Await(take)
+	take.Ticket, take.Arrival, take.step = c.Ticket, c.Arrival, c.step
+	take.shipping = &shipping{shipment: l.term.Env.Random() | 1, stopsAtLoads: asked.StopsAtLoads, refusal: c.refusal}
+	take.Ticket.Await(take)
 	l.serveTake(take)
 }
 
@@ -116,20 +117,20 @@ func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 		}
 	}
 	if stalled != nil && stalled != s.toldOf { // so that its gateway tries to carry the announcement
-		c.ticket.AnswerStalled(stalled.shard)
+		c.Ticket.AnswerStalled(stalled.shard)
 	}
 	s.toldOf = stalled
 	if isDown && l.shipments.takes[s.shipment] != nil { // It must not keep takers waiting, nor the probes of the other targets.
 		s.outages++
 		l.stopShipping(c)
 	}
-	if c.withdrawn || isFull || isDown {
+	if c.Withdrawn || isFull || isDown {
 		l.release(s.held)
 		s.held = nil
 	}
 	switch {
-	case c.withdrawn:
-		c.answer(command.Outcome{Status: command.Cancelled})
+	case c.Withdrawn:
+		c.Answer(command.Outcome{Status: command.Cancelled})
 	case isFull:
 		l.proposeEnding(c, command.TargetFull)
 	case isOnItsWay:
@@ -146,11 +147,11 @@ func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 // countsAsDown reports whether a target has lately been silent, or has stored nothing that it was sent. One that is only
 // slow does neither. The patience doubles with each outage, since a gateway may be carrying what this node cannot deliver.
 func (l *leader) countsAsDown(to *sender, s *shipping) bool {
-	outage := l.host.links.Silence(to.shard)
+	outage := l.term.Links.Silence(to.shard)
 	if to.stall.isRefused {
 		outage = l.now() - to.stall.since
 	}
-	return min(outage, l.now()-s.announcedAt) >= stalledAfter*l.host.links.View().TimeoutScale()<<min(s.outages, mostDoublings)
+	return min(outage, l.now()-s.announcedAt) >= kernel.StalledAfter*l.term.Links.View().TimeoutScale()<<min(s.outages, mostDoublings)
 }
 
 // shipOn logs a Take again, whose announcements have arrived.
@@ -172,7 +173,7 @@ func (l *leader) tickShipments() {
 	announced, all := l.machine.Shipments(), &l.shipments
 	maps.DeleteFunc(all.abandoned, func(shipment uint64, _ bool) bool { return !slices.Contains(announced, shipment) })
 	// A Take in the queue may be waiting for another shipment, which waits for it in turn.
-	maps.DeleteFunc(all.takes, func(_ uint64, c *call) bool { return c.place != nil && c.filling == nil || c.withdrawn })
+	maps.DeleteFunc(all.takes, func(_ uint64, c *call) bool { return c.place != nil && c.filling == nil || c.Withdrawn })
 	for _, shipment := range announced {
 		if all.takes[shipment] == nil && !all.abandoned[shipment] {
 			all.abandoned[shipment] = true

@@ -19,7 +19,7 @@ func (l *leader) sizes() (sizes command.Sizes) {
 func (l *leader) answerMeasure(c *call, asked *command.Measure) {
 	l.followSettings()
 	if all := &l.quotas; asked.Catalog > 0 && (all.view.Version < asked.Catalog || len(all.bySpace) > 0 && all.bookedFor < asked.Catalog) {
-		c.answer(command.Outcome{Status: command.Missed})
+		c.Answer(command.Outcome{Status: command.Missed})
 		return
 	}
 	sizes := l.sizes()
@@ -28,7 +28,7 @@ func (l *leader) answerMeasure(c *call, asked *command.Measure) {
 			sizes[i].Ahead = -l.unbookedBytes(q)
 		}
 	}
-	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, sizes)})
+	c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, sizes)})
 }
 
 // countOldTuples has one leader take a step at counting the tuples from before cluster version 4.

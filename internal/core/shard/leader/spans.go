@@ -7,10 +7,10 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // This is a home's share in changing a span (machine/spans.go). Each step waits until the one before is applied:
@@ -39,14 +39,6 @@ type sentOrder struct {
 // listAgain is how soon the catalog is asked again for a listing that has not appeared.
 const listAgain = time.Second
 
-func keyOf(bag command.Bag) store.BagKey {
-	return store.NewBagKey(bag.Space, wire.Waiting, bag.Signature)
-}
-
-func bagOf(key store.BagKey) command.Bag {
-	return command.Bag{Space: key.Space(), Signature: key.Signature()}
-}
-
 func (l *leader) startSpans() {
 	l.widening = newWidening()
 	l.spans = spans{orders: map[partID]sentOrder{}, listAt: map[store.BagKey]time.Duration{}}
@@ -72,7 +64,7 @@ func (l *leader) forgetSpans(space uint64) {
 
 func (l *leader) eachListed(space uint64, visit func(partID, command.Listed)) {
 	for _, span := range l.machine.WideBags(space) {
-		bag := keyOf(command.Bag{Space: space, Signature: span.Signature})
+		bag := kernel.KeyOf(command.Bag{Space: space, Signature: span.Signature})
 		for _, part := range span.Parts {
 			visit(partID{bag, part.Shard}, part)
 		}
@@ -81,7 +73,7 @@ func (l *leader) eachListed(space uint64, visit func(partID, command.Listed)) {
 
 func (l *leader) withdrawOrder(id partID) {
 	if sent, ok := l.spans.orders[id]; ok {
-		l.host.links.Withdraw(sent.call, nil)
+		l.term.Links.Withdraw(sent.call, nil)
 		delete(l.spans.orders, id)
 	}
 }
@@ -94,9 +86,9 @@ func (l *leader) sendOrders(space uint64) {
 			return
 		}
 		l.withdrawOrder(id)
-		bag := bagOf(id.bag)
-		call := l.host.links.Call(id.shard, l.machine.Order(bag, part), func(a *command.Answer) {
-			if part.Order == command.Drain && a.Outcome.Status == command.Done && !l.deposed {
+		bag := kernel.BagOf(id.bag)
+		call := l.term.Links.Call(id.shard, l.machine.Order(bag, part), func(a *command.Answer) {
+			if part.Order == command.Drain && a.Outcome.Status == command.Done && !l.term.Deposed {
 				l.proposeOwn(&command.Unlist{Bag: bag, Shard: id.shard, Epoch: part.Epoch})
 			}
 		})
@@ -108,7 +100,7 @@ func (l *leader) sendOrders(space uint64) {
 func (l *leader) spansChanged(c *call, r result) {
 	l.sendOrders(c.Space)
 	l.answerWatchers()
-	c.answer(r.outcome)
+	c.Answer(r.outcome)
 }
 
 func (l *leader) widened(c *call, r result) {
@@ -118,7 +110,7 @@ func (l *leader) widened(c *call, r result) {
 }
 
 func (l *leader) serveEnlist(c *call) {
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	if !l.enlists(c) {
 		l.spans.unlisted = append(l.spans.unlisted, c)
 	}
@@ -126,16 +118,16 @@ func (l *leader) serveEnlist(c *call) {
 
 // enlists logs or ends an Enlist unless that must wait for its bag's listing, and reports whether it did.
 func (l *leader) enlists(c *call) bool {
-	asked, view := c.Command.(*command.Enlist), l.host.links.View()
+	asked, view := c.Command.(*command.Enlist), l.term.Links.View()
 	switch {
-	case c.withdrawn:
-		c.answer(command.Outcome{Status: command.Cancelled})
+	case c.Withdrawn:
+		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.machine.Dropped(c.Space):
-		c.answer(command.SpaceDropped())
+		c.Answer(command.SpaceDropped())
 	case asked.Order == command.Drain:
 		l.propose(c)
 	case view != nil && view.Width(asked.Space, asked.Signature) == admin.Ordered:
-		c.answer(command.Refuse(errcode.New(errcode.Invalid, "the bag is to keep its one order")))
+		c.Answer(command.Refuse(errcode.New(errcode.Invalid, "the bag is to keep its one order")))
 	case l.isListed(asked.Bag):
 		l.propose(c)
 	default:
@@ -146,7 +138,7 @@ func (l *leader) enlists(c *call) bool {
 
 // isListed reports whether gateways can learn that the bag is wide while its home is down.
 func (l *leader) isListed(bag command.Bag) bool {
-	view := l.host.links.View()
+	view := l.term.Links.View()
 	return view == nil || view.IsListed(bag.Space, bag.Signature)
 }
 
@@ -154,8 +146,8 @@ func (l *leader) askForListings() {
 	for _, space := range l.machine.WideSpaces() {
 		for _, span := range l.machine.WideBags(space) {
 			bag := command.Bag{Space: space, Signature: span.Signature}
-			if !l.isListed(bag) && l.now() >= l.spans.listAt[keyOf(bag)] && l.host.links.View().Width(space, span.Signature) != admin.Ordered {
-				l.spans.listAt[keyOf(bag)] = l.now() + listAgain
+			if !l.isListed(bag) && l.now() >= l.spans.listAt[kernel.KeyOf(bag)] && l.term.Links.View().Width(space, span.Signature) != admin.Ordered {
+				l.spans.listAt[kernel.KeyOf(bag)] = l.now() + listAgain
 				l.host.ListBag(space, span.Signature, func(error) {})
 			}
 		}
@@ -171,7 +163,7 @@ func (l *leader) tickSpans() {
 
 func (l *leader) acceptSpans(c *call, asked *command.Spans) {
 	if asked.Wait {
-		c.ticket.Await(c)
+		c.Ticket.Await(c)
 	}
 	l.confirm(c)
 }
@@ -189,14 +181,14 @@ func (l *leader) answerWatchers() {
 // answersWatcher answers a Spans call unless that is to wait, and reports whether it did.
 func (l *leader) answersWatcher(c *call) bool {
 	switch asked := c.Command.(*command.Spans); {
-	case c.withdrawn:
-		c.answer(command.Outcome{Status: command.Cancelled})
+	case c.Withdrawn:
+		c.Answer(command.Outcome{Status: command.Cancelled})
 	case l.machine.Dropped(c.Space):
-		c.answer(command.SpaceDropped())
+		c.Answer(command.SpaceDropped())
 	case asked.Wait && asked.Epoch == l.machine.Epoch(c.Space):
 		return false
 	default:
-		c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Wide: &command.WideAnswer{Bags: l.machine.WideBags(c.Space)}})
+		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Wide: &command.WideAnswer{Bags: l.machine.WideBags(c.Space)}})
 	}
 	return true
 }

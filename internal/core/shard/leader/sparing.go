@@ -176,13 +176,13 @@ func (l *leader) mayBeWanted(bag *sparedBag, budget *int) (may bool) {
 
 // wants is for a group that a spared job matches. It also gives the pools that wait there their notices.
 func (l *leader) wants(g *group) bool {
-	if sweep := l.leases.sparing.sweep; g.sweep != sweep && g.free.exhausted() {
+	if sweep := l.leases.sparing.sweep; g.sweep != sweep && g.free.Exhausted() {
 		g.sweep = sweep
 		for place := g.takers.Front(); place != nil && l.now() >= g.wantedUntil; place = place.Next() {
 			switch c := place.Value.(*call); {
 			case !c.blocked:
 			case c.Kind == command.KindReserve && !c.isQueued:
-				c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Spared: true})
+				c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Spared: true})
 			default:
 				g.wantedUntil = l.now() + wantedFor
 			}
@@ -197,5 +197,5 @@ func (l *leader) serveStarved(c *call) {
 	}
 	l.leases.sparing.beginSweep()
 	l.queueLeaseWork()
-	c.answer(command.Outcome{Status: command.Done})
+	c.Answer(command.Outcome{Status: command.Done})
 }

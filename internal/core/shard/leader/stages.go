@@ -15,21 +15,21 @@ func (l *leader) serveNoteStage(c *call, asked *command.NoteStage) {
 		asked.HasBegun && marks.HasRoom(c.Space, stages.ByWait) && marks.Past(c.Space, tuple.MustParsePattern(c.Pattern)) != wire.PastSome {
 		l.propose(c)
 	} else {
-		c.answer(command.Outcome{Status: command.Done})
+		c.Answer(command.Outcome{Status: command.Done})
 	}
 }
 
 func (l *leader) answerStage(c *call) {
 	pattern := tuple.MustParsePattern(c.Pattern)
 	facts := command.StageFacts{After: l.machine.Stages().Earlier(c.Space, pattern), HasShrunk: l.machine.HasShrunk(c.Space, pattern)}
-	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Past: l.machine.Past(c.Space, pattern), Body: wire.Append(nil, &facts)})
+	c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Past: l.machine.Past(c.Space, pattern), Body: wire.Append(nil, &facts)})
 }
 
 func (l *leader) findOpenJobs(c *call) {
 	if l.machine.HasOpenJobs(c.Space) {
-		c.answer(command.Outcome{Status: command.Done})
+		c.Answer(command.Outcome{Status: command.Done})
 	} else {
-		c.answer(command.Outcome{Status: command.None})
+		c.Answer(command.Outcome{Status: command.None})
 	}
 }
 

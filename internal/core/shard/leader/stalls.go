@@ -18,8 +18,7 @@ import (
 // Settle for a stalled sender is not logged. It stands by without its effects, and is sent again later.
 
 const (
-	// stalledAfter is how long a sender's deliveries must have got nowhere.
-	stalledAfter = time.Second
+
 	// stalledShare is the divisor of Host.MemoryBytes for the stalled outboxes that a node leads. It follows twice as many.
 	stalledShare = 16
 )
@@ -42,7 +41,7 @@ func (l *leader) watchForStall(c *sender) {
 	case lasted >= longStall:
 		l.noteLongStall()
 		fallthrough
-	case l.hasStalled(c.stall.since):
+	case l.term.HasStalled(c.stall.since):
 		if !c.stall.on {
 			c.stall.on = true
 			for _, finish := range c.finishes {
@@ -52,13 +51,9 @@ func (l *leader) watchForStall(c *sender) {
 	}
 }
 
-func (l *leader) hasStalled(since time.Duration) bool {
-	return l.now()-since >= stalledAfter*l.host.links.View().TimeoutScale()
-}
-
 func (l *leader) tellOfStall(finish *pendingFinish, c *sender) {
 	if c.stall.on {
-		finish.call.ticket.AnswerStalled(c.shard)
+		finish.call.Ticket.AnswerStalled(c.shard)
 	}
 }
 
@@ -88,7 +83,7 @@ func (h *Host) stalledOutboxesAreFull() bool {
 
 // serveSettle logs a Settle, unless its messages would have to wait and there is no room for them.
 func (l *leader) serveSettle(c *call, settle *command.Settle) {
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	var stalled []uint32
 	for _, messages := range [...][]command.Message{settle.Messages, settle.Local} {
 		for i := range messages {
@@ -115,14 +110,14 @@ func (l *leader) serveSettle(c *call, settle *command.Settle) {
 		return
 	}
 	if !holdsAll && len(settle.Requests) > 1 { // The gateway sends them again one by one.
-		c.answer(command.Outcome{Status: command.Undecided})
+		c.Answer(command.Outcome{Status: command.Undecided})
 		return
 	}
 	standby := &command.Standby{Request: command.Request{Space: c.Space}, Claims: slices.Clone(settle.Claims), Shards: stalled}
-	for r := range c.requests {
+	for r := range c.Requests {
 		standby.Claims = l.appendNextJobs(standby.Claims, r)
 	}
-	l.standBy(c.ticket, standby)
+	l.standBy(c.Ticket, standby)
 }
 
 // stalledHomes returns the shards to which an out of groups would post members that have to wait.
@@ -132,14 +127,14 @@ func (l *leader) stalledHomes(out *command.Out) []uint32 {
 
 func (l *leader) serveStandby(c *call, standby *command.Standby) {
 	if standby.IsFence() {
-		l.fences.arrived = append(l.fences.arrived, c.ticket)
+		l.fences.arrived = append(l.fences.arrived, c.Ticket)
 		l.markDirty()
 		return
 	}
 	if len(standby.Claims) > 0 {
 		standby.Claims = l.appendNextJobs(standby.Claims, &standby.Request)
 	}
-	l.standBy(c.ticket, standby)
+	l.standBy(c.Ticket, standby)
 }
 
 // appendNextJobs appends the claims that an earlier copy of a Settle's request has made.
@@ -157,7 +152,7 @@ func (l *leader) standBy(ticket link.Ticket, standby *command.Standby) {
 	space := standby.Request.Space
 	standby.Request = command.Request{} // it may lie in a large batch
 	c := l.newCall(standby)
-	c.ticket = ticket
+	c.Ticket = ticket
 	ticket.Await(c)
 	if len(standby.Claims) == 0 && space != 0 {
 		l.standByForUpdates(c, space)
@@ -180,17 +175,17 @@ func (s *sender) dropWithdrawn() {
 	s.finishes = slices.DeleteFunc(s.finishes, (*pendingFinish).endsIfWithdrawn)
 }
 
-// endsIfWithdrawn frees a call here and at its gateway. Its messages go on, and a retry waits for them again.
+// EndsIfWithdrawn frees a call here and at its gateway. Its messages go on, and a retry waits for them again.
 // The answer reaches no client. It has the next claims, since only the gateway knows whether their workers have gone.
 func (f *pendingFinish) endsIfWithdrawn() bool {
-	if !f.call.withdrawn {
+	if !f.call.Withdrawn {
 		return false
 	}
 	for i := range 1 + len(f.answer.Others) {
 		next := f.answer.OutcomeOf(i)
 		*next = command.Outcome{Status: command.Cancelled, Count: next.Count, Secret: next.Secret}
 	}
-	f.call.reply(&f.answer)
+	f.call.Reply(&f.answer)
 	return true
 }
 
@@ -213,5 +208,5 @@ func (l *leader) answerCarry(c *call, carry *command.Carry) {
 		}
 		answer.Body = command.Append(nil, delivery, wire.OldestVersion)
 	}
-	c.ticket.Answer(&answer)
+	c.Ticket.Answer(&answer)
 }

@@ -71,7 +71,7 @@ func (l *leader) isRefused(q *quota, t growingTrial) bool {
 // refuseFirstTrials ends a Try before its first growing trial that is not refused.
 func (l *leader) refuseFirstTrials(c *call, try *command.Try, q *quota, trials []growingTrial) {
 	if end := slices.IndexFunc(trials, func(t growingTrial) bool { return !l.isRefused(q, t) }); end >= 0 {
-		try.Trials, c.encoded, trials = try.Trials[:trials[end].index], nil, trials[:end]
+		try.Trials, c.Encoded, trials = try.Trials[:trials[end].index], nil, trials[:end]
 	}
 	c.Decision = command.Decision{}
 	if l.refuseGrowingTrials(c, try, q.standIns[trials[0].key].refusal); c.DiskFull {
@@ -104,10 +104,10 @@ func (l *leader) tickStandIns(q *quota) {
 	scale := l.quotas.view.TimeoutScale()
 	maps.DeleteFunc(q.standIns, func(_ uint64, s *standIn) bool {
 		age := l.now() - s.seenAt
-		if s.withdrawn = age > refusalLife*scale || s.refusal == "" && age > standInLife*scale; s.withdrawn {
+		if s.Withdrawn = age > refusalLife*scale || s.refusal == "" && age > standInLife*scale; s.Withdrawn {
 			s.returnRoom()
 		}
-		return s.withdrawn
+		return s.Withdrawn
 	})
 	isOverdue := func(w waitingWrite) bool { return w.trials != nil && l.goesOnWithoutRoom(w.since) }
 	for i := slices.IndexFunc(q.waiting, isOverdue); i >= 0; i = slices.IndexFunc(q.waiting, isOverdue) {

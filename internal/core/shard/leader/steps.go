@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -61,7 +63,7 @@ func (l *leader) serveStep(c *call, asked *command.Step) {
 		asked.IfNone = command.Probe
 	}
 	take := l.newCall(inner)
-	take.ticket, take.arrival = c.ticket, c.arrival
+	take.Ticket, take.Arrival = c.Ticket, c.Arrival
 	take.step = &bulkStep{take: &asked.Take, place: asked.From, mostBytes: int(asked.Bytes)}
 	if asked.From.IsDraining && l.isOpposed(take.step, tuple.MustParsePattern(asked.Pattern)) {
 		l.proposeEnding(take, command.None)
@@ -78,7 +80,7 @@ func (l *leader) scout(c *call, asked *command.Scout) {
 // serveRequeue is for a requeue that began before cluster version 6, and visits one shard after another.
 func (l *leader) serveRequeue(c *call, asked *command.Requeue) {
 	take := &command.Take{Request: asked.Request, Area: wire.Parked, Pattern: asked.Pattern, Max: asked.Max, IfNone: command.Once, Requeue: true}
-	c.become(take)
+	c.Become(take)
 	c.step = &bulkStep{take: take, place: command.Place{Cursor: asked.Cursor}, mostBytes: limits.BatchBytes, isRequeue: true}
 	l.startWalk(c)
 }
@@ -87,25 +89,25 @@ func (l *leader) serveRequeue(c *call, asked *command.Requeue) {
 func (l *leader) startWalk(c *call) {
 	s := c.step
 	c.Area, c.Pattern = s.take.Area, s.take.Pattern
-	query := l.newQuery(c.Space, c.Area, c.Pattern)
+	query := search.NewQuery(l.machine, c.Space, c.Area, c.Pattern)
 	if len(s.place.Cursor) == 0 {
-		if !c.withdrawn && l.expectsShipment(c, c.Space, query.pattern) {
-			c.ticket.Await(c)
+		if !c.Withdrawn && l.expectsShipment(c, c.Space, query.Pattern) {
+			c.Ticket.Await(c)
 			l.expecting.walks = append(l.expecting.walks, c)
 			return
 		}
-		s.place.Replacements, s.place.Moves = l.machine.Replacements(c.Space, c.Area.Whole(), query.pattern), l.machine.Moves(c.Space)
+		s.place.Replacements, s.place.Moves = l.machine.Replacements(c.Space, c.Area.Whole(), query.Pattern), l.machine.Moves(c.Space)
 	}
 	s.pager = l.newPager(c, s.place.Cursor)
-	s.query = query // A cursor does not say which priority is left out.
-	s.entered, s.tail, s.until = s.at.bag, s.until, 0
+	s.Query = query // A cursor does not say which priority is left out.
+	s.entered, s.tail, s.until = s.at.Bag, s.until, 0
 	l.walkOn(c)
 }
 
 func (l *leader) walkOn(c *call) {
 	s := c.step
-	s.budget = stepBudget
-	l.fillPage(c, s.pager, l.queueSearch, s.pick, func() {
+	s.budget = kernel.StepBudget
+	l.fillPage(c, s.pager, l.term.QueueSearch, s.pick, func() {
 		if s.count > 0 && s.searchEnd == 0 {
 			s.searchEnd = l.now() + searchTime
 		}
@@ -125,22 +127,22 @@ func (l *leader) walkOn(c *call) {
 func (s *bulkStep) hasRoom() bool { return s.count < max(s.take.Max, 1) && s.bytes < s.mostBytes }
 
 func (s *bulkStep) canGrow() bool {
-	return s.count == 0 || s.hasRoom() && s.at.bag.IsAlike(s.picked[0].bag)
+	return s.count == 0 || s.hasRoom() && s.at.Bag.IsAlike(s.picked[0].bag)
 }
 
 func (s *bulkStep) pick() {
 	for s.more() && s.canGrow() {
-		if s.entered != s.at.bag {
-			s.entered, s.tail = s.at.bag, math.MaxUint64
+		if s.entered != s.at.Bag {
+			s.entered, s.tail = s.at.Bag, math.MaxUint64
 		}
 		s.find(s.add)
 		if s.tail == math.MaxUint64 && !s.reader.Waiting() { // The bag is in memory now.
-			s.tail = s.shard.Bag(s.at.bag).Tail
+			s.tail = s.shard.Bag(s.at.Bag).Tail
 		}
-		if s.count > 0 && s.at.bag == s.picked[0].bag {
+		if s.count > 0 && s.at.Bag == s.picked[0].bag {
 			s.before = s.cursorOf(s.picked[0].spans[0].First, s.tail)
 		}
-		s.passed = s.passed || s.at.from >= s.tail
+		s.passed = s.passed || s.at.From >= s.tail
 	}
 }
 
@@ -148,8 +150,8 @@ func (s *bulkStep) add(seq uint64, match []byte) bool {
 	if seq >= s.tail {
 		return false
 	}
-	if s.count == 0 || s.picked[len(s.picked)-1].bag != s.at.bag {
-		s.picked, s.bytes = append(s.picked, pickedSpans{bag: s.at.bag}), s.bytes+len(s.at.bag)
+	if s.count == 0 || s.picked[len(s.picked)-1].bag != s.at.Bag {
+		s.picked, s.bytes = append(s.picked, pickedSpans{bag: s.at.Bag}), s.bytes+len(s.at.Bag)
 	}
 	if p := &s.picked[len(s.picked)-1]; len(p.spans) > 0 && p.spans[len(p.spans)-1].End == seq {
 		p.spans[len(p.spans)-1].End++
@@ -220,8 +222,8 @@ func (l *leader) nextPlace(s *bulkStep, outcome *command.Outcome) command.Place 
 		next.IsDraining = wereReplaced() || !s.take.Ships()
 	case slices.ContainsFunc(s.picked, l.remains):
 		next.Cursor = s.before
-	case !s.ended && s.entered == s.at.bag:
-		next.Cursor = s.cursorOf(s.at.from, s.tail)
+	case !s.ended && s.entered == s.at.Bag:
+		next.Cursor = s.cursorOf(s.at.From, s.tail)
 	case !s.ended:
 		next.Cursor = s.cursorOf(0, math.MaxUint64)
 	case next.IsDelayed:

@@ -33,7 +33,7 @@ type roomWait struct {
 func (l *leader) noteRoomWait(claim *machine.Claim) *roomWait {
 	w := l.values.roomWaits[claim.Secret()]
 	if w == nil {
-		ran := time.Duration(claim.Age(l.host.links.Clock.Now())) * time.Millisecond
+		ran := time.Duration(claim.Age(l.term.Links.Clock.Now())) * time.Millisecond
 		w = &roomWait{stuckAt: l.now() + min(ran, mostPatience), reached: map[uint64]uint64{}}
 		l.values.roomWaits[claim.Secret()] = w
 	}
@@ -57,12 +57,12 @@ func (l *leader) servePutWaits(c *call, asked *command.PutWaits) {
 		l.values.heardAt[asked.Serial] = l.now()
 		w.reached[asked.Serial] = max(w.reached[asked.Serial], uint64(asked.Piece)*limits.PieceBytes)
 	}
-	c.answer(command.Outcome{Status: command.Done})
+	c.Answer(command.Outcome{Status: command.Done})
 }
 
 func (l *leader) forgetRoomWaits() {
 	maps.DeleteFunc(l.values.roomWaits, func(_ uint64, w *roomWait) bool {
-		return l.now()-w.heardAt > waitLife*l.host.links.View().TimeoutScale()
+		return l.now()-w.heardAt > waitLife*l.term.Links.View().TimeoutScale()
 	})
 }
 
@@ -89,5 +89,5 @@ func (l *leader) serveListStuck(c *call, asked *command.ListStuck) {
 			jobs = append(jobs, job)
 		}
 	}
-	c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, jobs)})
+	c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, jobs)})
 }

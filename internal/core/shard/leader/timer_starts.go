@@ -28,11 +28,11 @@ type heldAnswer struct {
 func (l *leader) answerWrite(c *call, a *command.Answer) {
 	s := &l.delays.starts
 	if !s.needed {
-		c.reply(a)
+		c.Reply(a)
 		return
 	}
 	a.Epoch = l.machine.Epoch(c.Space)
-	s.held = append(s.held, heldAnswer{c.ticket, *a})
+	s.held = append(s.held, heldAnswer{c.Ticket, *a})
 	l.markDirty()
 }
 
@@ -58,7 +58,7 @@ func (l *leader) timerStart(space uint64) *call {
 	if budget == 0 {
 		return nil
 	}
-	if l.host.majorityOutOfRoom(l.shard) {
+	if l.term.MajorityOutOfRoom(l.shard) {
 		budget = 0
 	}
 	return l.newCall(&command.Promote{Space: space, At: l.shardTime(), Budget: budget})

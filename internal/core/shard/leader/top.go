@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/scanview"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -43,15 +44,15 @@ type topSearch struct {
 }
 
 func (l *leader) top(c *call, asked *command.Top) {
-	l.runWalk(c, l.queueSearch, func() (walk, *pager) {
+	l.runWalk(c, l.term.QueueSearch, func() (walk, *pager) {
 		t := l.newTopSearch(l.newPager(c, nil), asked.Ranking())
 		return t, t.pager
 	})
 }
 
 func (l *leader) newTopSearch(p *pager, ranking tuple.Ranking) *topSearch {
-	p.stepBudget = stepBudget
-	return &topSearch{pager: p, leader: l, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind), tails: scanview.Tails{Horizon: l.store.Horizon()}}
+	p.stepBudget = kernel.StepBudget
+	return &topSearch{pager: p, leader: l, best: tuple.NewBest(ranking, p.Pattern.Fields[ranking.Field].Kind), tails: scanview.Tails{Horizon: l.store.Horizon()}}
 }
 
 func (t *topSearch) step() (ended bool) {
@@ -61,26 +62,26 @@ func (t *topSearch) step() (ended bool) {
 
 func (t *topSearch) answer() *command.Answer {
 	outcome := command.BestOutcome(t.best)
-	t.leader.spend(offerCost * int(outcome.Count)) // for sorting them
+	t.leader.term.Spend(offerCost * int(outcome.Count)) // for sorting them
 	return &command.Answer{Outcome: outcome}
 }
 
 func (t *topSearch) stop() {}
 
 func (t *topSearch) inserted(bag store.BagKey, first uint64, _ int) {
-	if bag.Area() == t.area && !t.hasLeft(bag) {
+	if bag.Area() == t.Area && !t.hasLeft(bag) {
 		t.tails.Note(bag, first)
 	}
 }
 
 // removing offers the replaced matches that the search has yet to reach.
 func (t *topSearch) removing(bag store.BagKey, span command.Span, areReplaced bool) {
-	if !areReplaced || bag.Area() != t.area || t.hasLeft(bag) {
+	if !areReplaced || bag.Area() != t.Area || t.hasLeft(bag) {
 		return
 	}
 	span.End = min(span.End, t.tails.Of(bag))
 	t.eachMatchIn(bag, span, func(seq uint64, match []byte) {
-		if value := tuple.OrdinalAt(match, t.best.Field); bag != t.bag || t.rest.Has(value) || t.band.Has(value) && seq >= t.at.from {
+		if value := tuple.OrdinalAt(match, t.best.Field); bag != t.bag || t.rest.Has(value) || t.band.Has(value) && seq >= t.at.From {
 			t.best.Offer(match)
 		}
 	})
@@ -88,8 +89,8 @@ func (t *topSearch) removing(bag store.BagKey, span command.Span, areReplaced bo
 
 func (t *topSearch) search() {
 	for t.narrow(); t.more(); t.narrow() {
-		if t.at.bag != t.bag {
-			isLarge := t.best.Field > 0 && t.reader.IsLarge(t.shard, t.at.bag)
+		if t.at.Bag != t.bag {
+			isLarge := t.best.Field > 0 && t.reader.IsLarge(t.shard, t.at.Bag)
 			if t.reader.Waiting() {
 				return
 			}
@@ -100,8 +101,8 @@ func (t *topSearch) search() {
 		if t.readsWhole {
 			find = t.reader.FindInOrder
 		}
-		t.at.from, t.passed = find(t.shard, t.bag, t.inBand, t.at.from, &t.budget, t.offer)
-		t.passed = t.passed || t.at.from >= t.tails.Of(t.bag)
+		t.at.From, t.passed = find(t.shard, t.bag, t.inBand, t.at.From, &t.budget, t.offer)
+		t.passed = t.passed || t.at.From >= t.tails.Of(t.bag)
 		if t.passed && !t.rest.Intersect(t.best.Wanted()).IsEmpty() {
 			t.nextBand()
 		}
@@ -120,7 +121,7 @@ func (t *topSearch) offer(seq uint64, match []byte) bool {
 
 // beginBag starts a large bag with an empty band. That finds nothing, but has the store learn where the values are.
 func (t *topSearch) beginBag(isLarge bool) {
-	t.bag, t.band, t.rest, t.blocks = t.at.bag, tuple.NoNumber, t.best.Wanted(), 1+t.best.Most/bestPerBlock
+	t.bag, t.band, t.rest, t.blocks = t.at.Bag, tuple.NoNumber, t.best.Wanted(), 1+t.best.Most/bestPerBlock
 	for _, r := range t.asked.Ranges {
 		if r.Field == t.best.Field {
 			t.rest = t.rest.Intersect(r.Interval)
@@ -135,14 +136,14 @@ func (t *topSearch) beginBag(isLarge bool) {
 func (t *topSearch) nextBand() {
 	t.rest = t.rest.Intersect(t.best.Wanted())
 	t.band, t.rest = t.shard.CutBand(t.bag, tuple.Ranking{Field: t.best.Field, Most: t.blocks, Lowest: t.best.Lowest}, t.rest, &t.budget)
-	t.at.from, t.passed, t.blocks = 0, false, bandGrowth*t.blocks
+	t.at.From, t.passed, t.blocks = 0, false, bandGrowth*t.blocks
 }
 
 // narrow keeps the patterns to the values that are still wanted.
 func (t *topSearch) narrow() {
 	wanted := t.best.Wanted()
 	if wanted != t.wanted {
-		t.pattern, t.wanted = t.asked.Within(t.best.Field, wanted), wanted
+		t.Pattern, t.wanted = t.asked.Within(t.best.Field, wanted), wanted
 	}
 	if narrowed := t.band.Intersect(wanted); t.inBand == nil || narrowed != t.narrowed {
 		t.inBand, t.narrowed = t.asked.Within(t.best.Field, narrowed), narrowed

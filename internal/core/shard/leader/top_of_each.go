@@ -2,6 +2,8 @@ package leader
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -14,12 +16,12 @@ type topSearches struct {
 }
 
 func (l *leader) topOfEach(c *call, asked *command.TopOfEach) {
-	l.runWalk(c, l.queueSearch, func() (walk, *pager) {
+	l.runWalk(c, l.term.QueueSearch, func() (walk, *pager) {
 		all := &topSearches{pager: l.newPager(c, nil), leader: l}
-		all.stepBudget = stepBudget
+		all.stepBudget = kernel.StepBudget
 		for _, pattern := range asked.Patterns {
 			p := &pager{shard: l.store}
-			p.start(l.newQuery(c.Space, c.Area, pattern))
+			p.start(search.NewQuery(l.machine, c.Space, c.Area, pattern))
 			all.searches = append(all.searches, l.newTopSearch(p, asked.Ranking()))
 		}
 		return all, all.pager
@@ -46,7 +48,7 @@ func (s *topSearches) answer() *command.Answer {
 		bests = append(bests, t.best)
 	}
 	outcome := command.BestOutcome(bests...)
-	s.leader.spend(offerCost * int(outcome.Count))
+	s.leader.term.Spend(offerCost * int(outcome.Count))
 	return &command.Answer{Outcome: outcome}
 }
 

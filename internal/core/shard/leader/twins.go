@@ -19,7 +19,7 @@ type requestID struct {
 }
 
 func (c *call) requestID() requestID {
-	r := c.request()
+	r := c.Request()
 	if r.Name != "" {
 		return requestID{space: r.Space, name: r.Name}
 	}
@@ -50,7 +50,7 @@ func (l *leader) forgetTwin(c *call) {
 
 // answerTwins answers the queued copies of a request that has just been decided.
 func (l *leader) answerTwins(decided *call) {
-	if len(l.waiters.twins) == 0 || decided.request() == nil {
+	if len(l.waiters.twins) == 0 || decided.Request() == nil {
 		return
 	}
 	for _, twin := range l.waiters.twins[decided.requestID()] {
@@ -70,7 +70,7 @@ type attemptID struct {
 }
 
 func (c *call) attemptID() attemptID {
-	r := c.request()
+	r := c.Request()
 	if r.Name != "" {
 		return attemptID{name: unique.Make(r.Name), owner: r.Space, attempt: r.Attempt}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
 // An undo cannot store its tuples in a part that has closed, since the span may not list this shard. It stays undecided
@@ -23,7 +24,7 @@ const askAgain = time.Second
 
 func (l *leader) undoApplied(c *call, r result) {
 	if r.outcome.Status != command.Undecided {
-		c.answer(r.outcome)
+		c.Answer(r.outcome)
 		return
 	}
 	l.parts.undos = append(l.parts.undos, &waitingUndo{call: c})
@@ -40,10 +41,10 @@ func (l *leader) followUndos() {
 			return true
 		}
 		if l.now() >= u.askAt {
-			bag := bagOf(key)
+			bag := kernel.BagOf(key)
 			l.stopAsking(u)
 			u.askAt = l.now() + askAgain
-			u.asking = l.host.links.Call(l.machine.Part(bag.Space, bag.Signature).Home, &command.PartReport{Bag: bag, Shard: l.shard, NeedsPart: true}, nil)
+			u.asking = l.term.Links.Call(l.machine.Part(bag.Space, bag.Signature).Home, &command.PartReport{Bag: bag, Shard: l.shard, NeedsPart: true}, nil)
 		}
 		return false
 	})
@@ -51,6 +52,6 @@ func (l *leader) followUndos() {
 
 func (l *leader) stopAsking(u *waitingUndo) {
 	if u.asking != nil {
-		l.host.links.Withdraw(u.asking, nil)
+		l.term.Links.Withdraw(u.asking, nil)
 	}
 }

@@ -69,7 +69,7 @@ func (l *leader) growthOf(c *call, u *wire.Update) int64 {
 func (l *leader) refuseGrowingTrials(c *call, try *command.Try, refusal string) {
 	c.refusal = refusal
 	if effects := slices.IndexFunc(try.Trials, func(t command.Trial) bool { return !t.IsEffect }); effects > 0 {
-		try.Trials, c.encoded = try.Trials[:effects], nil
+		try.Trials, c.Encoded = try.Trials[:effects], nil
 	} else {
 		c.DiskFull = true
 	}
@@ -121,9 +121,9 @@ func (l *leader) useCreators(c *call, f *family) {
 // endCreators gives back the room of the updates that are no longer pending.
 func (l *leader) endCreators(f *family) {
 	maps.DeleteFunc(f.creators, func(_ *command.Request, c *call) bool {
-		if c.withdrawn = l.quotas.bySpace[c.Space] == nil || !l.machine.IsPending(c.request()) || c.refusal != ""; c.withdrawn {
+		if c.Withdrawn = l.quotas.bySpace[c.Space] == nil || !l.machine.IsPending(c.Request()) || c.refusal != ""; c.Withdrawn {
 			c.returnRoom()
 		}
-		return c.withdrawn
+		return c.Withdrawn
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 )
 
 // A gateway keeps a Supply call at each shard of an open pattern or wide bag that its workers claim by, so that it can send them
@@ -19,7 +20,7 @@ type urgencies struct {
 }
 
 func (l *leader) serveUrgency(c *call) {
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	c.isForJobs = true
 	c.group = l.groupFor(c)
 	c.group.users++
@@ -36,7 +37,7 @@ func (l *leader) checkUrgencies() {
 	u.calls = slices.DeleteFunc(u.calls, func(c *call) bool {
 		answer, ready := l.urgency(c)
 		if ready {
-			c.ticket.Answer(&answer)
+			c.Ticket.Answer(&answer)
 			l.leave(c.group)
 		}
 		return ready
@@ -44,24 +45,24 @@ func (l *leader) checkUrgencies() {
 }
 
 func (l *leader) urgency(c *call) (answer command.Answer, ready bool) {
-	g, budget := c.group, searchBudget
+	g, budget := c.group, kernel.SearchBudget
 	switch {
-	case c.withdrawn:
+	case c.Withdrawn:
 		return command.Answer{Outcome: command.Outcome{Status: command.Cancelled}}, true
 	case l.machine.Dropped(c.Space):
 		return command.Answer{Outcome: command.SpaceDropped()}, true
 	}
 	answer.Outcome.Status = command.Done
 	supply := c.Command.(*command.Supply)
-	if g.pattern.Selective() || g.bag == "" || g.present.mayOutrank(&g.query, 0) {
-		if g.present.findAny(&g.query, l.store, &budget) != nil {
-			bag := g.present.leads[0].bag
+	if g.Pattern.Selective() || g.Bag == "" || g.present.MayOutrank(&g.Query, 0) {
+		if g.present.FindAny(&g.Query, l.store, &budget) != nil {
+			bag := g.present.Leads[0].Bag
 			answer.Outcome.Priority, answer.Stock = bag.Priority(), l.store.Bag(bag).Live
-		} else if !g.present.exhausted() {
+		} else if !g.present.Exhausted() {
 			answer.Stock = supply.Jobs // The search goes on at the next check.
 		}
 	} else {
-		answer.Stock = l.store.Bag(g.bag).Live
+		answer.Stock = l.store.Bag(g.Bag).Live
 	}
 	return answer, answer.Outcome.Priority > 0 || supply.Known > 0 || command.IsFarFrom(answer.Stock, supply.Jobs)
 }

@@ -43,7 +43,7 @@ func (l *leader) serveTouchPut(c *call, asked *command.TouchPut) {
 	if l.machine.IsOpenPut(asked.Space, asked.Serial) {
 		l.values.heardAt[asked.Serial] = l.now()
 	}
-	c.answer(command.Outcome{Status: command.Done})
+	c.Answer(command.Outcome{Status: command.Done})
 }
 
 func (l *leader) tickValues() {
@@ -58,7 +58,7 @@ func (l *leader) tickValues() {
 		v.ends = command.EndPuts{}
 	}
 	for drop, spread := range l.machine.DoomedValues {
-		if len(v.dropping) >= mostDropping || l.host.links.View() == nil {
+		if len(v.dropping) >= mostDropping || l.term.Links.View() == nil {
 			break
 		} else if v.dropping[drop.ID.Serial] == nil {
 			l.startDropping(&drop, spread)
@@ -84,10 +84,10 @@ func (l *leader) findIdlePuts() {
 }
 
 func (l *leader) startDropping(drop *command.DropPieces, spread uint32) {
-	v, serial, shards := &l.values, drop.ID.Serial, l.host.links.View().Shards
+	v, serial, shards := &l.values, drop.ID.Serial, l.term.Links.View().Shards
 	pending := min(spread, shards)
 	for place := range pending {
-		v.dropping[serial] = append(v.dropping[serial], l.host.links.Call(drop.ID.ShardOf(place, shards), drop, func(*command.Answer) {
+		v.dropping[serial] = append(v.dropping[serial], l.term.Links.Call(drop.ID.ShardOf(place, shards), drop, func(*command.Answer) {
 			if pending--; pending == 0 {
 				v.ends.Dropped = append(v.ends.Dropped, serial)
 			}
@@ -104,7 +104,7 @@ func (l *leader) putsEnded(c *call, _ result) {
 func (l *leader) stopDropping() {
 	for _, serial := range slices.Sorted(maps.Keys(l.values.dropping)) {
 		for _, call := range l.values.dropping[serial] {
-			l.host.links.Withdraw(call, nil)
+			l.term.Links.Withdraw(call, nil)
 		}
 	}
 }
@@ -118,9 +118,9 @@ func (l *leader) getPiece(c *call, asked *command.GetPiece) {
 		var stored wire.Value
 		switch _, err := stored.UnmarshalMsg(record); {
 		case err != nil || stored.Size != asked.Value.Size || !bytes.Equal(stored.Hash, asked.Value.Hash):
-			c.answer(command.NoValue())
+			c.Answer(command.NoValue())
 		case asked.OnlyChecks:
-			c.answer(command.Outcome{Status: command.Done})
+			c.Answer(command.Outcome{Status: command.Done})
 		default:
 			l.sendPiece(c, &asked.Value)
 		}
@@ -130,9 +130,9 @@ func (l *leader) getPiece(c *call, asked *command.GetPiece) {
 func (l *leader) sendPiece(c *call, of *wire.Value) {
 	l.withRecord(c, machine.PieceKey(command.IDOf(of), of.Piece), func(record []byte) {
 		l.withRecord(c, machine.BytesKey(record), func(piece []byte) {
-			l.queueCopy(func() {
-				l.spendOnCopy(1, len(piece))
-				c.answer(command.Outcome{Status: command.Done, Tuples: piece})
+			l.term.QueueCopy(func() {
+				l.term.SpendOnCopy(1, len(piece))
+				c.Answer(command.Outcome{Status: command.Done, Tuples: piece})
 			})
 		})
 	})
@@ -142,9 +142,9 @@ func (l *leader) sendPiece(c *call, of *wire.Value) {
 func (l *leader) withRecord(c *call, key string, found func(record []byte)) {
 	l.store.GetLater(c.Space, key, func(record []byte) {
 		switch {
-		case l.deposed:
+		case l.term.Deposed:
 		case record == nil:
-			c.answer(command.NoValue())
+			c.Answer(command.NoValue())
 		default:
 			found(record)
 		}
@@ -152,9 +152,9 @@ func (l *leader) withRecord(c *call, key string, found func(record []byte)) {
 }
 
 func (l *leader) listValues(c *call, asked *command.ListValues) {
-	l.queueSearch(func() {
+	l.term.QueueSearch(func() {
 		records := l.machine.StoredValues(asked.Space, asked.From, valuesPerPage)
-		l.spend(len(records))
-		c.reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: records})
+		l.term.Spend(len(records))
+		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: records})
 	})
 }

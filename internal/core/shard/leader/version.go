@@ -7,7 +7,7 @@ import (
 
 // followClusterVersion brings the shard's log up to the version in this node's catalog.
 func (l *leader) followClusterVersion() {
-	if view := l.host.links.View(); view != nil {
+	if view := l.term.Links.View(); view != nil {
 		l.reachVersion(view.ClusterVersion)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/shard/scanview"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -104,7 +105,7 @@ func (l *leader) useView(name command.ViewName) *view {
 // openView goes on with a view that this leader has not had. It is logged if it could gain copies, and the disks have room for those.
 func (l *leader) openView(name command.ViewName, next func(*view)) {
 	opening := &command.OpenView{Name: name}
-	if name.Area == wire.Waiting && !l.host.diskFull(l.shard) {
+	if name.Area == wire.Waiting && !l.term.DiskFull(l.shard) {
 		l.views.opening = append(l.views.opening, next)
 		l.proposeOwn(opening)
 		return
@@ -115,7 +116,7 @@ func (l *leader) openView(name command.ViewName, next func(*view)) {
 
 func (l *leader) viewOpened(c *call, _ result) {
 	next := l.views.opening[0]
-	l.views.opening = dropFirst(l.views.opening)
+	l.views.opening = kernel.DropFirst(l.views.opening)
 	next(l.admitView(c.Command.(*command.OpenView).Name))
 }
 
@@ -173,7 +174,7 @@ func (l *leader) forgetView(v *view) {
 
 func (l *leader) viewDropped(c *call, _ result) {
 	l.host.viewBytes += l.views.dropping[0]
-	l.views.dropping = dropFirst(l.views.dropping)
+	l.views.dropping = kernel.DropFirst(l.views.dropping)
 	if v := l.views.byName[c.Command.(*command.DropView).Name]; v != nil { // A page has used it again, without an entry.
 		l.forgetView(v)
 	}
@@ -216,7 +217,7 @@ func (l *leader) serveReaders(c *call, report *command.Readers) {
 		}
 	}
 	ended := slices.DeleteFunc(slices.Clone(report.Views), func(id uint64) bool { return isOpen[id] })
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: ended})
+	c.Ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: ended})
 }
 
 // viewToDrop is largestView, but prefers an abandoned view that is not much smaller.
@@ -265,7 +266,7 @@ func (l *leader) holdsMove(c *call) bool {
 	if len(s.heldMoves) == 0 {
 		s.heldSince = l.now()
 	}
-	c.ticket.Await(c)
+	c.Ticket.Await(c)
 	s.heldMoves = append(s.heldMoves, c)
 	return true
 }
@@ -308,7 +309,7 @@ func (l *leader) tickViews() {
 	l.dropViews(func(v *view) bool {
 		idle := l.now() - v.readAt
 		return idle > viewIdle || idle > viewLinger && v.isServed() || l.machine.Dropped(v.Name.Space) ||
-			v.IsLogged && v.HasCopies() && l.host.outOfRoom(l.shard)
+			v.IsLogged && v.HasCopies() && l.term.OutOfRoom(l.shard)
 	})
 	l.limitViews()
 	if len(s.heldMoves) > 0 {
@@ -321,9 +322,9 @@ func (l *leader) tickViews() {
 	s.heldMoves = nil
 	for _, c := range held {
 		switch {
-		case c.withdrawn:
+		case c.Withdrawn:
 			l.decline(c.Token)
-			c.answer(command.Outcome{Status: command.Cancelled})
+			c.Answer(command.Outcome{Status: command.Cancelled})
 		case !l.makesRoomForCopies(c):
 			s.heldMoves = append(s.heldMoves, c)
 		default:

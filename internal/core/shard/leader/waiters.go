@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -22,7 +25,7 @@ import (
 
 // group is the calls that use one pattern.
 type group struct {
-	query
+	search.Query
 	class *class
 	text  *patternText
 	key   string
@@ -35,9 +38,9 @@ type group struct {
 	// answers them, so they get the oldest match, which is the one that an update would change.
 	takers, readers, peekers list.List
 	// free finds unreserved matches, for takers.
-	free search
+	free search.Places
 	// present finds any match, for readers and probes.
-	present search
+	present search.Places
 	// firstTwos find the oldest match of each priority, for updates.
 	firstTwos map[uint8]*firstTwo
 	// delayed finds delayed matches, for waits. It is nil until there is need.
@@ -67,7 +70,7 @@ type group struct {
 type class struct {
 	family  string
 	area    wire.Area
-	paused  *pausedBags
+	paused  *search.Paused
 	pattern *tuple.Pattern // of any one of them
 	groups  map[string]*group
 	// sets has the groups again, by their values, if the class has ranges.
@@ -117,7 +120,7 @@ func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {
 }
 
 // groupOf returns the group of a pattern, making it if need be. paused is nil unless the group is to pass over those bags.
-func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte, paused *pausedBags) *group {
+func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte, paused *search.Paused) *group {
 	w := &l.waiters
 	if isLarge(encoded) {
 		defer func() { w.key, w.fields = nil, nil }()
@@ -151,11 +154,11 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte, paused *p
 		}
 	}
 	text := l.host.holdText(encoded, fields, patternID{family: string(family), key: string(key), bound: bound, ranged: ranged})
-	g := &group{query: l.newQuery(space, area, text.encoded), text: text, key: text.id.key}
-	if g.paused = paused; i >= 0 {
+	g := &group{Query: search.NewQuery(l.machine, space, area, text.encoded), text: text, key: text.id.key}
+	if g.Paused = paused; i >= 0 {
 		g.class = classes[i]
 	} else {
-		g.class = &class{family: text.id.family, area: area, paused: paused, pattern: g.pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
+		g.class = &class{family: text.id.family, area: area, paused: paused, pattern: g.Pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
 		w.families[g.class.family] = append(classes, g.class)
 	}
 	g.class.groups[g.key] = g
@@ -165,8 +168,8 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte, paused *p
 	}
 	g.place = w.all.PushBack(g)
 	l.countWaiters(g.bytes())
-	g.free.restart()
-	g.present.restart()
+	g.free.Restart()
+	g.present.Restart()
 	g.users = 1
 	l.leave(g)
 	return g
@@ -249,7 +252,7 @@ func (w *waiters) eachClass(bag store.BagKey, visit func(*class)) {
 	anyFirst := appendFamily(scratch[:0], bag.Space(), bag.Area(), int(signature[0]))
 	for _, family := range [...][]byte{anyFirst, append(anyFirst, signature.First()...)} {
 		for _, class := range w.families[string(family)] {
-			if class.pattern.AdmitsShape(signature.Shape()) && !class.area.Excludes(bag.Priority()) && !class.paused.hides(bag) {
+			if class.pattern.AdmitsShape(signature.Shape()) && !class.area.Excludes(bag.Priority()) && !class.paused.Hides(bag) {
 				visit(class)
 			}
 		}
@@ -307,13 +310,13 @@ func (l *leader) announce(bag store.BagKey, from uint64, batch []byte) {
 
 // tell gives g a lead, and its readers the first tuple of match.
 func (g *group) tell(bag store.BagKey, from uint64, match []byte) {
-	g.free.add(bag, from)
-	g.present.add(bag, from)
+	g.free.Add(bag, from)
+	g.present.Add(bag, from)
 	if s := g.firstTwos[bag.Priority()]; s != nil {
 		s.dryFor = nil
 	}
 	// Readers whose search has not ended get what that finds, which may have a higher priority.
-	if g.readers.Len() > 0 && (len(g.undecided) == 0 || !g.present.mayOutrank(&g.query, bag.Priority())) {
+	if g.readers.Len() > 0 && (len(g.undecided) == 0 || !g.present.MayOutrank(&g.Query, bag.Priority())) {
 		answerReads(&g.readers, tuple.FirstRow(match))
 	}
 }
@@ -331,17 +334,17 @@ func (l *leader) serveAwake() {
 	awake, contested := l.waiters.awake, l.waiters.contested
 	l.waiters.awake, l.waiters.contested = nil, nil
 	slices.SortStableFunc(awake, func(a, b *group) int { return cmp.Compare(a.oldest(), b.oldest()) })
-	budget := 8 * searchBudget
+	budget := 8 * kernel.SearchBudget
 	l.host.Stats.Searches += uint64(len(awake))
 	for _, g := range awake {
 		g.isAwake = false
 		slice := 0
 		if budget > 0 {
-			slice = l.beginSearch()
+			slice = l.term.BeginSearch()
 		}
 		budget -= slice
 		l.serve(g, &slice)
-		l.endSearch(&slice)
+		l.term.EndSearch(&slice)
 		budget += slice
 	}
 	l.wakeRivals(contested)
@@ -349,7 +352,7 @@ func (l *leader) serveAwake() {
 
 func (g *group) oldest() uint64 {
 	if front := g.takers.Front(); front != nil {
-		return front.Value.(*call).arrival
+		return front.Value.(*call).Arrival
 	}
 	return math.MaxUint64
 }
@@ -368,10 +371,10 @@ func (l *leader) wakeAfter(g *group, r *store.Reader) {
 	switch {
 	case r.Waiting():
 		r.Then(func() { l.wake(g) })
-	case l.host.budget.small < turnBudget && !g.isPutOff:
+	case l.term.Budget.HasSmallLeft() && !g.isPutOff:
 		l.wake(g)
 	default:
-		l.putOff(g, l.queueSearch)
+		l.putOff(g, l.term.QueueSearch)
 	}
 }
 
@@ -382,9 +385,13 @@ func (l *leader) putOff(g *group, queue func(step func())) {
 	}
 	g.isPutOff = true
 	queue(func() {
-		budget := stepBudget
+		budget := kernel.StepBudget
 		g.isPutOff = false
 		l.serve(g, &budget)
-		l.spend(stepBudget - budget)
+		l.term.Spend(kernel.StepBudget - budget)
 	})
+}
+
+func (l *leader) shareIndex(bag store.BagKey, fields uint64) {
+	l.proposeOwn(&command.Index{Space: bag.Space(), Area: bag.Area().At(bag.Priority()), Signature: bag.Signature(), Fields: fields})
 }

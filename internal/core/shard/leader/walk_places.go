@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/leader/search"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 )
@@ -24,20 +26,20 @@ type walkLine struct {
 }
 
 // walkGroup is the query's bag, or if it may have several, its space and types.
-func (q *query) walkGroup() store.BagKey {
-	if q.bag != "" {
-		return q.plainBag()
+func walkGroup(q *search.Query) store.BagKey {
+	if q.Bag != "" {
+		return q.PlainBag()
 	}
-	shape := []byte{byte(len(q.pattern.Fields))}
-	for i := range q.pattern.Fields {
-		shape = append(shape, byte(q.pattern.Fields[i].Kind))
+	shape := []byte{byte(len(q.Pattern.Fields))}
+	for i := range q.Pattern.Fields {
+		shape = append(shape, byte(q.Pattern.Fields[i].Kind))
 	}
-	return store.NewBagKey(q.space, 0, shape)
+	return store.NewBagKey(q.Space, 0, shape)
 }
 
 // enter reports whether a walk has its place. Otherwise retry is called once there may be one.
-func (s *walkPlaces) enter(q *query, retry func()) bool {
-	key := q.walkGroup()
+func (s *walkPlaces) enter(q *search.Query, retry func()) bool {
+	key := walkGroup(q)
 	group := s.byGroup[key]
 	switch {
 	case group != nil && group.running >= mostWalks:
@@ -60,18 +62,18 @@ func (s *walkPlaces) enter(q *query, retry func()) bool {
 	return true
 }
 
-func (s *walkPlaces) leave(q *query) {
-	s.byGroup[q.walkGroup()].running--
+func (s *walkPlaces) leave(q *search.Query) {
+	s.byGroup[walkGroup(q)].running--
 	s.all.running--
 	s.wake(q)
 }
 
 // wake passes the turn on. It also follows a walk that has needed no place, since that may have been woken for one.
-func (s *walkPlaces) wake(q *query) {
+func (s *walkPlaces) wake(q *search.Query) {
 	if s.all.wake(walkGroups * mostWalks); len(s.byGroup) == 0 {
 		return
 	}
-	key := q.walkGroup()
+	key := walkGroup(q)
 	if group := s.byGroup[key]; group != nil {
 		if group.wake(mostWalks); group.running+len(group.waiting) == 0 {
 			delete(s.byGroup, key)
@@ -82,7 +84,7 @@ func (s *walkPlaces) wake(q *query) {
 func (w *walkLine) wake(places int) {
 	if len(w.waiting) > 0 && w.running < places {
 		retry := w.waiting[0]
-		w.waiting = dropFirst(w.waiting)
+		w.waiting = kernel.DropFirst(w.waiting)
 		retry()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -145,7 +146,7 @@ func (l *leader) noteFinishes(c *command.Settle, receipts []command.Receipt) {
 }
 
 func (l *leader) tickWidening() {
-	w, view := &l.widening, l.host.links.View()
+	w, view := &l.widening, l.term.Links.View()
 	grown := w.grown
 	w.grown = nil
 	if view == nil {
@@ -172,8 +173,8 @@ func (l *leader) endPeriod() {
 	clear(w.inflows)
 	inOrder := func(a, b partID) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.bag, b.bag)) }
 	for _, id := range slices.SortedFunc(maps.Keys(w.jobsTo), inOrder) {
-		if !l.host.links.IsStuck(id.shard) {
-			l.host.links.Call(id.shard, &command.PartReport{Bag: bagOf(id.bag), Shard: l.shard, Jobs: w.jobsTo[id]}, nil)
+		if !l.term.Links.IsStuck(id.shard) {
+			l.term.Links.Call(id.shard, &command.PartReport{Bag: kernel.BagOf(id.bag), Shard: l.shard, Jobs: w.jobsTo[id]}, nil)
 		}
 	}
 	clear(w.jobsTo)
@@ -206,14 +207,14 @@ func (l *leader) measurePaces() {
 
 // judge gives a bag the parts that its inflow calls for.
 func (l *leader) judge(key store.BagKey, in *inflow) {
-	bag := bagOf(key)
+	bag := kernel.BagOf(key)
 	opened := l.openParts(bag)
 	isLarge, isBusy := l.machine.Size(key) >= l.host.widthRules.tuples, l.widening.paces[key].streak >= busyPeriods
 	if len(opened) == 0 && (!isLarge && !isBusy || l.machine.WasUpdated(key)) || !l.mayWiden(bag) {
 		return
 	}
 	shards := slices.Sorted(maps.Keys(in.fromShards))
-	switch view := l.host.links.View(); {
+	switch view := l.term.Links.View(); {
 	case in.fromOuts == 0:
 	case isLarge:
 		for i := range min(view.Shards, uint32(max(leastShards, shardsPerNode*view.MemberCount()))) {
@@ -229,15 +230,15 @@ func (l *leader) judge(key store.BagKey, in *inflow) {
 
 // mayWiden reports whether this leader decides the bag's width, and is not waiting to give it parts.
 func (l *leader) mayWiden(bag command.Bag) bool {
-	view := l.host.links.View()
+	view := l.term.Links.View()
 	isWide := l.machine.Span(bag.Space, bag.Signature) != nil
 	return view.Width(bag.Space, bag.Signature) != admin.Ordered && len(bag.Signature) <= limits.WideSignatureBytes &&
-		(isWide || len(view.Listings(bag.Space)) < limits.SpaceBags/2) && l.isHomeOf(bag) && !l.isOpening(bag)
+		(isWide || len(view.Listings(bag.Space)) < limits.SpaceBags/2) && l.term.IsHomeOf(bag) && !l.isOpening(bag)
 }
 
 // shardsOfOtherNodes returns one shard of each node that leads neither this one nor any of those.
 func (l *leader) shardsOfOtherNodes(those []uint32) (shards []uint32) {
-	links, taken := l.host.links, map[topology.NodeID]bool{}
+	links, taken := l.term.Links, map[topology.NodeID]bool{}
 	isNew := func(shard uint32) bool {
 		node, isKnown := links.Leader(shard)
 		defer func() { taken[node] = true }()
@@ -257,7 +258,7 @@ func (l *leader) shardsOfOtherNodes(those []uint32) (shards []uint32) {
 func (l *leader) reportIdleParts() {
 	emptySince := map[store.BagKey]time.Duration{}
 	for _, key := range l.machine.Parts() {
-		bag := bagOf(key)
+		bag := kernel.BagOf(key)
 		part := l.machine.Part(bag.Space, bag.Signature)
 		if part.Order != command.Open || !l.machine.IsEmpty(key) {
 			continue
@@ -268,8 +269,8 @@ func (l *leader) reportIdleParts() {
 			emptySince[key] = l.now()
 		case l.now()-since < l.host.widthRules.idle:
 			emptySince[key] = since
-		case !l.host.links.IsStuck(part.Home) && l.host.links.View().Width(bag.Space, bag.Signature) != admin.Wide: // Such a bag keeps its parts.
-			l.host.links.Call(part.Home, &command.PartReport{Bag: bag, Shard: l.shard, IsIdle: true}, nil)
+		case !l.term.Links.IsStuck(part.Home) && l.term.Links.View().Width(bag.Space, bag.Signature) != admin.Wide: // Such a bag keeps its parts.
+			l.term.Links.Call(part.Home, &command.PartReport{Bag: bag, Shard: l.shard, IsIdle: true}, nil)
 		}
 	}
 	l.widening.emptySince = emptySince

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/admin"
@@ -21,7 +22,7 @@ type widths struct {
 
 // followChoices acts once on each width that an owner has chosen. It goes by the applied spans, so it waits for orders that are in the log.
 func (l *leader) followChoices() {
-	view := l.host.links.View()
+	view := l.term.Links.View()
 	if view == nil || view == l.widths.view || l.log.holds(command.KindEnlist) {
 		return
 	}
@@ -30,30 +31,18 @@ func (l *leader) followChoices() {
 	for _, record := range view.Bags() {
 		bag := command.Bag{Space: record.Space, Signature: record.Signature}
 		record.Width = view.ChosenWidth(record.Space, record.Signature)
-		if record.Width == "" || !l.isHomeOf(bag) {
+		if record.Width == "" || !l.term.IsHomeOf(bag) {
 			continue
 		}
-		l.widths.chosen[keyOf(bag)] = record.Width
+		l.widths.chosen[kernel.KeyOf(bag)] = record.Width
 		switch record.Width {
-		case followed[keyOf(bag)]:
+		case followed[kernel.KeyOf(bag)]:
 		case admin.Wide:
 			l.open(bag, (&tuple.Placement{Shards: view.Shards}).All())
 		case admin.Ordered:
 			l.drain(bag, l.openParts(bag))
 		}
 	}
-}
-
-// isHomeOf is false for a keyed bag, which has no home.
-func (l *leader) isHomeOf(bag command.Bag) bool {
-	view := l.host.links.View()
-	space, ok := view.SpaceByID(bag.Space)
-	if !ok {
-		return false
-	}
-	placement := view.Placement(space)
-	shards, isDirected := placement.Candidates(tuple.MustParsePattern(tuple.Signature(bag.Signature).Pattern()))
-	return isDirected && shards[0] == l.shard
 }
 
 // openParts returns the shards that have been ordered to store a bag's new tuples, in rising order.
@@ -92,17 +81,17 @@ func (l *leader) drain(bag command.Bag, shards []uint32) {
 
 // isOpening reports whether an Enlist of the bag waits for its listing.
 func (l *leader) isOpening(bag command.Bag) bool {
-	return slices.ContainsFunc(l.spans.unlisted, func(c *call) bool { return keyOf(c.Command.(*command.Enlist).Bag) == keyOf(bag) })
+	return slices.ContainsFunc(l.spans.unlisted, func(c *call) bool { return kernel.KeyOf(c.Command.(*command.Enlist).Bag) == kernel.KeyOf(bag) })
 }
 
 func (l *leader) servePartReport(c *call, asked *command.PartReport) {
 	bag := asked.Bag
 	switch isOpen := slices.Contains(l.openParts(bag), asked.Shard); {
 	case asked.NeedsPart && !isOpen,
-		asked.IsIdle && isOpen && l.widths.chosen[keyOf(bag)] != admin.Wide:
+		asked.IsIdle && isOpen && l.widths.chosen[kernel.KeyOf(bag)] != admin.Wide:
 		l.drain(bag, []uint32{asked.Shard})
 	case asked.Jobs > 0:
-		l.widening.jobsFrom[partID{bag: keyOf(bag), shard: asked.Shard}] = asked.Jobs
+		l.widening.jobsFrom[partID{bag: kernel.KeyOf(bag), shard: asked.Shard}] = asked.Jobs
 	}
-	c.answer(command.Outcome{Status: command.Done})
+	c.Answer(command.Outcome{Status: command.Done})
 }

@@ -29,9 +29,9 @@ var leaderBugs = []Bug{
 		edits: []edit{{"internal/core/shard/leader/settle.go", "func (l *leader) proposeSettle(c *call) {", `func (l *leader) proposeSettle(c *call) {
 			if s := c.settle(); len(s.Messages) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.timerOf(s.Claims[0]).expiring {
 				opened, _ := new(command.Opener).Open(&s.Messages[0])
-				request := command.Request{Space: c.Space, Client: l.host.env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
-				l.host.links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) { l.proposeSettle(c) })
-				c.encoded, s.Shares, s.Messages = nil, nil, s.Messages[1:]
+				request := command.Request{Space: c.Space, Client: l.term.Env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
+				l.term.Links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) { l.proposeSettle(c) })
+				c.Encoded, s.Shares, s.Messages = nil, nil, s.Messages[1:]
 				return
 			}`}},
 		faults: "", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.OneResult},

@@ -10,8 +10,8 @@ var loadBugs = []Bug{
 			{"internal/core/shard/leader/inspect.go", "import (", "import (\nplanted \"time\""},
 			{"internal/core/shard/leader/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.shard == 0 && hasCounted && !hasStalled {\nhasStalled = true\nplanted.Sleep(4 * planted.Second)\n}"},
 			// It stalls only once and beside the greedy clients' counts, since the metrics that count the elections list the bags too.
-			{"internal/core/shard/leader/inspect.go", "var lookUpCost,", "var hasCounted, hasStalled bool\nvar lookUpCost,"},
-			{"internal/core/shard/leader/count.go", "queue := l.queueSearch", "queue := l.queueSearch\nhasCounted = true"},
+			{"internal/core/shard/leader/inspect.go", "var rowCost =", "var hasCounted, hasStalled bool\nvar rowCost ="},
+			{"internal/core/shard/leader/count.go", "queue := l.term.QueueSearch", "queue := l.term.QueueSearch\nhasCounted = true"},
 		},
 		faults: "greedy-clients", flags: []string{"--hold=12s", "--workloads=relay", "--shards=16"}, breaks: []verdict.Promise{verdict.NoElection},
 	},

@@ -9,7 +9,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "lower-priority-is-served-first",
-		edits: []edit{{"internal/core/shard/leader/search.go", "s.leads[place-1].bag.Priority() < bag.Priority()", "false"}},
+		edits: []edit{{"internal/core/shard/leader/search/search.go", "s.Leads[place-1].Bag.Priority() < bag.Priority()", "false"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAShardBehavesLikeTheModel", "Not equal"},
 	},
 	{
@@ -49,7 +49,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples",
-		edits: []edit{{"internal/core/shard/leader/delays.go", "if !l.machine.HasDelayed(g.space) ||", "if true ||"}},
+		edits: []edit{{"internal/core/shard/leader/delays.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "was overlooked"},
 	},
 	{

@@ -10,7 +10,7 @@ var pauseSimulation = goTest{"./internal/verify/sim", "TestPauses", "while its b
 var sharingBugs = []Bug{
 	{
 		Name:   "new-job-wakes-a-paused-claim",
-		edits:  []edit{{leaderDir + "waiters.go", " && !class.paused.hides(bag)", ""}},
+		edits:  []edit{{leaderDir + "waiters.go", " && !class.paused.Hides(bag)", ""}},
 		faults: "", flags: []string{"--workloads=pauses"}, breaks: []verdict.Promise{verdict.StaysPaused},
 	},
 	{
@@ -20,7 +20,7 @@ var sharingBugs = []Bug{
 	},
 	{
 		Name:  "claim-swaps-for-a-paused-offer",
-		edits: []edit{{leaderDir + "reservations.go", "g.paused.hides(bag)", "false"}},
+		edits: []edit{{leaderDir + "reservations.go", "g.Paused.Hides(bag)", "false"}},
 		test:  pauseSimulation,
 	},
 	{

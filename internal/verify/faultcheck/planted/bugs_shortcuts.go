@@ -16,7 +16,7 @@ var shortcutBugs = []Bug{
 	},
 	{
 		Name:  "finish-skips-the-search-for-its-next-job",
-		edits: []edit{{"internal/core/shard/leader/settle.go", "\tif want == 0 || g.free.exhausted() {\n\t\tl.propose(c)", "\tif true {\n\t\tl.propose(c)"}},
+		edits: []edit{{"internal/core/shard/leader/settle.go", "\tif want == 0 || g.free.Exhausted() {\n\t\tl.propose(c)", "\tif true {\n\t\tl.propose(c)"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAFinishWaitsForTheSearchForItsNextJob", "Not equal"},
 	},
 	{

@@ -136,7 +136,7 @@ var spanBugs = []Bug{
 		Name: "cancel-ends-a-sent-update",
 		edits: []edit{
 			{machineDir + "pending.go", "case p.IsSent() || logged", "case logged"},
-			{leaderDir + "pending.go", "(isUpdate || l.machine.IsSent(c.request()))", "isUpdate"},
+			{leaderDir + "pending.go", "(isUpdate || l.machine.IsSent(c.Request()))", "isUpdate"},
 		},
 		test: wideSimulation("the books do not balance"),
 	},

@@ -18,7 +18,7 @@ var (
 var steeringBugs = []Bug{
 	{
 		Name:  "lower-priority-is-served-first-under-load",
-		edits: []edit{{leaderDir + "search.go", "s.leads[place-1].bag.Priority() < bag.Priority()", "false"}},
+		edits: []edit{{leaderDir + "search/search.go", "s.Leads[place-1].Bag.Priority() < bag.Priority()", "false"}},
 		flags: []string{"--workloads=ladders"}, breaks: outOfOrder,
 	},
 	{
@@ -38,7 +38,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "wait-overlooks-delayed-tuples-under-load",
-		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.space) ||", "if true ||"}, {"internal/core/gateway/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
+		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.Space) ||", "if true ||"}, {"internal/core/gateway/verdict.go", "o.hasNews || a.Outcome.Count+a.Claimed+a.Delayed > 0", "o.hasNews || a.Outcome.Count+a.Claimed > 0"}},
 		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
 	},
 	{

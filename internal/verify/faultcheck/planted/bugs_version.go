@@ -13,7 +13,7 @@ var versionBugs = []Bug{
 	},
 	{
 		Name:  "command-logged-ahead-of-its-version",
-		edits: []edit{{"internal/core/shard/leader/log.go", "l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command)))", ""}},
+		edits: []edit{{"internal/core/shard/leader/log.go", "l.reachVersion(max(command.VersionOf(c.Encoded), command.Needs(c.Command)))", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestAnOldLogIsRaisedAheadOfACommandThatItsLeaderMakes", "ahead of its version"},
 	},
 }

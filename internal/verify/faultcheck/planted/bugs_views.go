@@ -26,7 +26,7 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "scan-shows-later-tuples",
-		edits: []edit{{"internal/core/shard/leader/scan.go", "return min(until, p.view.Tails.Of(p.at.bag))", "return until"}},
+		edits: []edit{{"internal/core/shard/leader/scan.go", "return min(until, p.view.Tails.Of(p.at.Bag))", "return until"}},
 		test:  besideSteering,
 	},
 	{
@@ -71,7 +71,7 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "requeue-chases-jobs-that-are-parked-again",
-		edits: []edit{{leaderDir + "steps.go", "s.tail = s.shard.Bag(s.at.bag).Tail", "s.tail = math.MaxUint64"}},
+		edits: []edit{{leaderDir + "steps.go", "s.tail = s.shard.Bag(s.at.Bag).Tail", "s.tail = math.MaxUint64"}},
 		test:  goTest{leaderTests, "TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain", "is not less than"},
 	},
 }

@@ -1,4 +1,4 @@
-package leader
+package kernel
 
 import (
 	"testing"
@@ -10,9 +10,9 @@ import (
 func TestALongTurnIsBlamedOnCallsOnlyIfItHadMany(t *testing.T) {
 	const turn = 100 * time.Millisecond
 	reported := func(calls uint64) time.Duration {
-		h := &Host{budget: budget{load: calls}}
+		h := &Node{Budget: Budget{load: calls}}
 		h.NoteTurn(turn)
-		return h.budget.nodeLoad().LongestTurn
+		return h.Budget.NodeLoad().LongestTurn
 	}
 	require.Equal(t, turn, reported(5000))
 	require.Less(t, reported(10), turn/10)

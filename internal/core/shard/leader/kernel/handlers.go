@@ -1,0 +1,23 @@
+package kernel
+
+import "github.com/shardline/shardline/internal/core/shard/command"
+
+// Handler is how the feature F treats one kind of command. Each function may be nil.
+type Handler[F any] struct {
+	// Serve takes a call that has just arrived. If it is nil, only a leader may make the command.
+	Serve func(F, *Call)
+	// Confirmed answers a call that has passed the read barrier.
+	Confirmed func(F, *Call)
+	// DiskFull changes a call that is about to be logged while a disk of the shard is full.
+	DiskFull func(F, *Call)
+	// Applied answers a logged call. If it is nil, the caller just gets the outcome.
+	Applied func(F, *Call, command.Outcome)
+}
+
+// Handlers has a row for each command that a feature serves.
+type Handlers[F any] map[command.Kind]Handler[F]
+
+// Typed adapts a function that takes the call's command too.
+func Typed[F any, C command.Command](f func(F, *Call, C)) func(F, *Call) {
+	return func(feature F, c *Call) { f(feature, c, c.Command.(C)) }
+}
