@@ -36,8 +36,8 @@ type Job struct {
 	Losses int
 	// Streak last passed the job over, when the cluster's clock read PassedOver. It is 0 if none has.
 	Streak, PassedOver uint64
-	// Saved is the job's state, or nil.
-	Saved *progress.Saved
+	// Saved describes the job's state, or is nil.
+	Saved *wire.Saved
 	// Size is the encoded job's.
 	Size int
 	// Requested is when a loop asked for the job, and Arrived is when it got it. The reads were made in between.
@@ -76,7 +76,7 @@ func (t *Terms) Decode(reply *wire.Reply) (claims []Job, err error) {
 	for i, id := range reply.Claims {
 		note := notes.Next(i)
 		claims[i] = Job{Failures: int(note.Failures), Priority: int(reply.Priority), ID: id, Terms: t, Losses: int(note.Losses)}
-		claims[i].Streak, claims[i].PassedOver = note.Streak, note.PassedOver
+		claims[i].Streak, claims[i].PassedOver, claims[i].Saved = note.Streak, note.PassedOver, note.Saved
 		claims[i].Waited = time.Duration(reply.WaitedMillis) * time.Millisecond
 		before := len(batch)
 		if claims[i].Tuple, batch, err = tuple.Decode(batch); err != nil {

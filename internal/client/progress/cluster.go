@@ -2,44 +2,62 @@ package progress
 
 import (
 	"context"
-	"errors"
 	"io"
-	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/client/values"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/valueref"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// MostBytes is the size of the largest state. One of up to smallBytes is kept with its job.
-const MostBytes, smallBytes = limits.ValueBytes, 4 << 10
+// Cluster is where states are kept.
+type Cluster interface {
+	// CheckSaves returns an error if no state can be saved yet.
+	CheckSaves() error
+	// Put stores the bytes of a large state. The save that names the value uses it up, whatever its answer.
+	Put(ctx context.Context, claim Claim, state io.ReadSeeker) (*wire.Value, error)
+	// Save returns the final answer to each save, however long that takes, or an error once the connection is closed.
+	Save(space uint64, shard uint32, saves []wire.Save) []error
+	// Fetch copies a state to w.
+	Fetch(ctx context.Context, claim Claim, saved *wire.Saved, w io.Writer) error
+	Log(format string, args ...any)
+}
 
 // Over returns the cluster of a session.
 func Over(s *session.Session) Cluster { return connected{s} }
 
 type connected struct{ *session.Session }
 
-var errNoSaves = errcode.New(errcode.Version, "this cluster cannot save the progress of jobs")
-
-func (c connected) Put(context.Context, Claim, io.ReadSeeker) (wire.Value, error) {
-	return wire.Value{}, errNoSaves
+func (c connected) Put(ctx context.Context, claim Claim, state io.ReadSeeker) (value *wire.Value, err error) {
+	for {
+		if value, err = (values.Client{Session: c.Session}).PutState(ctx, claim.Space, claim.ID, state); ctx.Err() != nil || !c.pausesFor(err) {
+			return value, err
+		}
+		if _, err := state.Seek(0, io.SeekStart); err != nil {
+			return nil, err
+		}
+	}
 }
 
-func (c connected) Discard(context.Context, Claim, wire.Value) {}
-
-func (c connected) Fetch(ctx context.Context, claim Claim, value wire.Value, w io.Writer) error {
-	return values.Client{Session: c.Session}.Fetch(ctx, valueref.Of(claim.Space, value), w)
+// Save repeats a request that may have run, since a save's serial makes that harmless.
+func (c connected) Save(space uint64, shard uint32, saves []wire.Save) []error {
+	for {
+		if errs := c.Session.Save(context.Background(), space, shard, saves); !c.pausesFor(errs[0]) {
+			return errs
+		}
+	}
 }
 
-func (c connected) Save(_ uint64, _ uint32, saves []Save) []error {
-	return slices.Repeat([]error{errNoSaves}, len(saves))
+// pausesFor reports whether a request's error will pass, and then first waits a while.
+func (c connected) pausesFor(err error) bool {
+	passes := errcode.Is(err, errcode.Overloaded) || errcode.Is(err, errcode.Unavailable) || errcode.Is(err, errcode.OutcomeUnknown)
+	if passes = passes && !c.HasEnded(); passes {
+		time.Sleep(retryPause)
+	}
+	return passes
 }
 
-func (c connected) IsPassing(err error) bool {
-	known, ok := errors.AsType[*errcode.Error](err)
-	passing := []errcode.Code{errcode.Overloaded, errcode.Unavailable, errcode.OutcomeUnknown, errcode.Timeout}
-	return ok && slices.Contains(passing, known.Code) && !c.HasEnded()
+func (c connected) Fetch(ctx context.Context, claim Claim, saved *wire.Saved, w io.Writer) error {
+	return values.Client{Session: c.Session}.Saved(ctx, claim.Space, claim.ID, saved, w)
 }

@@ -3,16 +3,21 @@ package progress
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
-var errEnded = errcode.New(errcode.ClaimLost, "the job's claim has ended, so its state was not saved")
+var (
+	errEnded       = errcode.New(errcode.ClaimLost, "the job's claim has ended, so its state was not saved")
+	errShadowed    = errcode.New(errcode.Shadowed, "a second copy of the job is running, and only that may save")
+	errUnconfirmed = errcode.New(errcode.OutcomeUnknown, "the state is not confirmed yet, and may still be saved")
+)
 
 // Run is the progress of one job under one claim. It is safe for concurrent use.
 type Run struct {
@@ -20,8 +25,9 @@ type Run struct {
 	claim Claim
 	start Start
 	// life ends with the claim.
-	life context.Context
-	end  context.CancelFunc
+	life      context.Context
+	end       context.CancelFunc
+	isFlushed atomic.Bool
 
 	// The saver's lock guards the rest. waiting is the newest state that has not left, and sending the one that is on its way.
 	waiting, sending *draft
@@ -30,8 +36,8 @@ type Run struct {
 	refusal               error
 	// hurried is the serial of the last save that does not wait for the pace, and parting that of the first after the notice.
 	hurried, parting uint64
-	// isShadowed is set while a second copy of the job keeps this run from saving.
-	isShadowed bool
+	// shadowings counts the saves that a second copy of the job has kept from being stored.
+	shadowings int
 	// unread is why the state from which the run starts could not be fetched.
 	unread error
 	// retryAt is when a save that did not get through is sent again.
@@ -45,31 +51,31 @@ type Run struct {
 // draft is a save that the cluster has not answered yet.
 type draft struct {
 	State
-	serial  uint64
-	runTime time.Duration
+	serial    uint64
+	ranMillis uint64
 	// value is set once a large state has been put.
 	value *wire.Value
+	// hasLostValue is set once that has gone before its save, as it can in an outage. It is put once more.
+	hasLostValue bool
+}
+
+// discard frees a state that will not be sent again. It may be nil.
+func (d *draft) discard() {
+	if d != nil {
+		d.State.discard()
+	}
 }
 
 // Start is what a run begins with.
 type Start struct {
 	// Saved is nil if the job has no state.
-	Saved *Saved
+	Saved *wire.Saved
 	// At is when the run began.
 	At time.Time
 	// Notice, unless it is nil, is closed when the machine is about to go. The first save after that leaves at once.
 	Notice <-chan struct{}
 	// Part, unless it is nil, is called once such a save is stored, and before anybody hears of that. It must not block or use the run.
 	Part func()
-}
-
-// Saved is a state that the cluster keeps.
-type Saved struct {
-	// Value takes the place of Bytes unless it is nil.
-	Bytes []byte
-	Value *wire.Value
-	// RunTime is how long the job's runs took to reach the state.
-	RunTime time.Duration
 }
 
 // Save returns at once. The state leaves when it is due, unless a newer one has replaced it by then. If the cluster
@@ -90,6 +96,7 @@ func (r *Run) SaveAndWait(ctx context.Context, state State) error {
 
 // Flush waits until the newest state is stored or refused, or has turned out to be shadowed by a second copy.
 func (r *Run) Flush(ctx context.Context) error {
+	r.isFlushed.Store(true)
 	r.saver.mu.Lock()
 	serial := r.made
 	r.retryAt = 0
@@ -103,6 +110,7 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 		return 0, err
 	}
 	s := r.saver
+	err = s.cluster.CheckSaves()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r.life.Err() != nil {
@@ -114,11 +122,11 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 		state.discard()
 		return 0, err
 	}
-	s.drop(r, r.waiting)
+	r.waiting.discard()
 	r.made = s.nextSerial()
-	r.waiting = &draft{State: state, serial: r.made, runTime: time.Since(r.start.At)}
+	r.waiting = &draft{State: state, serial: r.made, ranMillis: uint64(max(time.Since(r.start.At).Milliseconds(), 0))}
 	if r.start.Saved != nil {
-		r.waiting.runTime += r.start.Saved.RunTime
+		r.waiting.ranMillis += r.start.Saved.RanMillis
 	}
 	select {
 	case <-r.start.Notice:
@@ -132,6 +140,12 @@ func (r *Run) save(state State, isHurried bool) (serial uint64, err error) {
 	}
 	s.schedule(r)
 	return r.made, nil
+}
+
+func (r *Run) noteMovement() {
+	if r.isFlushed.Load() {
+		r.saver.movedAt.Store(int64(r.saver.age()))
+	}
 }
 
 func (r *Run) hurry() {
@@ -152,7 +166,7 @@ func (r *Run) due() time.Duration {
 func (r *Run) await(ctx context.Context, serial uint64, isFlush bool) error {
 	r.saver.mu.Lock()
 	defer r.saver.mu.Unlock()
-	for hasHeard := false; ; hasHeard = true {
+	for shadowings := r.shadowings; ; {
 		switch {
 		case r.stored >= serial:
 			return nil
@@ -160,10 +174,10 @@ func (r *Run) await(ctx context.Context, serial uint64, isFlush bool) error {
 			return r.refusal
 		case r.life.Err() != nil:
 			return errEnded
-		case isFlush && hasHeard && r.isShadowed:
-			return ErrShadowed
+		case isFlush && r.shadowings > shadowings:
+			return errShadowed
 		case ctx.Err() != nil:
-			return unconfirmed(ctx.Err())
+			return errors.Join(errUnconfirmed, ctx.Err())
 		case r.changed == nil:
 			r.changed = make(chan struct{})
 		}
@@ -199,10 +213,7 @@ func (r *Run) Saved(ctx context.Context) ([]byte, error) {
 	if !r.HasSaved() {
 		return nil, nil
 	}
-	state := bytes.NewBuffer([]byte{})
-	if value := r.start.Saved.Value; value != nil {
-		state.Grow(int(value.Size))
-	}
+	state := bytes.NewBuffer(make([]byte, 0, r.start.Saved.Size))
 	if err := r.WriteSaved(ctx, state); err != nil {
 		return nil, err
 	}
@@ -210,15 +221,12 @@ func (r *Run) Saved(ctx context.Context) ([]byte, error) {
 }
 
 // WriteSaved copies that state to w, which holds nothing of use after an error. The run cannot save then, until
-// another call has succeeded. A large state is gone once the run has replaced it.
+// another call has succeeded. The state is gone once the run has replaced it.
 func (r *Run) WriteSaved(ctx context.Context, w io.Writer) (err error) {
-	switch saved := r.start.Saved; {
-	case saved == nil:
-	case saved.Value == nil:
-		_, err = w.Write(saved.Bytes)
-	default:
-		err = r.saver.cluster.Fetch(ctx, r.claim, *saved.Value, w)
+	if !r.HasSaved() {
+		return nil
 	}
+	err = r.saver.cluster.Fetch(ctx, r.claim, r.start.Saved, w)
 	r.saver.mu.Lock()
 	defer r.saver.mu.Unlock()
 	if r.made == 0 {
@@ -228,6 +236,3 @@ func (r *Run) WriteSaved(ctx context.Context, w io.Writer) (err error) {
 	}
 	return err
 }
-
-// unconfirmed is the error of a wait for a save that may yet be stored.
-func unconfirmed(cause error) error { return errcode.OfLaterStep(session.TimedOut(cause)) }

@@ -4,13 +4,13 @@ package progress
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -22,38 +22,14 @@ const (
 	mostPuts = 4
 	// warnEvery is how often refusals are logged.
 	warnEvery = time.Minute
-	// A request has at most this many small states, and bytes of them.
-	requestSaves, requestBytes = 1024, 1 << 20
+	// closeWait is how long a connection that is being closed waits for states of which nothing gets through.
+	closeWait = 2 * time.Second
 )
-
-// ErrShadowed says that a second copy of the job is running, and that only it may save.
-var ErrShadowed = errors.New("a second copy of the job is running")
 
 // Claim names a run.
 type Claim struct {
 	Space uint64
 	ID    wire.ClaimID
-}
-
-// Save is one run's part of a request.
-type Save struct {
-	Saved
-	Secret, Serial uint64
-}
-
-// Cluster is where states are kept.
-type Cluster interface {
-	// Put stores the bytes of a large state, for a later save.
-	Put(ctx context.Context, claim Claim, state io.ReadSeeker) (wire.Value, error)
-	// Discard deletes what Put has stored and no save names.
-	Discard(ctx context.Context, claim Claim, value wire.Value)
-	// Fetch copies a large state to w.
-	Fetch(ctx context.Context, claim Claim, value wire.Value, w io.Writer) error
-	// Save returns the error of each save. It returns when the connection is closed.
-	Save(space uint64, shard uint32, saves []Save) []error
-	// IsPassing reports whether a save that met this error is worth repeating.
-	IsPassing(err error) bool
-	Log(format string, args ...any)
 }
 
 // Saver sends the states of one connection's runs.
@@ -63,7 +39,7 @@ type Saver struct {
 	puts    chan struct{}
 	// count is that of runs, so that a job which saves nothing takes no lock.
 	count atomic.Int64
-	// movedAt is the age at which the cluster last took some of a state.
+	// movedAt is the age at which the cluster last took some of a state that was being flushed.
 	movedAt atomic.Int64
 
 	mu     sync.Mutex
@@ -87,7 +63,7 @@ func NewSaver(cluster Cluster) *Saver {
 
 func (s *Saver) age() time.Duration { return time.Since(s.born) }
 
-// Stillness returns how long ago the cluster last took some of a state.
+// Stillness returns how long ago the cluster last took some of a state that was being flushed.
 func (s *Saver) Stillness() time.Duration { return s.age() - time.Duration(s.movedAt.Load()) }
 
 // Run returns a claim's run. The first call makes it, from start. It lasts until [Saver.End].
@@ -130,7 +106,7 @@ func (s *Saver) endRun(r *Run) {
 	}
 	r.end()
 	r.alarm.Stop()
-	s.drop(r, r.waiting)
+	r.waiting.discard()
 	r.waiting = nil
 	r.wake()
 	delete(s.small, r)
@@ -149,20 +125,30 @@ func (s *Saver) Hurry() (runs []*Run) {
 	return runs
 }
 
-// nextSerial follows the wall clock, so that a process which resumes a claim goes on above the last one's.
+// Close sends the states that are waiting, and ends all runs.
+func (s *Saver) Close() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		for wait := closeWait; wait > 0 && pace.Sleep(ctx, wait); {
+			wait = closeWait - s.Stillness()
+		}
+		cancel()
+	}()
+	var flushing sync.WaitGroup
+	for _, r := range s.Hurry() {
+		flushing.Go(func() {
+			_ = r.Flush(ctx) // A refusal has been logged.
+			s.End(r.claim)
+		})
+	}
+	flushing.Wait()
+}
+
+// nextSerial follows the wall clock, so that a process which repeats a named claim goes on above the last one's serials.
 func (s *Saver) nextSerial() uint64 {
 	s.serial = max(s.serial+1, uint64(time.Now().UnixMicro()))
 	return s.serial
-}
-
-// drop frees a state that will not be sent. It may be nil.
-func (s *Saver) drop(r *Run, d *draft) {
-	if d == nil {
-		return
-	}
-	if d.discard(); d.value != nil && r.life.Err() == nil {
-		go s.cluster.Discard(r.life, r.claim, *d.value)
-	}
 }
 
 // schedule sets an alarm for a run's waiting state, unless it must follow another.
@@ -204,7 +190,7 @@ func (s *Saver) sendRound() {
 		r.waiting, r.sending, r.pacer.sentAt = nil, r.waiting, now
 		shard := Claim{r.claim.Space, wire.ClaimID{Shard: r.claim.ID.Shard}}
 		q := requests[shard]
-		if len(q.runs) == requestSaves || q.bytes+r.sending.size > requestBytes {
+		if len(q.runs) == limits.Saves || q.bytes+r.sending.size > limits.SavesBytes {
 			go s.send(q.runs)
 			q = request{}
 		}
@@ -232,11 +218,8 @@ func (s *Saver) sendLarge(r *Run) {
 	r.waiting, r.sending, r.pacer.sentAt = nil, d, s.age()
 	s.mu.Unlock()
 	var err error
-	if d != nil && d.value == nil && !d.isSmall() {
-		var value wire.Value
-		if value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), s}); err == nil {
-			d.value = &value
-		}
+	if d != nil && !d.isSmall() {
+		d.value, err = s.cluster.Put(r.life, r.claim, &moving{d.reader(), r})
 	}
 	if <-s.puts; err != nil {
 		s.hear([]*Run{r}, []error{err})
@@ -248,22 +231,22 @@ func (s *Saver) sendLarge(r *Run) {
 // moving notes that a put is getting on.
 type moving struct {
 	io.ReadSeeker
-	saver *Saver
+	run *Run
 }
 
 func (m *moving) Read(p []byte) (int, error) {
-	m.saver.movedAt.Store(int64(m.saver.age()))
+	m.run.noteMovement()
 	return m.ReadSeeker.Read(p)
 }
 
 // send makes one request for runs of one shard.
 func (s *Saver) send(runs []*Run) {
-	saves := make([]Save, len(runs))
+	saves := make([]wire.Save, len(runs))
 	for i, r := range runs {
 		d := r.sending
-		saves[i] = Save{Saved{Value: d.value, RunTime: d.runTime}, r.claim.ID.Secret, d.serial}
+		saves[i] = wire.Save{Claim: r.claim.ID.Secret, Serial: d.serial, RanMillis: d.ranMillis, Value: d.value}
 		if d.value == nil {
-			saves[i].Bytes = d.data
+			saves[i].State = d.data
 		}
 	}
 	s.hear(runs, s.cluster.Save(runs[0].claim.Space, runs[0].claim.ID.Shard, saves))
@@ -276,33 +259,30 @@ func (s *Saver) hear(runs []*Run, errs []error) {
 	now := s.age()
 	for i, r := range runs {
 		d, err := r.sending, errs[i]
-		r.sending, r.isShadowed = nil, errors.Is(err, ErrShadowed)
+		r.sending, r.retryAt = nil, 0
 		r.pacer.answered(now)
 		switch {
 		case err == nil:
-			s.movedAt.Store(int64(now))
-			d.discard()
+			r.noteMovement()
 			if r.stored = d.serial; r.parting > 0 && r.stored >= r.parting && r.start.Part != nil {
 				r.start.Part()
 			}
 		case r.life.Err() != nil || errcode.Is(err, errcode.ClaimLost) || errcode.Is(err, errcode.NoSpace):
-			d.discard()
 			s.endRun(r)
-		case r.isShadowed || s.cluster.IsPassing(err):
-			if r.retryAt = now + max(retryPause, period(now)/10); r.waiting == nil {
-				r.waiting = d
-			} else if r.isShadowed {
-				s.drop(r, d)
-			} else {
-				d.discard() // The save may have been stored, so its value stays.
+		case errcode.Is(err, errcode.Shadowed), errcode.Is(err, errcode.NoValue) && !d.hasLostValue:
+			if d.hasLostValue = errcode.Is(err, errcode.NoValue); !d.hasLostValue {
+				r.shadowings++
+			}
+			if r.retryAt = max(now+retryPause, r.pacer.due(d.size)); r.waiting == nil {
+				r.waiting, d = d, nil
 			}
 		default:
-			s.drop(r, d)
 			if r.refused, r.refusal = d.serial, err; now >= s.nextWarning {
 				s.nextWarning = now + warnEvery
 				go s.cluster.Log("a job's state was not saved, and its last save stays: %v", err)
 			}
 		}
+		d.discard()
 		r.wake()
 		s.schedule(r)
 	}

@@ -44,7 +44,7 @@ func Copy(source io.Reader) (State, error) {
 		return State{}, err
 	}
 	if err = os.Remove(file.Name()); err == nil {
-		_, err = io.Copy(file, io.LimitReader(io.MultiReader(bytes.NewReader(head), source), MostBytes+1))
+		_, err = io.Copy(file, io.LimitReader(io.MultiReader(bytes.NewReader(head), source), limits.ValueBytes+1))
 	}
 	if err != nil {
 		return State{}, errors.Join(err, file.Close())
@@ -53,13 +53,13 @@ func Copy(source io.Reader) (State, error) {
 }
 
 func (s State) check() error {
-	if s.size > MostBytes {
-		return errcode.New(errcode.TooLarge, "a saved state may have at most %d bytes; the job's last save stays", int64(MostBytes))
+	if s.size > limits.ValueBytes {
+		return errcode.New(errcode.TooLarge, "a saved state may have at most %d bytes; the job's last save stays", int64(limits.ValueBytes))
 	}
 	return nil
 }
 
-func (s State) isSmall() bool { return s.size <= smallBytes }
+func (s State) isSmall() bool { return s.size <= limits.InlineStateBytes }
 
 func (s State) reader() *io.SectionReader {
 	if s.file != nil {
