@@ -1,6 +1,6 @@
 // Package gate lets a job's program see the results of its slot's earlier jobs, which its worker stores in the
 // background. The worker listens on a socket, and the program's client asks there before each call that has
-// a pattern. docs/reference/persistent.md specifies the exchange.
+// a pattern. A job also hands its saves to the worker there. docs/reference/persistent.md specifies the exchanges.
 package gate
 
 import (

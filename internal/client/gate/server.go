@@ -42,16 +42,17 @@ type Server struct {
 	// secret begins each key. Other users of the machine can reach the socket, but cannot read a program's environment.
 	secret string
 	await  func(context.Context, Question) error
+	save   func(context.Context, Save) error
 	// strangers counts the connections of other users that have yet to show a key.
 	strangers atomic.Int32
 	// Close stops serving, which lets every caller go on.
 	Close func()
 }
 
-// Listen serves a gate. It answers a question once await has returned nil for it.
-func Listen(await func(context.Context, Question) error) (*Server, error) {
+// Listen serves a gate. It answers a question once await has returned nil for it, and a save with what save returns.
+func Listen(await func(context.Context, Question) error, save func(context.Context, Save) error) (*Server, error) {
 	// An abstract name needs no writable folder, and leaves nothing behind.
-	s := &Server{addr: "@shardline-gate-" + rand.Text(), secret: rand.Text() + "-", await: await}
+	s := &Server{addr: "@shardline-gate-" + rand.Text(), secret: rand.Text() + "-", await: await, save: save}
 	if runtime.GOOS != "linux" {
 		s.addr = "/tmp/" + s.addr[1:] // TMPDIR may be too long for a socket's name
 	}
@@ -109,23 +110,28 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, isTrusted bool) {
 		if err != nil {
 			return
 		}
-		question, ok := s.parse(m)
-		if !ok || s.await(ctx, question) != nil {
+		answer := &workmsg.Writer{IsJSON: m.IsJSON}
+		switch slot, ok := s.slotOf(m.Key); {
+		case ok && m.Type == "sync" && s.await(ctx, parseQuestion(slot, m)) == nil:
+			answer.Begin("synced")
+		case ok && m.Type == "save":
+			s.answerSave(ctx, slot, &parts{conn: conn, reader: reader, last: *m}, answer)
+		default:
 			return
 		}
-		answer := workmsg.Writer{IsJSON: m.IsJSON}
-		_, _ = conn.Write(answer.Begin("synced").End()) // the next read meets the error too
+		_, _ = conn.Write(answer.End()) // the next read meets the error too
 	}
 }
 
-func (s *Server) parse(m *workmsg.Message) (q Question, ok bool) {
-	number, hasSecret := strings.CutPrefix(m.Key, s.secret)
-	slot, err := strconv.ParseUint(number, 10, 16)
-	if m.Type != "sync" || !hasSecret || err != nil {
-		return q, false
-	}
-	q = Question{Slot: int(slot), Space: m.Space, Counting: m.Counting}
-	err = workmsg.EachItem(m.Patterns, m.IsJSON, func(item []byte) (err error) {
+func (s *Server) slotOf(key string) (slot int, ok bool) {
+	text, hasSecret := strings.CutPrefix(key, s.secret)
+	number, err := strconv.ParseUint(text, 10, 16)
+	return int(number), hasSecret && err == nil
+}
+
+func parseQuestion(slot int, m *workmsg.Message) Question {
+	q := Question{Slot: slot, Space: m.Space, Counting: m.Counting}
+	err := workmsg.EachItem(m.Patterns, m.IsJSON, func(item []byte) (err error) {
 		if m.IsJSON {
 			if item, err = notation.ParseJSONPattern(nil, item); err != nil {
 				return err
@@ -138,7 +144,7 @@ func (s *Server) parse(m *workmsg.Message) (q Question, ok bool) {
 	if err != nil { // a call that cannot be understood could match anything
 		q.Patterns = nil
 	}
-	return q, true
+	return q
 }
 
 func isOwnUser(conn net.Conn) (isOwn bool) {

@@ -35,9 +35,10 @@ type Message struct {
 	// IsJSON is the encoding, which Outs, Updates and Patterns are still in.
 	IsJSON bool
 
-	Version, N, ProgramsPeakBytes                          int64
+	Version, N, ProgramsPeakBytes, Size                    int64
 	Queue, Batch, Hold, Last, Finishes, Progress, Counting bool
-	Error, Code, Key, Space                                string
+	More, Wait                                             bool
+	Error, Code, Key, Space, Claim                         string
 	Files                                                  []int
 	// These are nil if they are absent, and are valid only until the reader is next used.
 	Outs, Updates, Patterns jsontext.Value
@@ -87,6 +88,14 @@ func (m *Message) field(key []byte) any {
 		return &m.Patterns
 	case "counting":
 		return &m.Counting
+	case "claim":
+		return &m.Claim
+	case "size":
+		return &m.Size
+	case "more":
+		return &m.More
+	case "wait":
+		return &m.Wait
 	}
 	m.unknown = fmt.Sprintf("%.40q", key)
 	return nil
@@ -125,6 +134,16 @@ func (r *Reader) Read(from io.Reader) (*Message, error) {
 			return nil, err
 		}
 	}
+}
+
+// ReadRaw reads bytes that follow a message and are none themselves.
+func (r *Reader) ReadRaw(from io.Reader, p []byte) (int, error) {
+	if r.start == len(r.buffer) {
+		return from.Read(p)
+	}
+	n := copy(p, r.buffer[r.start:])
+	r.start += n
+	return n, nil
 }
 
 // Fill reads once. After an error, such as a deadline's, it may be called again.

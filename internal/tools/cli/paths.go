@@ -25,7 +25,7 @@ var pathFlags = map[string]pathUse{
 
 // pathArguments lists the commands whose arguments are paths.
 var pathArguments = map[string]pathUse{
-	"load": pathOrStream, "value put": pathOrStream, "backup": localPath, "restore": localPath,
+	"load": pathOrStream, "value put": pathOrStream, "save": localPath, "backup": localPath, "restore": localPath,
 	"credentials create": localPath, "credentials renew": localPath, "credentials recover": localPath,
 }
 

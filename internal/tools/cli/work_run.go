@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -26,19 +26,6 @@ func newGuardCommand() *cobra.Command {
 	}
 }
 
-// untilNotice returns a context that SIGUSR1 ends, and so does stopAfter unless it is 0. Further signals do nothing.
-// SIGTERM is no notice, since the programs may have had it too, and what they print from then on cannot be trusted.
-func untilNotice(stopAfter time.Duration) (context.Context, context.CancelFunc) {
-	ctx, drain := context.WithCancel(context.Background())
-	if stopAfter > 0 {
-		time.AfterFunc(stopAfter, drain)
-	}
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGUSR1)
-	go func() { <-signals; drain() }()
-	return ctx, drain
-}
-
 // untilHangUp covers a closed terminal, whose signal would not reach the programs' process groups.
 func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 	if signal.Ignored(syscall.SIGHUP) { // under nohup
@@ -47,22 +34,23 @@ func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithCancel(cancelOnSignal(ctx, syscall.SIGHUP))
 }
 
-func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfter time.Duration) error {
-	draining, drain := untilNotice(stopAfter)
+func runWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, notice *noticeFlags) error {
+	draining, drain := notice.follow(&c)
 	defer drain()
 	pattern := c.Loop.Stages[len(c.Loop.Stages)-1]
 	stopExplaining := flags.explainLater(cmd, pattern)
 	ctx, cancel := untilHangUp(cmd.Context())
 	defer cancel()
-	c.Loop.Notice = draining.Done()
 	var totals worker.Totals
-	client, err := flags.connectUnlessDrained(ctx, draining)
+	client, err := flags.connectUnlessDrained(ctx, draining, c.Loop.UnreachableLimit)
 	if err == nil {
 		defer func() { _ = client.Close() }() // each call has reported its own outcome
 		totals, err = worker.Run(ctx, client, c)
 	}
 	stopExplaining()
 	switch _, isIdle := errors.AsType[loop.IdleError](err); {
+	case errors.Is(err, loop.ErrUnreachable):
+		err = exitError{exitNoAnswer, err}
 	case c.Loop.UntilDone && (isIdle || errors.Is(err, loop.ErrDrained) || errors.Is(err, loop.ErrLimit)):
 		err = exitError{exitNoAnswer, fmt.Errorf("stopped before the campaign was done: %w", err)}
 	case isIdle && cmd.Flags().Changed("exit-when-idle"):
@@ -94,13 +82,12 @@ func reportWork(cmd *cobra.Command, flags *clientFlags, totals worker.Totals, er
 }
 
 // runLaunchedWorker tells a launcher how the worker has ended, and so returns an error only if it cannot.
-func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, stopAfter time.Duration, descriptor int) (err error) {
+func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, notice *noticeFlags, descriptor int) (err error) {
 	if c.Launcher, err = worker.NewLauncher(descriptor); err != nil {
 		return err
 	}
-	draining, drain := untilNotice(stopAfter)
+	draining, drain := notice.follow(&c)
 	defer drain()
-	c.Loop.Notice = draining.Done()
 	ctx, cancel := untilHangUp(cmd.Context())
 	defer cancel()
 	var totals worker.Totals
@@ -108,7 +95,7 @@ func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, 
 	if ctx, err = c.Launcher.Start(ctx, drain); err == nil {
 		patient := *flags
 		patient.timeout = 0 // The addresses are right, since the launcher has used them.
-		client, err = patient.connectUnlessDrained(ctx, draining)
+		client, err = patient.connectUnlessDrained(ctx, draining, c.Loop.UnreachableLimit)
 	}
 	if err == nil {
 		totals, err = worker.Run(ctx, client, c)
@@ -119,13 +106,18 @@ func runLaunchedWorker(cmd *cobra.Command, flags *clientFlags, c worker.Config, 
 }
 
 // connectUnlessDrained is connect for a worker, which may be told to stop while it waits out an outage.
-func (f *clientFlags) connectUnlessDrained(ctx, draining context.Context) (*shardline.Client, error) {
+func (f *clientFlags) connectUnlessDrained(ctx, draining context.Context, unreachableLimit time.Duration) (*shardline.Client, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(draining, cancel)()
-	client, err := f.connect(ctx)
+	trying, stopTrying := context.WithTimeout(ctx, cmp.Or(unreachableLimit, century))
+	defer stopTrying()
+	client, err := f.connect(trying)
 	if err != nil && ctx.Err() != nil {
 		return nil, loop.ErrDrained
+	}
+	if err != nil && trying.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", loop.ErrUnreachable, err)
 	}
 	return client, err
 }

@@ -33,6 +33,8 @@ func (w *worker) runBatchInChild(ctx context.Context, jobs []*claimed.Job) ([]lo
 	if w.Loop.Record {
 		defer s.measure()()
 	}
+	s.running.begin(ctx, nil)
+	defer s.running.end()
 	c.sendBatch(jobs)
 	said := make([]batchJob, len(jobs))
 	m, err := w.awaitBatch(ctx, c, said)

@@ -97,7 +97,8 @@ func (w *worker) startChild(slot int) (*child, error) {
 		if log == io.Discard {
 			cmd.Stderr = os.Stderr
 		}
-		started, c.witness, err = w.startProgram(cmd, c.output)
+		stopping := process.Stopping{WithDescendants: true, Grace: w.slots[slot].running.killGrace, Around: func(send func()) { send() }}
+		started, c.witness, err = w.startProgram(cmd, c.output, stopping)
 	}
 	if err != nil {
 		terminate()
@@ -106,8 +107,10 @@ func (w *worker) startChild(slot int) (*child, error) {
 		return nil, err
 	}
 	c.pid, c.dismissWitness = cmd.Process.Pid, sync.OnceValue(c.witness.Dismiss)
+	wasNoticed := w.signalAtNotice(started)
 	go func() {
 		_ = cmd.Wait() // its state says it all
+		wasNoticed()
 		c.state = cmd.ProcessState
 		close(c.exited)
 		c.socket.wake()
@@ -135,16 +138,18 @@ func (c *child) takesJobs() bool { return !c.isLeaving && !c.isRetired && !isClo
 func (c *child) isWriting() bool { return c.writing != nil && !isClosed(c.writing) }
 
 // addJob adds a job to what flush will send. StartBy is zero for a job that waits behind no other.
-func (c *child) addJob(job *claimed.Job, startBy time.Time) {
+// Saved is the path of its state, if it has one.
+func (c *child) addJob(job *claimed.Job, startBy time.Time, saved string) {
 	if c.sent++; startBy.IsZero() {
 		c.lastUnqueued = c.sent
 	}
-	writeJob(&c.writer, c.sent, job, startBy)
+	writeJob(&c.writer, c.sent, job, startBy, saved)
 }
 
-func writeJob(w *workmsg.Writer, n int64, job *claimed.Job, startBy time.Time) {
+func writeJob(w *workmsg.Writer, n int64, job *claimed.Job, startBy time.Time, saved string) {
 	m := w.Begin("job").Int("n", n).Tuple("tuple", job.Tuple).Tuples("reads", job.Reads).
-		Int("failures", int64(job.Failures)).Int("priority", int64(job.Priority)).Text("claim", job.Handle().String()).Text("space", job.Terms.SpaceName)
+		Int("failures", int64(job.Failures)).Int("priority", int64(job.Priority)).Text("claim", job.Handle().String()).Text("space", job.Terms.SpaceName).
+		Text("saved", saved)
 	if !startBy.IsZero() {
 		m.Int("start_by_ms", startBy.UnixMilli())
 	}
@@ -157,7 +162,7 @@ func (c *child) sendBatch(jobs []*claimed.Job) {
 	c.sent++
 	c.writer.Begin("batch").Int("n", c.sent).Int("count", int64(len(jobs))).End()
 	for ; len(jobs) > 0 && len(c.writer.Bytes) < chunkBytes; jobs = jobs[1:] {
-		c.addJob(jobs[0], time.Time{})
+		c.addJob(jobs[0], time.Time{}, "")
 	}
 	if c.flush(); len(jobs) == 0 {
 		return
@@ -172,7 +177,7 @@ func (c *child) sendBatch(jobs []*claimed.Job) {
 	c.lastUnqueued = c.sent
 	c.writeInBackground(func(file *os.File) {
 		for i := range rest {
-			if writeJob(&w, n+1+int64(i), &rest[i], time.Time{}); len(w.Bytes) >= chunkBytes || i == len(rest)-1 {
+			if writeJob(&w, n+1+int64(i), &rest[i], time.Time{}, ""); len(w.Bytes) >= chunkBytes || i == len(rest)-1 {
 				if _, err := file.Write(w.Bytes); err != nil {
 					return
 				}
@@ -314,6 +319,13 @@ func (c *child) awaitAnswersRead() {
 	c.mu.Unlock()
 	c.socket.wake()
 	<-read
+}
+
+// hasQueue reports whether the child has been sent jobs for which the loop has yet to call the handler.
+func (c *child) hasQueue() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.isAhead
 }
 
 func (c *child) setQueued(jobs int64) {

@@ -197,6 +197,8 @@ func reasonOf(ctx context.Context, err error) string {
 	switch {
 	case aborted:
 		return "aborted"
+	case errors.Is(err, loop.ErrUnreachable):
+		return "unreachable"
 	case errors.Is(err, loop.ErrWorkerBroken):
 		return "worker_failing"
 	case errors.Is(err, shardline.ErrParked):

@@ -96,10 +96,20 @@ func (w *worker) runInChild(ctx context.Context, _ []any) (loop.Results, error) 
 		c.isRetired = true
 		return nil, loop.ErrRunAgain
 	}
+	s.running.begin(ctx, nil)
+	defer s.running.end()
+	saved := ""
+	if job.Saved != nil { // Such a job is never queued.
+		folder, path, err := w.restoreApart(ctx)
+		defer process.RemoveScratch(folder)
+		if saved = path; err != nil {
+			return nil, err
+		}
+	}
 	if w.Loop.Record {
 		defer s.measure()()
 	}
-	n := s.send(c, job)
+	n := s.send(c, job, saved)
 	m, err := w.awaitAnswer(ctx, s, n)
 	if err != nil {
 		return nil, w.unlessUnsound(c, job, w.endWithoutAnswer(ctx, s, n, 1, err))
@@ -138,7 +148,7 @@ func (w *worker) errorOf(s *slot, m *workmsg.Message) error {
 	case "done":
 		return nil
 	case "fail":
-		return failureOf(m)
+		return w.unlessNoticed(failureOf(m))
 	case "release":
 		return loop.Excuse(failureOf(m))
 	default:
@@ -157,16 +167,16 @@ func failureOf(m *workmsg.Message) error {
 }
 
 // send gives the child a job, unless that was queued, and queues further ones. It returns the job's number.
-func (s *slot) send(c *child, job *claimed.Job) (n int64) {
+func (s *slot) send(c *child, job *claimed.Job, saved string) (n int64) {
 	if n = c.sent - c.queued + 1; c.queued == 0 {
-		c.addJob(job, time.Time{})
+		c.addJob(job, time.Time{}, saved)
 	}
 	if c.mayQueue && c.takesJobs() && !c.isWriting() {
 		// The time is taken before the loop checks the jobs' ages, since this process may be suspended in between.
 		startBy := time.Now().Add(loop.QueueWait)
 		for _, next := range s.inLoop.Load().Queue() {
 			c.startBy = startBy
-			c.addJob(next, c.startBy.Add(-time.Millisecond)) // the child's clock may round down
+			c.addJob(next, c.startBy.Add(-time.Millisecond), "") // the child's clock may round down
 		}
 	}
 	c.setQueued(c.sent - n)
@@ -256,7 +266,7 @@ func (w *worker) endWithoutAnswer(ctx context.Context, s *slot, n int64, jobs in
 	case isGone:
 		s.dismissChild(process.KillGrace)
 		s.inLoop.Load().Defer()
-		return &jobFailure{errors.New("the job's process " + describeExit(c.state)), c.output.Tail()}
+		return w.unlessNoticed(&jobFailure{errors.New("the job's process " + describeExit(c.state)), c.output.Tail()})
 	case timedOut || isUnreadable || cause == workmsg.ErrTooLarge: //nolint:errorlint // errors.Is would match any error of that code
 		s.dismissChild(0)
 		return &jobFailure{cause, c.output.Tail()}

@@ -10,8 +10,6 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/loop"
-	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/tools/worker/process"
@@ -62,18 +60,29 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	defer process.RemoveScratch(scratch)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Env, fmt.Sprint("SHARDLINE_FAILURES=", job.Failures), ClaimVariable+"="+job.Handle().String()), writer, stderr.Pipe
 	cmd.Env = append(cmd.Env, spaceVariable+job.Terms.SpaceName)
-	started, itsWitness, err := w.startProgram(cmd, stderr)
+	stdout, outputEnded := &cappedOutput{pipe: reader, stop: cancel}, make(chan struct{})
+	s := &w.slots[slot]
+	s.running.begin(working, stdout)
+	defer s.running.end()
+	state, err := w.resumeProgram(working, cmd, scratch)
+	if err != nil {
+		_ = stderr.Pipe.Close()
+		return nil, err
+	}
+	defer state.close()
+	started, itsWitness, err := w.startProgram(cmd, stderr, process.Stopping{Grace: s.running.killGrace, Around: state.aroundSignal})
 	switch _ = writer.Close(); {
 	case errors.Is(err, syscall.E2BIG):
 		return nil, errors.New("its fields are too long to be a program's arguments")
 	case err != nil:
 		return nil, loop.Abort(err)
 	}
-	stdout, outputEnded := &cappedOutput{stop: cancel}, make(chan struct{})
 	go func() {
 		defer close(outputEnded)
-		_, _ = process.Copy(stdout, reader) // Only closing the pipe makes this fail.
+		stdout.collect()
 	}()
+	stopPolling := state.poll(func() bool { return !started.HasExited() && itsWitness.HasSeenNothing() })
+	wasNoticed := w.signalAtNotice(started)
 	if w.TimeLimit > 0 { // a burst of starts can take seconds, which are not the program's
 		limit := w.clock.countDown(w.TimeLimit)
 		go func() {
@@ -83,16 +92,24 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 		}()
 	}
 	err = cmd.Wait()
+	stopPolling()
 	hasBackground := err == nil && !w.awaitOutput(ctx, outputEnded)
 	_ = reader.Close()
 	<-outputEnded
 	outsideStop := itsWitness.Dismiss()
 	// A program that traps a signal may exit with any code, so what it printed counts only if nobody has stopped it.
 	stop := context.Cause(ctx)
-	if stop == nil {
-		w.slots[slot].inLoop.Load().Defer()
+	if wasNoticed() && stop == nil {
+		stop = errNoticed
 	}
-	started.End(err != nil || stop != nil || outsideStop != "" || hasBackground)
+	if stop == nil {
+		s.inLoop.Load().Defer()
+	}
+	if err != nil || stop != nil || outsideStop != "" || hasBackground {
+		state.endCutShort(started, w.endedInOrder(cmd.ProcessState, stop != nil, outsideStop != ""))
+	} else {
+		started.End(false)
+	}
 	switch {
 	case stop != nil:
 		err = stop
@@ -105,11 +122,14 @@ func (w *worker) run(working context.Context) (made []shardline.Tuple, err error
 	}
 	tail := stderr.Tail()
 	if cmd.ProcessState != nil {
-		w.slots[slot].inLoop.Load().NoteUsage(usageOf(cmd.ProcessState, tail))
+		s.inLoop.Load().NoteUsage(usageOf(cmd.ProcessState, tail))
 	}
 	if _, isInterrupted := errors.AsType[loop.Interruption](err); isInterrupted {
 		w.logf(job.Tuple, "nothing is stored: %v", err)
 		return nil, err
+	}
+	if errors.Is(err, errNoticed) {
+		return nil, loop.Excuse(err)
 	}
 	if err != nil {
 		return nil, &jobFailure{err, tail}
@@ -126,21 +146,4 @@ func arguments(job []tuple.Field) (arguments []string, err error) {
 		arguments = append(arguments, string(text))
 	}
 	return arguments, nil
-}
-
-// cappedOutput stops a program that prints more than a finish could carry.
-type cappedOutput struct {
-	text       []byte
-	overflowed bool
-	stop       context.CancelCauseFunc
-}
-
-func (o *cappedOutput) Write(b []byte) (int, error) {
-	o.overflowed = o.overflowed || len(o.text)+len(b) > limits.OutputBytes
-	if o.overflowed {
-		o.stop(errcode.New(errcode.TooLarge, "it printed more than the limit of %d bytes", limits.OutputBytes))
-	} else {
-		o.text = append(o.text, b...)
-	}
-	return len(b), nil
 }

@@ -12,10 +12,10 @@ import (
 )
 
 // startProgram runs a command, which is the only one to write to stderr from then on. Unless exit codes are trusted, it has a witness or does not run.
-func (w *worker) startProgram(cmd *exec.Cmd, stderr *process.ErrorOutput) (started *process.Session, its witness.Witness, err error) {
+func (w *worker) startProgram(cmd *exec.Cmd, stderr *process.ErrorOutput, stopping process.Stopping) (started *process.Session, its witness.Witness, err error) {
 	defer stderr.Pipe.Close()
 	start := func() (err error) {
-		started, err = w.guard.Start(cmd, w.Persistent)
+		started, err = w.guard.Start(cmd, stopping)
 		return err
 	}
 	if w.Loop.SignalGrace == 0 {

@@ -22,6 +22,6 @@ func TestAStopJustBeforeAProgramsStartIsAnOrdinaryError(t *testing.T) {
 	stop()
 	w := &worker{guard: guard}
 	w.Loop.SignalGrace = time.Second
-	_, _, err = w.startProgram(exec.CommandContext(stopped, "true"), stderr)
+	_, _, err = w.startProgram(exec.CommandContext(stopped, "true"), stderr, process.Stopping{})
 	require.ErrorIs(t, err, context.Canceled)
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -23,6 +24,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/cores"
 	"github.com/shardline/shardline/internal/tools/worker/process"
+	"github.com/shardline/shardline/internal/tools/worker/restart"
 	"github.com/shardline/shardline/internal/tools/worker/results"
 )
 
@@ -53,6 +55,10 @@ type Config struct {
 	// TimeLimit bounds one job, and StartLimit the start of a persistent child. 0 is no limit.
 	TimeLimit, StartLimit time.Duration
 	Background            Background
+	// StateFiles, if there are any, name the program's restart file, and then the outputs that are saved with it.
+	StateFiles []string
+	// NoticeSignal is sent to the programs when the worker has notice, unless it is 0.
+	NoticeSignal syscall.Signal
 	// Log gets the programs' error output and a line for each job that did not finish, unless there is a Launcher.
 	Log      io.Writer
 	Launcher *Launcher
@@ -66,6 +72,10 @@ type worker struct {
 	clients []*shardline.Client
 	guard   *process.Guard
 	gate    *gate.Server
+	// restarts is nil without StateFiles.
+	restarts *restart.Watcher
+	// noticed ends once the worker has notice, and has made the file that says so.
+	noticed context.Context
 	slots   []slot
 	sums    results.SumWatch
 	shapes  results.ShapeWatch
@@ -93,13 +103,14 @@ type slot struct {
 	child atomic.Pointer[child]
 	// leavers counts the children in a row that have gone without reading the slot's job.
 	leavers int
+	running running
 }
 
 // Run works until ctx ends, when it stops its programs and hands their jobs back, or
 // until the loop ends by itself.
 func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals, err error) {
 	connection, space := session.Of(client)
-	c.Env = append(slices.Clip(c.Env), client.ClusterEnv(), spaceVariable+strings.Join(c.Loop.Spaces, ","))
+	c.Env = append(withoutSaved(c.Env), client.ClusterEnv(), spaceVariable+strings.Join(c.Loop.Spaces, ","))
 	c.Loop.RunsPrograms = !c.Persistent
 	c.Env = append(c.Env, threadEnv(cores.Count(), c.Loop.Slots)...)
 	w := &worker{Config: c, slots: make([]slot, c.Loop.Slots)}
@@ -108,6 +119,12 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 	}
 	if w.path, err = exec.LookPath(c.Command[0]); err != nil {
 		return totals, err
+	}
+	if len(c.StateFiles) > 0 {
+		if err := w.prepareRestarts(); err != nil {
+			return totals, err
+		}
+		defer w.restarts.Close()
 	}
 	if w.gpuEnvs, err = gpuEnvs(c.GPUs); err != nil {
 		return totals, err
@@ -119,12 +136,13 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (totals Totals
 		return totals, err
 	}
 	defer w.guard.Stop()
+	defer w.passOnNotice()()
 	if err := w.inEachSpace(ctx, w.Results.FitSpace); ctx.Err() != nil {
 		return totals, c.Loop.Stopped(ctx)
 	} else if err != nil {
 		return totals, err
 	}
-	if w.gate, err = gate.Listen(w.awaitVisible); err != nil {
+	if w.gate, err = gate.Listen(w.awaitVisible, w.save); err != nil {
 		return totals, err
 	}
 	defer w.gate.Close()

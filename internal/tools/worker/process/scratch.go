@@ -22,9 +22,12 @@ func newScratchPrefix() string { return scratchName + rand.Text()[:12] + "-" }
 // NewScratch makes a scratch folder. Even with an error it returns a path that nothing
 // else uses, since a script would take an empty one for its own folder or for the root.
 func (g *Guard) NewScratch() (folder string, err error) {
-	folder = filepath.Join(g.tempDir, g.scratchPrefix+rand.Text()[:8])
+	folder = g.NewPath()
 	return folder, os.Mkdir(folder, 0o700)
 }
+
+// NewPath returns a path that nothing else uses. Whatever is there at the worker's end is removed.
+func (g *Guard) NewPath() string { return filepath.Join(g.tempDir, g.scratchPrefix+rand.Text()[:8]) }
 
 // RemoveScratch removes a scratch folder, even if its program has made parts of it read-only.
 func RemoveScratch(folder string) {

@@ -17,11 +17,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// KillGrace is the time from SIGTERM to SIGKILL.
+// KillGrace is the usual time from SIGTERM to SIGKILL.
 const KillGrace = 2 * time.Second
+
+// Stopping says how a program is stopped.
+type Stopping struct {
+	// WithDescendants also stops each session that a member's child is in.
+	WithDescendants bool
+	// Grace returns the time from SIGTERM to SIGKILL.
+	Grace func() time.Duration
+	// Around must call send, which sends a signal.
+	Around func(send func())
+}
 
 // Session is a program and all that it starts.
 type Session struct {
+	Stopping
 	guard   *Guard
 	program *exec.Cmd
 	// leaders has that of the program's session, and of any others that terminate has found.
@@ -31,21 +42,32 @@ type Session struct {
 }
 
 // Start runs a program that was made by [exec.CommandContext]. When that context ends, its whole session gets SIGTERM.
-// With withDescendants, so does each session that a member's child is in. The caller waits for the program, and then calls End.
-func (g *Guard) Start(program *exec.Cmd, withDescendants bool) (*Session, error) {
-	s := &Session{guard: g, program: program}
+// The caller waits for the program, and then calls End.
+func (g *Guard) Start(program *exec.Cmd, stopping Stopping) (*Session, error) {
+	s := &Session{Stopping: stopping, guard: g, program: program}
 	s.terminate = sync.OnceValue(func() time.Time {
-		if s.leaders = map[int]bool{program.Process.Pid: true}; withDescendants {
+		if s.leaders = map[int]bool{program.Process.Pid: true}; s.WithDescendants {
 			addDescendants(s.leaders)
 		}
-		if signalSessions(s.leaders, syscall.SIGTERM) == 0 {
-			_ = syscall.Kill(-program.Process.Pid, syscall.SIGTERM) // it may have ended
-		}
-		return time.Now().Add(KillGrace)
+		members := membersOf(s.leaders)
+		s.Around(func() {
+			if signalEach(members, syscall.SIGTERM) == 0 {
+				_ = syscall.Kill(-program.Process.Pid, syscall.SIGTERM) // it may have ended
+			}
+		})
+		return time.Now().Add(s.Grace())
 	})
-	program.SysProcAttr, program.WaitDelay = processAttributes(), KillGrace
-	program.Cancel = func() error { s.terminate(); return nil }
-	return s, g.start(program, withDescendants)
+	program.SysProcAttr = processAttributes()
+	program.Cancel = func() error {
+		time.AfterFunc(time.Until(s.terminate()), func() { _ = program.Process.Kill() }) // That does nothing once it has been collected.
+		return nil
+	}
+	return s, g.start(program, s.WithDescendants)
+}
+
+// Signal signals only the program itself.
+func (s *Session) Signal(signal syscall.Signal) {
+	s.Around(func() { _ = s.program.Process.Signal(signal) }) // It may have ended.
 }
 
 // HasExited reports whether the program itself has ended, even if it has not been collected.
@@ -54,8 +76,8 @@ func (s *Session) HasExited() bool {
 }
 
 // End kills what a program has left. If it was cut short, they first get SIGTERM and their grace, and are gone when
-// End returns, so that the job's next try cannot meet them.
-func (s *Session) End(wasCutShort bool) {
+// End returns, so that the job's next try cannot meet them. It reports whether all of them then ended within that grace.
+func (s *Session) End(wasCutShort bool) (haveLeft bool) {
 	leader, scope := s.program.Process.Pid, ""
 	if wasCutShort {
 		if s.leaders == nil { // it has crashed, so only the guard knows its descendants
@@ -63,10 +85,12 @@ func (s *Session) End(wasCutShort bool) {
 		}
 		killAt := s.terminate()
 		awaitSessions(s.leaders, killAt)
+		haveLeft = time.Now().Before(killAt)
 		killSessions(s.leaders)
 	}
 	_ = syscall.Kill(-leader, syscall.SIGKILL) // the group is usually empty by now
 	s.guard.tell(-leader, scope)
+	return haveLeft
 }
 
 // addDescendants adds the sessions of the members' children, and so on down. A daemon has left its parent, and so is not found.
@@ -89,10 +113,18 @@ func addDescendants(leaders map[int]bool) {
 	}
 }
 
-// signalSessions signals the members of the sessions with these leaders, and returns how many it found.
-func signalSessions(leaders map[int]bool, signal syscall.Signal) (found int) {
-	for _, pid := range processIDs() {
-		if leader, err := unix.Getsid(pid); err == nil && leaders[leader] && syscall.Kill(pid, signal) == nil {
+// membersOf returns the processes in the sessions with these leaders.
+func membersOf(leaders map[int]bool) []int {
+	return slices.DeleteFunc(processIDs(), func(pid int) bool {
+		leader, err := unix.Getsid(pid)
+		return err != nil || !leaders[leader]
+	})
+}
+
+// signalEach returns how many of the processes it found.
+func signalEach(pids []int, signal syscall.Signal) (found int) {
+	for _, pid := range pids {
+		if syscall.Kill(pid, signal) == nil {
 			found++
 		}
 	}
@@ -103,7 +135,7 @@ func signalSessions(leaders map[int]bool, signal syscall.Signal) (found int) {
 func killSessions(leaders map[int]bool) {
 	const mostRounds = 3 // zombies stay members
 	for round, found := 0, len(leaders); round < mostRounds && found > 0; round++ {
-		found = signalSessions(leaders, syscall.SIGKILL)
+		found = signalEach(membersOf(leaders), syscall.SIGKILL)
 	}
 }
 

@@ -1,0 +1,233 @@
+// Package restart follows the restart file of a program, and captures each version that is completely written.
+//
+// A torn file looks like any other, and a writer's death closes it as a finished write does. So a version counts
+// only when no process has it open for writing, and one of these holds:
+//
+//   - It was renamed into place.
+//   - It has stayed unchanged for a second, through which its program has run undisturbed.
+//   - Its program has ended in good order.
+//
+// The last two never hold for a write that had begun when the program was signalled. See journal/restart-files.md.
+package restart
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/internal/tools/worker/savefile"
+)
+
+const (
+	// A file is looked at every lookEvery, and one that was written in place must look the same restLooks more times.
+	// Counting looks leaves out any time in which the worker was suspended.
+	lookEvery, restLooks = 100 * time.Millisecond, 10
+	// restlessLooks is how long a file may keep changing without a capture before the user is told.
+	restlessLooks = 10 * restLooks
+	// pausesForEachCapture bounds the share of time that is spent on copying.
+	pausesForEachCapture = 4
+)
+
+// errRestless says that a file is never still for long enough.
+var errRestless = errors.New("it is kept open, or rewritten more than once a second; have the program write it under another name and then rename it")
+
+// File is the restart file of one run.
+type File struct {
+	watch  *watch
+	folder string
+	// names has the restart file's, and then those of the outputs that are saved with it.
+	names []string
+	// take must copy a version, which is whole only if it ends with io.EOF. Refused hears why a version was not taken.
+	take    func(io.Reader) error
+	refused func(error)
+
+	mu sync.Mutex
+	// doubted is the count of writes up to which a signal may have cut one short.
+	doubted uint64
+
+	// The rest belongs to whoever looks. handled is the last version that was captured or put back, and seen the last that was looked at.
+	handled, seen    version
+	rested, restless int
+}
+
+// version is one content of the file.
+type version struct {
+	info fs.FileInfo
+	history
+}
+
+// history is what has happened to the file's name.
+type history struct {
+	// writes counts the writers that have closed it, and renames the files that were renamed to it. Either may miss some of a quick series.
+	writes, renames uint64
+	// wasRenamed says that a rename came last.
+	wasRenamed bool
+}
+
+func (v version) is(other version) bool {
+	return savefile.IsSame(v.info, other.info) && v.history == other.history
+}
+
+// Follow begins to watch a file in a folder, before its program starts. What is there by now is not captured. The caller must call Close.
+func (w *Watcher) Follow(folder string, names []string, take func(io.Reader) error, refused func(error)) (*File, error) {
+	f := &File{folder: folder, names: names, take: take, refused: refused}
+	for _, name := range names {
+		if err := os.MkdirAll(filepath.Dir(filepath.Join(folder, name)), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	f.handled.info, _ = os.Stat(f.path()) // A first run has none.
+	var err error
+	f.watch, err = w.add(f.path())
+	return f, err
+}
+
+// Close stops watching.
+func (f *File) Close() { f.watch.remove() }
+
+func (f *File) path() string { return filepath.Join(f.folder, f.names[0]) }
+
+// Exists reports whether the program has written the file, or has been given one.
+func (f *File) Exists() bool {
+	_, err := os.Stat(f.path())
+	return err == nil || f.handled.info != nil
+}
+
+// Poll captures versions in the background, until stop has returned. IsUndisturbed reports whether the program still runs, and no stranger has signalled it.
+func (f *File) Poll(isUndisturbed func() bool) (stop func()) {
+	stopped := make(chan struct{})
+	var polling sync.WaitGroup
+	polling.Go(func() {
+		for pause := lookEvery; ; {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(pause):
+			}
+			began := time.Now()
+			f.lookWhileRunning(isUndisturbed)
+			pause = max(lookEvery, pausesForEachCapture*time.Since(began))
+		}
+	})
+	return func() { close(stopped); polling.Wait() }
+}
+
+func (f *File) lookWhileRunning(isUndisturbed func() bool) {
+	f.look(func() bool { return f.rested >= restLooks && isUndisturbed() })
+}
+
+// LookLast captures the version that a program has left. It must not overlap Poll.
+func (f *File) LookLast(endedInOrder bool) { f.look(func() bool { return endedInOrder }) }
+
+// AroundSignal calls send, which signals the program, and notes which write that may cut short. No write begins meanwhile.
+func (f *File) AroundSignal(send func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isOpen := false
+	if file, err := f.open(); err == nil {
+		defer file.Close()
+		release, err := holdOffWriters(file)
+		isOpen = err != nil
+		defer release()
+	}
+	if f.doubted = f.watch.history().writes; isOpen {
+		f.doubted++
+	}
+	send()
+}
+
+// open does not wait if the name is that of a pipe.
+func (f *File) open() (*os.File, error) {
+	return os.OpenFile(f.path(), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+}
+
+// look captures a version that is new and whole. IsVouchedFor decides that for one which was written in place.
+func (f *File) look(isVouchedFor func() bool) {
+	now := version{history: f.watch.history()}
+	if now.info, _ = os.Stat(f.path()); now.info == nil || now.is(f.handled) {
+		return
+	}
+	if f.rested++; !now.is(f.seen) {
+		f.seen, f.rested = now, 0
+	}
+	if f.restless++; f.restless == restlessLooks {
+		f.refused(errRestless)
+	}
+	f.mu.Lock()
+	isDoubted := now.writes <= f.doubted
+	f.mu.Unlock()
+	// A program may leave just after it has emptied the file.
+	if !now.wasRenamed && (isDoubted || now.info.Size() == 0 || !isVouchedFor()) {
+		return
+	}
+	err := f.capture(now)
+	if errors.Is(err, errUnsettled) {
+		f.rested = 0
+		return
+	}
+	if f.handled, f.restless = now, 0; err != nil {
+		f.refused(err)
+	}
+}
+
+// errUnsettled says that a writer has the file open, or has had it open since it was looked at.
+var errUnsettled = errors.New("the file is being written")
+
+// capture copies the file if it is still this version. A rename meanwhile does not disturb the copy.
+func (f *File) capture(v version) error {
+	if !v.info.Mode().IsRegular() {
+		return errors.New("it is not a file")
+	}
+	file, err := f.open()
+	if errors.Is(err, fs.ErrNotExist) {
+		return errUnsettled
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	// A writer that had the file open at any time since the look either has it open still, or has been counted.
+	check := func() error {
+		release, err := holdOffWriters(file)
+		release()
+		if info, _ := file.Stat(); err == nil && (!savefile.IsSame(info, v.info) || f.watch.history().writes != v.writes) {
+			return errUnsettled
+		}
+		return err
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	reader, writer := io.Pipe()
+	var packing sync.WaitGroup
+	packing.Go(func() {
+		err := f.pack(writer, file, v.info)
+		writer.CloseWithError(errors.Join(check(), err))
+	})
+	defer packing.Wait()
+	defer reader.Close()
+	return f.take(reader)
+}
+
+// pack takes the outputs after the restart file, so that they are at least as long as it says.
+func (f *File) pack(to io.Writer, file *os.File, info fs.FileInfo) error {
+	if len(f.names) == 1 {
+		_, err := io.Copy(to, file)
+		return err
+	}
+	folder := savefile.NewFolder(to)
+	folder.MayGrow = true
+	if err := folder.AddFile(f.names[0], file, info); err != nil {
+		return err
+	}
+	for _, name := range f.names[1:] {
+		if err := folder.Add(f.folder, name); err != nil {
+			return err
+		}
+	}
+	return folder.Close()
+}

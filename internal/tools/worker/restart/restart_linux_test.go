@@ -1,0 +1,171 @@
+package restart
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/tools/worker/savefile"
+)
+
+// run plays a program, and makes the looks itself.
+type run struct {
+	*testing.T
+	*File
+	taken   []string
+	refusal error
+	// midCopy, unless it is nil, is called once after a copy has begun.
+	midCopy func()
+}
+
+func newRun(t *testing.T, names ...string) *run {
+	watcher, err := NewWatcher()
+	require.NoError(t, err)
+	t.Cleanup(watcher.Close)
+	r := &run{T: t}
+	r.File, err = watcher.Follow(t.TempDir(), append([]string{"state"}, names...), func(version io.Reader) error {
+		first := make([]byte, 1)
+		n, _ := version.Read(first)
+		if do := r.midCopy; do != nil {
+			r.midCopy = nil
+			do()
+		}
+		rest, err := io.ReadAll(version)
+		if err == nil {
+			r.taken = append(r.taken, string(first[:n])+string(rest))
+		}
+		return err
+	}, func(err error) { r.refusal = err })
+	require.NoError(t, err)
+	return r
+}
+
+func (r *run) begin(name string, flag int, text string) *os.File {
+	file, err := os.OpenFile(filepath.Join(r.folder, name), os.O_WRONLY|os.O_CREATE|flag, 0o600)
+	require.NoError(r, err)
+	_, _ = file.WriteString(text)
+	return file
+}
+
+func (r *run) write(text string) { require.NoError(r, r.begin("state", os.O_TRUNC, text).Close()) }
+
+func (r *run) rename() { require.NoError(r, os.Rename(r.folder+"/new", r.path())) }
+
+func (r *run) replace(text string) {
+	require.NoError(r, r.begin("new", os.O_TRUNC, text).Close())
+	r.rename()
+}
+
+func (r *run) looks(count int, isUndisturbed bool) {
+	for range count {
+		r.lookWhileRunning(func() bool { return isUndisturbed })
+	}
+}
+
+func (r *run) rests() { r.looks(restLooks+2, true) }
+
+func (r *run) hasTaken(want ...string) {
+	r.Helper()
+	require.Equal(r, want, r.taken)
+}
+
+func TestARenamedFileIsTakenAtOnceAndOnlyOnce(t *testing.T) {
+	r := newRun(t)
+	r.replace("1")
+	r.looks(1, false)
+	r.rests()
+	r.AroundSignal(func() {})
+	r.replace("2")
+	r.LookLast(false)
+	r.hasTaken("1", "2")
+}
+
+func TestAFileThatIsRenamedBeforeItIsClosedCountsAsWrittenInPlace(t *testing.T) {
+	r := newRun(t)
+	file := r.begin("new", 0, "half")
+	r.rename()
+	r.rests()
+	require.NoError(t, file.Close()) // as its writer's death would
+	r.LookLast(false)
+	r.hasTaken()
+}
+
+func TestAWriteInPlaceIsTakenOnceItHasRested(t *testing.T) {
+	r := newRun(t)
+	file := r.begin("state", 0, "a")
+	r.rests()
+	require.NoError(t, file.Close())
+	r.looks(restLooks, true)
+	require.NoError(t, r.begin("state", os.O_APPEND, "b").Close())
+	r.looks(restLooks, true)
+	r.hasTaken()
+	r.looks(1, true)
+	r.hasTaken("ab")
+}
+
+func TestAWriteInPlaceNeedsAProgramThatOutlivesIt(t *testing.T) {
+	r := newRun(t)
+	r.write("half")
+	r.looks(3*restLooks, false)
+	r.LookLast(false)
+	r.hasTaken()
+}
+
+func TestAWriteThatASignalMayHaveCutShortIsNeverTaken(t *testing.T) {
+	r := newRun(t)
+	r.write("first of two parts")
+	r.AroundSignal(func() {})
+	r.rests()
+	r.LookLast(true)
+	file := r.begin("state", os.O_TRUNC, "half")
+	r.AroundSignal(func() {})
+	require.NoError(t, file.Close())
+	r.rests()
+	r.LookLast(true)
+	r.write("")
+	r.LookLast(true)
+	r.hasTaken()
+	r.write("written by the handler")
+	r.LookLast(true)
+	r.hasTaken("written by the handler")
+}
+
+func TestAWriteDuringACopySpoilsItAndARenameDoesNot(t *testing.T) {
+	r := newRun(t)
+	r.replace("11")
+	r.midCopy = func() { r.replace("22") }
+	r.looks(1, true)
+	r.midCopy = func() { r.write("33") }
+	r.looks(1, true)
+	r.hasTaken("11")
+	r.rests()
+	r.hasTaken("11", "33")
+	require.NoError(t, r.refusal)
+}
+
+func TestAFileThatNeverRestsIsReported(t *testing.T) {
+	r := newRun(t)
+	for range restlessLooks {
+		r.write("again")
+		r.looks(1, true)
+	}
+	require.ErrorIs(t, r.refusal, errRestless)
+}
+
+func TestOutputsAreTakenWhileTheyGrow(t *testing.T) {
+	r := newRun(t, "out/log", "missing")
+	log := r.begin("out/log", 0, "frame 1")
+	defer log.Close()
+	r.replace("1")
+	r.looks(1, true)
+	require.Len(t, r.taken, 1)
+	back, err := savefile.Unpack(strings.NewReader(r.taken[0]), "", t.TempDir())
+	require.NoError(t, err)
+	require.FileExists(t, back+"/state")
+	content, _ := os.ReadFile(back + "/out/log")
+	require.Equal(t, "frame 1", string(content))
+}

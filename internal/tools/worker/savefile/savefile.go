@@ -1,0 +1,189 @@
+// Package savefile turns a file or a folder into a job's saved state, and back.
+//
+// A file's state is its bytes. A folder's is a tar archive whose first entry is the folder [root], by which it is known.
+// Python's library reads and writes the same form.
+package savefile
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+const root = "shardline-saved-folder/"
+
+// Pack writes the state of a file or folder. It fails if a file changes while it is read.
+func Pack(to io.Writer, path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return withFile(path, info, func(file *os.File, info fs.FileInfo) error { return copyFile(to, file, info, false) })
+	}
+	f := NewFolder(to)
+	if err := f.Add(path, "."); err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// Folder writes a folder's state, entry by entry.
+type Folder struct {
+	archive *tar.Writer
+	// MayGrow lets a file grow while it is read. It is then saved as it was at first.
+	MayGrow bool
+}
+
+// NewFolder begins a state, which is whole once Close has succeeded.
+func NewFolder(to io.Writer) *Folder {
+	f := &Folder{archive: tar.NewWriter(to)}
+	_ = f.archive.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: root, Mode: 0o700}) // The archive keeps its first error.
+	return f
+}
+
+// Close ends the state.
+func (f *Folder) Close() error { return f.archive.Close() }
+
+// Add adds the file or folder with this name in parent, if there is one. Symbolic links within a folder stay links.
+func (f *Folder) Add(parent, name string) error {
+	return fs.WalkDir(os.DirFS(parent), name, func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case entry == nil && errors.Is(err, fs.ErrNotExist) && name != ".":
+			return nil
+		case err != nil || name == ".":
+			return err
+		}
+		path := filepath.Join(parent, name)
+		info, err := entry.Info()
+		switch {
+		case err != nil:
+			return err
+		case info.IsDir():
+			return f.archive.WriteHeader(header(tar.TypeDir, name, info))
+		case info.Mode()&fs.ModeSymlink != 0:
+			link := header(tar.TypeSymlink, name, info)
+			if link.Linkname, err = os.Readlink(path); err != nil {
+				return err
+			}
+			return f.archive.WriteHeader(link)
+		default:
+			return withFile(path, info, func(file *os.File, info fs.FileInfo) error { return f.AddFile(name, file, info) })
+		}
+	})
+}
+
+// AddFile adds a file that has just been opened, and that info describes.
+func (f *Folder) AddFile(name string, file *os.File, info fs.FileInfo) error {
+	h := header(tar.TypeReg, name, info)
+	h.Size = info.Size()
+	if err := f.archive.WriteHeader(h); err != nil {
+		return err
+	}
+	return copyFile(f.archive, file, info, f.MayGrow)
+}
+
+// header uses the PAX format, since that keeps the fractions of a second by which a program may pick its newest file.
+func header(kind byte, name string, info fs.FileInfo) *tar.Header {
+	return &tar.Header{Typeflag: kind, Name: root + name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), Format: tar.FormatPAX}
+}
+
+// withFile describes the open file anew, since another may have been renamed to its path.
+func withFile(path string, info fs.FileInfo, use func(*os.File, fs.FileInfo) error) error {
+	if !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is neither a file nor a folder", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if info, err = file.Stat(); err != nil {
+		return err
+	}
+	return use(file, info)
+}
+
+// copyFile copies as many bytes as the file had before.
+func copyFile(to io.Writer, file *os.File, before fs.FileInfo, mayGrow bool) error {
+	_, err := io.CopyN(to, file, before.Size())
+	after, _ := file.Stat() // It is open.
+	if errors.Is(err, io.EOF) || err == nil && !mayGrow && !IsSame(before, after) {
+		return fmt.Errorf("%s changed while it was being saved; save it once it is completely written", file.Name())
+	}
+	return err
+}
+
+// IsSame reports whether two looks at a path show the same version of one file. Either may be nil.
+func IsSame(a, b fs.FileInfo) bool {
+	return a != nil && b != nil && os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}
+
+// Unpack writes a file's state to a new file, or a folder's into a folder that may exist. It returns the path that it has used.
+func Unpack(state io.Reader, file, folder string) (path string, err error) {
+	buffered := bufio.NewReader(state)
+	if start, _ := buffered.Peek(len(root) + 1); bytes.Equal(start, []byte(root+"\x00")) { // The next read meets any error again.
+		return folder, unpackFolder(tar.NewReader(buffered), folder)
+	}
+	created, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	return file, fill(created, err, buffered)
+}
+
+func fill(file *os.File, openErr error, from io.Reader) error {
+	if openErr != nil {
+		return openErr
+	}
+	_, err := io.Copy(file, from)
+	return errors.Join(err, file.Close())
+}
+
+// unpackFolder writes nothing outside the folder, whatever names and links the archive has.
+func unpackFolder(archive *tar.Reader, folder string) error {
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	inside, err := os.OpenRoot(folder)
+	if err != nil {
+		return err
+	}
+	defer inside.Close()
+	for {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = unpackEntry(inside, header, archive)
+		}
+		if err != nil {
+			return fmt.Errorf("the saved folder: %w", err)
+		}
+	}
+}
+
+func unpackEntry(inside *os.Root, header *tar.Header, content io.Reader) error {
+	name := filepath.Clean(strings.TrimPrefix(header.Name, root))
+	if err := inside.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+		return err
+	}
+	switch header.Typeflag {
+	case tar.TypeDir:
+		return inside.MkdirAll(name, 0o700)
+	case tar.TypeSymlink:
+		return inside.Symlink(header.Linkname, name)
+	case tar.TypeReg:
+		file, err := inside.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fs.FileMode(header.Mode).Perm())
+		if err = fill(file, err, content); err != nil {
+			return err
+		}
+		return inside.Chtimes(name, header.ModTime, header.ModTime)
+	default:
+		return fmt.Errorf("%q is no file, folder or symbolic link", name)
+	}
+}

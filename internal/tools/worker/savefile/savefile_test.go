@@ -1,0 +1,87 @@
+package savefile
+
+import (
+	"archive/tar"
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func write(t *testing.T, path, content string) string {
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o750))
+	return path
+}
+
+func roundTrip(t *testing.T, path string) string {
+	var state bytes.Buffer
+	require.NoError(t, Pack(&state, path))
+	back := filepath.Join(t.TempDir(), "saved")
+	back, err := Unpack(&state, back, back)
+	require.NoError(t, err)
+	return back
+}
+
+func TestAFileComesBackAsItWas(t *testing.T) {
+	var archive bytes.Buffer
+	require.NoError(t, tar.NewWriter(&archive).WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: "run/"}))
+	for _, content := range []string{"", "step 7", root, archive.String()} {
+		back, err := os.ReadFile(roundTrip(t, write(t, t.TempDir()+"/state", content)))
+		require.NoError(t, err)
+		require.Equal(t, content, string(back))
+	}
+}
+
+func TestAFolderComesBackAsItWas(t *testing.T) {
+	folder, long := t.TempDir(), "é/"+strings.Repeat("n", 200)
+	before, _ := os.Stat(write(t, filepath.Join(folder, long), "deep"))
+	require.NoError(t, os.Mkdir(folder+"/empty", 0o700))
+	require.NoError(t, os.Symlink(long, folder+"/latest"))
+	back := roundTrip(t, folder)
+	require.DirExists(t, back+"/empty")
+	link, _ := os.Readlink(back + "/latest")
+	content, _ := os.ReadFile(back + "/latest")
+	after, err := os.Stat(back + "/latest")
+	require.NoError(t, err)
+	require.Equal(t, []any{long, "deep", before.Mode(), before.ModTime()}, []any{link, string(content), after.Mode(), after.ModTime()})
+	require.DirExists(t, roundTrip(t, t.TempDir()))
+}
+
+type writerFunc func()
+
+func (f writerFunc) Write(p []byte) (int, error) { f(); return len(p), nil }
+
+func TestWhatCannotBeSavedIsRefused(t *testing.T) {
+	folder := t.TempDir()
+	path, size := write(t, folder+"/state", "1"), 1
+	grow := writerFunc(func() { size++; write(t, path, strings.Repeat("2", size)) })
+	require.ErrorContains(t, Pack(grow, path), "changed while")
+	require.ErrorContains(t, Pack(grow, folder), "changed while")
+	require.ErrorIs(t, Pack(io.Discard, folder+"/none"), os.ErrNotExist)
+	require.NoError(t, syscall.Mkfifo(folder+"/pipe", 0o600))
+	require.ErrorContains(t, Pack(io.Discard, folder), "neither a file nor a folder")
+}
+
+func TestAFolderStaysInItsPlace(t *testing.T) {
+	outer := t.TempDir()
+	for _, entries := range [][]tar.Header{
+		{{Name: root + "../stray"}},
+		{{Typeflag: tar.TypeSymlink, Name: root + "link", Linkname: outer}, {Name: root + "link/stray"}},
+	} {
+		var state bytes.Buffer
+		folder := NewFolder(&state)
+		for _, entry := range entries {
+			require.NoError(t, folder.archive.WriteHeader(&entry))
+		}
+		require.NoError(t, folder.Close())
+		_, err := Unpack(&state, "", outer+"/saved")
+		require.Error(t, err)
+		require.NoFileExists(t, outer+"/stray")
+	}
+}

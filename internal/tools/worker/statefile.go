@@ -1,0 +1,181 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/shardline/shardline/internal/client/gate"
+	"github.com/shardline/shardline/internal/client/loop"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/tools/worker/process"
+	"github.com/shardline/shardline/internal/tools/worker/restart"
+)
+
+// With --state-file, each run works in its own scratch folder. So no two slots share the file, and no job finds another's.
+
+// startDirVariable has the worker's own working folder.
+const startDirVariable = "SHARDLINE_START_DIR="
+
+// exitTryLater is EX_TEMPFAIL, with which a program leaves its job to a later run.
+const exitTryLater = 75
+
+// CheckStateFiles cleans the names of the StateFiles, and refuses those that cannot work with the Command.
+func (c *Config) CheckStateFiles() error {
+	if len(c.StateFiles) == 0 {
+		return nil
+	}
+	if c.Persistent {
+		return errors.New("--state-file does not go with --persistent, since one file would serve many jobs; have the child save each job's state")
+	}
+	for i, name := range c.StateFiles {
+		if c.StateFiles[i] = filepath.Clean(name); !filepath.IsLocal(name) || c.StateFiles[i] == "." {
+			return fmt.Errorf("--state-file %q must be a name within the job's scratch folder, in which the program will run", name)
+		}
+	}
+	for _, argument := range c.Command[1:] {
+		info, err := os.Stat(argument)
+		if err == nil && info.Mode().IsRegular() && !filepath.IsAbs(argument) && !slices.Contains(c.StateFiles, filepath.Clean(argument)) {
+			return fmt.Errorf(`with --state-file, the program runs in an empty folder and will not find %s; write "$PWD/%[1]s" for an input, or remove an old output`, argument)
+		}
+	}
+	return nil
+}
+
+// prepareRestarts readies a worker whose programs run in other folders.
+func (w *worker) prepareRestarts() error {
+	folder, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	if w.Env = append(w.Env, startDirVariable+folder); !filepath.IsAbs(w.path) {
+		w.path = folder + "/" + w.path
+	}
+	w.restarts, err = restart.NewWatcher()
+	return err
+}
+
+// programState is the files of one run's state.
+type programState struct {
+	// apart is the folder that has the state from which the run resumes, if that is not its scratch folder.
+	apart string
+	// file is nil without --state-file.
+	file *restart.File
+	// log says why the file was not saved, and logged is the last such reason.
+	log    func(string)
+	logged string
+	// wasLate is set once a version that comes after results is worth a warning.
+	wasLate bool
+}
+
+// resumeProgram gives a program that is about to start its job's last save, and begins to follow its restart file.
+func (w *worker) resumeProgram(handling context.Context, cmd *exec.Cmd, scratch string) (state *programState, err error) {
+	job, slot := loop.JobOf(handling)
+	state = &programState{}
+	if w.restarts == nil && job.Saved == nil {
+		return state, nil
+	}
+	var saved string
+	if w.restarts == nil {
+		state.apart, saved, err = w.restoreApart(handling)
+	} else if saved = filepath.Join(scratch, w.StateFiles[0]); job.Saved != nil {
+		if err = os.MkdirAll(filepath.Dir(saved), 0o700); err != nil {
+			return nil, noRoomForState(err)
+		}
+		_, err = restore(handling, saved, scratch)
+	}
+	if err != nil {
+		state.close()
+		return nil, err
+	}
+	if job.Saved != nil {
+		cmd.Env = append(cmd.Env, savedVariable+saved)
+	}
+	if w.restarts == nil {
+		return state, nil
+	}
+	cmd.Dir, cmd.Env = scratch, append(cmd.Env, "PWD="+scratch)
+	state.log = func(why string) { w.logf(job.Tuple, "%s was not saved: %s", w.StateFiles[0], why) }
+	claim := job.Handle().String()
+	_, _ = w.slots[slot].running.progressOf(claim) // This shows that the job saves.
+	take := func(version io.Reader) error {
+		return w.save(context.Background(), gate.Save{Slot: slot, Claim: claim, State: version})
+	}
+	state.file, err = w.restarts.Follow(scratch, w.StateFiles, take, state.noteRefusal)
+	if err != nil {
+		return nil, loop.Abort(err)
+	}
+	return state, nil
+}
+
+// noteRefusal logs each new reason once. A program's last version may well be found after its results, so that reason waits for a second time.
+func (p *programState) noteRefusal(err error) {
+	switch {
+	case p.logged == err.Error() || errcode.Is(err, errcode.ClaimLost):
+	case err == errHasPrinted && !p.wasLate: //nolint:errorlint // errors.Is would match any error of that code.
+		p.wasLate = true
+	default:
+		p.logged = err.Error()
+		p.log(p.logged)
+	}
+}
+
+func (p *programState) close() {
+	if p.file != nil {
+		p.file.Close()
+	}
+	if p.apart != "" {
+		process.RemoveScratch(p.apart)
+	}
+}
+
+func (p *programState) aroundSignal(send func()) {
+	if p.file == nil {
+		send()
+	} else {
+		p.file.AroundSignal(send)
+	}
+}
+
+func (p *programState) poll(isUndisturbed func() bool) (stop func()) {
+	if p.file == nil {
+		return func() {}
+	}
+	return p.file.Poll(isUndisturbed)
+}
+
+// endCutShort ends the session of a program whose job is not finished, and saves the restart file that it leaves.
+func (p *programState) endCutShort(started *process.Session, endedInOrder bool) {
+	if p.file == nil {
+		started.End(true)
+		return
+	}
+	p.wasLate = true
+	p.file.LookLast(endedInOrder)
+	// A script may die of the signal at once, while the program that it has started goes on to write.
+	haveLeft := started.End(true)
+	if p.file.LookLast(endedInOrder && haveLeft); !p.file.Exists() {
+		p.log("the program has not written it in the folder in which it was started")
+	}
+}
+
+// endedInOrder reports whether a program has left as it was asked to, or by its own choice. Otherwise it may have been cut short in a write.
+func (w *worker) endedInOrder(state *os.ProcessState, wasAsked, wasSignalledByStranger bool) bool {
+	if state == nil {
+		return false
+	}
+	if !wasAsked {
+		return state.ExitCode() == exitTryLater && !wasSignalledByStranger
+	}
+	signal := syscall.Signal(state.ExitCode() - 128) // as a shell reports it
+	if status, ok := state.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+		signal = status.Signal()
+	}
+	return state.Success() || state.ExitCode() == exitTryLater || signal == syscall.SIGTERM || signal > 0 && signal == w.NoticeSignal
+}
