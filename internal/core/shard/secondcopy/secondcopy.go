@@ -1,0 +1,195 @@
+// Package secondcopy is what a shard's replicas know of the jobs that may run twice at once: which claims belong to one
+// job, and how long such jobs have taken. machine/second_copies.go has the rules, and models/saves.pml checks them.
+package secondcopy
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/straggler"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+//msgp:ignore Table
+
+// These begin the keys of the package's records, which belong to no space.
+const noSpace, pairPrefix, recordPrefix = 0, "Cp", "Cl"
+
+// A shard has at most mostRecords, for bags whose keys have at most mostKeyBytes.
+const mostRecords, mostKeyBytes = 256, 512
+
+// Pair is a claimed job that has had a second copy.
+type Pair struct {
+	// Holder is the secret of the claim that stands for the job. Copy is that of the other, or 0.
+	Holder uint64 `msg:"h"`
+	Copy   uint64 `msg:"c,omitempty"`
+	// HasSaved is set once that copy has saved, so that the holder no longer descends from the job's save.
+	HasSaved bool `msg:"s,omitempty"`
+	// Ended counts the copies that have ended. Copier is the client of the last, and EndedAt the stamp of its end.
+	Ended   uint32 `msg:"n,omitempty"`
+	Copier  uint64 `msg:"w,omitempty"`
+	EndedAt uint64 `msg:"z,omitempty"`
+	// IsOutOfTries is set once a holder has failed the job's last try. The job is parked when its last claim ends.
+	IsOutOfTries bool `msg:"p,omitempty"`
+}
+
+// Table is one replica's.
+type Table struct {
+	store *store.Shard
+	// pairs has each under the secrets of both its claims.
+	pairs map[uint64]Pair
+	// records has those of bags, and of families under keys that lack the first field. unsaved lists those that have changed or gone.
+	records map[store.BagKey]*straggler.Record
+	unsaved map[store.BagKey]bool
+}
+
+// Load returns the table that a shard has saved.
+func Load(s *store.Shard) *Table {
+	t := &Table{store: s, pairs: map[uint64]Pair{}, records: map[store.BagKey]*straggler.Record{}, unsaved: map[store.BagKey]bool{}}
+	s.Records(noSpace, pairPrefix, func(_ string, value []byte) {
+		var pair Pair
+		mustDecode(pair.UnmarshalMsg(value))
+		t.list(pair)
+	})
+	s.Records(noSpace, recordPrefix, func(key string, value []byte) {
+		record := new(straggler.Record)
+		mustDecode(record.UnmarshalMsg(value))
+		t.records[store.BagKey(key[len(recordPrefix):])] = record
+	})
+	return t
+}
+
+func mustDecode(_ []byte, err error) {
+	if err != nil {
+		panic("secondcopy: " + err.Error())
+	}
+}
+
+// Of returns the pair that a claim belongs to. If there is none, it has only that claim as its Holder.
+func (t *Table) Of(secret uint64) Pair {
+	if pair, ok := t.pairs[secret]; ok {
+		return pair
+	}
+	return Pair{Holder: secret}
+}
+
+// Pairs yields those that have both claims, in no fixed order.
+func (t *Table) Pairs() iter.Seq[Pair] {
+	return func(yield func(Pair) bool) {
+		for secret, pair := range t.pairs {
+			if secret == pair.Copy && !yield(pair) {
+				return
+			}
+		}
+	}
+}
+
+// Put stores a pair in place of its holder's.
+func (t *Table) Put(pair Pair) {
+	delete(t.pairs, t.pairs[pair.Holder].Copy)
+	t.list(pair)
+	t.store.Put(noSpace, pairKey(pair.Holder), wire.Append(nil, &pair))
+}
+
+func (t *Table) list(pair Pair) {
+	if t.pairs[pair.Holder] = pair; pair.Copy != 0 {
+		t.pairs[pair.Copy] = pair
+	}
+}
+
+// Delete forgets a holder's pair, if it has one.
+func (t *Table) Delete(holder uint64) {
+	if pair, ok := t.pairs[holder]; ok {
+		delete(t.pairs, holder)
+		delete(t.pairs, pair.Copy)
+		t.store.Delete(noSpace, pairKey(holder))
+	}
+}
+
+func pairKey(holder uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(pairPrefix), holder))
+}
+
+// A family is the bags of a space that have the same types. Jobs that begin with an ID each have a
+// bag of their own, so only their family's record can say how long they take.
+func familyOf(bag store.BagKey) store.BagKey {
+	return store.NewBagKey(bag.Space(), wire.Waiting, bag.Signature().Shape())
+}
+
+// Note calls change with the records of a bag and of its family. In a full table, only a bag that is known to have many jobs gets one.
+func (t *Table) Note(bag store.BagKey, hasMany bool, change func(*straggler.Record)) {
+	t.note(familyOf(bag), true, change)
+	if len(bag) <= mostKeyBytes {
+		t.note(bag.Plain(), hasMany, change)
+	}
+}
+
+func (t *Table) note(key store.BagKey, displaces bool, change func(*straggler.Record)) {
+	if t.records[key] == nil {
+		if len(t.records) >= mostRecords {
+			if !displaces {
+				return
+			}
+			t.dropSmallest()
+		}
+		t.records[key] = new(straggler.Record)
+	}
+	change(t.records[key])
+	t.unsaved[key] = true
+}
+
+// dropSmallest drops the quarter of the records that have seen the fewest jobs and saves.
+func (t *Table) dropSmallest() {
+	keys := slices.SortedFunc(maps.Keys(t.records), func(a, b store.BagKey) int {
+		return cmp.Or(cmp.Compare(t.records[a].GapCount, t.records[b].GapCount), cmp.Compare(a, b))
+	})
+	for _, key := range keys[:len(keys)/4] {
+		t.drop(key)
+	}
+}
+
+func (t *Table) drop(key store.BagKey) {
+	delete(t.records, key)
+	t.unsaved[key] = true
+}
+
+// Records returns those that describe a pattern's jobs, in no fixed order.
+func (t *Table) Records(space uint64, pattern *tuple.Pattern) (records []*straggler.Record) {
+	for key, record := range t.records {
+		signature := key.Signature()
+		switch isFamily := len(signature.First()) == 0; {
+		case key.Space() != space || isFamily != pattern.Fields[0].Wild:
+		case isFamily && pattern.AdmitsShape(signature), !isFamily && pattern.Admits(signature):
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// DropSpace forgets a space's records. Its pairs go with their claims.
+func (t *Table) DropSpace(space uint64) {
+	for key := range t.records {
+		if key.Space() == space {
+			t.drop(key)
+		}
+	}
+}
+
+// Save puts the records that have changed into the store.
+func (t *Table) Save() {
+	for _, key := range slices.Sorted(maps.Keys(t.unsaved)) {
+		if record := t.records[key]; record != nil {
+			t.store.Put(noSpace, recordPrefix+string(key), wire.Append(nil, record))
+		} else {
+			t.store.Delete(noSpace, recordPrefix+string(key))
+		}
+	}
+	clear(t.unsaved)
+}

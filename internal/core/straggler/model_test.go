@@ -1,0 +1,441 @@
+package straggler
+
+import (
+	"container/heap"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// This is a model of whole campaigns, in which the package's own rules choose the copies. It has one shard and one gateway,
+// and requests take no time. `go test -run Model -v -full` prints the figures of journal/second-copies.md.
+
+var full = flag.Bool("full", false, "run the model at full size, with each rule left out in turn")
+
+const second, minute, hour = 1000, 60_000, 3_600_000
+
+type campaign struct {
+	name string
+	// Lengths are log-normal, and are drawn again until they lie within their bounds.
+	mean, sigma, shortest, longest float64
+	slots, machineSlots            int
+	// work is that of a slot. A job saves every saveEvery, and a machine lives for lifetime on average. Either may be 0.
+	work, saveEvery, lifetime uint64
+	// trickle is the share of the slots that may have a job at once, or 0 for all.
+	trickle float64
+	// Of the machines, these shares run at a fifth of their speed, or end no job.
+	slow, hung float64
+	// hangsLate has the hung ones work until the last job starts, so that nothing warns of them.
+	hangsLate bool
+}
+
+// rules changes what the package has decided, to show what each rule gains.
+type rules struct {
+	name                          string
+	limits                        func(*Limits)
+	neverReplaces, takesAnyWorker bool
+}
+
+type machine struct {
+	id                  uint64
+	speed               float64
+	idle                int
+	isOff, hasFinished  bool
+	isListed, willHang  bool
+	bootedAt, slotCount uint64
+	runs                map[*run]bool
+}
+
+type job struct {
+	length, saved float64
+	// ran is the run time that the save embodies.
+	ran, savedAt    uint64
+	holder, copy    *run
+	ended           uint32
+	copier, endedAt uint64
+}
+
+type run struct {
+	id       uint64
+	job      *job
+	machine  *machine
+	start    uint64
+	progress float64
+	ran      uint64
+	hasSaved bool
+	isOver   bool
+}
+
+type event struct {
+	at, order uint64
+	do        func()
+}
+
+type events []event
+
+func (e events) Len() int { return len(e) }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
+}
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+type model struct {
+	campaign
+	rules
+	random     *rand.Rand
+	now, ids   uint64
+	events     events
+	machines   []*machine
+	idle       []*machine
+	unwritten  int
+	returned   []*job
+	running    map[uint64]*job // by holder
+	record     Record
+	known      Limits
+	seenAt     map[uint64]uint64
+	emptiedAt  uint64
+	longestJob float64
+	// doubled is the time for which jobs have had two runs, and needless the part of it in which the holder was healthy.
+	paid, doubled, needless, copies uint64
+}
+
+func (m *model) after(millis uint64, do func()) {
+	m.ids++
+	heap.Push(&m.events, event{m.now + millis, m.ids, do})
+}
+
+func (m *model) boot() {
+	m.ids++
+	on := &machine{id: m.ids, speed: 1, bootedAt: m.now, slotCount: uint64(m.machineSlots), runs: map[*run]bool{}}
+	// Sick machines are spaced evenly, so that even a small fleet has its share.
+	isDue := func(share, offset float64) bool {
+		n := float64(len(m.machines)) + 100 + offset
+		return int((n+1)*share) > int(n*share)
+	}
+	if on.willHang = isDue(m.hung, 0); on.willHang && !m.hangsLate {
+		on.speed = 0
+	} else if isDue(m.slow, 1) {
+		on.speed = 0.2
+	}
+	m.machines = append(m.machines, on)
+	m.free(on, m.machineSlots)
+	if m.lifetime > 0 {
+		m.after(uint64(m.random.ExpFloat64()*float64(m.lifetime)), func() { m.preempt(on) })
+	}
+}
+
+// preempt gives half the machines notice, on which their jobs save. The others' claims last for another 30 s.
+func (m *model) preempt(on *machine) {
+	hasNotice := m.random.IntN(2) == 0
+	runs := make([]*run, 0, len(on.runs))
+	for r := range on.runs {
+		runs = append(runs, r)
+	}
+	slices.SortFunc(runs, func(a, b *run) int { return int(a.id) - int(b.id) })
+	for _, r := range runs {
+		if hasNotice {
+			m.save(r)
+			m.after(0, func() { m.giveUp(r) })
+		} else {
+			m.after(30*second, func() { m.giveUp(r) })
+		}
+	}
+	m.turnOff(on)
+	if m.unwritten > 0 {
+		m.boot()
+	}
+}
+
+func (m *model) turnOff(on *machine) {
+	if !on.isOff {
+		on.isOff, on.idle = true, 0
+		m.paid += (m.now - on.bootedAt) * on.slotCount
+	}
+}
+
+func (m *model) free(on *machine, slots int) {
+	if on.isOff {
+		return
+	}
+	if on.idle += slots; !on.isListed {
+		on.isListed, m.idle = true, append(m.idle, on)
+	}
+}
+
+// nextIdle returns the machine that has waited longest, and puts it last.
+func (m *model) nextIdle() *machine {
+	for len(m.idle) > 0 {
+		on := m.idle[0]
+		if m.idle, on.isListed = m.idle[1:], false; on.idle > 0 {
+			m.free(on, 0)
+			return on
+		}
+	}
+	return nil
+}
+
+func (m *model) handOut() {
+	for len(m.returned) > 0 || m.unwritten > 0 && (m.trickle == 0 || float64(len(m.running)) < m.trickle*float64(m.slots)) {
+		on := m.nextIdle()
+		if on == nil {
+			return
+		}
+		j := &job{}
+		if len(m.returned) > 0 {
+			j, m.returned = m.returned[0], m.returned[1:]
+		} else {
+			j.length = m.drawLength()
+			m.longestJob, m.unwritten, m.emptiedAt = max(m.longestJob, j.length), m.unwritten-1, m.now
+			m.hangIfLast()
+		}
+		j.holder, j.ended = m.start(j, on), 0
+		m.running[j.holder.id] = j
+	}
+}
+
+func (m *model) hangIfLast() {
+	for i := 0; m.unwritten == 0 && i < len(m.machines); i++ {
+		if m.machines[i].willHang {
+			m.machines[i].speed = 0
+		}
+	}
+}
+
+func (m *model) drawLength() float64 {
+	for {
+		if length := m.mean * math.Exp(m.sigma*m.random.NormFloat64()-m.sigma*m.sigma/2); m.shortest <= length && length <= m.longest {
+			return length
+		}
+	}
+}
+
+func (m *model) start(j *job, on *machine) *run {
+	m.ids++
+	r := &run{id: m.ids, job: j, machine: on, start: m.now, progress: j.saved, ran: j.ran}
+	on.idle, on.runs[r], j.savedAt = on.idle-1, true, m.now
+	if on.speed > 0 {
+		m.after(uint64((j.length-j.saved)/on.speed), func() { m.finish(r) })
+		m.keepSaving(r)
+	}
+	return r
+}
+
+func (m *model) keepSaving(r *run) {
+	if m.saveEvery > 0 && !r.isOver {
+		m.after(m.saveEvery, func() { m.save(r); m.keepSaving(r) })
+	}
+}
+
+func (m *model) save(r *run) {
+	j := r.job
+	if m.saveEvery == 0 || r.isOver || r.machine.isOff || r.machine.speed == 0 || j.copy != nil && j.copy != r {
+		return
+	}
+	m.record.Saved(m.now - j.savedAt)
+	j.saved = min(r.progress+float64(m.now-r.start)*r.machine.speed, j.length)
+	j.ran, j.savedAt, r.hasSaved = r.ran+m.now-r.start, m.now, true
+}
+
+func (m *model) end(r *run) {
+	j := r.job
+	if j.copy != nil {
+		if m.doubled += m.now - j.copy.start; j.holder.machine.speed == 1 {
+			m.needless += m.now - j.copy.start
+		}
+	}
+	r.isOver = true
+	delete(r.machine.runs, r)
+	m.free(r.machine, 1)
+	if r == j.copy {
+		j.copy, j.ended, j.copier, j.endedAt = nil, j.ended+1, r.machine.id, m.now
+		return
+	}
+	delete(m.running, r.id)
+	if j.holder, j.copy = j.copy, nil; j.holder != nil {
+		m.running[j.holder.id] = j
+	}
+}
+
+func (m *model) giveUp(r *run) {
+	if r.isOver {
+		return
+	}
+	j := r.job
+	takesHolder := r == j.copy && r.hasSaved
+	if m.end(r); takesHolder {
+		m.end(j.holder)
+	}
+	if j.holder == nil {
+		m.returned = append(m.returned, j)
+	}
+}
+
+func (m *model) describe(r *run) Job {
+	return Job{Holder: r.id, Worker: r.machine.id, Age: m.now - r.start, Spent: r.ran + m.now - r.start, Silence: m.now - r.job.savedAt}
+}
+
+func (m *model) finish(r *run) {
+	if r.isOver || r.machine.isOff || r.machine.speed == 0 {
+		return
+	}
+	m.record.Finish(new(m.describe(r)))
+	r.machine.hasFinished = true
+	if m.end(r); r.job.holder != nil {
+		m.record.Outrun(new(m.describe(r.job.holder)))
+		m.end(r.job.holder)
+	}
+}
+
+func (m *model) survey() {
+	if m.nextIdle() == nil {
+		m.after(m.known.Period(), m.survey)
+		return
+	}
+	s := NewSurvey(m.known, []*Record{&m.record})
+	for _, j := range m.running {
+		seen := m.describe(j.holder)
+		if seen.Ended, seen.Copier, seen.Since = j.ended, j.copier, m.now-j.endedAt; j.copy != nil {
+			seen.Copy, seen.Copier, seen.Since = j.copy.id, j.copy.machine.id, m.now-j.copy.start
+		}
+		s.Visit(seen)
+	}
+	found := s.End()
+	if m.known = found.Limits(); m.rules.limits != nil {
+		m.rules.limits(&m.known)
+	}
+	seenAt, copies := map[uint64]uint64{}, m.copies
+	for _, behind := range found.Behind {
+		if at, wasSeen := m.seenAt[behind.Holder]; wasSeen {
+			seenAt[behind.Holder] = at
+		} else {
+			seenAt[behind.Holder] = m.now
+		}
+		if m.known.Wants(&behind) && (behind.Copy == 0 || !m.neverReplaces) && m.offer(&behind, found, m.now-seenAt[behind.Holder]) {
+			delete(seenAt, behind.Holder)
+		}
+	}
+	if m.seenAt = seenAt; m.copies > copies && len(found.Behind) == MostListed {
+		m.after(ShortestPeriod, m.survey)
+	} else {
+		m.after(m.known.Period(), m.survey)
+	}
+}
+
+func (m *model) offer(behind *Job, found *Findings, waited uint64) bool {
+	for range min(len(m.idle), 64) {
+		on := m.nextIdle()
+		if on == nil {
+			return false
+		}
+		taker := Taker{Worker: on.id, HasFinished: on.hasFinished, IsSlow: slices.Contains(found.SlowWorkers, on.id)}
+		if m.takesAnyWorker {
+			taker = Taker{Worker: on.id, HasFinished: true}
+		}
+		if !m.known.Suits(behind, taker, waited) {
+			continue
+		}
+		j := m.running[behind.Holder]
+		if j.copy != nil && j.copy.hasSaved {
+			m.end(j.holder)
+			j.ended++
+		} else if j.copy != nil {
+			m.end(j.copy)
+		}
+		j.copy, m.copies = m.start(j, on), m.copies+1
+		return true
+	}
+	return false
+}
+
+// outcome has the time from the last job's first start to the last result, in lengths of the longest job. The costs are percentages of the bill.
+type outcome struct{ end, doubled, needless, copies float64 }
+
+func (c campaign) run(r rules, seed uint64) outcome {
+	m := &model{campaign: c, rules: r, random: rand.New(rand.NewPCG(seed, 0)), running: map[uint64]*job{}, known: Unknown}
+	m.unwritten = int(float64(c.slots) * float64(c.work) / c.mean)
+	for range c.slots / c.machineSlots {
+		m.after(m.random.Uint64N(uint64(min(c.mean, minute))), m.boot)
+	}
+	m.after(0, m.survey)
+	const givenUp = 10
+	for m.unwritten+len(m.returned)+len(m.running) > 0 && (m.unwritten > 0 || float64(m.now-m.emptiedAt) < givenUp*m.longestJob) {
+		next := heap.Pop(&m.events).(event)
+		m.now = next.at
+		next.do()
+		m.handOut()
+	}
+	for _, on := range m.machines {
+		m.turnOff(on)
+	}
+	return outcome{float64(m.now-m.emptiedAt) / m.longestJob, 100 * float64(m.doubled) / float64(m.paid), 100 * float64(m.needless) / float64(m.paid), float64(m.copies)}
+}
+
+// campaigns returns those of the target, and some that are hard in other ways. Their fleets are 1/shrink of the full ones.
+func campaigns(shrink int) []campaign {
+	short := campaign{name: "10 s", mean: 10 * second, sigma: 1, longest: minute, slots: 30_000 / shrink, machineSlots: 16, work: 10 * minute, lifetime: 2 * hour, slow: 0.005, hung: 0.005}
+	bundles, long := short, short
+	bundles.name, bundles.mean, bundles.sigma, bundles.longest, bundles.work, bundles.saveEvery = "30 min", 30*minute, 0.3, hour, 8*hour, minute
+	long.name, long.mean, long.shortest, long.longest, long.work, long.saveEvery, long.slots = "1-4 h", 150*minute, hour, 4*hour, 48*hour, 5*minute, 20_000/shrink
+	vary := func(c campaign, name string, change func(*campaign)) campaign {
+		change(&c)
+		c.name += ", " + name
+		return c
+	}
+	return []campaign{
+		short, bundles, long,
+		vary(short, "one slot a machine", func(c *campaign) { c.machineSlots = 1 }),
+		vary(short, "half the slots idle", func(c *campaign) { c.trickle, c.work = 0.5, 5*minute }),
+		vary(short, "late hangs", func(c *campaign) { c.slow, c.hung, c.hangsLate = 0, 0.01, true }),
+		vary(short, "one of four slow", func(c *campaign) { c.slots, c.slow, c.hung = 64, 0.25, 0 }),
+		vary(bundles, "late hangs", func(c *campaign) { c.slow, c.hung, c.hangsLate = 0, 0.01, true }),
+		vary(bundles, "no saves", func(c *campaign) { c.saveEvery, c.lifetime = 0, 0 }),
+		vary(bundles, "equal lengths, no saves", func(c *campaign) { c.saveEvery, c.lifetime, c.sigma = 0, 0, 0.01 }),
+		vary(long, "calm", func(c *campaign) { c.lifetime = 0 }),
+		vary(long, "one job a slot, all healthy", func(c *campaign) { c.lifetime, c.work, c.slow, c.hung = 0, 150*minute, 0, 0 }),
+		vary(long, "one job a slot", func(c *campaign) { c.lifetime, c.work = 0, 150*minute }),
+	}
+}
+
+func TestModel(t *testing.T) {
+	all, shrink, seeds := []rules{{name: "chosen"}}, 8, uint64(1)
+	if *full {
+		shrink, seeds = 2, 3
+		all = append(all,
+			rules{name: "no copies", limits: func(l *Limits) { l.Late, l.Quiet, l.Mean = Never, Never, 0 }},
+			rules{name: "copy all", limits: func(l *Limits) { l.Late = 0 }, neverReplaces: true},
+			rules{name: "no scores", limits: func(l *Limits) { l.Mean = 0 }},
+			rules{name: "no silence", limits: func(l *Limits) { l.Quiet = Never }},
+			rules{name: "any worker", takesAnyWorker: true},
+			rules{name: "no replacing", neverReplaces: true},
+		)
+	}
+	for _, c := range campaigns(shrink) {
+		for _, r := range all {
+			t.Run(fmt.Sprint(c.name, "/", r.name), func(t *testing.T) {
+				t.Parallel()
+				var mean, worst outcome
+				for seed := range seeds {
+					o, n := c.run(r, seed), float64(seeds)
+					mean = outcome{mean.end + o.end/n, mean.doubled + o.doubled/n, mean.needless + o.needless/n, mean.copies + o.copies/n}
+					worst = outcome{end: max(worst.end, o.end), needless: max(worst.needless, o.needless)}
+				}
+				t.Logf("%-45s %-13s end %.2f (worst %.2f), copies %.2f%%, needless %.2f%%, %.0f made", c.name, r.name, mean.end, worst.end, mean.doubled, mean.needless, mean.copies)
+				if r.name == "chosen" {
+					require.Less(t, worst.end, 2.0)
+					require.Less(t, worst.needless, 1.0)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package straggler
+
+import (
+	"cmp"
+	"slices"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple Record
+//msgp:ignore Survey
+
+const (
+	// Counts are halved when they reach remembered. That is far more than the running jobs of a
+	// shard, so the last jobs of a campaign, which are the long ones, change little.
+	remembered = 1 << 17
+	// A job adds its length, in means and at most longestMeans, less slowMeans to its worker's score.
+	// A worker is slow above slowScore, which no single job can reach.
+	slowMeans, longestMeans, slowScore, highestScore = 2, 5, 4, 16
+	// scoredWorkers bounds each of a record's two generations of scores.
+	scoredWorkers = 1 << 14
+	// MostListed bounds each list of a survey.
+	MostListed = 256
+)
+
+// Record is what a shard remembers of the finished jobs of one kind. Only its exported fields are saved.
+type Record struct {
+	Finished      uint64
+	Lengths, Gaps Spans
+	// LengthCount and LengthMillis are the count and sum of the Lengths, and GapCount counts the Gaps.
+	LengthCount, LengthMillis, GapCount uint64
+
+	scores, olderScores map[uint64]float32 `msg:"-"`
+}
+
+// Saved notes a save that has come this long after the last one, or after its run's start.
+func (r *Record) Saved(gap uint64) {
+	r.Gaps.Add(gap)
+	if r.GapCount++; r.GapCount >= remembered {
+		r.Gaps.halve()
+		r.GapCount /= 2
+	}
+}
+
+// Finish notes the run that has finished a job.
+func (r *Record) Finish(run *Job) {
+	r.Saved(run.Silence)
+	r.Lengths.Add(run.Spent)
+	r.Finished, r.LengthCount, r.LengthMillis = r.Finished+1, r.LengthCount+1, r.LengthMillis+run.Spent
+	if r.LengthCount >= remembered {
+		r.Lengths.halve()
+		r.LengthCount, r.LengthMillis = r.LengthCount/2, r.LengthMillis/2
+	}
+	r.addScore(run.Worker, scoreOf(run.Age, r.LengthMillis/r.LengthCount))
+}
+
+// Outrun notes a run that its job's other run has beaten. It would have taken longer, so it can only count against its worker.
+func (r *Record) Outrun(run *Job) {
+	r.addScore(run.Worker, max(scoreOf(run.Age, r.LengthMillis/max(r.LengthCount, 1)), 0))
+}
+
+func scoreOf(age, mean uint64) float32 {
+	return min(float32(age)/float32(max(mean, leastMillis/slowMeans)), longestMeans) - slowMeans
+}
+
+func (r *Record) addScore(worker uint64, change float32) {
+	score, isRecent := r.scores[worker]
+	if !isRecent {
+		score = r.olderScores[worker]
+		delete(r.olderScores, worker)
+		if r.scores == nil || len(r.scores) == scoredWorkers {
+			r.scores, r.olderScores = map[uint64]float32{}, r.scores
+		}
+	}
+	r.scores[worker] = min(score+change, highestScore)
+}
+
+// Survey looks through one shard's running jobs.
+type Survey struct {
+	limits  Limits
+	records []*Record
+	found   Findings
+	// running has what the running jobs add to their workers' scores.
+	running map[uint64]float32
+}
+
+// NewSurvey begins a survey of the jobs whose past is in these records.
+func NewSurvey(limits Limits, records []*Record) *Survey {
+	return &Survey{limits: limits, records: records, running: map[uint64]float32{}}
+}
+
+func (s *Survey) isSlow(worker uint64) bool {
+	score := s.running[worker]
+	for _, r := range s.records {
+		score += r.scores[worker] + r.olderScores[worker]
+	}
+	return score > slowScore
+}
+
+// Visit takes in a running job.
+func (s *Survey) Visit(job Job) {
+	s.found.Spent.Add(job.Spent)
+	s.found.Silences.Add(job.Silence)
+	var score float32
+	if s.limits.Mean > 0 {
+		if score = scoreOf(job.Age, s.limits.Mean); score > 0 {
+			s.running[job.Worker] += score
+		}
+		job.IsOnSlowWorker = score > 0 || s.isSlow(job.Worker) // End has the whole score.
+	}
+	if s.limits.Wants(&job) {
+		s.found.Behind = append(s.found.Behind, job)
+	}
+}
+
+// End returns the findings.
+func (s *Survey) End() *Findings {
+	f := &s.found
+	for i := range f.Behind {
+		f.Behind[i].IsOnSlowWorker = s.isSlow(f.Behind[i].Worker)
+	}
+	f.Behind = slices.DeleteFunc(f.Behind, func(job Job) bool { return !s.limits.Wants(&job) })
+	slices.SortFunc(f.Behind, Compare)
+	f.Behind = f.Behind[:min(len(f.Behind), MostListed)]
+
+	scores := []map[uint64]float32{s.running}
+	for _, r := range s.records {
+		f.Add(&Findings{Finished: r.Finished, Lengths: r.Lengths, Gaps: r.Gaps})
+		scores = append(scores, r.scores, r.olderScores)
+	}
+	for _, some := range scores {
+		for worker, score := range some {
+			if score > 0 && s.isSlow(worker) {
+				f.SlowWorkers = append(f.SlowWorkers, worker)
+			}
+		}
+	}
+	slices.Sort(f.SlowWorkers)
+	f.SlowWorkers = slices.Compact(f.SlowWorkers)
+	f.SlowWorkers = f.SlowWorkers[:min(len(f.SlowWorkers), MostListed)]
+	return f
+}
+
+// Compare puts first the job that has taken longer.
+func Compare(a, b Job) int {
+	return cmp.Or(cmp.Compare(b.Spent, a.Spent), cmp.Compare(a.Holder, b.Holder))
+}

@@ -1,0 +1,149 @@
+// Package straggler decides which running jobs get a second copy, and on which idle worker. It has no clock and makes no
+// requests, so that model_test.go can run whole campaigns on it. journal/second-copies.md has their figures.
+//
+// Each shard keeps a [Record] of its finished jobs. A gateway that has idle workers asks all shards for a [Survey], adds up
+// their [Findings], and derives the [Limits] that say which jobs are behind. None of this bears on safety.
+package straggler
+
+import "math"
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple Job Limits Findings
+//msgp:ignore Taker
+
+const (
+	// A job is late at the age beyond which lies 1/workShare of all work. So copies of healthy jobs
+	// cost at most that share, even if slots are idle all the time.
+	workShare = 100
+	// Short jobs finish first, so the lengths are trusted only while at most one job, and trustedPercent of the others, outlast that age.
+	trustedPercent = 3
+	// leastMillis keeps a brief stall from making stragglers of short jobs.
+	leastMillis = 500
+	// So many copies of a job may end before the next has to wait.
+	promptCopies = 3
+	// Never is a limit that no job reaches.
+	Never = math.MaxUint64 >> 1
+)
+
+// Job is a running job whose worker allows second copies. Its times are in milliseconds.
+type Job struct {
+	// Holder is the secret of its first claim, and Worker that claim's client.
+	Holder, Worker uint64
+	// Age is that claim's. Spent adds the time of the earlier runs that the job's save embodies.
+	Age, Spent uint64
+	// Silence is the time since the last save, or since the youngest run began.
+	Silence uint64
+	// IsOnSlowWorker is set by a survey.
+	IsOnSlowWorker bool
+	// Copy is the secret of its second claim, or 0.
+	Copy uint64
+	// Copier is the client of the latest copy. Since is that copy's age, or the time since it ended.
+	Copier, Since uint64
+	// Ended counts its copies that have ended.
+	Ended uint32
+}
+
+// Limits say when a job is behind.
+type Limits struct {
+	// Late bounds a job's Spent, and Quiet its Silence.
+	Late, Quiet uint64
+	// Mean is that of the jobs' lengths, or 0 if those are not trusted.
+	Mean uint64
+}
+
+// Unknown are the limits before any survey.
+var Unknown = Limits{Late: Never, Quiet: Never}
+
+// Wants reports whether a job should get a copy now, in place of the one that it may have.
+// Both waits double with each copy, so a job that is merely long, or whose copies all fail, gets few.
+func (l Limits) Wants(job *Job) bool {
+	switch {
+	case job.Copy != 0:
+		return job.Since>>job.Ended > l.Late+l.Late/2 || job.Silence>>job.Ended > l.Quiet
+	case job.Ended >= promptCopies && job.Since>>(job.Ended-promptCopies) < max(min(l.Late, l.Quiet)/8, leastMillis):
+		return false
+	default:
+		return job.Spent > l.Late || job.Silence > l.Quiet || job.IsOnSlowWorker && l.Mean > 0 && job.Age > leastMillis
+	}
+}
+
+// Findings are what one or more shards know of a pattern's jobs.
+type Findings struct {
+	// Finished counts the jobs that are done. Lengths are those of the recent ones, and Gaps their times between saves.
+	Finished      uint64
+	Lengths, Gaps Spans
+	// Spent and Silences are those of the running jobs.
+	Spent, Silences Spans
+	SlowWorkers     []uint64
+	// Behind are the jobs that the survey's limits want copied, those furthest behind first.
+	Behind []Job
+}
+
+// Add takes in another shard's findings, but for its lists.
+func (f *Findings) Add(other *Findings) {
+	f.Finished += other.Finished
+	f.Lengths.Merge(other.Lengths)
+	f.Gaps.Merge(other.Gaps)
+	f.Spent.Merge(other.Spent)
+	f.Silences.Merge(other.Silences)
+}
+
+// Limits returns those that follow from the findings of all shards.
+func (f *Findings) Limits() (l Limits) {
+	var isTrusted bool
+	if l.Late, isTrusted = limit(f.Lengths, f.Spent, f.Finished); isTrusted {
+		l.Mean = max(f.Lengths.Mean(), 1)
+	}
+	// A save is late for many harmless reasons, so silence gets twice the time.
+	quiet, _ := limit(f.Gaps, f.Silences, f.Finished+f.Spent.From(0))
+	l.Quiet = min(2*quiet, Never)
+	return l
+}
+
+// limit returns the time after which one of the running spans is unusually long, among so many jobs.
+func limit(ended, running Spans, jobs uint64) (millis uint64, isTrusted bool) {
+	if len(ended) == 0 || jobs == 0 {
+		return Never, false
+	}
+	millis = max(ended.StartOfTail(workShare), leastMillis)
+	outlasting := running.From(millis)
+	if outlasting <= 1+jobs*trustedPercent/100 {
+		return millis, true
+	}
+	// Either much of a small fleet is sick, or the long jobs have yet to finish. The more there are, the likelier is the second.
+	return max(2*ended.Longest(), leastMillis) * max(outlasting, jobs) / jobs, false
+}
+
+// Taker is an idle worker.
+type Taker struct {
+	Worker uint64
+	// SharesHost is set if it is on the host of the job's holder.
+	SharesHost bool
+	// HasFinished is set if it is known to have finished a job, which a hung machine never does.
+	HasFinished bool
+	IsSlow      bool
+}
+
+// Suits reports whether a worker should run the copy of a job that has waited this long for one. A job is
+// choosy at first, since a better worker may be idle at another gateway, or become so.
+func (l Limits) Suits(job *Job, taker Taker, waitedMillis uint64) bool {
+	switch {
+	case taker.Worker == job.Worker || job.Copy != 0 && taker.Worker == job.Copier:
+		return false
+	case taker.IsSlow || taker.Worker == job.Copier:
+		return waitedMillis > min(l.Late, l.Quiet)/4
+	case taker.SharesHost || !taker.HasFinished:
+		return waitedMillis > l.Period()
+	default:
+		return true
+	}
+}
+
+// The time between two surveys lies within these bounds, in milliseconds.
+const ShortestPeriod, longestPeriod = 100, 3000
+
+// Period is the time between two surveys.
+func (l Limits) Period() uint64 {
+	return min(max(min(l.Late, l.Quiet)/32, ShortestPeriod), longestPeriod)
+}
