@@ -34,6 +34,8 @@ type Job struct {
 	lacked []*wire.Digest
 	// Losses is how often the job was lost beside others.
 	Losses int
+	// IsSecondCopy is set if another worker had the job when this claim was made.
+	IsSecondCopy bool
 	// Streak last passed the job over, when the cluster's clock read PassedOver. It is 0 if none has.
 	Streak, PassedOver uint64
 	// Saved describes the job's state, or is nil.
@@ -77,6 +79,7 @@ func (t *Terms) Decode(reply *wire.Reply) (claims []Job, err error) {
 		note := notes.Next(i)
 		claims[i] = Job{Failures: int(note.Failures), Priority: int(reply.Priority), ID: id, Terms: t, Losses: int(note.Losses)}
 		claims[i].Streak, claims[i].PassedOver, claims[i].Saved = note.Streak, note.PassedOver, note.Saved
+		claims[i].IsSecondCopy = note.IsSecondCopy
 		claims[i].Waited = time.Duration(reply.WaitedMillis) * time.Millisecond
 		before := len(batch)
 		if claims[i].Tuple, batch, err = tuple.Decode(batch); err != nil {

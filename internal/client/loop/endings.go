@@ -208,6 +208,6 @@ func (l *loop) report(claim *claimed.Job, outcome Outcome, cause error) {
 	if l.Observe != nil {
 		l.enterCallback()
 		defer l.leaveCallback()
-		l.Observe(Report{claim.Tuple, claim.Failures, outcome, cause, l.space.Name})
+		l.Observe(Report{claim.Tuple, claim.Failures, outcome, cause, l.space.Name, claim.IsSecondCopy})
 	}
 }

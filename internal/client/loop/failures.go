@@ -69,6 +69,9 @@ func (l *loop) charge(claim *claimed.Job, run jobRun, cause error) (health.Verdi
 	if l.ahead != nil {
 		l.ahead.update(func(time.Duration) { l.ahead.planner.Failed() })
 	}
+	if claim.IsSecondCopy { // The same few jobs are offered again and again, so their failures say nothing of this worker.
+		return health.Verdict{Pause: retryPause}, l.failAfterGrace(claim, run, cause, 0)
+	}
 	failure := l.noteFailure(claim, run, cause)
 	verdict := l.health.Failed(failure, l.census)
 	if !verdict.CostsTry {

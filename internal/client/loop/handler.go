@@ -29,6 +29,8 @@ type Report struct {
 	Outcome  Outcome
 	Err      error
 	Space    string
+	// IsSecondCopy is set if another worker had the job when this run began.
+	IsSecondCopy bool
 }
 
 // Outcome is what became of a job.

@@ -352,7 +352,7 @@ func (l *loop) claim(ctx context.Context, jobs int) ([]claimed.Job, error) {
 	defer l.blocked.Add(-1)
 	terms := &claimed.Terms{Session: l.space.Session, Saver: l.space.Saver, SpaceName: l.space.Name, Pattern: l.jobs.Encoded, Lease: l.nextLease(), Reads: l.Reads}
 	request, sentAt := terms.Request(wire.OpClaim), clock()
-	request.Max = uint32(jobs)
+	request.Max, request.Offers = uint32(jobs), l.Lease.SecondCopies // A copy can only come by an offer.
 	if err := l.linkStages(ctx, &request); err != nil {
 		return nil, err
 	}

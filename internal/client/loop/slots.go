@@ -28,6 +28,9 @@ func (l *loop) chargeInSlot(claim *claimed.Job, slot int, run jobRun, cause erro
 	if _, ok := errors.AsType[elsewhereError](cause); ok {
 		return health.Verdict{}, l.countTry(claim, run, cause, 0)
 	}
+	if claim.IsSecondCopy {
+		return l.charge(claim, run, cause)
+	}
 	verdict, doubted := l.slotHealth.Failed(slot, run.took, HashJob(claim.Tuple))
 	if !doubted {
 		return l.charge(claim, run, cause)

@@ -170,6 +170,7 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, asked admin.B
 			for _, job := range jobs {
 				claim := found.describe(job.Holding, job.Client)
 				listed := admin.OverdueJob{Tuple: job.Tuple, AgeMillis: claim.AgeMillis, Tries: claim.Failures + 1, Host: claim.Host, Process: claim.Process}
+				listed.AllowsCopy, listed.HasCopy = claim.AllowsCopy, claim.HasCopy
 				*list = append(*list, listed)
 			}
 		}

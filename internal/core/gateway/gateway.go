@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway/scout"
 	"github.com/shardline/shardline/internal/core/gateway/span"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/probe"
@@ -65,6 +66,7 @@ type Gateway struct {
 	probes  map[queryKey]*probeQueue
 	unrest  probe.Unrest
 	starved map[queryKey]bool
+	scouts  *scout.Scouts
 	// contests counts the updates that queue among takers.
 	contests     int
 	stockTables  map[queryKey]*stockTable
@@ -135,6 +137,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		fleets: fleets{}, directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 	}
+	g.scouts = g.newScouts()
 	g.NoteFreeMemory(memory)
 	g.places.queueLimit = queuedTurns * (memory / 4)
 	g.reads, links.OnMemo, links.OnStall = newReads(g, memory/64), g.receiveMemo, g.startCarrier

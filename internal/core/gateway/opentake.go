@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/gateway/scout"
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -82,6 +83,9 @@ type openTake struct {
 	stock, urgency *stockTable
 	// askingUrgent is its Reserve at the shard that urgency has named.
 	askingUrgent *link.Call
+	// See second_copies.go.
+	copySeat    scout.Seat
+	offeredCopy *scout.Offer
 }
 
 func (t *openTake) start() {
@@ -199,7 +203,7 @@ func (t *openTake) listen() {
 	if t.triesUrgent() {
 		return
 	}
-	if t.waitsAlone() {
+	if t.seekCopy(); t.waitsAlone() {
 		t.reserveAlone()
 		return
 	}
@@ -263,6 +267,7 @@ func (t *openTake) stopListening() {
 		t.askingUrgent = nil
 	}
 	t.seat.leave()
+	t.copySeat.Leave()
 }
 
 // offer proposes the next attempt, on a shard that has a reservation for it or plenty of matches.
@@ -317,6 +322,9 @@ func (t *openTake) commit(attempt wire.Attempt) {
 		take.Client = 0
 	}
 	asked := t.sendable(take)
+	if t.offeredCopy != nil {
+		asked = t.claimCopy(take)
+	}
 	switch {
 	case !t.Cancel || !t.ships() && !t.wasAnswered():
 		t.decide(attempt, asked)

@@ -204,6 +204,7 @@ func (r *Request) lease() (terms wire.Lease) {
 		terms = *r.Lease
 	}
 	terms.Ahead, terms.Holder = terms.Ahead && r.Op == wire.OpSettle, 0
+	terms.SecondCopies = terms.SecondCopies && !terms.Detached && r.gateway.clusterVersion() >= wire.Version6
 	return terms
 }
 

@@ -60,7 +60,7 @@ func demandOf(c command.Command, bytes int) demand {
 		return demand{cost: cost, class: Ending, outlivesCaller: true}
 	case *command.Advance: // Its take has had a turn to read its record, and its reservation would run out.
 		return demand{cost: cost, class: Ending}
-	case *command.Redirect:
+	case *command.Redirect, *command.ClaimCopy:
 		return demand{cost: cost, class: Plain}
 	case *command.PutPiece:
 		return demand{cost: cost, class: Bulk}

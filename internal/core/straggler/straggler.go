@@ -134,7 +134,7 @@ func (l Limits) Suits(job *Job, taker Taker, waitedMillis uint64) bool {
 	case taker.IsSlow || taker.Worker == job.Copier:
 		return waitedMillis > min(l.Late, l.Quiet)/4
 	case taker.SharesHost || !taker.HasFinished:
-		return waitedMillis > l.Period()
+		return waitedMillis > l.Period()/2
 	default:
 		return true
 	}

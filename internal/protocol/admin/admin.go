@@ -223,8 +223,11 @@ type OverdueJob struct {
 	Tuple     []byte `json:"tuple,omitempty"`
 	AgeMillis uint64 `json:"age_ms"`
 	Tries     uint32 `json:"tries"`
-	Host      string `json:"host,omitempty"`
-	Process   uint32 `json:"process,omitempty"`
+	// AllowsCopy is set if its worker has the switch for second copies, and HasCopy while another runs it too.
+	AllowsCopy bool   `json:"allows_second_copy,omitempty"`
+	HasCopy    bool   `json:"has_second_copy,omitempty"`
+	Host       string `json:"host,omitempty"`
+	Process    uint32 `json:"process,omitempty"`
 }
 
 // Blocked is the requests that wait on one encoded pattern.

@@ -11,6 +11,9 @@ const (
 // Acknowledged is the message with which a shard answers the repeat of a take whose tuples it has freed.
 const Acknowledged = "the take was acknowledged"
 
+// Outrun is the message of a ClaimLost whose job had a second copy.
+const Outrun = "another worker ran this job too, and has finished it first"
+
 var withoutPromise = strings.NewReplacer(TimedOutAtClient, "timed out", TimedOutAtNode, "timed out")
 
 // OfLaterStep returns err as the error of a step that followed a change, so its text no longer says that nothing changed.

@@ -335,6 +335,9 @@ type Lease struct {
 	Backstop bool `msg:"backstop,omitempty"`
 	// Tries is how many failed tries park the job.
 	Tries uint32 `msg:"tries,omitempty"`
+	// SecondCopies lets another worker run the job at the same time. An unnamed OpClaim with Offers may then also be given
+	// such a copy, if no job is free. Nodes ignore it in a detached lease, and below Version6.
+	SecondCopies bool `msg:"second_copies,omitempty"`
 	// Holder is the client of a named attempt, whose request has none. Only nodes set it, from cluster version 5 on.
 	Holder uint64 `msg:"holder,omitempty"`
 }
@@ -502,6 +505,8 @@ type Note struct {
 	PassedOver uint64 `msg:"passed_over,omitempty"`
 	// Saved is the job's last save, or nil.
 	Saved *Saved `msg:"saved,omitempty"`
+	// IsSecondCopy says that another worker had the job when this claim was made, and keeps it.
+	IsSecondCopy bool `msg:"second_copy,omitempty"`
 	// Group is the ID of the group that the job is a member of, whose last job is on GroupShard. GroupSpace is that job's space
 	// if the member is in another. Clients need none of these four.
 	Group       uint64 `msg:"g,omitempty"`
@@ -522,6 +527,9 @@ type Holding struct {
 	// Host and Process are from the Hello of the client that made the claim, if a node still knows it.
 	Host    string `msg:"host,omitempty"`
 	Process uint32 `msg:"process,omitempty"`
+	// AllowsCopy is its Lease.SecondCopies, and HasCopy is set while another worker runs its job too.
+	AllowsCopy bool `msg:"allows_copy,omitempty"`
+	HasCopy    bool `msg:"has_copy,omitempty"`
 	// Gone is set if the claim is not detached, and that client is connected to no node.
 	Gone bool `msg:"gone,omitempty"`
 	// HasSave is set if the job has a save. That was stored SaveAgeMillis ago, and embodies SaveRanMillis of run time.

@@ -613,8 +613,8 @@ func (z *Hello) Msgsize() (s int) {
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Shard == 0 {
 		zb0001Len--
@@ -648,25 +648,33 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Gone == false {
+	if z.AllowsCopy == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.HasSave == false {
+	if z.HasCopy == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.SaveAgeMillis == 0 {
+	if z.Gone == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.SaveRanMillis == 0 {
+	if z.HasSave == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.SaveBytes == 0 {
+	if z.SaveAgeMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.SaveRanMillis == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.SaveBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -714,26 +722,36 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Process)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "allows_copy"
+			o = append(o, 0xab, 0x61, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x5f, 0x63, 0x6f, 0x70, 0x79)
+			o = msgp.AppendBool(o, z.AllowsCopy)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "has_copy"
+			o = append(o, 0xa8, 0x68, 0x61, 0x73, 0x5f, 0x63, 0x6f, 0x70, 0x79)
+			o = msgp.AppendBool(o, z.HasCopy)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "gone"
 			o = append(o, 0xa4, 0x67, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Gone)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "has_save"
 			o = append(o, 0xa8, 0x68, 0x61, 0x73, 0x5f, 0x73, 0x61, 0x76, 0x65)
 			o = msgp.AppendBool(o, z.HasSave)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "save_age_ms"
 			o = append(o, 0xab, 0x73, 0x61, 0x76, 0x65, 0x5f, 0x61, 0x67, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.SaveAgeMillis)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "save_ran_ms"
 			o = append(o, 0xab, 0x73, 0x61, 0x76, 0x65, 0x5f, 0x72, 0x61, 0x6e, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.SaveRanMillis)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "save_bytes"
 			o = append(o, 0xaa, 0x73, 0x61, 0x76, 0x65, 0x5f, 0x62, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.SaveBytes)
@@ -808,6 +826,18 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Process")
 				return
 			}
+		case "allows_copy":
+			z.AllowsCopy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowsCopy")
+				return
+			}
+		case "has_copy":
+			z.HasCopy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasCopy")
+				return
+			}
 		case "gone":
 			z.Gone, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -852,7 +882,7 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holding) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size + 9 + msgp.Uint8Size + 9 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size
+	s = 1 + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size + 9 + msgp.Uint8Size + 9 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 12 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size
 	return
 }
 
@@ -888,8 +918,8 @@ func (z Lack) Msgsize() (s int) {
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Millis == 0 {
 		zb0001Len--
@@ -919,9 +949,13 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Holder == 0 {
+	if z.SecondCopies == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Holder == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -964,6 +998,11 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Tries)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "second_copies"
+			o = append(o, 0xad, 0x73, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x5f, 0x63, 0x6f, 0x70, 0x69, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.SecondCopies)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "holder"
 			o = append(o, 0xa6, 0x68, 0x6f, 0x6c, 0x64, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.Holder)
@@ -1032,6 +1071,12 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tries")
 				return
 			}
+		case "second_copies":
+			z.SecondCopies, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SecondCopies")
+				return
+			}
 		case "holder":
 			z.Holder, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1052,7 +1097,7 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 6 + msgp.Uint32Size + 14 + msgp.BoolSize + 7 + msgp.Uint64Size
 	return
 }
 
@@ -1060,8 +1105,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -1091,21 +1136,25 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Group == 0 {
+	if z.IsSecondCopy == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.GroupShard == 0 {
+	if z.Group == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.GroupSpace == 0 {
+	if z.GroupShard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.AllowParked == false {
+	if z.GroupSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1159,21 +1208,26 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "second_copy"
+			o = append(o, 0xab, 0x73, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x5f, 0x63, 0x6f, 0x70, 0x79)
+			o = msgp.AppendBool(o, z.IsSecondCopy)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendUint64(o, z.Group)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "gs"
 			o = append(o, 0xa2, 0x67, 0x73)
 			o = msgp.AppendUint32(o, z.GroupShard)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "gn"
 			o = append(o, 0xa2, 0x67, 0x6e)
 			o = msgp.AppendUint64(o, z.GroupSpace)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "gp"
 			o = append(o, 0xa2, 0x67, 0x70)
 			o = msgp.AppendBool(o, z.AllowParked)
@@ -1259,6 +1313,12 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "second_copy":
+			z.IsSecondCopy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSecondCopy")
+				return
+			}
 		case "g":
 			z.Group, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1303,7 +1363,7 @@ func (z *Note) Msgsize() (s int) {
 	} else {
 		s += z.Saved.Msgsize()
 	}
-	s += 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.Uint64Size + 3 + msgp.BoolSize
+	s += 12 + msgp.BoolSize + 2 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.Uint64Size + 3 + msgp.BoolSize
 	return
 }
 

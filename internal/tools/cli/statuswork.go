@@ -38,8 +38,12 @@ func workText(bags []bagReport) (sections []string) {
 // overdueText returns a section on the jobs that have run far longer than the rest, if there are any.
 func overdueText(bags []bagReport) (sections []string) {
 	var rows []string
+	var advice string
 	for _, bag := range bags {
 		for _, job := range bag.Oldest {
+			if bag.Waiting == 0 && !job.AllowsCopy {
+				advice = "\nNo other job is waiting, so they hold up the end. With 'work --second-copies' on all workers, idle slots would run them again."
+			}
 			text := "a large tuple of " + notation.Text(bag.Pattern)
 			if job.Tuple != nil {
 				text = notation.Text(job.Tuple)
@@ -51,7 +55,7 @@ func overdueText(bags []bagReport) (sections []string) {
 		return nil
 	}
 	return []string{table("SPACE\tOVERDUE JOB\tHOST\tPROCESS\tAGE\tTRIES", rows) +
-		"\nThese have run far longer than the rest. 'shardline held' lists all claims, and can take them back."}
+		"\nThese have run far longer than the rest. 'shardline held' lists all claims, and can take them back." + advice}
 }
 
 func (b *bagReport) orMore(count uint64) string {

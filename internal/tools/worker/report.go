@@ -79,12 +79,20 @@ func (w *worker) log(r loop.Report) {
 	}
 	switch r.Outcome {
 	case loop.JobFailed:
+		if r.IsSecondCopy {
+			w.logf(r.Job, "its second copy failed: %s", cause)
+			return
+		}
 		w.logf(r.Job, "try %d failed: %s", r.Failures+1, cause)
 	case loop.JobParked:
 		w.logf(r.Job, "try %d failed, and the job is parked: %s", r.Failures+1, cause)
 	case loop.JobReleased:
 		w.logf(r.Job, "handed back without counting a try, since the fault may not be the job's: %s", cause)
 	case loop.JobLost:
+		if strings.Contains(cause, errcode.Outrun) {
+			w.logf(r.Job, errcode.Outrun)
+			return
+		}
 		w.logf(r.Job, "its lease ran out or it was taken back, so it was given to another worker")
 	case loop.JobHeldUp:
 		w.logf(r.Job, "waiting to write its results: %s", cause)

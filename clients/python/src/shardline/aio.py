@@ -306,6 +306,7 @@ class Space:
         processes: int | Literal["auto"] | None = None,
         gpus: Iterable[int | str] | None = None,
         record: bool = False,
+        second_copies: bool = False,
         spaces: Iterable[str] | None = None,
         time_limit: float | None = None,
         ahead: int | None = None,
@@ -355,6 +356,7 @@ class Space:
             gpus,
             record,
             spaces,
+            second_copies,
         )
         run = Launcher(self._client, options, progress, on_finish, stop_event)
         try:

@@ -128,6 +128,8 @@ func forgetOptions(command Command) {
 		c.Parcel.Reset()
 	case *Settle:
 		c.Lease = wire.Lease{}
+	case *ClaimCopy:
+		c.Lease = wire.Lease{}
 	case *Try:
 		c.Trials = nil
 	case *Convert:

@@ -124,6 +124,9 @@ const (
 	KindAskStage     Kind = 111
 	KindFindOpenJobs Kind = 112
 
+	KindClaimCopy      Kind = 136
+	KindFindStragglers Kind = 200
+
 	KindCheckPieces Kind = 108
 	KindCheckValues Kind = 109
 
@@ -245,6 +248,9 @@ var kinds = [Kinds]struct {
 	KindNoteStage:    {empty[NoteStage], wire.Version6},
 	KindAskStage:     {empty[AskStage], wire.Version6},
 	KindFindOpenJobs: {empty[FindOpenJobs], wire.Version6},
+
+	KindClaimCopy:      {empty[ClaimCopy], wire.Version6},
+	KindFindStragglers: {empty[FindStragglers], wire.Version6},
 
 	KindBeginPut:    {empty[BeginPut], wire.Version4},
 	KindPutPiece:    {empty[PutPiece], wire.Version4},

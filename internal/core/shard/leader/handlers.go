@@ -46,6 +46,10 @@ func init() {
 		command.KindKeepTaken:   {serve: l.serveKeepTaken},
 		command.KindRequeue:     {serve: typed(l.serveRequeue)},
 
+		// Second copies
+		command.KindFindStragglers: {serve: typed(l.findStragglers)},
+		command.KindClaimCopy:      {describe: typed(l.describeCopy), serve: typed(l.serveClaimCopy)},
+
 		// Open takes
 		command.KindReserve: {serve: l.serveReserve, confirmed: l.answerReserve},
 		command.KindQueue:   {serve: l.serveQueue},

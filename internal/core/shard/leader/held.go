@@ -167,6 +167,7 @@ func (l *leader) describeClaim(claim *machine.Claim) command.HeldJob {
 	return command.HeldJob{Client: claim.Client(), Holding: wire.Holding{
 		Shard: l.shard, Secret: claim.Secret(), AgeMillis: claim.Age(l.term.Links.Clock.Now()),
 		Failures: claim.Note().Failures, Priority: claim.Bag().Priority(), Detached: claim.Lease().Detached,
+		AllowsCopy: claim.Lease().SecondCopies, HasCopy: l.machine.HasCopy(claim),
 	}}
 }
 
@@ -190,6 +191,8 @@ func (l *leader) explainLosses(c *command.Settle, first *command.Outcome, others
 		}
 		if errcode.Code(outcome.Code) == errcode.ClaimLost && slices.ContainsFunc(claims[:count], l.machine.WasTakenBack) {
 			outcome.Changed, outcome.Message = true, "the job was taken back; it may have gone to another worker"
+		} else if errcode.Code(outcome.Code) == errcode.ClaimLost && slices.ContainsFunc(claims[:count], l.machine.WasOutrun) {
+			outcome.Message = errcode.Outrun
 		}
 		groups, claims = groups[c.Requests[i].Groups:], claims[count:]
 	}

@@ -162,6 +162,8 @@ func (l *leader) trackClaims(c *call, outcome *command.Outcome, others []command
 		if logged.Lease != nil {
 			l.noteFresh(secrets{outcome.Secret, outcome.Count}, *logged.Lease)
 		}
+	case *command.ClaimCopy:
+		l.noteFresh(secrets{outcome.Secret, outcome.Count}, logged.Lease)
 	case *command.Settle:
 		l.noteFresh(secrets{outcome.Secret, outcome.Count}, logged.Lease)
 		for i := range others {

@@ -41,11 +41,19 @@ type batch struct {
 // capturedClaim has a copy of what may change in a claim's record.
 type capturedClaim struct {
 	claim    *Claim
+	note     *wire.Note
 	alone    bool
 	standing command.Standing
 }
 
-func (c *Claim) capture() capturedClaim { return capturedClaim{c, c.alone, c.standing} }
+func (c *Claim) capture() capturedClaim { return capturedClaim{c, c.note, c.alone, c.standing} }
+
+func (c capturedClaim) noteOrZero() wire.Note {
+	if c.note == nil {
+		return wire.Note{}
+	}
+	return *c.note
+}
 
 type numberedMessage struct {
 	postedMessage
@@ -170,7 +178,7 @@ func (c capturedClaim) record() claimRecord {
 	claim := c.claim
 	return claimRecord{
 		Secret: claim.Secret(), Space: claim.Bag().Space(), Tuple: claim.Tuple,
-		Lease: claim.run.leaseOf(c.alone), Note: claim.Note(), Comebacks: claim.comebacks, Priority: claim.Bag().Priority(),
+		Lease: claim.run.leaseOf(c.alone), Note: c.noteOrZero(), Comebacks: claim.comebacks, Priority: claim.Bag().Priority(),
 		Latest: uint32(c.standing.Latest), SparedUntil: c.standing.SparedUntil,
 	}
 }
@@ -178,6 +186,6 @@ func (c capturedClaim) record() claimRecord {
 // follows reports whether c is the next claim of previous's run, and differs in its tuple only.
 func (c capturedClaim) follows(previous capturedClaim) bool {
 	x, y := previous.claim, c.claim
-	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && x.Note() == y.Note() && x.comebacks == y.comebacks &&
+	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && previous.noteOrZero() == c.noteOrZero() && x.comebacks == y.comebacks &&
 		x.client == y.client && previous.standing == c.standing
 }

@@ -68,6 +68,9 @@ func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, 
 }
 
 func (m *Machine) removeClaim(claim *Claim) {
+	if claim.run.lease.SecondCopies {
+		m.unpair(claim)
+	}
 	m.endPutsOf(claim.Secret(), false)
 	if claim.note != nil {
 		m.departures.add(claim.Bag(), claim.note, 1)
@@ -94,6 +97,7 @@ func (m *Machine) dropClaims(space uint64) {
 		}
 	}
 	delete(m.claims.spaces, space)
+	m.copies.DropSpace(space)
 	maps.DeleteFunc(m.lengths, func(bag store.BagKey, _ *jobLengths) bool { return bag.Space() == space })
 }
 
@@ -187,22 +191,30 @@ func (m *Machine) fail(claim *Claim, reason string, delayMillis uint64) (parked 
 
 // failTry is fail for a job that has so many tries.
 func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries uint32) (parked bool) {
-	if m.OnFail != nil {
+	if m.OnFail != nil && !claim.IsCopy() {
 		m.OnFail(claim.Bag().Plain(), reason)
 	}
 	note := claim.Note()
 	note.Failures++
-	if note.Failures >= tries {
+	if note.Failures >= tries || m.isOutOfTries(claim) {
 		note.Error = reason // only a parked job's error is ever shown
-		if note.AllowParked {
-			note = note.WithoutGroup()
-		}
-		m.handBack(claim, claim.Bag().In(wire.Parked), note, 0, 0)
-		return true
+		return m.park(claim, note)
 	}
 	note.Error = ""
 	m.handBackAhead(claim, note, delayMillis)
 	return false
+}
+
+// park reports false if the job runs on under another claim.
+func (m *Machine) park(claim *Claim, note wire.Note) bool {
+	if m.endsOneOfTwo(claim, note, true) {
+		return false
+	}
+	if note.AllowParked {
+		note = note.WithoutGroup()
+	}
+	m.handBack(claim, claim.Bag().In(wire.Parked), note, 0, 0)
+	return true
 }
 
 // interrupt ends the claim of a job that was stopped. That may be a shutdown, or a time limit which
@@ -219,6 +231,13 @@ func (m *Machine) interrupt(claim *Claim, reason string, delayMillis uint64) (pa
 
 // handBack ends a claim, and stores a new tuple with the same fields. With comebacks, that is served ahead of its bag.
 func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note, delayMillis uint64, comebacks uint8) {
+	if m.endsOneOfTwo(claim, note, false) {
+		return
+	}
+	if m.isOutOfTries(claim) && bag.Area() != wire.Parked {
+		m.park(claim, note)
+		return
+	}
 	m.removeClaim(claim)
 	var seq uint64
 	if delayMillis > 0 {

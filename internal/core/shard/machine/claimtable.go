@@ -85,6 +85,8 @@ type claimRun struct {
 	// older and newer are its neighbours in the order in which runs were made, and serial grows in that order.
 	older, newer *claimRun
 	serial       uint64
+	// copyUntil is 0 unless the run's claim has been a second copy. It is stillCopy while it is one, and then the serial of that moment.
+	copyUntil uint64
 	// inForce counts the claims that have not ended, and place is the run's index in its bag.
 	inForce, place int32
 	// memory is what the run holds until its last claim has ended.
@@ -227,8 +229,11 @@ func (t *claimTable) totalIn(space uint64) claimTotal {
 
 // remove ends a claim, which stays readable.
 func (t *claimTable) remove(claim *Claim) {
-	claim.run.bag.space.tupleBytes -= len(claim.Tuple)
 	run, bag := claim.run, claim.run.bag
+	if claim.IsCopy() {
+		bag.countJob(claim, 1)
+	}
+	bag.space.tupleBytes -= len(claim.Tuple)
 	for _, w := range t.walks {
 		w.ending(claim)
 	}
@@ -270,10 +275,33 @@ func (t *claimTable) unlink(run *claimRun) {
 	}
 }
 
-// all yields the claims in force, in no fixed order. They must not end meanwhile.
+const stillCopy = math.MaxUint64
+
+// IsCopy reports whether the claim is the second on its job. See second_copies.go.
+func (c *Claim) IsCopy() bool { return c.run.copyUntil == stillCopy }
+
+// markAsCopy takes a claim, which is alone in its run, out of its bag's counts, and promote puts it back.
+func (t *claimTable) markAsCopy(claim *Claim) {
+	claim.run.copyUntil = stillCopy
+	claim.run.bag.countJob(claim, -1)
+}
+
+func (t *claimTable) promote(claim *Claim) {
+	t.made++
+	claim.run.copyUntil = t.made
+	claim.run.bag.countJob(claim, 1)
+}
+
+func (b *claimedBag) countJob(claim *Claim, change int) {
+	b.count += change
+	b.space.tupleBytes += change * len(claim.Tuple)
+	b.updateIndexes(claim.Tuple, change)
+}
+
+// all yields a claim for each claimed job, in no fixed order. They must not end meanwhile.
 func (b *claimedBag) all(yield func(*Claim) bool) {
 	for _, run := range b.runs {
-		if !run.each(yield) {
+		if run.copyUntil != stillCopy && !run.each(yield) {
 			return
 		}
 	}

@@ -32,17 +32,18 @@ func (m *Machine) WalkClaims(admits func(store.BagKey) bool, visit func(*Claim))
 	return w
 }
 
-// WalkMatches is WalkClaims for the claimed jobs that match a pattern.
+// WalkMatches is WalkClaims for the claimed jobs that match a pattern. It leaves out the claims that were second copies when it began.
 func (m *Machine) WalkMatches(space uint64, pattern *tuple.Pattern, visit func(*Claim)) *ClaimWalk {
 	var last store.BagKey
 	var admitsLast bool
+	began := m.claims.made
 	return m.WalkClaims(func(bag store.BagKey) bool {
 		if bag != last {
 			last, admitsLast = bag, bag.Space() == space && pattern.Admits(bag.Signature())
 		}
 		return admitsLast
 	}, func(claim *Claim) {
-		if !pattern.Selective() || pattern.Matches(claim.Tuple) {
+		if claim.run.copyUntil <= began && (!pattern.Selective() || pattern.Matches(claim.Tuple)) {
 			visit(claim)
 		}
 	})

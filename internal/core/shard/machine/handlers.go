@@ -15,12 +15,13 @@ var handlers [command.Kinds]handler
 func init() {
 	type m = *Machine
 	handlers = [command.Kinds]handler{
-		command.KindOut:    recorded(m.out),
-		command.KindTake:   recorded(m.take),
-		command.KindClose:  recorded(m.close),
-		command.KindUpdate: {isRecorded: true, apply: m.runUpdate},
-		command.KindRenew:  recorded(func(m m, c *command.Renew, _ *command.Pick) command.Outcome { return m.renew(c) }),
-		command.KindKeep:   recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
+		command.KindOut:       recorded(m.out),
+		command.KindTake:      recorded(m.take),
+		command.KindClose:     recorded(m.close),
+		command.KindUpdate:    {isRecorded: true, apply: m.runUpdate},
+		command.KindRenew:     recorded(func(m m, c *command.Renew, _ *command.Pick) command.Outcome { return m.renew(c) }),
+		command.KindClaimCopy: recorded(m.claimCopy),
+		command.KindKeep:      recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
 
 		command.KindAdvance: answered(m.advance),
 		command.KindUndo:    answered(func(m m, c *command.Undo, _ *command.Decision) command.Outcome { return m.undo(c) }),

@@ -170,10 +170,10 @@ func (t *takenBack) add(secret uint64) {
 	t.recent[secret] = true
 }
 
-// AnyTakenBack reports whether WasTakenBack may be true of some claim.
-func (m *Machine) AnyTakenBack() bool { return m.takenBack.recent != nil }
+func (t *takenBack) has(secret uint64) bool { return t.recent[secret] || t.earlier[secret] }
+
+// AnyTakenBack reports whether WasTakenBack or WasOutrun may be true of some claim.
+func (m *Machine) AnyTakenBack() bool { return m.takenBack.recent != nil || m.outrun.recent != nil }
 
 // WasTakenBack reports whether this replica remembers that a claim was taken back.
-func (m *Machine) WasTakenBack(secret uint64) bool {
-	return m.takenBack.recent[secret] || m.takenBack.earlier[secret]
-}
+func (m *Machine) WasTakenBack(secret uint64) bool { return m.takenBack.has(secret) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/scanview"
+	"github.com/shardline/shardline/internal/core/shard/secondcopy"
 	"github.com/shardline/shardline/internal/core/shard/stages"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -60,6 +61,8 @@ type Machine struct {
 	hauls     hauls
 	previews  previews
 	takenBack takenBack
+	outrun    takenBack
+	copies    *secondcopy.Table
 	pending   pending
 	caps      caps
 	jobBags   jobBags

@@ -105,6 +105,7 @@ type ledger struct {
 func (m *Machine) Save() {
 	m.saveChanges()
 	m.Views.Save()
+	m.copies.Save()
 	m.saveStages()
 	record := ledgerRecord{
 		Version:  m.ledger.version,
@@ -179,6 +180,7 @@ func (m *Machine) load() {
 	m.loadLedger(record)
 	m.loadSingles()
 	m.loadPacks()
+	m.loadCopies()
 	m.loadClaimUsages(record.ClaimUsages)
 	m.loadPuts()
 	m.loadPieces()

@@ -124,6 +124,7 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 		switch claim := m.claims.get(secret); {
 		case claim == nil: // the group names it twice
 		case group.Ending == wire.EndFinish:
+			m.winJob(claim)
 			m.endPutsOf(secret, true)
 			m.removeClaim(claim)
 			s.finished = append(s.finished, claim)
@@ -142,6 +143,7 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 			m.handBack(claim, claim.Bag(), note, group.DelayMillis, 0)
 		case group.Ending == wire.EndTakeBack:
 			m.takenBack.add(secret)
+			m.takeBackOtherClaim(claim)
 			fallthrough
 		case group.Ending == wire.EndReturn:
 			m.handBackAhead(claim, claim.Note(), group.DelayMillis)

@@ -33,6 +33,7 @@ def work_arguments(
     gpus: Iterable[int | str] | None,
     record: bool,
     spaces: Iterable[str] | None,
+    second_copies: bool,
 ) -> list[str]:
     terms = options.terms
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
@@ -49,6 +50,7 @@ def work_arguments(
         "space": None if spaces is None else _space_list(spaces),
         "gpus": ",".join(devices) or None,
         "record": bool(record),
+        "second-copies": bool(second_copies),
         "batch": None if batch is None else positive("batch", batch, _LARGEST_BATCH),
         "batch-wait": None if batch_wait is None else duration(seconds("batch_wait", batch_wait)),
         "jobs": "auto"

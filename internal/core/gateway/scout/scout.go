@@ -1,0 +1,267 @@
+// Package scout finds second copies for a gateway's idle workers. All the waiting claims of one pattern share a scout, which
+// asks the pattern's shards for their stragglers, so its cost does not grow with the number of idle slots. Package straggler
+// makes the decisions. A scout reserves nothing: if two gateways offer one job, the later attempt misses, and its claim waits on.
+package scout
+
+import (
+	"container/list"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/straggler"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const (
+	shortestPeriod = straggler.ShortestPeriod * time.Millisecond
+	// A round goes on without the shards that have not answered within roundTimeout.
+	roundTimeout = time.Second
+	// restPerJob spaces the rounds of a large fleet, since each has the shards look at all its running jobs.
+	restPerJob = 2 * time.Microsecond
+	// A scout without takers keeps what it knows for this long.
+	linger = 10 * time.Second
+	// One job is shown to at most takersPerJob takers at a time, and one turn makes at most looksPerTurn such comparisons.
+	takersPerJob, looksPerTurn = 64, 16384
+)
+
+// Gateway is what scouts need of theirs.
+type Gateway struct {
+	Links *link.Links
+	Now   func() time.Duration
+	// After runs a function once about so much time has passed, and no sooner than the next tick.
+	After func(time.Duration, func())
+	// FindHosts calls done with the hosts of those clients that some node knows.
+	FindHosts func(clients []uint64, done func(map[uint64]string))
+}
+
+// Taker is a claim that waits for a job, and would take a second copy.
+type Taker interface {
+	// Shards are those that may have its jobs, and IsIdle reports whether they have all said that none is free.
+	Shards() []uint32
+	IsIdle() bool
+	Worker() Worker
+	// OfferCopy has it leave its seat, and make the attempt.
+	OfferCopy(*Offer)
+}
+
+// Worker is a taker's client.
+type Worker struct {
+	ID          uint64
+	Host        string
+	HasFinished bool
+}
+
+// Offer is a job that a taker is to copy.
+type Offer struct {
+	Shard uint32
+	straggler.Job
+	scout *scout
+	// foundAt is when the scout first knew of it, and host is its holder's, if that is known.
+	foundAt time.Duration
+	host    string
+}
+
+// Missed tells the scout that its list of that shard's jobs is stale, as it is when another gateway has the same.
+func (o *Offer) Missed() {
+	o.scout.offers = slices.DeleteFunc(o.scout.offers, func(other *Offer) bool { return other.Shard == o.Shard })
+}
+
+// Scouts are a gateway's.
+type Scouts struct {
+	gateway Gateway
+	all     map[key]*scout
+}
+
+type key struct {
+	space   uint64
+	pattern string
+}
+
+// New returns scouts that have no takers.
+func New(g Gateway) *Scouts { return &Scouts{g, map[key]*scout{}} }
+
+type scout struct {
+	*Scouts
+	key    key
+	takers list.List
+	limits straggler.Limits
+	// offers are the jobs of the last round that have yet to find a taker, and slow has the workers that it found to be.
+	offers []*Offer
+	slow   map[uint64]bool
+	// idleSince is when it first found a taker idle, and usedAt when it last had one.
+	idleSince, usedAt time.Duration
+	isOfferDue        bool
+}
+
+// Seat is a taker's place with a scout. The zero Seat is none.
+type Seat struct {
+	scout *scout
+	place *list.Element
+}
+
+// Join seats a taker, unless it has a seat.
+func (all *Scouts) Join(seat *Seat, space uint64, pattern string, taker Taker) {
+	if seat.scout != nil {
+		return
+	}
+	s := all.all[key{space, pattern}]
+	if s == nil {
+		s = &scout{Scouts: all, key: key{space, pattern}, limits: straggler.Unknown}
+		all.all[s.key] = s
+		all.gateway.After(shortestPeriod, s.beginRound)
+	}
+	*seat = Seat{s, s.takers.PushBack(taker)}
+	s.offerSoon()
+}
+
+// Leave gives up the seat, if it is one.
+func (seat *Seat) Leave() {
+	if s := seat.scout; s != nil {
+		s.takers.Remove(seat.place)
+		*seat, s.usedAt = Seat{}, s.gateway.Now()
+	}
+}
+
+// beginRound asks the shards, if a slot is idle. The oldest taker speaks for all.
+func (s *scout) beginRound() {
+	g, oldest := &s.gateway, s.takers.Front()
+	switch {
+	case oldest == nil && g.Now()-s.usedAt > linger:
+		delete(s.all, s.key)
+		return
+	case oldest == nil || !oldest.Value.(Taker).IsIdle():
+		s.offers, s.idleSince = nil, 0
+		g.After(shortestPeriod, s.beginRound)
+		return
+	case s.idleSince == 0:
+		s.idleSince = g.Now()
+	}
+	r := &round{scout: s, slow: map[uint64]bool{}}
+	ask := &command.FindStragglers{Query: command.Query{Space: s.key.space, Pattern: []byte(s.key.pattern)}, Limits: s.limits}
+	for _, shard := range oldest.Value.(Taker).Shards() {
+		if !g.Links.IsStuck(shard) {
+			r.calls = append(r.calls, g.Links.Call(shard, ask, func(a *command.Answer) { r.answered(shard, a) }))
+		}
+	}
+	g.After(roundTimeout, r.end)
+}
+
+// round is one survey of all the shards.
+type round struct {
+	scout *scout
+	calls []*link.Call
+	// found has the sums of the answers so far.
+	answers  int
+	found    straggler.Findings
+	offers   []*Offer
+	slow     map[uint64]bool
+	hasEnded bool
+}
+
+func (r *round) answered(shard uint32, a *command.Answer) {
+	var found straggler.Findings
+	if a.Outcome.Status == command.Done && wire.Decode(a.Body, &found) == nil {
+		r.found.Add(&found)
+		for _, worker := range found.SlowWorkers {
+			r.slow[worker] = true
+		}
+		for _, job := range found.Behind {
+			r.offers = append(r.offers, &Offer{Shard: shard, Job: job, scout: r.scout, foundAt: r.scout.gateway.Now()})
+		}
+	}
+	if r.answers++; r.answers == len(r.calls) {
+		r.end()
+	}
+}
+
+// end judges the jobs again, since the shards have chosen them by the limits of the round before.
+func (r *round) end() {
+	if r.hasEnded {
+		return
+	}
+	s, g, limits := r.scout, &r.scout.gateway, r.found.Limits()
+	r.hasEnded = true
+	for _, call := range r.calls {
+		if call.Waiting() {
+			g.Links.Withdraw(call, nil)
+		}
+	}
+	offers := slices.DeleteFunc(r.offers, func(o *Offer) bool { return !limits.Wants(&o.Job) })
+	slices.SortFunc(offers, func(a, b *Offer) int { return straggler.Compare(a.Job, b.Job) })
+	s.describeHolders(offers, func() {
+		// A slot that has just become idle is served quickly, and one that stays so cheaply.
+		period := min(time.Duration(limits.Period())*time.Millisecond, g.Now()-s.idleSince)
+		hasNewLimits := limits.Late < s.limits.Late/2
+		s.offers, s.slow, s.limits = offers, r.slow, limits
+		if s.offer() > 0 || hasNewLimits {
+			period = 0
+		}
+		g.After(max(period, shortestPeriod, time.Duration(r.found.Spent.From(0))*restPerJob), s.beginRound)
+	})
+}
+
+// describeHolders completes offers with what the last round knew of their jobs, and asks for the hosts of the others.
+func (s *scout) describeHolders(offers []*Offer, done func()) {
+	known, unknown := map[[2]uint64]*Offer{}, map[uint64][]*Offer{}
+	for _, o := range s.offers {
+		known[[2]uint64{o.Holder, o.Copy}] = o
+	}
+	for _, o := range offers {
+		if earlier := known[[2]uint64{o.Holder, o.Copy}]; earlier != nil {
+			o.foundAt, o.host = earlier.foundAt, earlier.host
+		} else {
+			unknown[o.Worker] = append(unknown[o.Worker], o)
+		}
+	}
+	if len(unknown) == 0 {
+		done()
+		return
+	}
+	s.gateway.FindHosts(slices.Sorted(maps.Keys(unknown)), func(hosts map[uint64]string) {
+		for worker, some := range unknown {
+			for _, o := range some {
+				o.host = hosts[worker]
+			}
+		}
+		done()
+	})
+}
+
+// offerSoon gives a new taker a tick in which to learn that it is idle.
+func (s *scout) offerSoon() {
+	if len(s.offers) > 0 && !s.isOfferDue {
+		s.isOfferDue = true
+		s.gateway.After(0, func() {
+			s.isOfferDue = false
+			s.offer()
+		})
+	}
+}
+
+// offer gives each job to the first taker that suits it, and returns how many it has given. The takers that do not go to the back.
+func (s *scout) offer() (offered int) {
+	offers, looks, now := s.offers, 0, s.gateway.Now()
+	s.offers = nil
+	for _, o := range offers {
+		var chosen Taker
+		for left := min(s.takers.Len(), takersPerJob); left > 0 && chosen == nil && looks < looksPerTurn; left, looks = left-1, looks+1 {
+			taker := s.takers.Front().Value.(Taker)
+			s.takers.MoveToBack(s.takers.Front())
+			w := taker.Worker()
+			seen := straggler.Taker{Worker: w.ID, SharesHost: w.Host == o.host, HasFinished: w.HasFinished, IsSlow: s.slow[w.ID]}
+			if s.limits.Suits(&o.Job, seen, uint64((now-o.foundAt).Milliseconds())) && taker.IsIdle() {
+				chosen = taker
+			}
+		}
+		if chosen == nil {
+			s.offers = append(s.offers, o)
+		} else {
+			chosen.OfferCopy(o)
+			offered++
+		}
+	}
+	return offered
+}

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"github.com/shardline/shardline/internal/core/gateway/scout"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A claim that allows second copies also has a seat with its pattern's scout while it listens. The offer of a copy is an
+// attempt like any other, so the claim still takes at most once. If its client accepts at another gateway, which knows
+// nothing of the copy, that attempt is an ordinary take under the same number.
+
+func (g *Gateway) newScouts() *scout.Scouts {
+	return scout.New(scout.Gateway{Links: g.links, Now: g.env.Now, After: g.after, FindHosts: g.findHosts})
+}
+
+func (g *Gateway) findHosts(clients []uint64, done func(map[uint64]string)) {
+	g.survey(question{Clients: clients}, surveyTimeout, func(found *findings) {
+		hosts := map[uint64]string{}
+		for client, known := range found.Workers {
+			hosts[client] = known.Host
+		}
+		done(hosts)
+	})
+}
+
+// copyTaker is an openTake as its scout sees it.
+type copyTaker struct{ *openTake }
+
+// seekCopy is for a take that begins to listen, perhaps because the attempt on a copy has missed.
+func (t *openTake) seekCopy() {
+	if t.offeredCopy != nil {
+		t.offeredCopy.Missed()
+		t.offeredCopy = nil
+	}
+	if t.Op == wire.OpClaim && t.Name == "" && t.lease().SecondCopies {
+		t.gateway.scouts.Join(&t.copySeat, t.Space, t.text, copyTaker{t})
+	}
+}
+
+// claimCopy returns the command for the attempt that OfferCopy has proposed.
+func (t *openTake) claimCopy(take *command.Take) command.Command {
+	return &command.ClaimCopy{Request: take.Request, Holder: t.offeredCopy.Holder, Replaces: t.offeredCopy.Copy, Lease: *take.Lease}
+}
+
+func (t copyTaker) Shards() []uint32 { return t.knownSpan().Shards() }
+
+func (t copyTaker) IsIdle() bool { return t.isDry || t.pool != nil && t.pool.isDry() }
+
+func (t copyTaker) Worker() scout.Worker {
+	return scout.Worker{ID: t.client.id, Host: t.gateway.directory.workers[t.client.id].Host, HasFinished: t.client.hasFinished}
+}
+
+func (t copyTaker) OfferCopy(o *scout.Offer) {
+	t.offeredCopy = o
+	t.offer(o.Shard, 0)
+}

@@ -1,0 +1,33 @@
+package command
+
+import (
+	"github.com/shardline/shardline/internal/core/straggler"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// These commands need cluster version 6. See machine/second_copies.go and package straggler.
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:tuple FindStragglers ClaimCopy
+
+// FindStragglers is never logged. Its answer's Body is the straggler.Findings on the query's running jobs.
+type FindStragglers struct {
+	Query
+	Limits straggler.Limits
+}
+
+// ClaimCopy is an attempt of a claim that waits, and makes a second claim on a running job. It misses unless
+// Holder is still that job's first claim, and Replaces its second, or 0 if it has none.
+type ClaimCopy struct {
+	Request
+	Holder, Replaces uint64
+	Lease            wire.Lease
+	// Secret is the new claim's. The leader sets it.
+	Secret uint64
+}
+
+//revive:disable:exported
+
+func (*FindStragglers) Kind() Kind { return KindFindStragglers }
+func (*ClaimCopy) Kind() Kind      { return KindClaimCopy }

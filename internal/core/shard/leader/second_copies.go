@@ -1,0 +1,68 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader/kernel"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/straggler"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A leader keeps nothing about second copies. A gateway's scout chooses them, and the machine checks that choice when it is applied.
+
+// surveyCost is the budget that a survey's look at one claim uses up.
+const surveyCost = 4
+
+// findStragglers needs no read barrier, since a stale answer can only make an attempt miss.
+func (l *leader) findStragglers(c *call, asked *command.FindStragglers) {
+	pattern := tuple.MustParsePattern(c.Pattern)
+	survey := straggler.NewSurvey(asked.Limits, l.machine.JobRecords(c.Space, pattern))
+	walk := l.machine.WalkMatches(c.Space, pattern, func(claim *machine.Claim) {
+		if claim.Lease().SecondCopies {
+			survey.Visit(l.machine.DescribeRun(claim, l.term.Links.Clock.Now()))
+		}
+	})
+	c.Ticket.Await(c)
+	var step func()
+	step = func() {
+		budget := kernel.StepBudget / surveyCost
+		hasEnded := walk.Step(&budget)
+		switch l.term.Spend(kernel.StepBudget - budget*surveyCost); {
+		case c.EndsIfWithdrawn():
+			walk.Stop()
+		case !hasEnded:
+			l.term.QueueSearch(step)
+		default:
+			found := survey.End()
+			found.Behind = slices.DeleteFunc(found.Behind, func(job straggler.Job) bool { return !l.mayCopyJob(job.Holder) })
+			c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, found)})
+		}
+	}
+	l.term.QueueSearch(step)
+}
+
+// mayCopyJob applies to a copy what would keep its job from being claimed.
+func (l *leader) mayCopyJob(holder uint64) bool {
+	claim := l.machine.Claim(holder)
+	return claim != nil && l.startsJobsOf(claim.Bag())
+}
+
+func (l *leader) startsJobsOf(bag store.BagKey) bool {
+	return !l.paused.patterns.Hides(bag) && !l.host.memory.claimsFull && !l.refusesClaims(l.quotas.bySpace[bag.Space()])
+}
+
+func (l *leader) describeCopy(c *call, asked *command.ClaimCopy) { c.lease = &asked.Lease }
+
+func (l *leader) serveClaimCopy(c *call, asked *command.ClaimCopy) {
+	if !l.mayCopyJob(asked.Holder) {
+		l.proposeEnding(c, command.Missed)
+		return
+	}
+	asked.Secret = l.secretFor(c)
+	c.Become(asked)
+	l.propose(c)
+}
