@@ -38,7 +38,7 @@ type Config struct {
 	UntilDone bool
 	// IdleLimit ends the loop after this long without a job, unless it is 0.
 	IdleLimit time.Duration
-	// UnreachableLimit ends the loop with [ErrUnreachable] once no node has served it for this long, unless it is 0.
+	// UnreachableLimit ends the loop with [ErrUnreachable] once the cluster has not answered for this long, unless it is 0.
 	UnreachableLimit time.Duration
 	// unreachable is closed then.
 	unreachable <-chan struct{}

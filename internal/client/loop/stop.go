@@ -46,6 +46,7 @@ func (l *loop) awaitLastCall() {
 		case <-l.ending.Done():
 			return
 		case <-l.unreachable:
+			pace.Sleep(l.ending, retryPause) // Some shards may still answer.
 			return
 		}
 		wait = lastCallWait

@@ -6,28 +6,31 @@ import (
 	"fmt"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
-// ErrUnreachable ends a loop that has reached its UnreachableLimit. The loop's error also has the code "unavailable".
+// A connection proves little, since its node may have lost the others, and a worker with long jobs makes no requests.
+// So a loop with an UnreachableLimit asks for a match of its pattern a few times in each limit.
+const questionsInLimit = 4
+
+// ErrUnreachable ends a loop that has reached that limit. The loop's error also has the code "unavailable".
 var ErrUnreachable = errors.New("the worker has left")
 
 // runWhileReachable is run for a loop with such a limit. That stops the running jobs, and leaves their claims to run out.
 func runWhileReachable(ctx context.Context, space *Space, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopWatching()
 	unreachable := make(chan struct{})
 	config.unreachable = unreachable
 	go func() {
-		for outage := space.Session.Outage(); outage < config.UnreachableLimit; outage = space.Session.Outage() {
-			if !pace.Sleep(watching, config.UnreachableLimit-outage) {
-				return
-			}
+		for isAnswered(ctx, space, &config) {
+			pace.Sleep(ctx, config.UnreachableLimit/questionsInLimit)
 		}
-		close(unreachable)
-		stop()
+		if ctx.Err() == nil {
+			close(unreachable)
+			stop()
+		}
 	}()
 	err := run(ctx, space, config)
 	select {
@@ -35,5 +38,23 @@ func runWhileReachable(ctx context.Context, space *Space, config Config) error {
 		return fmt.Errorf("%w: %w", ErrUnreachable, errcode.OfLaterStep(errcode.New(errcode.Unavailable, "the cluster has been out of reach for %v", config.UnreachableLimit)))
 	default:
 		return err
+	}
+}
+
+// isAnswered reports whether the cluster answers within the limit. A refusal is an answer too.
+func isAnswered(ctx context.Context, space *Space, c *Config) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.UnreachableLimit)
+	defer cancel()
+	if len(c.Spaces) > 0 {
+		space = space.Other(c.Spaces[0])
+	}
+	for {
+		_, err := space.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: c.Stages[len(c.Stages)-1].Encoded})
+		if !errcode.Is(err, errcode.Timeout) && !errcode.Is(err, errcode.Unavailable) && !errcode.Is(err, errcode.OutcomeUnknown) {
+			return true
+		}
+		if !pace.Sleep(ctx, retryPause) {
+			return false
+		}
 	}
 }

@@ -55,13 +55,6 @@ func (s *Session) TimeInOutages() time.Duration {
 	return s.timeInOutages()
 }
 
-// Outage returns how long the present outage has lasted, or 0.
-func (s *Session) Outage() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.timeInOutages() - s.outage.earlier
-}
-
 func (s *Session) timeInOutages() time.Duration {
 	if s.outage.on {
 		return s.outage.earlier + now() - s.outage.since
