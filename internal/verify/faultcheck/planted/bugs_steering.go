@@ -117,7 +117,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "take-back-costs-a-try",
-		edits: []edit{{machineDir + "settle.go", "m.takenBack.add(secret)\n\t\t\tfallthrough", "m.fail(claim, group.Error, 0)"}},
+		edits: []edit{{machineDir + "settle.go", "m.takeBackOtherClaim(claim)\n\t\t\tfallthrough", "m.fail(claim, group.Error, 0)"}},
 		flags: []string{"--workloads=holdings"}, breaks: []verdict.Promise{verdict.FairTries},
 	},
 	{
