@@ -81,7 +81,12 @@ func (p *put) run(ctx context.Context) error {
 	if err != nil {
 		withdrawing, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalWait)
 		defer cancel()
-		_, _ = p.Delete(withdrawing, valueref.Of(p.space, p.value)) // Otherwise the cluster gives the put up by itself.
+		// If this fails, the cluster gives the put up by itself.
+		if p.isState {
+			_, _ = p.send(withdrawing, wire.OpDeleteValue, &p.value, nil)
+		} else {
+			_, _ = p.Delete(withdrawing, valueref.Of(p.space, p.value))
+		}
 	}
 	return err
 }

@@ -58,8 +58,8 @@ func (c Client) Saved(ctx context.Context, space uint64, claim wire.ClaimID, sav
 	get := func(ctx context.Context, piece uint32) (wire.Reply, error) {
 		return c.call(ctx, wire.Request{Op: wire.OpGetState, Space: space, Claim: &claim, Value: &wire.Value{Serial: saved.Number, Piece: piece}})
 	}
-	if saved.Value != nil {
-		return c.fetch(ctx, valueref.Of(space, *saved.Value), get, w)
+	if saved.IsPut() {
+		return c.fetch(ctx, valueref.Of(space, wire.Value{Size: saved.Size, Hash: saved.Hash}), get, w)
 	}
 	reply, err := get(ctx, 0)
 	if err != nil {

@@ -127,6 +127,9 @@ func (r *Request) digestOf(a *arguments) uint64 {
 	if r.Walk {
 		fixed = append(fixed, r.Cursor...)
 	}
+	if r.Afresh {
+		fixed = append(fixed, "afresh"...)
+	}
 	if r.DelayMillis > 0 {
 		fixed = binary.BigEndian.AppendUint64(fixed, r.DelayMillis)
 	}

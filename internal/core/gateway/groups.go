@@ -32,9 +32,13 @@ func (o *settle) check(p *preparer) error {
 	if err := check(p); err != nil {
 		return err
 	}
+	var err error
+	if o.saves, err = checkSaves(o.Request.Request, p.view.ClusterVersion); err != nil {
+		return err
+	}
 	o.setWideBagsApart(p)
 	o.findCandidates()
-	if len(o.groups) == 0 || len(o.groups) > mergedRequestGroups || o.effectBytes() > mergedRequestBytes {
+	if len(o.groups) == 0 && o.saves == nil || o.SaveBytes() > mergedRequestBytes || len(o.groups) > mergedRequestGroups || o.effectBytes() > mergedRequestBytes {
 		o.packed = o.pack(&p.packer, len(o.candidates))
 	}
 	return nil
@@ -108,8 +112,6 @@ func (o *settle) checkTotals() error {
 		claims, tupleBytes, updates = claims+len(g.Claims), tupleBytes+int(g.TupleBytes), updates+int(g.Updates)
 	}
 	switch {
-	case len(o.Saves) > 0:
-		return wire.ErrNeedsUpgrade
 	case o.Shard >= o.placement.Shards:
 		return errcode.New(errcode.Invalid, "the request names no shard of this cluster")
 	case tupleBytes != len(o.Tuples) || updates != len(o.Updates):

@@ -37,6 +37,8 @@ func newOperation(op wire.Op, directed bool) operation {
 		return new(out)
 	case wire.OpFinish, wire.OpRelease, wire.OpFail, wire.OpSettle:
 		return new(settle)
+	case wire.OpGetState:
+		return new(stateRead)
 	case wire.OpRenew:
 		return new(renew)
 	case wire.OpUpdate:

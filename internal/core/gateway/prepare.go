@@ -103,6 +103,9 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	if err := r.checkOptions(); err != nil {
 		return nil, err
 	}
+	if (r.AsState || r.Afresh) && p.view.ClusterVersion < wire.Version6 {
+		return nil, wire.ErrNeedsUpgrade
+	}
 	if err := p.checkReads(r); err != nil {
 		return nil, err
 	}
@@ -117,7 +120,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 
 func hasPattern(r *wire.Request) bool {
 	switch r.Op {
-	case wire.OpOut, wire.OpUpdate, wire.OpRelease, wire.OpFail, wire.OpRenew, wire.OpAnnounce:
+	case wire.OpOut, wire.OpUpdate, wire.OpRelease, wire.OpFail, wire.OpRenew, wire.OpAnnounce, wire.OpGetState:
 		return false
 	case wire.OpAcknowledge:
 		return !isReceipt(r)

@@ -17,7 +17,12 @@ func walksParked(r *wire.Request) bool {
 	return r.Op == wire.OpRequeue && r.Walk && r.Attempt == nil
 }
 
-func (o *requeueStep) check(*preparer) error { return o.checkCursor(&o.walk, wire.Parked) }
+func (o *requeueStep) check(*preparer) error {
+	if o.Afresh { // Its cursor is from before the cluster had saves.
+		return command.ErrCursor
+	}
+	return o.checkCursor(&o.walk, wire.Parked)
+}
 
 func (o *requeueStep) start() {
 	if o.Cancel {

@@ -90,7 +90,7 @@ func (r *Request) takeCommand() *command.Take {
 	case wire.OpClaim:
 		take.Lease = new(r.lease())
 	case wire.OpRequeue:
-		take.Requeue = true
+		take.Requeue, take.Afresh = true, r.Afresh
 	default:
 	}
 	return take

@@ -26,6 +26,8 @@ func (o *valueRequest) check(*preparer) error {
 		return errcode.New(errcode.Invalid, "a request on values cannot have a request ID")
 	case o.ForClaim != nil && o.ForClaim.Shard >= o.placement.Shards:
 		return errNoSuchClaim
+	case o.AsState && (!o.Op.Writes() || o.ForClaim == nil || o.Value == nil && o.Op == wire.OpDeleteValue):
+		return errcode.New(errcode.Invalid, "only the requests of a claim's put can be for a state")
 	case needsValue && o.Value == nil, v.Shard >= o.placement.Shards, len(v.Hash) > sha256.Size:
 		return errcode.New(errcode.Invalid, "the request names no value of this cluster")
 	case len(o.Body) > limits.PieceBytes:
@@ -39,16 +41,26 @@ func (o *valueRequest) check(*preparer) error {
 	return nil
 }
 
+// isForResults reports whether the value is a job's, which no quota stops and which waits for a full disk. A state does neither.
+func (o *valueRequest) isForResults() bool { return o.ForClaim != nil && !o.AsState }
+
+func (o *valueRequest) storedIn() uint64 {
+	if o.AsState {
+		return command.StateSpace(o.Space)
+	}
+	return o.Space
+}
+
 // address chooses the command and its shard.
 func (o *valueRequest) address(v *wire.Value) {
-	id, forJob := command.IDOf(v), o.ForClaim != nil
+	id, forJob := command.IDOf(v), o.isForResults()
 	switch o.shard = id.Home; {
-	case o.Op == wire.OpBeginPut && forJob:
+	case o.Op == wire.OpBeginPut && o.ForClaim != nil:
 		o.shard, o.command = o.ForClaim.Shard, &command.BeginPut{Claim: &o.ForClaim.Secret, Data: o.Body}
 	case o.Op == wire.OpBeginPut:
 		o.command = &command.BeginPut{Data: o.Body}
 	case o.Op == wire.OpPutPiece && v.Piece == 0:
-		o.command = &command.TouchPut{Space: o.Space, Serial: v.Serial}
+		o.command = &command.TouchPut{Space: o.storedIn(), Serial: v.Serial}
 	case o.Op == wire.OpPutPiece:
 		o.shard, o.command = id.ShardOf(v.Piece, o.placement.Shards), &command.PutPiece{ID: id, Piece: v.Piece, ForJob: forJob, Data: o.Body}
 	case o.Op == wire.OpSealPut:
@@ -79,6 +91,7 @@ func (o *valueRequest) start() {
 		o.standBy(o.shard, &command.Standby{})
 	default:
 		*request = o.identity()
+		request.Space = o.storedIn()
 		o.send()
 	}
 }
@@ -93,7 +106,7 @@ func (o *valueRequest) send() { o.call(o.shard, o.command, o.answered) }
 
 func (o *valueRequest) answered(a *command.Answer) {
 	switch {
-	case a.Outcome.Code == string(errcode.DiskFull) && o.Op == wire.OpPutPiece && o.ForClaim != nil:
+	case a.Outcome.Code == string(errcode.DiskFull) && o.Op == wire.OpPutPiece && o.isForResults():
 		refusal := a.Outcome
 		waits := &command.PutWaits{Space: o.Space, Serial: o.Value.Serial, Piece: o.Value.Piece}
 		o.call(o.Value.Shard, waits, func(*command.Answer) { o.conclude(o.shard, &refusal) })

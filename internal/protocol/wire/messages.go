@@ -109,8 +109,8 @@ const (
 	OpLinkStage                 // Pattern, After. It records for good that the jobs of those stages may make the pattern's, and needs Version6
 	OpGetState                  // Claim, Value with a Saved.Number for its Serial, and its Piece → Tuples, a PieceTuple. It needs Version6
 
-	// LastOp is the highest that nodes serve.
-	LastOp = iota - 1
+	// LastOp is the highest.
+	LastOp = iota
 )
 
 // Area is a part of a space. Patterns see only the area that they ask for.
@@ -500,6 +500,8 @@ type Note struct {
 	Losses uint32 `msg:"losses,omitempty"`
 	// Interruptions counts the job's free endings by EndInterrupt.
 	Interruptions uint32 `msg:"interruptions,omitempty"`
+	// Preemptions counts those of the Failures that were deaths or interruptions, which the job's next save takes back.
+	Preemptions uint32 `msg:"preemptions,omitempty"`
 	// Streak and PassedOver are the Streak and Stamp of the last request that passed the job over.
 	Streak     uint64 `msg:"streak,omitempty"`
 	PassedOver uint64 `msg:"passed_over,omitempty"`

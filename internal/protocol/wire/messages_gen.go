@@ -1105,8 +1105,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -1124,37 +1124,41 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Streak == 0 {
+	if z.Preemptions == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.PassedOver == 0 {
+	if z.Streak == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Saved == nil {
+	if z.PassedOver == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.IsSecondCopy == false {
+	if z.Saved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Group == 0 {
+	if z.IsSecondCopy == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.GroupShard == 0 {
+	if z.Group == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.GroupSpace == 0 {
+	if z.GroupShard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.AllowParked == false {
+	if z.GroupSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.AllowParked == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1185,16 +1189,21 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Interruptions)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "preemptions"
+			o = append(o, 0xab, 0x70, 0x72, 0x65, 0x65, 0x6d, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendUint32(o, z.Preemptions)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "streak"
 			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendUint64(o, z.Streak)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "passed_over"
 			o = append(o, 0xab, 0x70, 0x61, 0x73, 0x73, 0x65, 0x64, 0x5f, 0x6f, 0x76, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.PassedOver)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "saved"
 			o = append(o, 0xa5, 0x73, 0x61, 0x76, 0x65, 0x64)
 			if z.Saved == nil {
@@ -1207,27 +1216,27 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "second_copy"
 			o = append(o, 0xab, 0x73, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x5f, 0x63, 0x6f, 0x70, 0x79)
 			o = msgp.AppendBool(o, z.IsSecondCopy)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendUint64(o, z.Group)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "gs"
 			o = append(o, 0xa2, 0x67, 0x73)
 			o = msgp.AppendUint32(o, z.GroupShard)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "gn"
 			o = append(o, 0xa2, 0x67, 0x6e)
 			o = msgp.AppendUint64(o, z.GroupSpace)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "gp"
 			o = append(o, 0xa2, 0x67, 0x70)
 			o = msgp.AppendBool(o, z.AllowParked)
@@ -1282,6 +1291,12 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Interruptions, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Interruptions")
+				return
+			}
+		case "preemptions":
+			z.Preemptions, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Preemptions")
 				return
 			}
 		case "streak":
@@ -1357,7 +1372,7 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 6
+	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 12 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 6
 	if z.Saved == nil {
 		s += msgp.NilSize
 	} else {

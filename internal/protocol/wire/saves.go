@@ -29,17 +29,23 @@ type Saved struct {
 	RanMillis uint64 `msg:"ran_ms,omitempty"`
 	// Stamp is the cluster's clock when the save was stored.
 	Stamp uint64 `msg:"stamp,omitempty"`
-	// Value is set for a state that was put. Clients need only its Hash.
-	Value *Value `msg:"value,omitempty"`
+	// Hash is the SHA-256 of a state that was put. An inline one has none.
+	Hash []byte `msg:"hash,omitempty"`
 
-	// Clients need none of the rest. ID names the job's records on its shard, and Space is where Value was put.
-	ID    uint64 `msg:"i,omitempty"`
+	// Clients need none of the rest. ID names the job's records on its shard.
+	ID uint64 `msg:"i,omitempty"`
+	// Space, Home and Put are the space, shard and serial of the value of a state that was put.
 	Space uint64 `msg:"n,omitempty"`
+	Home  uint32 `msg:"h,omitempty"`
+	Put   uint64 `msg:"p,omitempty"`
 	// Serial is that of the last save under the present claim, or 0.
 	Serial uint64 `msg:"s,omitempty"`
 	// Kept counts the values that the job's runs had sealed before this save.
 	Kept uint32 `msg:"k,omitempty"`
 }
+
+// IsPut reports whether the state is a large value.
+func (s *Saved) IsPut() bool { return len(s.Hash) > 0 }
 
 // SaveErr returns nil if the i'th save of the request that r answers is confirmed, and otherwise why it was not stored.
 func (r *Reply) SaveErr(i int) error {

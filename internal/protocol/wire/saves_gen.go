@@ -149,8 +149,8 @@ func (z *Save) Msgsize() (s int) {
 func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Size == 0 {
 		zb0001Len--
@@ -164,7 +164,7 @@ func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Value == nil {
+	if z.Hash == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
@@ -176,13 +176,21 @@ func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Serial == 0 {
+	if z.Home == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Kept == 0 {
+	if z.Put == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Serial == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.Kept == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -208,17 +216,9 @@ func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Stamp)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "value"
-			o = append(o, 0xa5, 0x76, 0x61, 0x6c, 0x75, 0x65)
-			if z.Value == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Value.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Value")
-					return
-				}
-			}
+			// string "hash"
+			o = append(o, 0xa4, 0x68, 0x61, 0x73, 0x68)
+			o = msgp.AppendBytes(o, z.Hash)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "i"
@@ -231,11 +231,21 @@ func (z *Saved) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Space)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			o = msgp.AppendUint32(o, z.Home)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendUint64(o, z.Put)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "s"
 			o = append(o, 0xa1, 0x73)
 			o = msgp.AppendUint64(o, z.Serial)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendUint32(o, z.Kept)
@@ -286,22 +296,11 @@ func (z *Saved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stamp")
 				return
 			}
-		case "value":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Value = nil
-			} else {
-				if z.Value == nil {
-					z.Value = new(Value)
-				}
-				bts, err = z.Value.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Value")
-					return
-				}
+		case "hash":
+			z.Hash, bts, err = msgp.ReadBytesBytes(bts, z.Hash)
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
 			}
 		case "i":
 			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -313,6 +312,18 @@ func (z *Saved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Space, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Space")
+				return
+			}
+		case "h":
+			z.Home, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Home")
+				return
+			}
+		case "p":
+			z.Put, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Put")
 				return
 			}
 		case "s":
@@ -341,12 +352,6 @@ func (z *Saved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Saved) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6
-	if z.Value == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Value.Msgsize()
-	}
-	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size
+	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Hash) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size
 	return
 }

@@ -71,6 +71,8 @@ type Outcome struct {
 	// ParkedGroups those whose failure parked a job. They count from the request's first group.
 	LostGroups   []uint32 `msg:"lost,omitempty"`
 	ParkedGroups []uint32 `msg:"parked,omitempty"`
+	// Unsaved are the request's saves that were not stored.
+	Unsaved []Unsaved `msg:"unsaved,omitempty"`
 }
 
 // LeavesNameOpen reports whether a named request with this outcome may still run when it is repeated.

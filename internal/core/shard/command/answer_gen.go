@@ -606,8 +606,8 @@ func (z BagVersion) Msgsize() (s int) {
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -680,6 +680,10 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Unsaved == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -793,6 +797,18 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
 			for za0004 := range z.ParkedGroups {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0004])
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "unsaved"
+			o = append(o, 0xa7, 0x75, 0x6e, 0x73, 0x61, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
+			for za0005 := range z.Unsaved {
+				o, err = z.Unsaved[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unsaved", za0005)
+					return
+				}
 			}
 		}
 	}
@@ -996,6 +1012,25 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "unsaved":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsaved")
+				return
+			}
+			if cap(z.Unsaved) >= int(zb0008) {
+				z.Unsaved = (z.Unsaved)[:zb0008]
+			} else {
+				z.Unsaved = make([]Unsaved, zb0008)
+			}
+			for za0005 := range z.Unsaved {
+				bts, err = z.Unsaved[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unsaved", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1014,7 +1049,10 @@ func (z *Outcome) Msgsize() (s int) {
 	for za0001 := range z.Notes {
 		s += z.Notes[za0001].Msgsize()
 	}
-	s += 2 + msgp.StringPrefixSize + len(z.Code) + 2 + msgp.StringPrefixSize + len(z.Message) + 2 + msgp.ArrayHeaderSize + (len(z.Receipts) * (16 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 5 + msgp.ArrayHeaderSize + (len(z.LostGroups) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.ParkedGroups) * (msgp.Uint32Size))
+	s += 2 + msgp.StringPrefixSize + len(z.Code) + 2 + msgp.StringPrefixSize + len(z.Message) + 2 + msgp.ArrayHeaderSize + (len(z.Receipts) * (16 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 5 + msgp.ArrayHeaderSize + (len(z.LostGroups) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.ParkedGroups) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.Unsaved {
+		s += z.Unsaved[za0005].Msgsize()
+	}
 	return
 }
 

@@ -32,16 +32,19 @@ func Append(dst []byte, c Command, version uint32) []byte {
 }
 
 func appendArray(dst []byte, c Command) []byte {
-	return wire.Append(msgp.AppendUint8(dst, uint8(c.Kind())), c)
+	return wire.Append(msgp.AppendUint8(prefixOf(c).append(dst), uint8(c.Kind())), c)
 }
 
-// cutKind splits a command into a known kind and its fields.
-func cutKind(encoded []byte) (_ Kind, fields []byte, err error) {
+// cutKind splits a command into its prefix, a known kind and its fields.
+func cutKind(encoded []byte) (p prefix, _ Kind, fields []byte, err error) {
+	if p, encoded, err = cutPrefix(encoded); err != nil {
+		return p, 0, nil, err
+	}
 	kind, fields, err := msgp.ReadUint8Bytes(encoded)
 	if err == nil && kinds[kind].empty == nil {
 		err = fmt.Errorf("unknown command %d", kind)
 	}
-	return Kind(kind), fields, err
+	return p, Kind(kind), fields, err
 }
 
 // VersionOf returns the cluster version that an encoded call proves.
@@ -66,11 +69,12 @@ func AppendLogged(dst []byte, c *Logged, call []byte) []byte {
 // Decode returns the call that encoded starts with, and what follows it.
 func Decode(encoded []byte) (c Command, rest []byte, err error) {
 	_, encoded = untag(encoded)
-	kind, fields, err := cutKind(encoded)
+	p, kind, fields, err := cutKind(encoded)
 	if err != nil {
 		return nil, nil, err
 	}
 	c = kinds[kind].empty()
+	p.applyTo(c)
 	rest, err = c.UnmarshalMsg(fields)
 	return c, rest, err
 }
@@ -93,7 +97,7 @@ func (d *Decoder) Next(c *Logged, encoded []byte) (rest []byte, err error) {
 		*c, rest, err = decodeV1(encoded)
 		return rest, err
 	}
-	kind, fields, err := cutKind(encoded)
+	p, kind, fields, err := cutKind(encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +109,7 @@ func (d *Decoder) Next(c *Logged, encoded []byte) (rest []byte, err error) {
 	}
 	c.Command = d.commands[kind]
 	forgetOptions(c.Command)
+	p.applyTo(c.Command)
 	if rest, err = c.Command.UnmarshalMsg(fields); err != nil {
 		return nil, err
 	}

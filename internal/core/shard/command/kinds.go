@@ -136,6 +136,9 @@ const (
 	KindPutWaits   Kind = 98
 	KindListStuck  Kind = 99
 	KindReserveJob Kind = 126
+
+	// 128 and 129 are the prefixes of saves.go.
+	KindGetState Kind = 192
 )
 
 // kinds has a row for each kind. Its type is in the file of its feature, the leader serves it by
@@ -267,6 +270,7 @@ var kinds = [Kinds]struct {
 	KindMendValues:  {empty[MendValues], wire.Version5},
 	KindCheckPieces: {empty[CheckPieces], wire.Version5},
 	KindCheckValues: {empty[CheckValues], wire.Version5},
+	KindGetState:    {empty[GetState], wire.Version6},
 	KindReserveJob:  {empty[ReserveJob], wire.Version4},
 }
 

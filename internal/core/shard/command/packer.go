@@ -208,5 +208,5 @@ func (r Run) cut(count uint32) (head, tail Run) {
 		return r, Run{}
 	}
 	first, rest := tuple.Split(r.Tuples, int(count))
-	return Run{count, first, r.Schedule, r.FanIn, r.GroupSpace}, Run{r.Count - count, rest, r.Schedule, r.FanIn, r.GroupSpace}
+	return Run{count, first, r.Schedule, r.FanIn, r.GroupSpace, nil}, Run{r.Count - count, rest, r.Schedule, r.FanIn, r.GroupSpace, nil}
 }

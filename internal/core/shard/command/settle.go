@@ -32,6 +32,8 @@ type Settle struct {
 	WantStock bool
 	// WantNotice asks for a Dry notice as soon as the next claims count as made. See Answer.Noticed.
 	WantNotice bool
+	// Saves are in the order of their requests. Each is stored before its request's groups end.
+	Saves Saves `msg:"-"`
 }
 
 // Settlement is one request of a Settle.

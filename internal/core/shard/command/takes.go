@@ -22,6 +22,8 @@ type Take struct {
 	Token uint64
 	// Move, unless it is nil, says where the tuples go.
 	Move *Move
+	// Afresh makes a Requeue drop the jobs' saves.
+	Afresh bool `msg:"-"`
 }
 
 // Close decides that a request, or its attempt, ends with Ending and changes nothing,

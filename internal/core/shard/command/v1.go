@@ -101,7 +101,7 @@ func (v *v1) command() Command {
 	case KindOut:
 		return &Out{request, v.Area, v.Parcels[0]}
 	case KindTake:
-		return &Take{request, v.Area, v.Pattern, v.Max, v.IfNone, v.Lease, v.Requeue, v.Token, nil}
+		return &Take{request, v.Area, v.Pattern, v.Max, v.IfNone, v.Lease, v.Requeue, v.Token, nil, false}
 	case KindUpdate:
 		return &Update{request, v.Parcels[0].Updates[0]}
 	case v1Finish, v1Release, v1Fail:

@@ -148,6 +148,7 @@ func init() {
 		command.KindListStuck:   {serve: typed(l.serveListStuck)},
 		command.KindGiveBack:    {serve: l.propose, applied: l.beginRationing},
 		command.KindGetPiece:    {serve: l.confirm, confirmed: typed(l.getPiece)},
+		command.KindGetState:    {serve: l.confirm, confirmed: typed(l.getState)},
 		command.KindListValues:  {serve: l.confirm, confirmed: typed(l.listValues)},
 		command.KindMendValues:  {serve: l.propose},
 		command.KindCheckPieces: {serve: l.acceptCheck, confirmed: typed(l.answerCheckPieces)},

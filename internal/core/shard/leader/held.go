@@ -164,11 +164,16 @@ func (l *leader) answerHeld(c *call, asked *command.Held, list *listing) {
 }
 
 func (l *leader) describeClaim(claim *machine.Claim) command.HeldJob {
-	return command.HeldJob{Client: claim.Client(), Holding: wire.Holding{
+	job := command.HeldJob{Client: claim.Client(), Holding: wire.Holding{
 		Shard: l.shard, Secret: claim.Secret(), AgeMillis: claim.Age(l.term.Links.Clock.Now()),
 		Failures: claim.Note().Failures, Priority: claim.Bag().Priority(), Detached: claim.Lease().Detached,
 		AllowsCopy: claim.Lease().SecondCopies, HasCopy: l.machine.HasCopy(claim),
 	}}
+	if saved, h := claim.Saved(), &job.Holding; saved != nil {
+		now := max(l.term.Links.Clock.Now(), saved.Stamp)
+		h.HasSave, h.SaveAgeMillis, h.SaveRanMillis, h.SaveBytes = true, now-saved.Stamp, saved.RanMillis, saved.Size
+	}
+	return job
 }
 
 func (l *leader) dropIdleListings() {

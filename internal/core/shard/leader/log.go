@@ -87,6 +87,7 @@ func (l *leader) propose(c *call) {
 			return
 		}
 		l.withholdForQuota(c)
+		l.withholdSavesForQuota(c)
 	}
 	if l.term.DiskFull(l.shard) || l.isRationed(c) {
 		l.run(handlers[c.Kind].diskFull, c)

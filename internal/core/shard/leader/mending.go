@@ -93,7 +93,7 @@ func (m *mending) fence() {
 			fences = append(fences, m.own(&command.DropPieces{ID: command.ValueID{Home: checks[i].shard}, Floor: a.Outcome.Count}))
 		}
 		m.ask(fences, func([]*command.Answer) {
-			m.spaces = m.l.machine.Spaces()
+			m.spaces = m.l.machine.SpacesWithValues()
 			m.beginSpace()
 		})
 	})

@@ -104,12 +104,12 @@ func (c *call) growth() (space uint64, bytes int64) {
 			return asked.Space, int64(asked.Parcel.RowBytes())
 		}
 	case *command.BeginPut:
-		if asked.Claim == nil {
-			return asked.Space, int64(len(asked.Data))
+		if asked.Claim == nil || command.IsStateSpace(asked.Space) {
+			return command.OwnSpace(asked.Space), int64(len(asked.Data))
 		}
 	case *command.PutPiece:
 		if !asked.ForJob {
-			return asked.Space, int64(len(asked.Data))
+			return command.OwnSpace(asked.Space), int64(len(asked.Data))
 		}
 	case *command.Ship:
 		return asked.Move.Space, 0
@@ -347,7 +347,7 @@ func (l *leader) noteSizes(c *call, outcome *command.Outcome) {
 			l.bookIfChanged(delivery.Messages[i].Space)
 		}
 	}
-	l.bookIfChanged(c.Space)
+	l.bookIfChanged(command.OwnSpace(c.Space))
 }
 
 // followQuotas takes them from the catalog.

@@ -43,7 +43,7 @@ func (l *leader) isRationed(c *call) bool {
 		return false
 	}
 	put, isPut := c.Command.(*command.BeginPut)
-	if !isPut || put.Claim == nil || r.holders[*put.Claim] || l.machine.Claim(*put.Claim) == nil {
+	if !isPut || put.Claim == nil || command.IsStateSpace(put.Space) || r.holders[*put.Claim] || l.machine.Claim(*put.Claim) == nil {
 		return false
 	}
 	if l.now()-r.prunedAt >= pruneGap {

@@ -61,6 +61,7 @@ func (l *leader) withholdMove(c *call, asked *command.Take) {
 
 func (l *leader) withholdEffects(c *call, asked *command.Settle) {
 	c.DiskFull = asked.HasEffects()
+	c.withholdSaves(asked)
 	for i := range asked.Groups {
 		if group := &asked.Groups[i]; len(group.Error) > fullDiskErrorBytes {
 			group.Error, c.Encoded = strings.ToValidUTF8(group.Error[:fullDiskErrorBytes], "")+"... (cut: disk full)", nil

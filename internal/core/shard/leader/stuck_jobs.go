@@ -43,7 +43,7 @@ func (l *leader) noteRoomWait(claim *machine.Claim) *roomWait {
 
 // withholdPut starts a job's wait at its first refusal. Otherwise that wait would count as time which it has run.
 func (l *leader) withholdPut(c *call, asked *command.BeginPut) {
-	if asked.Claim != nil {
+	if asked.Claim != nil && !command.IsStateSpace(asked.Space) { // A save does not wait.
 		if claim := l.machine.Claim(*asked.Claim); claim != nil {
 			l.noteRoomWait(claim)
 		}

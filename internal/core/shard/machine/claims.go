@@ -59,6 +59,7 @@ func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, 
 		note.Index = 0
 		m.claims.setNote(claim, note)
 		m.departures.add(bag, &note, -1)
+		m.saves.Taken(bag.Space(), &note, -1)
 	}
 	for _, some := range m.comebacks {
 		for i := some.first; i < some.end; i++ {
@@ -74,6 +75,7 @@ func (m *Machine) removeClaim(claim *Claim) {
 	m.endPutsOf(claim.Secret(), false)
 	if claim.note != nil {
 		m.departures.add(claim.Bag(), claim.note, 1)
+		m.saves.Taken(claim.Bag().Space(), claim.note, 1)
 	}
 	m.claims.remove(claim)
 	m.unsave(claim)
@@ -174,12 +176,12 @@ func (m *Machine) expire(charged, orphans []uint64) {
 	for _, secret := range orphans {
 		switch claim := m.claims.get(secret); {
 		case claim == nil:
-		case claim.Lease().Shared: // any of the worker's jobs may have killed it
+		case claim.Lease().Shared, claim.HasSaved(): // Any of the worker's jobs may have killed it, or this one has advanced.
 			note := claim.Note()
 			note.Losses++
 			m.handBackAhead(claim, note, 0)
 		default:
-			m.fail(claim, reason, 0)
+			m.failPreempted(claim, reason, 0)
 		}
 	}
 }
@@ -199,6 +201,9 @@ func (m *Machine) failTry(claim *Claim, reason string, delayMillis uint64, tries
 	if note.Failures >= tries || m.isOutOfTries(claim) {
 		note.Error = reason // only a parked job's error is ever shown
 		return m.park(claim, note)
+	}
+	if note.Failures+1 == tries && !claim.HasSaved() { // The state may be what kills the job.
+		note.Saved = nil
 	}
 	note.Error = ""
 	m.handBackAhead(claim, note, delayMillis)
@@ -222,7 +227,7 @@ func (m *Machine) park(claim *Claim, note wire.Note) bool {
 func (m *Machine) interrupt(claim *Claim, reason string, delayMillis uint64) (parked bool) {
 	note := claim.Note()
 	if note.Interruptions >= limits.FreeInterruptions {
-		return m.fail(claim, reason, delayMillis)
+		return m.failPreempted(claim, reason, delayMillis)
 	}
 	note.Interruptions++
 	m.handBack(claim, claim.Bag(), note, delayMillis, 0)
@@ -249,6 +254,6 @@ func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note, delay
 		}
 	}
 	if note != (wire.Note{}) {
-		m.putNote(bag, seq, note)
+		m.putNote(bag, seq, betweenClaims(note))
 	}
 }

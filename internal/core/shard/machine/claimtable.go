@@ -18,14 +18,14 @@ import (
 const runBits = 10
 
 // Claim is a tuple that was removed under a lease. Once the command that made it has run, only
-// alone, ended, saved, usage, standing and mark may change, because checkpoints read the rest off the loop.
+// note, alone, ended, saved, usage, standing and mark may change, because checkpoints read the rest off the loop.
 type Claim struct {
 	Tuple    []byte
 	run      *claimRun
 	client   uint64
 	standing command.Standing
 	mark     uint64
-	// note is nil for a job that has never failed or been lost.
+	// note is nil for a job that has never failed, been lost or saved.
 	note  *wire.Note
 	index uint16
 	// comebacks is how many times in a row the job has been served ahead of its bag.
@@ -109,8 +109,8 @@ type claimedBag struct {
 // claimTotal counts claims and the memory that they hold. That of a space also has the size of their jobs.
 type claimTotal struct{ count, bytes, tupleBytes int }
 
-// These are about the sizes of a run, of a claim in it, of a claim's timer and its gateway's hold, of a note and of a bag.
-const runBytes, claimBytes, inForceBytes, noteBytes, claimedBagBytes = 192, 64, 192, 48, 192
+// These are about the sizes of a run, of a claim in it, of a claim's timer and its gateway's hold, of a note, of its save and of a bag.
+const runBytes, claimBytes, inForceBytes, noteBytes, savedBytes, claimedBagBytes = 192, 64, 192, 48, 144, 192
 
 // ClaimMemory is about what count claims on jobs of so many bytes hold, if one command makes them.
 func ClaimMemory(count, bytes int) int { return runBytes + count*(claimBytes+inForceBytes) + bytes }
@@ -209,10 +209,21 @@ func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lea
 }
 
 func (t *claimTable) setNote(claim *Claim, note wire.Note) {
-	size := noteBytes + len(note.Error)
+	size := noteMemory(&note) - noteMemory(claim.note)
 	claim.note = &note
 	claim.run.memory += size
 	t.tally(claim.run.bag, 0, size)
+}
+
+func noteMemory(note *wire.Note) int {
+	switch {
+	case note == nil:
+		return 0
+	case note.Saved == nil:
+		return noteBytes + len(note.Error)
+	default:
+		return noteBytes + len(note.Error) + savedBytes
+	}
 }
 
 func (t *claimTable) tally(bag *claimedBag, count, bytes int) {

@@ -29,7 +29,7 @@ func (m *Machine) Contents(unapplied [][]byte) Contents {
 		for _, rest := splitEntry(entry); len(rest) > 0; {
 			var c command.Logged
 			rest = m.decodeOver(&c, rest)
-			if !m.Dropped(command.SpaceOf(c.Command)) {
+			if !m.Dropped(command.OwnSpace(command.SpaceOf(c.Command))) {
 				all.add(c.Command)
 			}
 		}
@@ -38,7 +38,7 @@ func (m *Machine) Contents(unapplied [][]byte) Contents {
 }
 
 func (all *Contents) add(c command.Command) {
-	if space := command.SpaceOf(c); space != 0 && !slices.Contains(all.Spaces, space) {
+	if space := command.OwnSpace(command.SpaceOf(c)); space != 0 && !slices.Contains(all.Spaces, space) {
 		all.Spaces = append(all.Spaces, space)
 	}
 	switch c := c.(type) {

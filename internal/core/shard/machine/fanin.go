@@ -41,14 +41,19 @@ func (m *Machine) storeGrouped(bag store.BagKey, run command.Run) {
 	default:
 		first = m.insert(bag, count, rows)
 	}
-	note := noteOfRun(&run, bag.Space())
+	m.putRunNote(bag, command.Span{First: first, End: first + uint64(count)}, m.admitMembers(bag, &run))
+}
+
+// admitMembers returns the note that a run's members are about to get.
+func (m *Machine) admitMembers(bag store.BagKey, run *command.Run) wire.Note {
+	note := noteOfRun(run, bag.Space())
 	if note.GroupSpace != 0 {
 		m.store.Put(bag.Space(), movedMembersKey, nil)
 	}
-	m.putRunNote(bag, command.Span{First: first, End: first + uint64(count)}, note)
 	if !m.groups.isUncounted {
-		m.departures.add(bag, &note, count) // Their group counts them already.
+		m.departures.add(bag, &note, int(run.Count)) // Their group counts them already.
 	}
+	return note
 }
 
 // noteOfRun returns the note that a run's members have in a space.
@@ -169,13 +174,18 @@ func (m *Machine) dropGroups(space uint64) {
 	}
 }
 
-// dropArrival ends the members that a move has sent to a space which is gone.
+// dropArrival ends the members and the saves that a move has sent to a space which is gone.
 func (m *Machine) dropArrival(message *command.Message) {
-	if message.IsPacked() || m.groups.isUncounted {
+	if message.IsPacked() {
 		return
 	}
 	for _, run := range m.open(message).Runs {
-		m.departures.addIn(message.Space, new(noteOfRun(&run, message.Space)), int(run.Count))
+		if !m.groups.isUncounted {
+			m.departures.addIn(message.Space, new(noteOfRun(&run, message.Space)), int(run.Count))
+		}
+		if run.Luggage != nil {
+			m.saves.Discard(run.Luggage)
+		}
 	}
 }
 
@@ -213,14 +223,4 @@ func (m *Machine) loadGroups(record *ledgerRecord) {
 	if record.Recount != nil {
 		m.groups.recount = *record.Recount
 	}
-}
-
-// onlyMemberships returns the notes with which jobs start afresh.
-func onlyMemberships(notes []wire.Note) (kept []wire.Note) {
-	for _, note := range notes {
-		if note.Group != 0 {
-			kept = append(kept, note.Membership())
-		}
-	}
-	return kept
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/saves"
 	"github.com/shardline/shardline/internal/core/shard/scanview"
 	"github.com/shardline/shardline/internal/core/shard/secondcopy"
 	"github.com/shardline/shardline/internal/core/shard/stages"
@@ -69,6 +70,7 @@ type Machine struct {
 	stages    *stages.Marks
 	puts      puts
 	pieces    pieces
+	saves     *saves.Book
 	lengths   map[store.BagKey]*jobLengths
 
 	// answerBytes is the size of the tuples in slots.
@@ -109,6 +111,7 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		targets:  map[string]*target{},
 	}
 	m.Views = scanview.Load(s, m.CopyMatch)
+	m.saves = saves.Open(s, valuesOfSaves{m})
 	m.load()
 	return m
 }
@@ -202,6 +205,9 @@ func (m *Machine) endCommand(finished []*Claim, messages []command.Receipt) {
 		m.reportDepartures(finished, messages)
 		m.sendFreedReports()
 	}
+	if m.saves.HasTravels() {
+		m.endSaves(finished)
+	}
 }
 
 // run carries out a request that has no recorded outcome.
@@ -243,7 +249,9 @@ func (m *Machine) diskFull() command.Outcome { return command.DiskFullOn(m.shard
 // storeParcel cannot fail.
 func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parcel) {
 	for _, run := range parcel.Runs {
-		if bag := m.BagOf(space, area.At(run.Schedule.Priority), run.Tuples); run.FanIn.ID != 0 {
+		if bag := m.BagOf(space, area.At(run.Schedule.Priority), run.Tuples); run.Luggage != nil {
+			m.storeWithLuggage(bag, &run)
+		} else if run.FanIn.ID != 0 {
 			m.storeGrouped(bag, run)
 		} else if run.Schedule.DelayMillis > 0 {
 			m.insertDelayed(bag, int(run.Count), tuple.Rows(run.Tuples), run.Schedule.DelayMillis, 0)
@@ -322,6 +330,7 @@ func (m *Machine) drop(space uint64) {
 		return
 	}
 	m.ledger.dropped[space] = true
+	m.saves.DropSpace(space)
 	m.dropPuts(space)
 	m.dropClaims(space)
 	m.dropAnswers(space)

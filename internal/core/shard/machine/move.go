@@ -15,7 +15,7 @@ import (
 // in the outbox if their new space places them elsewhere. So each tuple moves exactly once, and
 // a move that has been cut short can simply be asked for again.
 
-// move stores a haul where it is to go. Tuples that leave their space keep only their membership of a group.
+// move stores a haul where it is to go. Tuples that leave their space keep only their groups and their saves.
 func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcome) command.Outcome {
 	outcome, priority := command.Outcome{Status: command.Done, Count: haul.Count}, from.Priority()
 	if to.Priority != nil {
@@ -39,7 +39,7 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 // place splits a bag's haul by the tuples' shards in another space, and then by their groups.
 func (m *Machine) place(from store.BagKey, to *command.Move, haul *command.Outcome) map[uint32][]command.Run {
 	placement, signature := to.Placement(), from.Signature()
-	fields, notes := tuple.Fields(haul.Tuples, nil), onlyMemberships(haul.Notes)
+	fields, notes := tuple.Fields(haul.Tuples, nil), keptNotes(haul.Notes, true)
 	if m.Version() < wire.Version5 {
 		notes = nil
 	}
@@ -55,7 +55,13 @@ func (m *Machine) place(from store.BagKey, to *command.Move, haul *command.Outco
 		var next command.Run
 		if len(notes) > 0 && notes[0].Index == index {
 			m.departures.add(from, &notes[0], -1) // The run takes the note along.
-			next, notes = emptyRunOf(&notes[0], from.Space()), notes[1:]
+			if notes[0].Group != 0 {
+				next = emptyRunOf(&notes[0], from.Space())
+			}
+			if saved := notes[0].Saved; saved != nil {
+				next.Luggage = m.saves.Pack(from.Space(), saved)
+			}
+			notes = notes[1:]
 		}
 		if next.Tuples, rest = tuple.Cut(rest); isKeyed {
 			fields = tuple.Fields(next.Tuples, fields)
@@ -75,9 +81,9 @@ func emptyRunOf(note *wire.Note, space uint64) command.Run {
 	}
 }
 
-// appendTuple joins a run's one tuple to the last run, unless that is of another group.
+// appendTuple joins a run's one tuple to the last run, unless that is of another group, or either has a save.
 func appendTuple(runs []command.Run, one command.Run) []command.Run {
-	if n := len(runs) - 1; n >= 0 && runs[n].FanIn == one.FanIn && runs[n].Schedule == one.Schedule {
+	if n := len(runs) - 1; n >= 0 && runs[n].FanIn == one.FanIn && runs[n].Schedule == one.Schedule && runs[n].Luggage == nil && one.Luggage == nil {
 		runs[n].Count, runs[n].Tuples = runs[n].Count+1, append(runs[n].Tuples, one.Tuples...)
 		return runs
 	}

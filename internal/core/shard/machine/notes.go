@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A job that has failed, been lost or is in a group has a note, kept as a record beside its tuple.
+// A job that has failed, been lost, saved or is in a group has a note, kept as a record beside its tuple.
 
 func bucketOf(bag store.BagKey) bagBucket {
 	return bagBucket{bag.Space(), uint16(xxhash.Sum64String(string(bag)) % bagBuckets)}
@@ -168,6 +168,7 @@ func (m *Machine) countNotes(bag store.BagKey, seq uint64, isShared bool, note *
 		m.ledger.untried.set(bucket, m.ledger.untried.get(bucket)+uint64(change))
 	}
 	m.departures.add(bag, note, -change)
+	m.saves.Taken(bag.Space(), note, -change)
 }
 
 // subtract lowers a count, and forgets it at zero.

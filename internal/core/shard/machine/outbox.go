@@ -69,6 +69,8 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 		switch message := &c.Messages[i]; {
 		case message.IsRecount():
 			m.hearRecount(c.From, message)
+		case message.IsDisposal():
+			m.dispose(message)
 		case message.IsGroupReport():
 			if !m.groups.isUncounted {
 				m.hearReport(reportOf(message), messageID{c.From, received})

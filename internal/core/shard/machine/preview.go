@@ -145,7 +145,9 @@ func (m *Machine) insertPrecut(bag store.BagKey, pieces []store.Precut) {
 }
 
 // needsRecords reports whether a run gets timers or notes.
-func needsRecords(run command.Run) bool { return run.Schedule.DelayMillis > 0 || run.FanIn.ID != 0 }
+func needsRecords(run command.Run) bool {
+	return run.Schedule.DelayMillis > 0 || run.FanIn.ID != 0 || run.Luggage != nil
+}
 
 func isWorthUnpacking(message *command.Message) bool {
 	return message.IsPacked() || message.Size() >= previewedColumnBytes

@@ -86,7 +86,7 @@ func (m *Machine) removePut(p *putRecord) {
 func (m *Machine) beginPut(c *command.BeginPut, _ *command.Pick) command.Outcome {
 	ps := &m.puts
 	switch {
-	case c.Claim != nil && m.ClaimIn(c.Space, *c.Claim) == nil:
+	case c.Claim != nil && m.ClaimIn(command.OwnSpace(c.Space), *c.Claim) == nil:
 		return command.ClaimLost()
 	case c.Claim != nil && len(ps.ofClaims[*c.Claim]) >= limits.JobValues:
 		return command.Refuse(errcode.New(errcode.TooLarge, "one job may put at most %d values", limits.JobValues))
@@ -167,7 +167,7 @@ func (m *Machine) endPutsOf(claim uint64, isFinished bool) (ended bool) {
 	delete(m.puts.ofClaims, claim)
 	for _, serial := range serials {
 		p := m.puts.all[serial]
-		if m.removePut(p); isFinished && p.isSealed() {
+		if m.removePut(p); isFinished && p.isSealed() && !command.IsStateSpace(p.Space) {
 			m.storeValue(p)
 		} else {
 			m.doom(p)

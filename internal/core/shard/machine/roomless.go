@@ -7,7 +7,7 @@ import (
 )
 
 // WithoutNeedOfRoom returns the part of a delivery that a shard with a full disk should log, or nil.
-// Groups' reports and a recount's stages store no tuple, and last jobs that may free the disk wait for them.
+// Groups' reports, disposals and a recount's stages store no tuple, and last jobs that may free the disk wait for them.
 // A part that would change nothing is left out, since its sender repeats it at every tick.
 func (m *Machine) WithoutNeedOfRoom(c *command.Deliver) *command.Deliver {
 	next := m.ledger.received[c.From] + 1
@@ -21,7 +21,9 @@ func (m *Machine) WithoutNeedOfRoom(c *command.Deliver) *command.Deliver {
 	for end < len(c.Messages) && m.needsNoRoom(&c.Messages[end], c.Messages[end+1:]) {
 		end++
 	}
-	if !slices.ContainsFunc(c.Messages[:end], func(message command.Message) bool { return message.IsGroupReport() || message.IsRecount() }) {
+	if !slices.ContainsFunc(c.Messages[:end], func(message command.Message) bool {
+		return message.IsGroupReport() || message.IsRecount() || message.IsDisposal()
+	}) {
 		return nil
 	}
 	return &command.Deliver{From: c.From, First: c.First, Messages: c.Messages[:end]}
@@ -29,7 +31,7 @@ func (m *Machine) WithoutNeedOfRoom(c *command.Deliver) *command.Deliver {
 
 // needsNoRoom holds for the announcement of a shipment only if a later message withdraws it.
 func (m *Machine) needsNoRoom(message *command.Message, later []command.Message) bool {
-	if message.IsGroupReport() || message.IsRecount() || endsShipment(message) || m.Dropped(message.Space) {
+	if message.IsGroupReport() || message.IsRecount() || message.IsDisposal() || endsShipment(message) || m.Dropped(message.Space) {
 		return true
 	}
 	return message.IsAnnouncement() && slices.ContainsFunc(later, func(end command.Message) bool {

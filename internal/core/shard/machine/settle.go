@@ -23,6 +23,8 @@ type settling struct {
 	decision *command.Decision
 	// group and claim are the first of the next request's.
 	group, claim uint32
+	// save is the first that has not been run or passed over.
+	save int
 	// leftOut has a place for each group, and accepted counts the others.
 	leftOut  []bool
 	accepted int
@@ -93,7 +95,7 @@ func (m *Machine) endGroups(s *settling, r *command.Settlement) command.Outcome 
 	if s.decision.DiskFull && s.hasEffects(r) {
 		return m.diskFull()
 	}
-	outcome, secrets := command.Outcome{Status: command.Done}, s.Claims[s.claim:]
+	outcome, secrets := command.Outcome{Status: command.Done, Unsaved: m.storeSaves(s)}, s.Claims[s.claim:]
 	for i := range r.Groups {
 		group := &s.Groups[s.group+i]
 		accepted, parked := m.endGroup(s, group, secrets[:group.Claims])

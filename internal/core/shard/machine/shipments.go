@@ -77,6 +77,7 @@ func (m *Machine) ship(c *command.Take, pick command.Pick) command.Outcome {
 			pick.Spans = []command.Span{{First: seq, End: seq + 1}}
 		}
 	}
+	m.boundLuggage(c, &pick)
 	if awaited := m.announce(c, &pick); len(awaited) > 0 {
 		return command.Outcome{Receipts: awaited}
 	}

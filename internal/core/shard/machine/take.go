@@ -88,7 +88,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	case c.Move != nil:
 		return m.move(bag, c.Move, &haul)
 	case c.Requeue:
-		haul.Notes = onlyMemberships(haul.Notes)
+		haul.Notes = keptNotes(haul.Notes, !c.Afresh)
 		m.insertHaul(bag.In(wire.Waiting), &haul)
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Lease != nil:

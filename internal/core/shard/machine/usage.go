@@ -9,15 +9,21 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// SizeOf measures a space's tuples on this shard, be they waiting, delayed, claimed or parked, and its pieces of values.
+// SizeOf measures a space's tuples on this shard, be they waiting, delayed, claimed or parked, its saves and its pieces of values.
 func (m *Machine) SizeOf(space uint64) command.Size {
 	stored := m.store.Usage(space)
-	return command.Size{Space: space, Bytes: stored.Bytes + int64(m.claims.totalIn(space).tupleBytes) + int64(m.ValueBytes(space)), IsPartial: stored.IsPartial}
+	values := m.ValueBytes(space) + m.ValueBytes(command.StateSpace(space))
+	return command.Size{Space: space, Bytes: stored.Bytes + int64(m.claims.totalIn(space).tupleBytes) + int64(values), IsPartial: stored.IsPartial}
 }
 
 // Spaces returns, in order, those that have tuples, claims or pieces here.
 func (m *Machine) Spaces() []uint64 {
-	spaces := slices.AppendSeq(m.store.Spaces(), maps.Keys(m.pieces.bytes))
+	spaces := m.store.Spaces()
+	for space := range m.pieces.bytes {
+		if space = command.OwnSpace(space); !m.Dropped(space) {
+			spaces = append(spaces, space)
+		}
+	}
 	for space, claims := range m.claims.spaces {
 		if claims.count > 0 {
 			spaces = append(spaces, space)
@@ -25,6 +31,12 @@ func (m *Machine) Spaces() []uint64 {
 	}
 	slices.Sort(spaces)
 	return slices.Compact(spaces)
+}
+
+// SpacesWithValues is Spaces, followed by those of large states that have pieces here.
+func (m *Machine) SpacesWithValues() []uint64 {
+	states := slices.DeleteFunc(slices.Sorted(maps.Keys(m.pieces.bytes)), func(space uint64) bool { return !command.IsStateSpace(space) })
+	return append(m.Spaces(), states...)
 }
 
 // reachVersion counts all tuples anew at version 4, since no earlier checkpoint has their size.

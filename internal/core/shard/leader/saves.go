@@ -1,0 +1,65 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/saves"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A leader reads saved states, and refuses the small ones that there is no room for. A large one was admitted piece by piece, as it was put.
+
+func (l *leader) getState(c *call, asked *command.GetState) {
+	claim := l.machine.ClaimIn(asked.Space, asked.Claim)
+	if claim == nil {
+		c.Answer(command.ClaimLost())
+		return
+	}
+	switch saved := claim.Saved(); {
+	case saved == nil || saved.Number != asked.Number:
+		c.Answer(command.Refuse(errcode.New(errcode.NoValue, "the job has no such save; a later one may have replaced it")))
+	case saved.IsPut():
+		c.Reply(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: wire.Append(nil, new(saves.ValueOf(saved)))})
+	default:
+		l.withRecord(c, saves.StateKey(saved), func(state []byte) { c.Answer(command.Outcome{Status: command.Done, Tuples: state}) })
+	}
+}
+
+// withholdSavesForQuota refuses the saves that would take their space past its quota. One that does not grow is always admitted.
+// It goes by the sizes that were last heard, since the claims that end with these saves must not wait for a booking.
+func (l *leader) withholdSavesForQuota(c *call) {
+	settle, isSettle := c.Command.(*command.Settle)
+	q := l.quotas.bySpace[c.Space]
+	if !isSettle || q == nil || len(settle.Saves) == 0 {
+		return
+	}
+	size := l.recentSize(q) + q.logged
+	var admitted int64
+	for i := range settle.Saves {
+		save := &settle.Saves[i]
+		claim := l.machine.Claim(save.Claim)
+		if claim == nil {
+			continue
+		}
+		growth := int64(len(save.State))
+		if last := claim.Saved(); last != nil {
+			growth -= int64(last.Size)
+		}
+		if growth > 0 && size+admitted+growth > q.limit {
+			save.Refusal, c.Encoded = command.SaveOverQuota, nil
+		} else {
+			admitted += max(growth, 0)
+		}
+	}
+	c.returnRoom()
+	c.takeRoom(q, admitted)
+}
+
+// withholdSaves is for a full disk.
+func (c *call) withholdSaves(settle *command.Settle) {
+	for i := range settle.Saves {
+		if save := &settle.Saves[i]; save.Put == 0 {
+			save.Refusal, save.State, c.Encoded = command.SaveDiskFull, nil, nil
+		}
+	}
+}

@@ -1,0 +1,232 @@
+package machine
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/saves"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// This file decides who may save, and what a save means for a job's tries. Package saves keeps the states.
+
+// storeSaves runs the saves of the Settle's present request, and returns those that it has not stored.
+func (m *Machine) storeSaves(s *settling) (unsaved []command.Unsaved) {
+	for ; s.save < len(s.Saves) && int(s.Saves[s.save].Request) <= len(s.runs); s.save++ {
+		if save := &s.Saves[s.save]; int(save.Request) == len(s.runs) {
+			if reason := m.storeSave(s.Space(), save); reason != 0 {
+				unsaved = append(unsaved, command.Unsaved{Index: save.Index, Reason: reason})
+			}
+		}
+	}
+	return unsaved
+}
+
+func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.SaveRefusal) {
+	claim := m.ClaimIn(space, save.Claim)
+	if claim == nil {
+		return command.SaveClaimLost
+	}
+	note := claim.Note()
+	put, sealed := m.sealedPutsOf(save)
+	switch {
+	case note.Saved != nil && save.Serial <= note.Saved.Serial: // This state or a later one is stored.
+	case !m.maySave(claim):
+		refusal = command.SaveShadowed
+	case save.Refusal != 0:
+		refusal = save.Refusal
+	case save.Put != 0 && put == nil:
+		refusal = command.SaveLacksValue
+	case note.Saved != nil && int(note.Saved.Kept)+len(sealed) > limits.JobValues:
+		refusal = command.SaveKeepsTooMany
+	default:
+		state := saves.State{Inline: save.State, Serial: save.Serial, RanMillis: save.RanMillis, Stamp: m.stamp}
+		if put != nil {
+			state.Value = new(m.storeForSave(put))
+		}
+		for _, p := range sealed {
+			state.Sealed = append(state.Sealed, m.storeForSave(p))
+		}
+		note.Saved = m.saves.Replace(space, note.Saved, &state)
+		note.Failures -= note.Preemptions
+		note.Losses, note.Interruptions, note.Preemptions = 0, 0, 0
+		m.replaceNote(claim, note)
+		return 0
+	}
+	if put != nil {
+		m.deleteLive(put)
+	}
+	return refusal
+}
+
+// maySave reports whether a claim is the youngest on its job.
+func (m *Machine) maySave(*Claim) bool { return true }
+
+// sealedPutsOf returns the state that a save names, or nil, and its claim's other sealed values that are no states.
+func (m *Machine) sealedPutsOf(save *command.Save) (state *putRecord, others []*putRecord) {
+	for _, serial := range m.puts.ofClaims[save.Claim] {
+		switch p := m.puts.all[serial]; {
+		case !p.isSealed():
+		case !command.IsStateSpace(p.Space):
+			others = append(others, p)
+		case serial == save.Put:
+			state = p
+		}
+	}
+	// A replica that has started again lists a claim's values in another order.
+	slices.SortFunc(others, func(a, b *putRecord) int { return cmp.Compare(a.Value.Serial, b.Value.Serial) })
+	return state, others
+}
+
+func (m *Machine) storeForSave(p *putRecord) command.OwnedValue {
+	m.removePut(p)
+	m.storeValue(p)
+	return command.OwnedValue{Space: p.Space, Value: p.Value}
+}
+
+// replaceNote changes the note of a claim in force. The old one stays as it is, since a checkpoint may be reading it.
+func (m *Machine) replaceNote(claim *Claim, note wire.Note) {
+	m.claims.setNote(claim, note)
+	m.unsave(claim)
+}
+
+// Saved is the job's last save, or nil.
+func (c *Claim) Saved() *wire.Saved {
+	if c.note == nil {
+		return nil
+	}
+	return c.note.Saved
+}
+
+// HasSaved reports whether the job's last save was made under this claim.
+func (c *Claim) HasSaved() bool { return c.Saved() != nil && c.Saved().Serial > 0 }
+
+// betweenClaims returns a note whose next claim counts its saves from the start.
+func betweenClaims(note wire.Note) wire.Note {
+	if note.Saved != nil && note.Saved.Serial > 0 {
+		note.Saved = new(*note.Saved)
+		note.Saved.Serial = 0
+	}
+	return note
+}
+
+// failPreempted is fail for a run that was stopped from outside. The job's next save takes that failure back.
+func (m *Machine) failPreempted(claim *Claim, reason string, delayMillis uint64) (parked bool) {
+	if m.Version() >= wire.Version6 {
+		note := claim.Note()
+		note.Preemptions++
+		m.replaceNote(claim, note)
+	}
+	return m.fail(claim, reason, delayMillis)
+}
+
+// keptNotes returns what a requeue or a move to another space leaves of notes: the jobs' groups, and perhaps their saves.
+func keptNotes(notes []wire.Note, keepsSaves bool) (kept []wire.Note) {
+	for _, note := range notes {
+		fresh := note.Membership()
+		if keepsSaves {
+			fresh.Saved = note.Saved
+		}
+		if fresh.Group != 0 || fresh.Saved != nil {
+			kept = append(kept, fresh)
+		}
+	}
+	return kept
+}
+
+// luggageBytes bounds the saves that one batch of a move takes to another space.
+const luggageBytes = limits.BatchBytes
+
+// boundLuggage ends a shipment's pick with the job whose save fills it. The move's next step takes the rest.
+func (m *Machine) boundLuggage(c *command.Take, pick *command.Pick) {
+	if !m.HasNotesIn(c.Space) {
+		return
+	}
+	room := luggageBytes
+	cut := func(signature []byte, spans []command.Span) []command.Span {
+		bag := m.bag(c.Space, c.Area.At(pick.Priority), signature)
+		for i, span := range spans {
+			var seen command.Outcome
+			m.visitNotes(bag, span, &seen, func(note storedNote) {
+				if room > 0 {
+					room, span.End = room-saves.LuggageBytes(seen.Notes[len(seen.Notes)-1].Saved), note.Number+1
+				}
+			})
+			if room <= 0 {
+				return append(spans[:i:i], span)
+			}
+		}
+		return spans
+	}
+	pick.Spans = cut(pick.Signature, pick.Spans)
+	more := pick.More
+	for pick.More = nil; room > 0 && len(more) > 0; more = more[1:] {
+		pick.More = append(pick.More, command.BagSpans{Signature: more[0].Signature, Spans: cut(more[0].Signature, more[0].Spans)})
+	}
+}
+
+// storeWithLuggage stores a job that has come from another space with its save.
+func (m *Machine) storeWithLuggage(bag store.BagKey, run *command.Run) {
+	var note wire.Note
+	if run.FanIn.ID != 0 {
+		note = m.admitMembers(bag, run)
+	}
+	note.Saved = m.saves.Unpack(bag.Space(), run.Luggage)
+	m.putNote(bag, m.insert(bag, 1, run.Tuples), note)
+}
+
+// endSaves follows each command.
+func (m *Machine) endSaves(finished []*Claim) {
+	for _, claim := range finished {
+		if saved := claim.Saved(); saved != nil {
+			m.saves.Finished(claim.Bag().Space(), saved)
+		}
+	}
+	m.saves.EndCommand(m.Dropped)
+}
+
+func (m *Machine) dispose(message *command.Message) {
+	values, err := message.Disposal()
+	mustDecode(err)
+	valuesOfSaves{m}.DeleteValues(values)
+}
+
+// valuesOfSaves is the machine as a saves.Shard.
+type valuesOfSaves struct{ *Machine }
+
+func (m valuesOfSaves) NewSerial() uint64 {
+	m.nextSerial()
+	return m.puts.lastSerial
+}
+
+func (m valuesOfSaves) CountBytes(space uint64, change int64) {
+	if change != 0 {
+		m.setValueBytes(space, m.ValueBytes(space)+uint64(change))
+	}
+}
+
+// valuesPerDisposal keeps a message quick to apply.
+const valuesPerDisposal = 256
+
+func (m valuesOfSaves) DeleteValues(values []command.OwnedValue) {
+	if len(values) == 0 {
+		return
+	}
+	elsewhere := map[uint32]command.Disposal{}
+	for _, v := range values {
+		if home := v.Value.Shard; home != m.shard {
+			elsewhere[home] = append(elsewhere[home], v)
+		} else if p := m.liveValue(v.Space, v.Value.Serial); p != nil && m.isSameValue(&p.Value, &v.Value) {
+			m.deleteLive(p)
+		}
+	}
+	for _, home := range slices.Sorted(maps.Keys(elsewhere)) {
+		for some := range slices.Chunk(elsewhere[home], valuesPerDisposal) {
+			m.postUnawaited(postedMessage{Message: some.Message(home)})
+		}
+	}
+}
