@@ -25,9 +25,18 @@ type HeldJob struct {
 	Detached bool
 	// Gone is set if the worker is connected to no node, so that the claim is running out.
 	Gone bool
+	// Save is nil unless the job has saved its progress.
+	Save *HeldSave
 
 	space uint64
 	claim wire.ClaimID
+}
+
+// HeldSave describes a claimed job's last save.
+type HeldSave struct {
+	// Age is the time since it was stored, and RunTime all that its state embodies.
+	Age, RunTime time.Duration
+	Bytes        int64
 }
 
 // Held visits the claimed matches, shard by shard and oldest first. It is not one instant: a claim that lasts for
@@ -81,6 +90,9 @@ func (c *Client) heldPage(ctx context.Context, request *wire.Request, p Pattern)
 			Tuple: tuples[i], Host: h.Host, Process: int(h.Process), Age: time.Duration(h.AgeMillis) * time.Millisecond,
 			Tries: int(h.Failures) + 1, Priority: int(h.Priority), Detached: h.Detached, Gone: h.Gone,
 			space: request.Space, claim: wire.ClaimID{Shard: h.Shard, Secret: h.Secret},
+		}
+		if h.HasSave {
+			jobs[i].Save = &HeldSave{time.Duration(h.SaveAgeMillis) * time.Millisecond, time.Duration(h.SaveRanMillis) * time.Millisecond, int64(h.SaveBytes)}
 		}
 	}
 	request.Cursor = reply.Cursor

@@ -138,14 +138,24 @@ func (c *Client) Count(ctx context.Context, p Pattern) (Counts, error) {
 	return Counts{int64(reply.Count), int64(reply.Claimed), int64(reply.Parked), int64(reply.Delayed)}, err
 }
 
-// Requeue puts back every match that is parked when it begins, with a clean record, and returns how many it
+// Requeue puts back every match that is parked when it begins, with a clean record and its last save, and returns how many it
 // moved. It ends even if workers park them again at once. If it fails after moving some, the error is [ErrOutcomeUnknown].
 func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
+	return c.requeue(ctx, p, false)
+}
+
+// RequeueAfresh is [Client.Requeue] that drops the jobs' saved progress, so that they start from the beginning.
+func (c *Client) RequeueAfresh(ctx context.Context, p Pattern) (int, error) {
+	return c.requeue(ctx, p, true)
+}
+
+func (c *Client) requeue(ctx context.Context, p Pattern, afresh bool) (int, error) {
 	counting := wire.Request{Op: wire.OpCount}
 	counts, err := c.match(ctx, &counting, p, nil)
 	moved, reply := 0, wire.Reply{}
 	for err == nil && counts.Parked > 0 && !reply.Walked {
-		reply, err = c.match(ctx, &wire.Request{Op: wire.OpRequeue, Space: counting.Space, Max: limits.BatchClaims, Walk: true, Cursor: reply.Cursor}, p, nil)
+		step := wire.Request{Op: wire.OpRequeue, Space: counting.Space, Max: limits.BatchClaims, Walk: true, Cursor: reply.Cursor, Afresh: afresh}
+		reply, err = c.match(ctx, &step, p, nil)
 		moved += int(reply.Count)
 	}
 	if err != nil && moved > 0 {

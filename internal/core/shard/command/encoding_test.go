@@ -23,7 +23,7 @@ func oneOfEachInVersion1() []Command {
 	finish.Local, finish.Messages, finish.Pattern, finish.Lease.Tries, finish.WantStock = []Message{Seal(1, &parcel)}, messages, bytes, 17, true
 	finish.Requests[0].Max = 1
 	return []Command{
-		&Out{request, wire.Loading, parcel}, &Take{request, wire.Parked, bytes, 18, Once, &wire.Lease{Millis: 19}, true, 20, nil},
+		&Out{request, wire.Loading, parcel}, &Take{request, wire.Parked, bytes, 18, Once, &wire.Lease{Millis: 19}, true, 20, nil, false},
 		&Update{request, update}, finish, SettleOne(request, wire.EndRelease, 21, ""), SettleOne(request, wire.EndFail, 22, "why"),
 		&Renew{request, 23, false}, &Close{request, None}, &Advance{request, 24, None}, &Deliver{25, 26, messages},
 		&Delivered{27, 28}, &Expire{Charged: []uint64{29}}, &Keep{request}, &Forget{30}, &Drop{31}, &Mark{query, 32},
