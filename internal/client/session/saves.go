@@ -32,7 +32,7 @@ func (s *Session) CheckSaves() error {
 // checkSaving keeps saves from nodes of release 0.5, which would ignore them and report success.
 func (s *Session) checkSaving(r *wire.Request) error {
 	switch {
-	case len(r.Saves) == 0 && !r.AsState && !r.Afresh:
+	case !r.UsesSaves():
 		return nil
 	case len(r.Saves) > limits.Saves || r.SaveBytes() > limits.SavesBytes:
 		return errcode.New(errcode.TooLarge, "a request has at most %d saves, with %d bytes of states", limits.Saves, limits.SavesBytes)

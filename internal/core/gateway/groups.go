@@ -33,7 +33,7 @@ func (o *settle) check(p *preparer) error {
 		return err
 	}
 	var err error
-	if o.saves, err = checkSaves(o.Request.Request, p.view.ClusterVersion); err != nil {
+	if o.saves, err = checkSaves(o.Request.Request); err != nil {
 		return err
 	}
 	o.setWideBagsApart(p)

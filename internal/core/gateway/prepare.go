@@ -103,7 +103,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	if err := r.checkOptions(); err != nil {
 		return nil, err
 	}
-	if (r.AsState || r.Afresh) && p.view.ClusterVersion < wire.Version6 {
+	if r.UsesSaves() && p.view.ClusterVersion < wire.Version6 {
 		return nil, wire.ErrNeedsUpgrade
 	}
 	if err := p.checkReads(r); err != nil {

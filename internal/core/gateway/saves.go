@@ -17,7 +17,7 @@ type checkedSaves struct {
 }
 
 // checkSaves refuses bad saves one by one. It returns nil if the request has none.
-func checkSaves(r *wire.Request, clusterVersion uint32) (*checkedSaves, error) {
+func checkSaves(r *wire.Request) (*checkedSaves, error) {
 	switch {
 	case len(r.Saves) == 0:
 		return nil, nil
@@ -25,8 +25,6 @@ func checkSaves(r *wire.Request, clusterVersion uint32) (*checkedSaves, error) {
 		return nil, errcode.New(errcode.Invalid, "only a settle without a request ID can have saves")
 	case r.SaveBytes() > limits.SavesBytes:
 		return nil, errcode.New(errcode.TooLarge, "the states in a request have at most %d bytes", limits.SavesBytes)
-	case clusterVersion < wire.Version6:
-		return nil, wire.ErrNeedsUpgrade
 	}
 	checked := &checkedSaves{saves: make(command.Saves, 0, len(r.Saves))}
 	for i := range r.Saves {
@@ -84,11 +82,8 @@ func (c *checkedSaves) unsaved(outcome *command.Outcome) []wire.Refusal {
 // stateRead gets a piece of a saved state. Only the claim's shard knows where that is, so a client can read no other job's.
 type stateRead struct{ readOnly }
 
-func (o *stateRead) check(p *preparer) error {
-	switch {
-	case p.view.ClusterVersion < wire.Version6:
-		return wire.ErrNeedsUpgrade
-	case o.Value == nil:
+func (o *stateRead) check(*preparer) error {
+	if o.Value == nil {
 		return errcode.New(errcode.Invalid, "the request names no save")
 	}
 	return o.checkClaim()

@@ -55,6 +55,11 @@ func (r *Reply) SaveErr(i int) error {
 	return r.Err()
 }
 
+// UsesSaves reports whether the request needs a cluster that has saved progress.
+func (r *Request) UsesSaves() bool {
+	return len(r.Saves) > 0 || r.AsState || r.Afresh || r.Op == OpGetState
+}
+
 // SaveBytes is the size of the request's inline states.
 func (r *Request) SaveBytes() (size int) {
 	for i := range r.Saves {

@@ -12,7 +12,7 @@ type Renew struct {
 }
 
 // Expire counts a failed try for each claim in Charged. The workers of Orphans are gone,
-// which counts as a loss if the claim is still shared, and as a failed try if not.
+// which counts as a loss if the claim is still shared or has saved, and as a failed try if not.
 type Expire struct{ Charged, Orphans []uint64 }
 
 // Elapse tells later leaders how much of their time claims have used. It changes no outcome.

@@ -458,7 +458,7 @@ func (l *leader) expireClaims(budget *int) {
 		t.expiring, *budget = true, *budget-expiryCost-len(t.claim.Tuple)/kernel.BytesPerCost
 		heap.Remove(queue, t.place)
 		// A backstop is reached only by a worker that was frozen, which is no more the job's fault than a death is.
-		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || l.leases.horizon < at || t.spared != nil || t.claim.Lease().Backstop) {
+		if at, ok := t.tooOldAt(); !ok || l.leases.horizon < at || t.spared != nil || t.claim.Lease().Backstop {
 			orphans = append(orphans, t.claim.Secret())
 		} else {
 			charged = append(charged, t.claim.Secret())

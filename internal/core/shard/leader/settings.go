@@ -59,7 +59,7 @@ func (l *leader) lacksSettingsFor(c *call) bool {
 	s := &l.settings
 	switch c.Kind {
 	case command.KindOut, command.KindUpdate, command.KindTry, command.KindBeginPut, command.KindPutPiece, command.KindReserveJob:
-		return s.areOldFor(c.Space)
+		return s.areOldFor(command.OwnSpace(c.Space))
 	case command.KindDrop:
 		return l.host.AllowsDrop != nil && !l.host.AllowsDrop(c.Command.(*command.Drop).Space)
 	case command.KindShip:
