@@ -210,9 +210,9 @@ func TestALostSharedClaimCostsALossAndNoTry(t *testing.T) {
 		j.restartFromCheckpoints()
 		worker.die()
 
-		j.claim(wire.Lease{Shared: true, MaxAgeMillis: 1000}, wire.Note{Losses: 4, Failures: 1})
+		j.claim(wire.Lease{Shared: true, MaxAgeMillis: 1000}, wire.Note{Losses: 4, Failures: 1, Preemptions: 1})
 
-		worker, _ = j.claim(wire.Lease{}, wire.Note{Losses: 4, Failures: 2})
+		worker, _ = j.claim(wire.Lease{}, wire.Note{Losses: 4, Failures: 2, Preemptions: 1})
 		worker.die()
 		s.newClient().must(task, wire.Request{Op: wire.OpRd, Area: wire.Parked, Pattern: encode("job", tuple.Int)})
 		s.newClient().must(task, wire.Request{Op: wire.OpRequeue, Pattern: encode("job", tuple.Int)})

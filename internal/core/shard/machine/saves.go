@@ -63,8 +63,8 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 	return refusal
 }
 
-// maySave reports whether a claim is the youngest on its job.
-func (m *Machine) maySave(*Claim) bool { return true }
+// maySave reports whether a claim is the only one on its job.
+func (m *Machine) maySave(claim *Claim) bool { return !m.HasCopy(claim) }
 
 // sealedPutsOf returns the state that a save names, or nil, and its claim's other sealed values that are no states.
 func (m *Machine) sealedPutsOf(save *command.Save) (state *putRecord, others []*putRecord) {

@@ -89,9 +89,10 @@ func (m *Machine) promoteCopy(second *Claim, note wire.Note) {
 	m.copies.Delete(pair.Holder)
 	m.claims.promote(second)
 	if note != (wire.Note{}) {
-		m.claims.setNote(second, note)
+		m.claims.setNote(second, betweenClaims(note))
 		m.unsave(second)
 		m.departures.add(second.Bag(), &note, -1)
+		m.saves.Taken(second.Bag().Space(), &note, -1)
 	}
 	m.removeClaim(holder)
 	pair.Holder, pair.Copy, pair.HasSaved = pair.Copy, 0, false
