@@ -1,5 +1,7 @@
 # A child imports the program, and compares
 
+Children [no longer import the program](nothing-runs-twice.md), since that repeated its writes.
+
 ## The problem
 
 The copier of 0.5 rebuilt the user's modules from their variables, so that none of their code ran twice. It had to imitate class creation, undo each call of a future, and stand placeholders in for what it could not copy. Eleven of 39 open bugs were its own, and its last fixes each made another. It also refused what every pool accepts, such as a module with a connection at its top.

@@ -1,14 +1,14 @@
 # 531. A function that is sent by value misses state that no copy can see
 
-A child [imports the program](../import-and-compare.md), so whatever is set at import is right. A job or a call can still give another result than a plain loop, with no refusal, in these cases:
+A child [runs none of the program's statements](../nothing-runs-twice.md). A job or a call can give another result than a plain loop, with no refusal, in these cases:
 
-- After its imports, the program has changed a library's state by a call that is not taken for a setter: one with another name in native code, a method of an object that a call returned, or one whose result the program uses.
-- It has changed a native object of its own through a function that it passed the object to and whose result it used. Or an import makes such an object from the environment or a file, which differ on a worker of futures.
+- The program has changed a library's state by a call that is not taken for a setter: one with another name in native code, a method of an object that a call returned, or one whose result the program uses.
+- It names a library outside the function, and that library changes another as it is imported.
 - The job makes a set of texts, or finds one inside a list, or calls a text's `__hash__`, and depends on the order or the number that the program would get.
 - A function has called `random.seed` before `import shardline`. That module keeps no record of it.
 - The program has patched a library's function under a computed name, and the sent code does not name that function.
 
-**What to avoid:** set libraries up at import or in `setup=`. Sort a set whose order matters.
+**What to avoid:** set libraries up in `setup=`. Sort a set whose order matters.
 
 ## Why it stays
 

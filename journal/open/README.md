@@ -4,7 +4,7 @@ The [README](../../README.md#known-issues) says what each open bug does. Release
 
 | Bug | Kind | State |
 |--:|---|---|
-| 2320 | Loss | [Open](2320-child-repeats-an-unseen-write.md) |
+| 2320 | Loss | [Fixed](../bugs/2320-child-repeats-an-unseen-write.md) in 0.6 |
 | 2363 | Loss | [Fixed](../bugs/2363-delayed-cancel.md) in 0.6 |
 | 2362 | Wrong answer | [Fixed](../bugs/2362-large-loads-share-a-few-rows.md) in 0.6 |
 | 2342 | Hang | [Open](2342-wrong-after-outlasts-its-worker.md) |

@@ -6,7 +6,7 @@ This began at 2ac66ff3, which is release 0.5. [The state of every bug](README.md
 
 | Rule | Bugs | Design |
 |---|---|---|
-| Children import the program, and the rest is equal or refused | 1520, 1524, 1580, 1584, 1588, 1589, 1648, 1649, 1685, 1700, 1807, 1808, 2000; 531 is narrowed | [import-and-compare](../import-and-compare.md). It saved about 500 lines, and not the 3,000 that were hoped for. |
+| What a function can reach is equal or refused | 1520, 1524, 1580, 1584, 1588, 1589, 1648, 1649, 1685, 1700, 1807, 1808, 2000; 531 is narrowed | [import-and-compare](../import-and-compare.md). Since 2320, [nothing runs twice](../nothing-runs-twice.md). |
 | Only a lone slot stores first | 926, 1452, 1820, 1850 | [order-of-results](../order-of-results.md) |
 | A stage's beginning is a lasting mark | 457, 1192, 1564, 1595, 1596, 1811 | [marks-of-stages](../marks-of-stages.md) |
 | Only a sound process blames a job | 1802, 1803, 1805 | [sound-processes](../sound-processes.md) |
@@ -25,7 +25,7 @@ Testers who wrote none of the code then tried each rule on real processes.
 
 | Bug | Kind | State |
 |--:|---|---|
-| 2320 | Loss | **Open, and new since 0.5.** A child runs a script up to its guard, and so repeats a write there that it cannot recognise. The fix of 2321 is a list of patterns, which is a guess, so the design should change. |
+| 2320 | Loss | Fixed. [A child runs none of the program's statements.](../nothing-runs-twice.md) |
 | 2363 | Loss | Fixed. An HTTP `cancel` needs an ID. |
 | 2362 | Wrong answer | Fixed. A load remembers every row. |
 | 2342, 2343, 2344 | Hang, Hang, Other | Open. The first two come from rules of this release: links of `after` cannot be removed, and a retry waits for another worker. |
@@ -33,7 +33,7 @@ Testers who wrote none of the code then tried each rule on real processes.
 | 2322 to 2324, 2360 | Wrong answer | Fixed. The first fix of 2360 refused a grown file, and was narrowed. |
 | 2260, 2280, 2341 | Other, Other, Hang | Fixed |
 
-Of 79 Python programs that were written without sight of the design, 12 were silently wrong before those fixes. Now 42 are refused by name, and 19 of those worked in 0.5.
+Of 79 Python programs that were written without sight of the design, 12 were silently wrong before those fixes. Then 42 were refused by name, and 19 of those worked in 0.5. They have not been run since the fix of 2320.
 
 Two leads come from reading, and have no case. With a parked job upstream and an empty later stage, the libraries say "parked" and HTTP can say `no_jobs`. An HTTP `move` looks up its target at each step, so it goes on into one that was emptied meanwhile.
 

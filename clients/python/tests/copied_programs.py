@@ -971,6 +971,113 @@ PROGRAMS = {
                 TABLE.append(n)
             return TABLE
     """,
+    "a frozen class that holds its usual instances": """
+        import dataclasses
+        @dataclasses.dataclass(frozen=True)
+        class Point:
+            x: int
+        Point.ORIGIN, Point.NAMES = Point(0), {Point(3): "three"}
+        def compute(n): return dataclasses.replace(Point.ORIGIN, x=1), Point.NAMES[Point(n)]
+    """,
+    "a library's function that the program wraps": """
+        import textwrap
+        plain = textwrap.fill
+        def fill(text, width): return plain(text, width).upper()
+        textwrap.fill = fill
+        def compute(n): return textwrap.fill("a b c d", n)
+    """,
+    "main fits a model": """
+        from sklearn.linear_model import Ridge
+        model = Ridge()
+        def compute(n): return model.predict([[n]]).tolist()
+        # MAIN
+        model.fit([[1], [2], [5]], [1, 2, 5])
+    """,
+    "main changes a frame and the arguments": """
+        import argparse, pandas
+        frame, args = pandas.DataFrame({"a": [1, None]}), argparse.Namespace(scale=1)
+        def compute(n): return len(frame) * args.scale
+        # MAIN
+        frame.dropna(inplace=True)
+        args.scale += 1
+    """,
+    "a metaclass that numbers its classes": """
+        class Numbered(type):
+            every = []
+            def __new__(meta, name, bases, body, *, weight):
+                return super().__new__(meta, name, bases, body | {"weight": weight})
+            def __init__(cls, *args, weight): Numbered.every.append(cls)
+        class Vina(metaclass=Numbered, weight=2): pass
+        def compute(n): return type("Gnina", (), {}) and [e.weight for e in Numbered.every]
+    """,
+    "a module with types, a version and a connection that is not used": """
+        # LAB
+        import sqlite3, typing
+        __version__, T, Id = "2", typing.TypeVar("T"), typing.NewType("Id", int)
+        count = sqlite3.connect(":memory:")
+        class Box(typing.Generic[T]):
+            def get(self, n: Id) -> T: return Id(n), __version__
+        if __name__ == "__main__":
+            import calendar
+            calendar.setfirstweekday(6)
+        # SCRIPT
+        import calendar, lab
+        def compute(n): return lab.Box[int]().get(n), [n].count(n), calendar.firstweekday()
+    """,
+    "a module's connection whose error is caught": """
+        import helper
+        def compute(n):
+            try: return helper.UNUSED.execute("select 1").fetchall()
+            except Exception: return None
+    """,
+    "a stored model of a module's class": """
+        # LAB
+        class Model:
+            def predict(self, n): return self.weight * n
+        def features(n): return n + 1
+        # SCRIPT
+        import lab, pickle
+        def compute(n): return pickle.load(open("model", "rb")).predict(lab.features(n))
+        # MAIN
+        (made := lab.Model()).weight = 2
+        with open("model", "wb") as file: pickle.dump(made, file)
+    """,
+    "a stored model of the script's class": """
+        import pickle
+        class Model:
+            def predict(self, n): return self.weight * n
+        def compute(n): return pickle.load(open("model", "rb")).predict(n)
+        # MAIN
+        (made := Model()).weight = 2
+        with open("model", "wb") as file: pickle.dump(made, file)
+    """,
+    "a module that writes as it is imported": """
+        # LAB
+        import os
+        def note(): return os.system("echo ran >> runs")
+        STATUS = note()
+        def compute(n): return open("runs").read()
+        # SCRIPT
+        from lab import compute
+        # WORK
+        assert open("runs").read() == "ran\\n"
+    """,
+    "a script that writes above its guard": """
+        import os
+        def note(): return os.system("echo ran >> runs")
+        STATUS = note()
+        def compute(n): return open("runs").read()
+        # WORK
+        assert open("runs").read() == "ran\\n"
+    """,
+    "a module that is imported for its effect": """
+        # LIBRARY
+        import mimetypes
+        mimetypes.add_type("chemical/x-pose", ".pose")
+        # SCRIPT
+        import library, mimetypes
+        def compute(n): return mimetypes.guess_type("a.pose")
+    """,
 }
 # Each has the words that `work` must refuse it with in a script without a guard, and the script.
 REFUSED = {

@@ -30,7 +30,8 @@ _try("work", _work)
 with _space.executor(processes=1, setup=_setup) as _executor:
     _try("submit", lambda: _executor.submit(_called, 3).result())
     _try("map", lambda: next(_executor.map(lambda function: function(3), [_called])))
-    assert _executor.submit(abs, -1).exception() is None or "refused" in _found["submit"]
+    _try("next", lambda: _executor.submit(abs, -1).result())
+    assert _found.pop("next") == 1 or "refused" in _found["submit"]
 try:
     _setup and _setup()
     _plain = [_called(3), _called(3)]
@@ -38,58 +39,59 @@ except Exception:
     _plain = []
 print(_json.dumps([_plain, _found]))
 """
-# What the refusal names if the program's state is above the guard, and if it is anywhere else.
+# What the refusal names.
 REFUSALS = {
-    "changed variables of a module": (None, "'helper.WEIGHTS'"),
-    "modules that the function imports": ("overwrites", None),
-    "a module that was loaded from a path": (None, "'plugin'"),
-    "classes": (None, "'Vina'"),
-    "variables of libraries": (None, "'math.erf'"),
-    "classes of libraries": (None, "'fractions.Fraction.__str__'"),
-    "molecules and RDKit's settings": ("'query'", None),
-    "a mapped file": ("overwrites", "memmap"),
-    "a manager": ("'shared'", "Manager"),
-    "the order of sets": ("'FEATURES'", "'FEATURES'"),
-    "caches with arguments": ("'caches'", None),
-    "identities": ("__subclasses__", "__subclasses__"),
-    "assignments to libraries": (None, "'rdkit.Chem.Descriptors._descList'"),
-    "what calls have changed in pure Python libraries": (None, "ElementTree.register_namespace"),
-    "a reducer of copyreg, beside those of NumPy": (None, "copyreg.pickle"),
-    "a log that the job reads": (None, "'log'"),
-    "instances that their own class names": (None, "'Atom'"),
-    "the order of subclasses": ("__subclasses__", "__subclasses__"),
-    "hooks that use their own class and its tables": (None, "'Model'"),
-    "a growing set that its members' class names": ("'METALS'", "'METALS'"),
-    "a graph of hashed nodes in their class": (None, "'Node'"),
-    "a private connection that the constructor makes": (None, "'memo'"),
-    "a table whose keys have become equal": (None, "'MASSES'"),
-    "a class that is registered as a sequence": (None, "collections.abc.Mapping.register"),
-    "main fills a module's dict": ("'lab.CONFIG'", "'lab.CONFIG'"),
-    "main sets a module's object": ("'lab.cfg'", "'lab.cfg'"),
-    "main calls a module's init": ("'lab._model'", "'lab._model'"),
-    "main has a module set a library": ("calendar.setfirstweekday", "calendar.setfirstweekday"),
-    "main sets an unknown library": ("calendar.setfirstweekday", "calendar.setfirstweekday"),
-    "main sets a library by another verb": ("mimetypes.init", "mimetypes.init"),
-    "columns from a set": ("'FEATURES'", "'FEATURES'"),
-    "a set in an object": ("'features'", "'features'"),
-    "a callable object that shows warnings": (None, "'warnings.showwarning'"),
-    "a private table with a connection": (None, "'table'"),
-    "a generator that seeds itself through a stored method": ("'compute'", "'compute'"),
-    "a generator that pickles its attributes": ("'compute'", "'compute'"),
-    "main sets a native object": ("'options'", "'options'"),
-    "main fills a database": ("'database'", "'database'"),
-    "main fills a database through a cursor": ("'database'", "'database'"),
-    "main sets the options of a native object": ("'morgan'", "'morgan'"),
-    "main keeps and sets the options of a native object": ("'morgan'", "'morgan'"),
-    "main deletes a variable": ("'cutoff'", None),
-    "main changes a cached result": ("'load'", None),
-    "main patches a library": ("'statistics.fsum'", "'statistics.fsum'"),
-    "a module is edited after its import": ("'lab.f'", "'lab.f'"),
-    "main adds a handler that the job reads": ("'log'", "'log'"),
-    "main deletes a module's variable": ("'helper.FACTOR'", "'helper.FACTOR'"),
-    "main advances an iterator": ("'numbers'", "'numbers'"),
+    "a module that was loaded from a path": "'plugin'",
+    "a mapped file": "memmap",
+    "a manager": "Manager",
+    "the order of sets": "'FEATURES'",
+    "identities": "__subclasses__",
+    "assignments to libraries": "'rdkit.Chem.Descriptors._descList'",
+    "what calls have changed in pure Python libraries": "ElementTree.register_namespace",
+    "a reducer of copyreg, beside those of NumPy": "copyreg.pickle",
+    "a log that the job reads": "'log'",
+    "instances that their own class names": "'Only'",
+    "the order of subclasses": "__subclasses__",
+    "hooks that use their own class and its tables": "'Model'",
+    "a growing set that its members' class names": "'METALS'",
+    "a graph of hashed nodes in their class": "'Node'",
+    "a private connection that the constructor makes": "'memo'",
+    "a table whose keys have become equal": "'MASSES'",
+    "a class that is registered as a sequence": "collections.abc.Mapping.register",
+    "module: registered class": "c.Sequence.register",
+    "module: sqlite adapter": "sqlite3.register_adapter",
+    "module: native library": "'lab.libc'",
+    "module: fingerprinter": "'lab.GEN'",
+    "module: lookup database": "'lab.DB'",
+    "module: csv dialect": "csv.register_dialect",
+    "module: scipy-style errors": "sys.setswitchinterval",
+    "main has a module set a library": "calendar.setfirstweekday",
+    "main sets an unknown library": "calendar.setfirstweekday",
+    "main sets a library by another verb": "mimetypes.init",
+    "columns from a set": "'FEATURES'",
+    "a set in an object": "'features'",
+    "a callable object that shows warnings": "'warnings.showwarning'",
+    "a private table with a connection": "'table'",
+    "a generator that seeds itself through a stored method": "'compute'",
+    "a generator that pickles its attributes": "'compute'",
+    "main sets a native object": "'options'",
+    "main fills a database": "'database'",
+    "main fills a database through a cursor": "'database'",
+    "main sets the options of a native object": "'morgan'",
+    "main keeps and sets the options of a native object": "'morgan'",
+    "a module that only configures a library": "calendar.setfirstweekday",
+    "main adds a handler that the job reads": "'log'",
+    "main advances an iterator": "'numbers'",
+    "a module's connection whose error is caught": "'helper.UNUSED'",
 }
-PLACES = "above", "under", "unguarded"
+# Where the program has all that it does not do under its guard.
+PLACES = "script", "module"
+# Their functions read a variable that is made under the guard, which a module would not have.
+ONLY_IN_SCRIPT = {
+    *("an object with a finalizer", "main trains a model", "main names a molecule"),
+    "main has called a function that dispatches",
+}
+CASES = [(n, p) for n in PROGRAMS for p in PLACES if p == "script" or n not in ONLY_IN_SCRIPT]
 
 
 def script_of(code, place, folder):
@@ -102,14 +104,10 @@ def script_of(code, place, folder):
     code, _, after = code.partition("# WORK\n")
     top, _, main = code.partition("# MAIN\n")
     rest = f"{main}\n{EVERY_WAY}{after}"
-    return (
-        "import shardline\n"
-        + {
-            "above": f"{top}\n{GUARD}{indent(rest, '    ')}",
-            "under": GUARD + indent(f"{top}\n{rest}", "    "),
-            "unguarded": f"{top}\n{rest}",
-        }[place]
-    )
+    if place == "module":
+        (folder / "top.py").write_text(top)
+        top = "from top import *"
+    return f"import shardline\n{top}\n{GUARD}{indent(rest, '    ')}"
 
 
 @pytest.fixture
@@ -137,12 +135,11 @@ def outcomes(tmp_path, shardline_cluster, space, own_cache):
     return outcomes
 
 
-@pytest.mark.parametrize("place", PLACES)
-@pytest.mark.parametrize("name", PROGRAMS)
+@pytest.mark.parametrize(("name", "place"), CASES)
 def test_every_way_gives_the_program_s_own_result_or_names_what_it_refuses(outcomes, name, place):
     refusals = outcomes(PROGRAMS[name], place)
-    words = REFUSALS.get(name, (None, None))[place != "above"]
+    words = REFUSALS.get(name)
     assert bool(refusals) == bool(words), refusals
     for each in refusals.values():
-        assert words in each
+        assert words in each.replace("'top.", "'")
         assert "setup=" in each or "use the space" in each

@@ -1,8 +1,9 @@
-"""A child imports the program's text. It repeats nothing that acts, and serves one program."""
+"""A child runs none of the program's statements again, and serves one program."""
 
 import json
 import os
 import shutil
+import sqlite3
 import subprocess
 import sys
 from pathlib import Path
@@ -18,18 +19,27 @@ from shardline._work.job import NeedsNewChild
 
 pytestmark = pytest.mark.usefixtures("own_cache")
 
+WRITES = """
+import shardline, sqlite3
+from rdkit import Chem
+def note_run():
+    with sqlite3.connect("runs.db") as database:
+        database.execute("create table if not exists runs (n)")
+        database.execute("insert into runs values (1)")
+    shardline.connect(space=%r).out("row")
+    return Chem.SDWriter("poses.sdf")
+poses = note_run()
+poses.write(Chem.MolFromSmiles("C")), poses.flush()
+poses_written = [1]
+def double(n): return 2 * n * poses_written[0]
+"""
 BOTH_WAYS = """
 if __name__ == "__main__":
+    open("poses.sdf", "a").write("end")
     space.out("job", 1)
-    for way in (
-        lambda: space.work(lambda job: None, "job", int, until_done=True),
-        lambda: executor.submit(lambda: 1).result(),
-    ):
-        with space.executor(processes=1) as executor:
-            try:
-                print(way() and None)
-            except shardline.Invalid as refusal:
-                print(refusal)
+    space.work(lambda job: job.out("result", double(1)), "job", int, until_done=True)
+    with space.executor(processes=1) as executor:
+        assert executor.submit(double, 2).result() == 4
 """
 
 
@@ -45,86 +55,58 @@ def worker(space, shardline_cluster, tmp_path):
         process.terminate()
 
 
-@pytest.mark.parametrize(
-    ("statement", "deed"),
-    [
-        ("space.out_many([('row', 1)])", "changes the space"),
-        ("space.load([(1,)], 'row', again=True)", "changes the space"),
-        ("try: space.out('row', 1)\nexcept Exception: pass", "changes the space"),
-        ("print(1, file=open('results', 'w'), flush=True)", "overwrites"),
-        ("import shutil; shutil.rmtree('old', ignore_errors=True)", "removes"),
-        ("from rdkit import Chem; poses = Chem.SDWriter('poses.sdf')", "overwrites a file with"),
-        ("import os; os.system('echo 1 >> results')", "runs another program"),
-        ("import subprocess; subprocess.run(['touch', 'results'])", "runs another program"),
-        ("with open('results', 'a') as file: file.write('name,score')", "appends"),
-        ("import pandas; pandas.DataFrame([1]).to_csv('results', mode='a')", "appends"),
-        ("import sqlite3; sqlite3.connect('db').execute('drop table if exists t')", "deletes"),
-    ],
-)
-def test_a_statement_that_acts_above_the_guard_is_refused(space, run, tmp_path, statement, deed):
-    for refusal in run(statement + BOTH_WAYS).splitlines():
-        assert f"the program {deed}" in refusal
-        assert "at line 3 of" in refusal
-        assert "move it under" in refusal
-    assert space.count("row", int).waiting == (deed == "changes the space")
-    assert deed != "overwrites" or (tmp_path / "results").read_text() == "1\n"
-    assert space.claim("job", int, timeout=30).failures == 0
+@pytest.mark.parametrize("place", ["script", "module"])
+def test_no_child_repeats_a_write_from_the_top_of_the_program(space, run, tmp_path, place):
+    (tmp_path / "lab.py").write_text(top := WRITES % space.name)
+    run((top if place == "script" else "from lab import double") + BOTH_WAYS)
+    assert sqlite3.connect(tmp_path / "runs.db").execute("select n from runs").fetchall() == [(1,)]
+    assert (tmp_path / "poses.sdf").read_text().endswith("$$$$\nend")
+    assert space.count("row").waiting == 1
+    assert space.take("result", int) == ("result", 2)
 
 
-def test_reading_appending_and_temporary_files_are_allowed_above_the_guard(run):
-    script = """
-        import os, tempfile
-        space.count("job", int), open("log", "a").close(), open(os.devnull, "w").close()
-        log = open("log", "a")
-        if not os.path.exists("input"): os.system("touch input")
-        with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile("w"):
-            open(os.path.join(folder, "scratch"), "w").close()
-    """
-    assert run(dedent(script) + BOTH_WAYS).split() == ["None", "None"]
-
-
-@pytest.mark.parametrize("end", ["", "if __name__ == '__main__': pass"])
-def test_a_script_that_sends_a_function_from_outside_a_guard_runs_once(run, tmp_path, end):
-    run(f"""
-        print("ran", file=open("runs", "a"), flush=True)
-        def double(n): return 2 * n
-        space.out("job", 1)
-        space.work(lambda job: job.out("result", double(1)), "job", int, until_done=True)
-        with space.executor(processes=1) as executor:
-            assert executor.submit(double, 2).result() == 4
-        {end}
-    """)
-    assert (tmp_path / "runs").read_text() == "ran\n"
-
-
-def test_a_script_that_sends_a_function_after_its_guard_runs_once(run, tmp_path):
+def test_a_named_function_is_imported_and_a_named_setup_shares_the_copy(space, run, tmp_path):
+    (tmp_path / "lab.py").write_text(
+        "import sqlite3\nDB, TABLE = sqlite3.connect(':memory:'), {}\n"
+        "def load(): TABLE['weight'] = 2\n"
+        "def dock(job): job.out('result', DB.execute('select ?', [job.state]).fetchone()[0])"
+    )
+    (tmp_path / "late.py").write_text("from lab import load")
     run("""
-        print("ran", file=open("runs", "a"), flush=True)
-        if __name__ == "__main__": pass
-        with space.executor(processes=1) as executor:
-            assert executor.submit(lambda: 1).result() == 1
+        import lab
+        space.out("job")
+        space.work("lab:dock", "job", setup=lambda: 7, until_done=True)
+        weigh = lambda: lab.TABLE["weight"]
+        with space.executor(processes=1, setup="lab:load") as executor:
+            assert executor.submit(weigh).result() == 2
+        with space.executor(processes=1, setup="late:load") as executor:
+            assert executor.submit(weigh).result() == 2
+            import late
+            assert executor.submit(lambda: late.load and weigh()).result() == 2
     """)
-    assert (tmp_path / "runs").read_text() == "ran\n"
+    assert space.take("result", int) == ("result", 7)
 
 
-def test_a_relative_change_of_folder_above_the_guard_counts_once(run, tmp_path):
-    (tmp_path / "data/data").mkdir(parents=True)
+def test_a_call_does_not_see_what_the_program_has_deleted_or_restored(run):
     run("""
-        import os
-        os.chdir("data")
-        if __name__ == "__main__":
-            with space.executor(processes=1) as executor:
-                assert executor.submit(lambda: os.getcwd()).result() == os.getcwd()
+        import textwrap
+        def look():
+            try: return cutoff, textwrap.fill("a")
+            except NameError: return None, textwrap.fill("a")
+        with space.executor(processes=1) as executor:
+            cutoff, plain, textwrap.fill = 2, textwrap.fill, lambda text: plain(text) * 2
+            assert [executor.submit(look).result() for _ in range(2)] == [(2, "aa")] * 2
+            del cutoff
+            assert executor.submit(look).result() == (None, "aa")
+            textwrap.fill = plain
+            assert executor.submit(look).result() == (None, "a")
     """)
 
 
-def test_a_worker_elsewhere_imports_the_program_s_text_with_its_arguments(run, tmp_path, worker):
+def test_a_worker_elsewhere_needs_none_of_the_program_s_files(run, tmp_path, worker):
     (tmp_path / "lab").mkdir()
     (tmp_path / "lab/__init__.py").write_text("from .scoring import score")
-    (tmp_path / "lab/scoring.py").write_text(
-        "import sqlite3\nDB, WEIGHT = sqlite3.connect(':memory:'), 1\n"
-        "def score(n): return DB.execute('select ? * ?', (n, WEIGHT)).fetchone()[0]"
-    )
+    (tmp_path / "lab/scoring.py").write_text("WEIGHT = 1\ndef score(n): return n * WEIGHT")
     run("""
         import lab, os, shutil, sys
         NAMES = [os.path.basename(sys.argv[0])]
@@ -237,7 +219,7 @@ def test_a_child_stays_with_its_program_while_that_has_calls_but_not_for_ever(mo
     def verdict(at, *, may_wait=True):
         monkeypatch.setattr(unpacking.time, "monotonic", lambda: at)
         with pytest.raises((unpacking.NotItsTurn, NeedsNewChild)) as raised:
-            stage.admit(unpacking.Header("", b"other", [], ()), may_wait=may_wait)
+            stage.admit(unpacking.Header("", b"other", ()), may_wait=may_wait)
         return raised.type
 
     stage = unpacking.Stage()

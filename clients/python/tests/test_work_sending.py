@@ -50,21 +50,26 @@ def test_what_cannot_be_copied_is_refused_at_no_cost(space, compare, words, code
 
 
 @pytest.mark.parametrize("is_from_source", [True, False])
-def test_a_change_to_an_installed_package_is_refused(compare, tmp_path, is_from_source):
+def test_a_change_to_an_installed_package_is_copied_or_refused(
+    space, compare, tmp_path, is_from_source
+):
     site = tmp_path / "site-packages"
     (site / "lab-1.dist-info").mkdir(parents=True)
     (site / "lab-1.dist-info/RECORD").write_text("lab.py,,\n")
     (site / "lab.py").write_text("BOX, _size = {}, [1]\ndef resize(): _size[0] = 2\n")
     if is_from_source:
         (site / "lab-1.dist-info/direct_url.json").write_text('{"dir_info": {}}')
-    refusal = compare(f"""
+    outcome = compare(f"""
         import os, sys
         sys.path.append(os.path.abspath("site-packages"))
         import lab
         {"lab.resize()" if is_from_source else "lab.BOX['x'] = 5"}
         compute = lambda n: [vars(lab)[name] for name in ("BOX", "_size")]
     """)
-    assert ("'lab._size'" if is_from_source else "'lab.BOX'") in refusal
+    if is_from_source:
+        assert space.take("result", str)[1] == outcome == "[{}, [2]]"
+    else:
+        assert "'lab.BOX'" in outcome
 
 
 def test_an_rdkit_screen_equals_a_plain_loop(space):

@@ -24,12 +24,6 @@ def _start_anew() -> None:
 os.register_at_fork(after_in_child=_start_anew)
 
 
-def unseed() -> None:
-    if random.getstate() != _origin:
-        random.seed()
-        _start_anew()
-
-
 def is_seeded() -> bool:
     """Only the first answer after a seed takes long, since every `submit` asks."""
     global _origin, _has_left

@@ -139,7 +139,6 @@ class Link:
         return self._engine.connections
 
     def submit(self, call: Call[Any]) -> None:
-        sys.audit(wire.AUDIT_EVENT, call.request)
         if self._gate is not None:
             self._gate.pass_through(call)
         self._post(partial(self._engine.submit, call))

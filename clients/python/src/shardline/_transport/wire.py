@@ -65,9 +65,6 @@ READS = frozenset(
     {SPACE, RD, RDP, COUNT, SCAN, TOP, WAIT, HELD, BAG, GET_PIECE, VALUES, WATCH, LINK_STAGE}
 )
 
-# `sys.audit` reports each request under this name, on the thread that makes it.
-AUDIT_EVENT = "shardline.request"
-
 MAX_FIELDS = 64
 MAX_TUPLE_BYTES = 1 << 20
 MAX_REQUEST_BYTES = 4 << 20

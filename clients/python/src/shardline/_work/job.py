@@ -53,8 +53,6 @@ class WorkJob(Results, InSlot):
     """What `setup=` returned in this process, or None."""
     # The worker's cluster. A child connects to it only if a job puts a value.
     _client: ClassVar[Client]
-    # The environment variables by which the worker names that cluster.
-    _connection: ClassVar[dict[str, str]]
     # Runs a coroutine on the child's event loop, and returns any other value as it is.
     _resolve_coroutines: ClassVar[Callable[[object], object]]
     # Whether this process must make way for a new one after the present job.

@@ -1,14 +1,14 @@
 """Sends a function to a new interpreter, so that it gives the program's own result or is refused.
 
-A child imports the program's modules from the program's text, and its script up to the guard. What
-no import makes again, such as a notebook's variables, is pickled with cloudpickle. Of the imported
-variables that the function may reach, the constants get the program's values, and the others are
-compared with the program's.
+A child runs no statement that the program has run, so it cannot repeat a write. The variables,
+functions and classes that the function may reach in the script and in the program's own modules are
+pickled with cloudpickle. Libraries are imported. Of their variables that the program has assigned,
+the constants get the program's values, and the others are compared with the program's.
 
 | Module | Runs in | Its job |
 |---|---|---|
-| `program` | the program | Tells its modules from libraries, and has their texts. |
-| `text` | the program | Finds the guard, the imports and the statements that change something. |
+| `program` | the program | Tells its modules from libraries. |
+| `text` | the program | Finds the imports, and the statements that change something. |
 | `bytecode` | both | Finds what a function's code refers to. |
 | `reach` | the program | Follows that to the variables and the libraries that it may use. |
 | `changes` | the program | Finds the changes to libraries that no child would repeat. |
@@ -17,6 +17,6 @@ compared with the program's.
 | `digests` | both | Sum up a value, so that two processes can compare it. |
 | `caches` | both | Reads the entries of cached functions. |
 | `settings` | both | Carries the known settings of libraries. |
-| `importer` | a child | Imports the program's text, and refuses statements that must not repeat. |
-| `receiver` | a child | Opens parcels, and compares variables. |
+| `importer` | a child | Makes the program's modules, which start empty. |
+| `receiver` | a child | Opens parcels, and compares the variables of libraries. |
 """

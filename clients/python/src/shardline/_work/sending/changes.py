@@ -1,7 +1,7 @@
 """Finds in the program's text what it changes in libraries, without a child doing the same.
 
 Inside a library nothing tells a setting from a cache, but the program's own statements do. The
-target of an assignment can be read, so it is treated as one of the program's variables. What a
+target of an assignment can be read, so a child compares it with its own. What a
 setter has changed cannot be read, so `setup` or the function must repeat that call.
 """
 
@@ -84,17 +84,9 @@ class Changes:
         ]
         foreign = [each for each in self._all if each.place[0] not in program.own]
         self.seeds = [each for each in foreign if each.name == "random.seed"]
-        foreign = [each for each in foreign if each.statement.action != "pass"]
         changes = [each for each in foreign if not _HARMLESS.fullmatch(each.name)]
         self.stores = [each for each in changes if each.statement.action == "store"]
         self.setters = [e for e in changes if e.statement.action == "call" and _is_setter(e)]
-        # A child imports these modules whether or not its function uses them.
-        self.configuring = {
-            each.module
-            for each in foreign
-            if each.module != MAIN and not each.statement.function
-            if each in self.stores or each in self.setters or each.name.startswith("os.environ")
-        }
 
     def _resolve(self, module: str, names: tuple[str, ...]) -> Place:
         """Return the target within its innermost module, or nothing for a local variable."""
@@ -150,39 +142,41 @@ class Changes:
         return found
 
     def touching(self, place: Place) -> list[Change]:
-        """Return the statements that may change the object in one of the program's variables."""
+        """Return the statements that may change the object in a variable."""
         return [each for each in self._all if each.place[:2] == place]
 
     def only_in_program(self, changes: list[Change], sent: set[str]) -> Iterator[Change]:
-        """Yield those that may have run here, and that no import and no sent function repeats."""
+        """Yield those that may have run here, and that no sent function repeats."""
         if not changes:
             return
         running = running_lines()
         called = self._called(running)
         for change in changes:
             where, line = (change.module, change.statement.function), change.statement.line
-            is_imported = where == (MAIN, "") and line < self._guard
             may_have_run = where in called and line <= running.get(where, line)
-            if may_have_run and not is_imported and where[1] not in sent:
+            if may_have_run and where[1] not in sent and not self._is_skipped(change.module, line):
                 yield change
 
-    @property
-    def _guard(self) -> int:
-        return (self._program.script and self._program.script.guard) or 0
+    def _is_skipped(self, module: str, line: int) -> bool:
+        """An import skips what is under a module's `__main__` guard."""
+        return module != MAIN and line in self._texts[module][0].guarded
 
     def _called(self, running: dict[tuple[str, str], int]) -> set[tuple[str, str]]:
-        """Return the functions that are running, and all that they or the guarded code name."""
-        found = [(MAIN, ""), *(each for each in running if each[0] in self._texts and each[1])]
+        """Return the functions that are running, and all that they or the top of a module name."""
+        found = [(module, "") for module in self._texts]
+        found += (each for each in running if each[0] in self._texts and each[1])
         for module, function in found:
-            first, last = 0 if function else self._guard, running.get((module, function))
+            last = running.get((module, function))
             aliases = self._program.aliases(module)
             names = {
                 aliases.get(name, name).rpartition(".")[2]
                 for each in self._texts[module]
                 for name, line in each.mentions.get(function, ())
-                if first <= line <= (last or line)
+                if line <= (last or line) and not self._is_skipped(module, line)
             }
             used = [f"{each}." for each in (module, *aliases.values())]
+            if "*" in aliases:  # It may have brought in the names of any module.
+                used = [f"{each}." for each in self._texts]
             for other, texts in self._texts.items():
                 if any(each.startswith(f"{other}.") for each in used):
                     named = {(other, n) for each in texts for n in names & each.mentions.keys()}

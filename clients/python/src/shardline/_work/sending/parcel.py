@@ -14,6 +14,7 @@ import marshal
 import pickle
 import re
 import sys
+import typing
 import zlib
 from collections.abc import Callable, Iterable
 from functools import cached_property, lru_cache
@@ -22,10 +23,11 @@ from types import CellType, CodeType, FunctionType, MemberDescriptorType, Method
 from typing import Any, NamedTuple
 
 import cloudpickle
+from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _make_typevar
 
 from ..._transport.lifecycle import Client
 from ...errors import Invalid
-from . import changes, objects, program, receiver
+from . import objects, program, receiver
 from .digests import (
     MISSING,
     SCALARS,
@@ -37,13 +39,15 @@ from .digests import (
     value_at,
 )
 from .objects import Reduced, Unsendable
-from .program import MAIN, is_module, namespace_of
+from .program import is_module, namespace_of
 from .reach import IN_SETUP, Reach, cannot_change, name_of, reader_of
 
 LARGE_BYTES = 32 << 10
 """Bytes and arrays that are larger become parts of their own."""
 
 _HOOKS = "__hash__", "__setstate__", "__new__"
+# These run as a class is created. What they have done to the program is copied, and not repeated.
+_CREATION_HOOKS = "__prepare__", "__new__", "__init__"
 _FUNCTION_FACTS = "__qualname__", "__module__", "__doc__", "__kwdefaults__"
 # Their functions rebuild what is pickled, and use nothing of the program's.
 _HELPERS = {receiver.__name__, "cloudpickle.cloudpickle"}
@@ -51,6 +55,8 @@ _HEAP_TYPE = 1 << 9
 # An enum makes these itself as its members are added.
 _OF_ENUM = {"_hashable_values_", "_unhashable_values_", "_unhashable_values_map_", "_new_member_"}
 _TOKEN = "has the client's token, which is never stored; use a space, which gets the worker's"
+# Every variable that a parcel has held. A child keeps it until it is told that it has been deleted.
+_ever_copied: set[Place] = set()
 
 
 class Options(NamedTuple):
@@ -59,6 +65,7 @@ class Options(NamedTuple):
     is_setup: bool = False
     are_arguments: bool = False
     uses_libraries: bool = True
+    find_program: Callable[[], program.Program] = program.current
     is_repeat: Callable[[object], bool] = lambda _: True
     """Whether another copy has this random generator, which is not in a variable, as it is now."""
 
@@ -77,10 +84,8 @@ class Parcel:
         self.value, self.after, self.options = value, after, options
         # What a failed try has shown: the variables to leave out, the objects that are variables
         # of a child, and the arrays whose views must stay views.
-        self.uncopied: set[Place] = set()
+        self.uncopied: dict[Place, str] = {}
         self.compared: dict[int, Place] = dict(after.compared) if after else {}
-        if options.is_setup:  # What `setup` does to these must be done to the originals.
-            self.compared |= _imported_objects(program.current())
         self.shared = {id(each): each for each in shared}
         # What `is_repeat` has said of each generator, since it is asked only once.
         self.repeats: dict[int, bool] = {}
@@ -100,13 +105,16 @@ class Parcel:
 
     def _manifest(self) -> bytes:
         reach, client = self.reach, self.options.client
-        imports = [*reach.imports, *sorted(changes.of(reach.program).configuring)]
-        own = [name for name in imports if name in reach.program.own]
-        sources = reach.program.sources([*own, *reach.unloaded])
+        sources = reach.program.sources([*reach.imports, *reach.unloaded])
+        deleted = [e for e in _ever_copied.copy() - reach.made_by_setup if value_at(e) is MISSING]
+        _ever_copied.update(each for each in reach.copied if each[0] in reach.program.own)
         token = client.target.token if client else ""
         manifest = receiver.Manifest(
             {name: _compressed(source, token) for name, source in sources.items()},
-            imports,
+            list(reach.imports),
+            reach.program.plugins if self.options.uses_libraries else [],
+            reach.left_out,
+            sorted(deleted),
             reach.constants,
             {place: tuple(each) for place, each in reach.expected.items()},
             self.pickler.lines,
@@ -162,21 +170,10 @@ class Fingerprint:
         return any(Digester().of(value_at(each), each) != self._variables[each] for each in places)
 
 
-def _imported_objects(whole: program.Program) -> dict[int, Place]:
-    return {
-        id(value): (module, name)
-        for module, namespace in whole.own.items()
-        for name, value in namespace.copy().items()
-        if name[:2] != "__" and whole.imports_variable(module, name)
-        if not cannot_change(value) or (type(value) is FunctionType and value.__closure__)
-    }
-
-
 @lru_cache(1024)
 def _compressed(source: program.Source, token: str) -> bytes:
-    """A function that has the token written into it then differs from the program's."""
-    if token:
-        source = source._replace(text=source.text.replace(token, "the token is not sent"))
+    if token and token in source.text:
+        raise Invalid(f"{source.path} {_TOKEN}")
     return zlib.compress(marshal.dumps(tuple(source), 2))
 
 
@@ -198,7 +195,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._parcel, self._options, after = parcel, parcel.options, parcel.after
-        self._program, self._kinds = program.current(), objects.kinds()
+        self._program, self._kinds = self._options.find_program(), objects.kinds()
         self.reach: Reach
         if after:
             self.reach = after.reach.continued(parcel.uncopied)
@@ -236,41 +233,37 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         parcel, reach = self._parcel, self.reach
         if not cannot_change(parcel.value):
             reach.facts = None
+        if self._options.is_setup and type(parcel.value) is str:
+            reach.reach_import(parcel.value.partition(":")[0])
         try:
             self.dump((parcel.value, _Step(self._rest)))
         except Exception as error:
-            if not self._leave_out():
-                raise self._refusal(error) from None
+            if not self._leave_out(refusal := self._refusal(error)):
+                raise refusal from None
             return False
         memo = self.memo.copy() if reach.compared or reach.inside else {}
-        known = len(parcel.compared), len(parcel.shared), len(parcel.uncopied)
+        known = len(parcel.compared), len(parcel.shared)
         parcel.compared |= {key: place for key, place in reach.compared.items() if key in memo}
         parcel.shared |= {
             k: objects.root(v[0]) for k, v in self.views.items() if objects.overlap(v)
         }
-        # Jobs that assign a variable of the script keep their own value, as with any module.
-        parcel.uncopied |= {
-            place for place in reach.assigned & self._done if self._is_bound_by_import(place)
-        }
-        if known != (len(parcel.compared), len(parcel.shared), len(parcel.uncopied)):
+        if known != (len(parcel.compared), len(parcel.shared)):
             return False
         if any(type(reach.inside[key]) is object for key in reach.inside.keys() & memo.keys()):
             raise Invalid(
                 "a copy of a plain object() would not be the one that the function compares it "
-                "with, in setup= too; keep it in a variable of a module, or use an enum"
+                "with, in setup= too; use an enum"
             )
         return True
 
-    def _is_bound_by_import(self, place: Place) -> bool:
-        return place[0] == MAIN and self._program.binds(place[1])
-
-    def _leave_out(self) -> bool:
-        """A variable that cannot be pickled is compared, if an import or `setup` may make it."""
-        reach = self.reach
+    def _leave_out(self, refusal: Invalid) -> bool:
+        """A variable need not be pickled if it is a guess, a library's, or made by `setup`."""
+        reach, uncopied = self.reach, self._parcel.uncopied
         for place in reversed(self._inside):
-            is_made = self._options.is_setup and place in reach.assigned
-            if is_made or place in reach.guessed or self._is_bound_by_import(place):
-                self._parcel.uncopied.add(place)
+            is_patch = place[0] not in ("", "builtins", *self._program.own)
+            is_needed = not (is_patch or place in reach.guessed or reach.is_made_by_setup(place))
+            if place not in uncopied and not is_needed:
+                uncopied[place] = str(refusal)
                 return True
         return False
 
@@ -278,8 +271,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(error, Invalid):
             return error
         trouble = error if isinstance(error, Unsendable) else f"cannot be copied ({error})"
-        above = "above the script's guard, " if self._program.script else ""
-        return Invalid(f"{self._subject()} {trouble}; make it {above}in a module, {IN_SETUP}")
+        return Invalid(f"{self._subject()} {trouble}; make it {IN_SETUP}")
 
     def _subject(self) -> str:
         if self._inside:
@@ -287,7 +279,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return "an argument" if self._options.are_arguments else "the function"
 
     def _rest(self) -> Reduced:
-        """Pickle the variables that imported code uses, until nothing new is reached."""
+        """Pickle the variables that have been reached otherwise, until nothing new is reached."""
         self.reach.follow()
         left = [place for place in self.reach.copied if place not in self._done]
         if left:
@@ -381,9 +373,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         has_name = value_at((module, *value.__qualname__.split("."))) is value
         if module in self._program.own and has_name:
             self.reach.variable(home)
-            if not self.reach.is_copied(home):
-                self.borrowed += [value] * (home in self._earlier)
-                return NotImplemented
         elif module not in self._program.own and (has_name or place_of(value)):
             if module is None or module.partition(".")[0] not in ("shardline", "cloudpickle"):
                 self.reach.meet_name(value, (module or "builtins", outermost))
@@ -392,12 +381,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._cached(value)
         if type(value) is FunctionType:
             return self._function(value)
-        reduced = super().reducer_override(value)
-        return (
-            reduced
-            if reduced is NotImplemented or len(reduced) < 6
-            else self._class(value, reduced)
-        )
+        is_own = module in self._program.own  # cloudpickle would only name such a class.
+        reduced = _dynamic_class_reduce(value) if is_own else super().reducer_override(value)
+        is_made = reduced is not NotImplemented and len(reduced) == 6
+        return self._class(value, reduced) if is_made else reduced
 
     def _cached(self, cached: Any) -> Reduced:
         """The copy starts empty, but for the results that the program may have changed."""
@@ -445,14 +432,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         make, arguments, (attributes, slots), _, _, fill = reduced
         self.reach.facts = None
         self.reach.note_sets(kind)
-        creators = [type(kind), *(b for b in kind.__mro__[1:] if "__init_subclass__" in vars(b))]
+        hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
+        hooks += [(meta, name) for meta in type(kind).__mro__ for name in _CREATION_HOOKS]
+        hooks = [e for e in hooks if e[0].__module__ in self._program.own and e[1] in vars(e[0])]
         is_enum = issubclass(kind, enum.Enum)
         makes_members = is_enum and objects.is_python(kind, "_new_member_")
-        if any(is_programs(each.__module__) for each in creators) or (
-            makes_members and is_programs(kind._new_member_.__module__)
-        ):
+        if makes_members and is_programs(kind._new_member_.__module__):
             self._inside.append(("", kind.__name__))
-            raise Unsendable("is a class that the program's own code helps to create")
+            raise Unsendable("is an enum whose own code creates its members")
         steps: list[object] = []
         if is_enum:
             members = {name: each.value for name, each in kind.__members__.items()}
@@ -465,11 +452,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             steps.append(_call(receiver.fill_members, kind, added))
         else:
             attributes = _in_order(kind, attributes)
+            steps += (_call(setattr, kind, *each) for each in _generated(kind).items())
         if sys.version_info >= (3, 14) and (annotations := _annotations(kind)):
             attributes["__annotations__"] = annotations
         self.reach.note_annotations(attributes.get("__annotations__", {}))
         self._unfinished.append((kind, []))
-        steps = [_call(fill, kind, (attributes, slots)), *steps, _Step(self._finish_class)]
+        steps.insert(0 if is_enum else len(steps), _call(fill, kind, (attributes, slots)))
+        steps.append(_Step(self._finish_class))
+        if hooks:
+            make, arguments = receiver.without_hooks, (hooks, make, arguments)
         return make, arguments, steps, None, None, receiver.first
 
     def _finish_class(self) -> Reduced:
@@ -482,6 +473,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             or value is marshal.loads
         ):
             return None
+        if kind in (typing.TypeVar, typing.NewType) and value.__module__ in self._program.own:
+            if kind is typing.TypeVar:  # Pickle would only name either.
+                return _make_typevar, _decompose_typevar(value)
+            return kind, (value.__qualname__, value.__supertype__), vars(value)
         if id(value) in kinds.per_process:
             return objects.reduce(value)
         if client and issubclass(kind, Client):  # Its token must not be stored.
@@ -499,10 +494,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         self._last += objects.weakly_held(value)
         if not is_programs(kind.__module__):
+            if program.is_marker(value) and (place := self._program.markers.get(id(value))):
+                return receiver.imported, (place,)
             return objects.reduce(value)
         self.reach.note_sets(value)
         is_unfinished = any(each in kind.__mro__ for each, _ in self._unfinished)
-        has_hooks = is_unfinished and any(objects.is_python(kind, hook) for hook in _HOOKS)
+        has_hooks = is_unfinished and any(
+            objects.is_python(kind, hook) for hook in _HOOKS if hook not in _generated(kind)
+        )
         if has_hooks and not issubclass(kind, enum.Enum):
             self._inside.append(("", kind.__name__))
             raise Unsendable("holds one of its own instances, which a copy would make too early")
@@ -578,6 +577,14 @@ def _in_order(kind: type, chosen: dict[str, object]) -> dict[str, object]:
         if name in chosen or ((name[:2] != "__" or callable(value)) and _is_inherited(kind, name))
     }
     return {k: v for k, v in (kept | chosen).items() if type(v) is not MemberDescriptorType}
+
+
+def _generated(kind: type) -> dict[str, object]:
+    """Return a dataclass's hash and comparison, which work before the rest of it is there."""
+    methods = {name: vars(kind).get(name) for name in ("__hash__", "__eq__")}
+    codes = [getattr(each, "__code__", None) for each in methods.values()]
+    are_generated = all(code and code.co_filename == "<string>" for code in codes)
+    return methods if are_generated and "__dataclass_fields__" in vars(kind) else {}
 
 
 def _is_inherited(kind: type, name: str) -> bool:

@@ -1,4 +1,4 @@
-"""Tells the program's own modules from libraries, and has the texts that a child imports."""
+"""Tells the program's own modules from libraries, and says how a child gets them."""
 
 from __future__ import annotations
 
@@ -32,22 +32,18 @@ _STANDARD_FOLDER = os.path.dirname(os.__file__)
 class Source(NamedTuple):
     path: str
     text: str
-    """For a script, this ends before the guard."""
-    package: str | None = None
-    """A script's package, if it was started with `-m`."""
+    """It is empty if the program has loaded the module, which then must not run again."""
 
 
 identity = os.urandom(12)
 """Names this program. Its children take it over, so that their calls count as its own."""
 received: dict[str, Source] = {}
-"""In a child, the texts that it has been sent."""
+"""In a child, the modules that it has been sent."""
 # The text that each module was imported from, for as long as the module has that spec.
 _first_texts: dict[str, tuple[object, str]] = {}
 # The packages that count as the program's although they may be installed.
 _adopted: set[str] = set()
 _current: Program | None = None
-# Whether the script sent its first function from under a guard. If not, no child runs it.
-_is_guarded: bool | None = None
 
 
 def current() -> Program:
@@ -79,19 +75,21 @@ def adopt_caller() -> None:
 class Program:
     """It holds until a module is loaded or a cell is run."""
 
-    def __init__(self) -> None:
-        self._counts = _counts()
+    def __init__(self, *, has_modules: bool = True) -> None:
+        """Without has_modules, all but the script counts as a library."""
+        self._counts, self._has_modules = _counts(), has_modules
         self.own: dict[str, Namespace] = {}
         for name, module in sys.modules.copy().items():
             namespace = namespace_of(module)
-            if name == MAIN or (namespace.get("__name__") == name and is_own(name, namespace)):
+            if name == MAIN or (namespace.get("__name__") == name and self._owns(name, namespace)):
                 self.own[name] = namespace
         self.names = {id(namespace): name for name, namespace in self.own.items()}
         self._specs = self._identify()
-        self.script = self._guarded_script()
         # What other modules have worked out for this state of the program.
         self.cache: dict[object, Any] = {}
-        self._sources: dict[frozenset[str], dict[str, Source]] = {}
+
+    def _owns(self, name: str, namespace: Namespace) -> bool:
+        return self._has_modules and is_own(name, namespace)
 
     def _identify(self) -> list[object]:
         """A reload gives a module a new spec."""
@@ -99,17 +97,6 @@ class Program:
 
     def is_current(self) -> bool:
         return self._counts == _counts() and all(map(operator.is_, self._specs, self._identify()))
-
-    def _guarded_script(self) -> text.Text | None:
-        global _is_guarded
-        main = self.own[MAIN]
-        if MAIN in received:
-            return text.read(received[MAIN].text + "if __name__ == '__main__': pass")
-        if "_ih" in main or not is_own(MAIN, main) or not (script := self.texts(MAIN)[0]).guard:
-            return None
-        if _is_guarded is None:
-            _is_guarded = running_lines().get((MAIN, ""), script.guard) in script.guarded
-        return script if _is_guarded else None
 
     def texts(self, name: str) -> list[text.Text]:
         """Return a module's text, or the cells that a notebook has run."""
@@ -130,15 +117,9 @@ class Program:
         """Return None unless the module is the program's own. It need not have been imported."""
         if name in received:
             return received[name]
-        if name == MAIN and self.script:
-            above = self.script.source.split("\n")[: (self.script.guard or 0) - 1]
-            main = self.own[MAIN]
-            return Source(main["__file__"], "\n".join([*above, ""]), main.get("__package__"))
         if name in sys.modules:
             is_sent = name in self.own and name != MAIN
-            return (
-                Source(_location(self.own[name]), self.texts(name)[0].source) if is_sent else None
-            )
+            return Source(_location(self.own[name]), "") if is_sent else None
         folders = None
         if package := name.rpartition(".")[0]:
             if not (parent := self.source_of(package)) or not parent.path.endswith("__init__.py"):
@@ -148,50 +129,34 @@ class Program:
         facts = (
             {"__file__": spec.origin, "__path__": spec.submodule_search_locations} if spec else {}
         )
-        return (
-            Source(_location(facts), read_file(_location(facts))) if is_own(name, facts) else None
-        )
+        path = _location(facts)
+        return Source(path, read_file(path)) if self._owns(name, facts) else None
 
     def sources(self, modules: Iterable[str]) -> dict[str, Source]:
-        """Return the texts of the script, of these modules, and of all that they import."""
-        if (key := frozenset(modules)) in self._sources:
-            return self._sources[key]
-        found: dict[str, Source] = {}
-        unread, seen = [MAIN, *sorted(key)], {""}
-        for name in unread:
-            if name not in seen:
-                seen.add(name)
-                unread.append(name.rpartition(".")[0])
-                if source := self.source_of(name):
-                    found[name] = source
-                    package = package_of(name, source)
-                    unread += sorted(absolute(e, package) for e in text.read(source.text).imports)
-                    if "import_module" in source.text or "__import__" in source.text:
-                        unread += self.own
-        # The text of a module that is not loaded may change at any time.
-        return self._sources.setdefault(key, found) if found.keys() <= self.own.keys() else found
+        """Return those of these modules, and of their packages, that are the program's own."""
+        names = sorted({each for name in modules for each in with_packages(name)})
+        return {name: source for name in names if (source := self.source_of(name))}
 
     @cached_property
-    def _rebound(self) -> set[str]:
-        assert self.script
-        return self.script.bound[1] | self.script.declared
+    def markers(self) -> dict[int, tuple[str, str]]:
+        """The libraries' variables that hold a marker, such as `dataclasses.MISSING`, by its ID."""
+        return {
+            id(value): (module, name)
+            for module, each in reversed(sys.modules.copy().items())  # The one that made it wins.
+            if module not in self.own and module != "builtins"
+            for name, value in namespace_of(each).copy().items()
+            if is_marker(value)
+        }
 
-    def imports_variable(self, module: str, name: str) -> bool:
-        """Return whether a child's import gives a variable its value, as far as the text shows."""
-        if module != MAIN:
-            return module != "builtins" and name[:1] != "@"  # pytest adds such names.
-        return self.binds(name) and name not in self._rebound
-
-    def binds(self, name: str) -> bool:
-        """Return whether the script assigns a variable above its guard."""
-        return self.script is not None and name in self.script.bound[0]
-
-    def assigned_by_text(self, module: str) -> set[str]:
-        """Return the variables that a module's import may make, even if they have been deleted."""
-        if (key := ("assigned", module)) not in self.cache:
-            self.cache[key] = set().union(*self.texts(module)[0].bound if module != MAIN else ())
-        found: set[str] = self.cache[key]
-        return found
+    @cached_property
+    def plugins(self) -> list[str]:
+        """The libraries that the program imports and never names, and so wants for their effect."""
+        found = set()
+        for module in self.own:
+            texts = self.texts(module)
+            named = {name for e in texts for names in e.mentions.values() for name, _ in names}
+            found |= {whole for name, whole in self.aliases(module).items() if name not in named}
+        return [name for name in sys.modules.copy() if name in found and name not in self.own]
 
     def aliases(self, module: str) -> dict[str, str]:
         """Return the full name that each of a module's imported names stands for."""
@@ -206,10 +171,10 @@ class Program:
         return found
 
 
-def package_of(name: str, source: Source) -> str:
-    return source.package or (
-        name if source.path.endswith("__init__.py") else name.rpartition(".")[0]
-    )
+def with_packages(name: str) -> list[str]:
+    """Return `a` and `a.b` for `a.b`."""
+    parts = name.split(".")
+    return [".".join(parts[: n + 1]) for n in range(len(parts))]
 
 
 def absolute(name: str, package: str | None) -> str:
@@ -229,6 +194,17 @@ def namespace_of(value: object) -> Any:
 
 def is_module(value: object) -> bool:
     return issubclass(type(value), ModuleType)
+
+
+def is_marker(value: object) -> bool:
+    """Return whether an object has nothing but its identity."""
+    kind = type(value)
+    is_plain = kind.__basicsize__ == _Plain.__basicsize__ and kind.__dictoffset__ != 0
+    return kind is object or (is_plain and kind.__base__ is object and not namespace_of(value))
+
+
+class _Plain:
+    pass
 
 
 def running_lines() -> dict[tuple[str, str], int]:

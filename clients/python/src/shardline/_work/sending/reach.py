@@ -28,7 +28,7 @@ from .digests import (
     is_programs,
     value_at,
 )
-from .program import MAIN, Namespace, Program, absolute, is_module, namespace_of, read_file
+from .program import MAIN, Namespace, Program, absolute, is_module, namespace_of, with_packages
 
 IN_SETUP = "in the function, or in setup="
 # Code with one of these names may look up the words of a text, any variable of a module that it
@@ -36,7 +36,12 @@ IN_SETUP = "in the function, or in setup="
 _READS_TEXT = {"eval", "exec", "execute", "from_formula", "get_type_hints", "query", "sql"}
 _READS_MODULES = {"__dict__", "attrgetter", "dir", "getattr", "getmembers", "hasattr", "vars"}
 _READS_GLOBALS = {"eval", "exec", "globals"}
+# With one of these libraries, code with one of these names may load a pickle, which names classes.
+_UNPICKLERS = {"cloudpickle", "dill", "joblib", "pandas", "pickle", "torch"}
+_UNPICKLES = {"load", "loads", "read_pickle"}
 _FINDS_MODULES = {"__import__", "import_module"}
+# A child's modules have their own.
+_OF_IMPORT = {"__builtins__", "__cached__", "__loader__", "__name__", "__path__", "__spec__"}
 _WRAPPERS = {staticmethod: "__func__", classmethod: "__func__", MethodType: "__func__"}
 _WRAPPERS |= {partial: "func", property: "fget"}
 
@@ -58,8 +63,8 @@ def digest_of(digester: Digester, value: Any, place: Place, calls: list[Any]) ->
 
 
 class Reach(Digester):
-    def __init__(self, program: Program, uncopied: set[Place]) -> None:
-        """The variables in uncopied are not pickled, even if no import makes them."""
+    def __init__(self, program: Program, uncopied: dict[Place, str]) -> None:
+        """uncopied has the refusal of each variable that an earlier try could not pickle."""
         super().__init__()
         self.program, self._uncopied = program, uncopied
         self.places: set[Place] = set()
@@ -90,6 +95,8 @@ class Reach(Digester):
         self.constants: dict[Place, object] = {}
         self.expected: dict[Place, Expected] = {}
         self.copied: list[Place] = []
+        # The guessed variables that cannot be pickled, which a child refuses if they are used.
+        self.left_out: dict[Place, str] = {}
         # The objects of the compared variables, and all that is inside those, by their IDs.
         self.compared: dict[int, Place] = {}
         self.inside: dict[int, object] = {}
@@ -100,11 +107,12 @@ class Reach(Digester):
         self._unread: list[Place] = []
         self._unreadable: list[Place] = []
 
-    def continued(self, uncopied: set[Place]) -> Reach:
+    def continued(self, uncopied: dict[Place, str]) -> Reach:
         """Return one that reports only what this has not reached."""
         later = copy.copy(self)
         vars(later).update({k: v.copy() for k, v in vars(self).items() if type(v) is set})
         later._begin()
+        later.places -= self.left_out.keys()
         later._uncopied, later.compared, later.inside = uncopied, self.compared.copy(), {}
         return later
 
@@ -143,18 +151,21 @@ class Reach(Digester):
         self._attributes |= uses.attributes
         self._globals.update(uses.variables)
         for module, taken in uses.imports:
-            parts = absolute(module, package).split(".")
-            for name in [".".join(parts[: n + 1]) for n in range(len(parts))]:
-                self._reach_import(name)
-            for name in taken if parts[0] not in sys.stdlib_module_names else ():
-                self._reach_import(".".join([*parts, name]))
+            whole = absolute(module, package)
+            self.reach_import(whole)
+            for name in taken if whole.partition(".")[0] not in sys.stdlib_module_names else ():
+                self.reach_import(f"{whole}.{name}")
+            if "*" in taken and whole in self.program.own:
+                self._guess(whole, self.program.own[whole])
+            if home == MAIN and module.startswith("."):
+                self.variable((MAIN, "__package__"))
         if home:
             self._homes.add(home)
             self._import(home)
             self.assigned.update((home, name) for name in uses.assigned)
             assigned: list[Place] = [(home, name) for name in sorted(uses.assigned)]
             for place in assigned if self.is_setup else ():
-                if self.is_copied(place) and place[1] not in uses.variables:
+                if place[1] not in uses.variables:
                     self.made_by_setup.add(place)
                 else:
                     self.variable(place)
@@ -166,19 +177,18 @@ class Reach(Digester):
     def variables_of(self, code: CodeType, home: str) -> Iterator[Place]:
         namespace = self.program.own[home]
         for name in uses_of(code).variables:
-            is_set = name in namespace and (name[:2] != "__" or self._is_unknown_file(home, name))
-            # A child has the script's variable even if the program has deleted it.
-            if is_set or (home == MAIN and self.program.imports_variable(home, name)):
+            if name in namespace and name not in _OF_IMPORT:
                 yield home, name
             elif name == "display" and hasattr(builtins, name):  # IPython adds it.
                 yield "builtins", name
             else:
                 self.depend_on(partial(namespace.get, name))
 
-    def _is_unknown_file(self, home: str, name: str) -> bool:
-        return (home, name) == (MAIN, "__file__") and not self.program.script
+    def reach_import(self, module: str) -> None:
+        for name in with_packages(module):
+            self._reach_module(name)
 
-    def _reach_import(self, name: str) -> None:
+    def _reach_module(self, name: str) -> None:
         if name in sys.modules:
             self._modules.add(name)
             if name in self.program.own:
@@ -190,7 +200,7 @@ class Reach(Digester):
             self.facts = None
             package = name if source.path.endswith("__init__.py") else name.rpartition(".")[0]
             try:
-                code = compile(read_file(source.path), source.path, "exec", dont_inherit=True)
+                code = compile(source.text, source.path, "exec", dont_inherit=True)
             except SyntaxError:  # The function's own import will say so.
                 return
             self._read_code(code, package, None)
@@ -241,6 +251,8 @@ class Reach(Digester):
             return
         if not is_guess:
             self.guessed.discard(place)
+            if self.left_out.pop(place, None):
+                self.places.remove(place)
         if place not in self.places:
             self.places.add(place)
             self._unread.append(place)
@@ -248,9 +260,16 @@ class Reach(Digester):
                 self.guessed.add(place)
 
     def is_copied(self, place: Place) -> bool:
-        if place[0] not in (*self.program.own, "builtins") or len(place) != 2:
-            return False
-        return place not in self._uncopied and not self.program.imports_variable(*place)
+        if len(place) == 2 and (place[0] in self.program.own or place[0] == "builtins"):
+            return not (place in self._uncopied and self.is_made_by_setup(place))
+        # A library's function that the program has replaced. `setup` may be about to wrap it.
+        return place not in self._uncopied and not self.is_setup and self._is_own(value_at(place))
+
+    def _is_own(self, value: Any) -> bool:
+        return type(value) is FunctionType and id(value.__globals__) in self.program.names
+
+    def is_made_by_setup(self, place: Place) -> bool:
+        return self.is_setup and place in self.assigned
 
     def follow(self) -> None:
         """Go on until nothing new is reached. The caller then pickles what is in `copied`."""
@@ -264,23 +283,20 @@ class Reach(Digester):
 
     def _read(self, place: Place) -> None:
         value = self.depend_on(reader_of(place))
-        if place[0] in self.program.own:
+        if self.is_copied(place):
             self._import(place[0])
         if type(value) is str:
             self._words.update(words_in(value[:100_000]))
         if not callable(value) or (isinstance(value, type) and is_programs(value.__module__)):
             self.note_sets(value, place[-1])
-        if self.is_copied(place) and value is not MISSING:
+        if place in self._uncopied and place in self.guessed:
+            self.left_out[place], self.facts = self._uncopied[place], None
+        elif self.is_copied(place) and value is not MISSING:
             self.copied.append(place)
             if not cannot_change(value):
                 self.facts = None
         elif is_constant(value) and (type(value) not in (str, bytes) or self._may_send_text(place)):
             self.constants[place] = value
-        elif place in self.guessed and place[0] == MAIN and not self.program.binds(place[1]):
-            pass  # A child that does use it finds no such variable.
-        elif origin := self.origin_of(place):
-            self.meet_name(value, origin)
-            self.compared[id(value)] = place
         else:
             self._compare(place, value)
 
@@ -316,9 +332,7 @@ class Reach(Digester):
         is_native = any(not isinstance(each, io.IOBase) for each in self.unreadable)
         if is_native and not isinstance(value, (type, FunctionType, objects.CACHE)):
             self._unreadable.append(place)
-        # pytest rewrites the functions of a test's module, and a child does not.
-        if not (callable(value) and "@pytest_ar" in self.program.own.get(place[0], ())):
-            self.expected[place] = Expected(digest, calls)
+        self.expected[place] = Expected(digest, calls)
 
     def _look_up_names(self) -> None:
         own, names = self.program.own, self.names
@@ -330,12 +344,15 @@ class Reach(Digester):
                 self._look_in_library((module,), namespace)
                 continue
             self.depend_on(partial(_has_size, namespace, len(namespace)))
-            present = self.program.assigned_by_text(module).union(namespace)
-            for name in names & present:
-                if name[:2] != "__":
-                    self.variable((module, name), is_guess=module == MAIN)
+            self._import(module)
+            for name in sorted({"__all__", "__getattr__", *names} & namespace.keys() - _OF_IMPORT):
+                self.variable((module, name), is_guess=True)
             if names & _READS_MODULES or module == MAIN:
-                self._guess(module, present)
+                self._guess(module, namespace)
+        if names & _UNPICKLES and self.packages & _UNPICKLERS:
+            self._guess(MAIN, [k for k, v in own[MAIN].copy().items() if isinstance(v, type)])
+            for module in self.imports.keys() & own.keys():
+                self._guess(module, own[module])
         for kind in list(self._classes):
             for base in kind.__mro__[:-1]:
                 self._look_in_library((base.__module__, base.__qualname__), vars(base))
@@ -369,8 +386,7 @@ class Reach(Digester):
                 continue
             while type(value) in _WRAPPERS:
                 value = getattr(value, _WRAPPERS[type(value)])
-            is_own = type(value) is FunctionType and id(value.__globals__) in self.program.names
-            if is_own or "_mock_children" in namespace_of(value):
+            if self._is_own(value) or "_mock_children" in namespace_of(value):
                 self.variable((*owner, name))
             elif isinstance(value, type) and value not in self._classes:
                 self._classes.add(value)
@@ -398,7 +414,7 @@ class Reach(Digester):
             for _ in found.only_in_program(touching, self.functions):
                 raise Invalid(
                     f"the program may have changed {name_of(place)!r}, which a child can neither "
-                    "copy nor compare; set it up at import, or in setup= too"
+                    "copy nor compare; set it up in setup= too"
                 )
         setters = [
             each
@@ -409,7 +425,7 @@ class Reach(Digester):
         for change in found.only_in_program(setters, self.functions):
             raise Invalid(
                 f"the program calls {'.'.join(change.statement.names)}(), whose effect does not "
-                "reach a child; call it at import, or in setup= too"
+                "reach a child; call it in setup= too"
             )
         if setters:  # One of them may yet run.
             self.facts = None

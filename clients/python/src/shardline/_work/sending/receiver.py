@@ -1,4 +1,4 @@
-"""Opens parcels in a child, and compares its variables with the program's."""
+"""Opens parcels in a child, and compares what is not copied with the program's."""
 
 from __future__ import annotations
 
@@ -10,16 +10,17 @@ import pickle
 import sys
 import zlib
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import cached_property, lru_cache, partial
 from importlib import import_module
 from types import ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from ..._transport.lifecycle import Client
 from .. import refusals
 from ..imports import after_import
 from ..job import NeedsNewChild, WorkJob
-from . import importer, objects, program, settings
+from . import objects, program, settings
 from .digests import MISSING, Digester, Place, value_at
 from .program import MAIN, Source
 from .reach import digest_of, name_of
@@ -34,14 +35,21 @@ _DRAWN = (
 _constants: dict[Place, object] = {}
 # The digests of the variables that have been found equal to the program's.
 _equal: dict[Place, bytes] = {}
+_left_out: dict[Place, str] = {}
 # Random generators by their IDs, each with its first state and the name of what holds it.
 watched: dict[int, tuple[object, object, str]] = {}
 
 
 class Manifest(NamedTuple):
     sources: dict[str, bytes]
-    """The compressed texts of the program's modules."""
+    """The compressed `Source` of each of the program's modules that may be used."""
     imports: list[str]
+    plugins: list[str]
+    """A worker may lack these."""
+    left_out: dict[Place, str]
+    """The refusal of each variable that may be used, but could not be pickled."""
+    deleted: list[Place]
+    """The variables that an earlier parcel has held, and that the program no longer has."""
     constants: dict[Place, object]
     expected: dict[Place, Any]
     lines: dict[str, dict[int, str]]
@@ -57,22 +65,27 @@ class Arrival:
         self._parts = parts
         self.manifest = _read_manifest(bytes(parts[0]))
 
-    def prepare(self) -> bool:
-        """Import the modules and set the constants. Return whether one of the program's has run."""
-        manifest, has_run = self.manifest, False
+    def prepare(self) -> None:
+        """Make the program's modules, import the libraries, and set their constants."""
+        manifest = self.manifest
         for name, data in manifest.sources.items():
             source = _read_source(data)
             if program.received.get(name) != source:
-                if name in sys.modules and (name != MAIN or name in program.received):
+                if name in sys.modules:
                     raise NeedsNewChild(f"this process has imported another text of {name}")
                 program.received[name] = source
-        if MAIN in manifest.sources and not hasattr(sys.modules[MAIN], "__file__"):
-            importer.load(MAIN)
-            has_run = True
         for name in manifest.imports:
             if name not in sys.modules:
-                has_run |= name in program.received
-                (importer.load if name in program.received else import_module)(name)
+                import_module(name)
+        for name in manifest.plugins:
+            _import_plugin(name)
+        for module, name in manifest.deleted:
+            if module in sys.modules:
+                namespace(module).pop(name, None)
+        for (module, name), refusal in manifest.left_out.items():
+            if name not in namespace(module):
+                _left_out[module, name] = refusal
+                namespace(module).setdefault("__getattr__", partial(_refuse_left_out, module))
         for place, value in manifest.constants.items():
             if _constants.get(place, MISSING) is not value:
                 _set_constant(place, value)
@@ -81,7 +94,6 @@ class Arrival:
                 namespace(name).setdefault("hash", _checked_hash)
         for file, lines in manifest.lines.items():
             _add_lines(file, lines)
-        return has_run
 
     def open(self, *earlier: Arrival) -> Any:
         """Return a new copy of the value. earlier are the parcels that this one goes on from."""
@@ -111,19 +123,26 @@ class Arrival:
         return found
 
 
+@functools.cache
+def _import_plugin(name: str) -> None:
+    with suppress(ImportError):
+        import_module(name)
+
+
 def _difference(place: Place, value: object) -> str:
     name = repr(name_of(place))
     if value is MISSING:
-        return f"{name} can be neither copied nor imported; make it at import, or in setup= too"
-    if type(value) is type(_difference) and place[0] in program.received:
-        return (
-            f"{name} is not the function that its file defines; reload the module if the file "
-            "has been edited, or else change the function at import, or in setup= too"
-        )
+        return f"{name} can be neither copied nor imported; make it in setup= too"
     return (
-        f"{name} is not as an import leaves it, so a child would have another value; change it at "
-        "import, or in setup= too, or pass the value in another variable"
+        f"{name} would have another value in a child; change it in setup= too, or pass the value "
+        "in another variable"
     )
+
+
+def _refuse_left_out(module: str, name: str) -> NoReturn:
+    if refusal := _left_out.get((module, name)):
+        refusals.refuse(refusal)
+    raise AttributeError(f"module {module!r} has no attribute {name!r}")
 
 
 @lru_cache(64)
@@ -222,13 +241,28 @@ def namespace(module: str) -> dict[str, Any]:
 
 
 def assign(place: Place, value: object, _: object) -> None:
-    namespace(place[0])[place[1]] = value
+    if place[2:]:
+        setattr(value_at(place[:-1]), place[-1], value)
+    else:
+        namespace(place[0])[place[1]] = value
     _constants.pop(place, None)
     _equal.pop(place, None)
 
 
 def imported(place: Place) -> object:
     return getattr(import_module(place[0]), place[1])
+
+
+def without_hooks(hooks: list[tuple[type, str]], make: Any, arguments: Any) -> object:
+    """Create a class while its bases and its metaclass lack these methods."""
+    present = [(owner, name, vars(owner)[name]) for owner, name in hooks if name in vars(owner)]
+    for owner, name, _ in present:
+        delattr(owner, name)
+    try:
+        return make(*arguments)
+    finally:
+        for each in present:
+            setattr(*each)
 
 
 def fill_members(kind: Any, attributes: dict[str, dict[str, object]]) -> None:

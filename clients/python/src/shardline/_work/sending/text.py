@@ -1,4 +1,4 @@
-"""Reads a module's text: its guard, its imports, and the statements that change something."""
+"""Reads a module's text: its imports, and the statements that change something."""
 
 from __future__ import annotations
 
@@ -11,8 +11,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property, lru_cache
 from typing import NamedTuple
-
-from . import deeds
 
 # Two threads that parse at once get a SystemError in Python 3.11, and mix up the warning filters.
 _parsing = threading.RLock()
@@ -35,8 +33,7 @@ Names = tuple[str, ...]
 
 class Statement(NamedTuple):
     action: str
-    """Either "store", "call" for a call whose value is not used, or "pass" for its argument
-    and for the object that a target was got from."""
+    """Either "store", or "call" for a call whose value is not used."""
     names: Names
     function: str
     """The name of the function around the statement, if there is one."""
@@ -48,7 +45,6 @@ class Text:
     """Use `read`, which parses each text once."""
 
     def __init__(self, source: str) -> None:
-        self.source = source
         try:
             with _parsing, warnings.catch_warnings():
                 warnings.simplefilter("ignore")  # Python has warned of this text before.
@@ -58,33 +54,19 @@ class Text:
         self.statements: list[Statement] = []
         # The dotted name that each imported name stands for. A relative one starts with dots.
         self.aliases: dict[str, str] = {}
-        self.imports: set[str] = set()
         # For each function, and "" for the rest: the names that it has, and their first lines.
         self.mentions: dict[str, list[tuple[str, int]]] = defaultdict(list)
-        # The variables that a function declares global.
-        self.declared: set[str] = set()
-        # For a variable that is assigned an object or a handle on one, the names of that object.
-        owners: dict[tuple[str, str], set[Names]] = defaultdict(set)
         unread: list[tuple[ast.AST, str, int]] = [(self._tree, "", 0)]
         while unread:
             node, function, loop = unread.pop()
             line = loop or getattr(node, "lineno", 0)
             self._note_names(node, function, line)
             self.statements += (Statement(*each, function, line) for each in _changes(node))
-            match node:
-                case ast.Assign([ast.Name(name)], value) | ast.withitem(value, ast.Name(name)):
-                    owners[function, name].update(filter(None, [_owner(value)]))
             if isinstance(node, (ast.For, ast.AsyncFor, ast.While)):
                 loop = line
             if isinstance(node, _FUNCTIONS):
                 function = node.name
             unread += [(child, function, loop) for child in ast.iter_child_nodes(node)]
-        self.statements += [
-            each._replace(action="pass", names=names)
-            for each in self.statements
-            if each.action != "pass"
-            for names in owners.get((each.function, each.names[0]), owners["", each.names[0]])
-        ]
 
     def _note_names(self, node: ast.AST, function: str, line: int) -> None:
         match node:
@@ -92,18 +74,14 @@ class Text:
                 self.mentions[function].append((name, line))
             case ast.ClassDef(name):
                 self.mentions[name].append(("__init__", line))
-            case ast.Global(names):
-                self.declared.update(names)
             case ast.Import(aliases):
                 for each in aliases:
                     package = each.name.partition(".")[0]
                     self.aliases[each.asname or package] = each.name if each.asname else package
-                    self.imports.add(each.name)
             case ast.ImportFrom(module, aliases, level):
                 for each in aliases:
                     whole = "." * level + ".".join(filter(None, [module, each.name]))
                     self.aliases[each.asname or each.name] = whole
-                    self.imports.add(whole)
 
     @cached_property
     def guarded(self) -> list[int]:
@@ -114,30 +92,6 @@ class Text:
             if any(map(_asks_for_main, _outside_scopes(statement)))
             for line in range(statement.lineno, (statement.end_lineno or 0) + 1)
         ]
-
-    @property
-    def guard(self) -> int | None:
-        return self.guarded[0] if self.guarded else None
-
-    @property
-    def deeds(self) -> Iterator[tuple[str, int]]:
-        return deeds.find(self._tree.body)
-
-    @cached_property
-    def bound(self) -> tuple[set[str], set[str]]:
-        """The variables that are assigned above the guard, and those from there on."""
-        found: tuple[set[str], set[str]] = set(), set()
-        for statement in self._tree.body:
-            names = found[statement.lineno >= (self.guard or 0)]
-            for node in _outside_scopes(statement):
-                match node:
-                    case ast.Name(name, ast.Store()) | ast.ClassDef(name):
-                        names.add(name)
-                    case ast.FunctionDef(name) | ast.AsyncFunctionDef(name):
-                        names.add(name)
-                    case ast.alias(name, other):
-                        names.add(other or name.partition(".")[0])
-        return found
 
 
 @lru_cache(4096)
@@ -167,7 +121,7 @@ def _changes(node: ast.AST) -> list[tuple[str, Names]]:
         case (
             ast.Attribute(ctx=ast.Store() | ast.Del()) | ast.Subscript(ctx=ast.Store() | ast.Del())
         ):
-            found.append(("store", _dotted(node)) if _dotted(node) else ("pass", _owner(node)))
+            found.append(("store", _dotted(node)))
         case ast.Call(called, [ast.Constant(str(whole)), *_]) if _patches(called):
             found.append(("store", tuple(whole.split("."))))
         case ast.Call(called, [target, ast.Constant(str(name)), *_]) if _patches(called):
@@ -175,8 +129,7 @@ def _changes(node: ast.AST) -> list[tuple[str, Names]]:
         case ast.Call(ast.Name("setattr"), [target, _, _]):
             found.append(("call", _dotted(ast.Attribute(target, "setattr"))))
         case ast.Expr(ast.Call(called, arguments)) if not any(map(_is_query, arguments[:1])):
-            found.append(("call", _dotted(called)) if _dotted(called) else ("pass", _owner(called)))
-            found += [("pass", _dotted(each)) for each in arguments]
+            found.append(("call", _dotted(called)))
             if isinstance(called, ast.Attribute) and called.attr in _MUTATORS:
                 found.append(("store", _dotted(called.value)))
     return [each for each in found if each[1]]
@@ -193,17 +146,6 @@ def _is_query(node: ast.expr) -> bool:
         case ast.Constant(str(text)) | ast.JoinedStr([ast.Constant(str(text)), *_]):
             return bool(_QUERY.match(text)) and ";" not in text.rstrip("; \n")
     return False
-
-
-def _owner(node: ast.expr) -> Names:
-    """Return `a.b` for `a.b().c`. A call without arguments may give a handle, as `cursor` does."""
-    while not _dotted(node):
-        match node:
-            case ast.Attribute(inner) | ast.Subscript(inner) | ast.Call(inner, [], []):
-                node = inner
-            case _:
-                return ()
-    return _dotted(node)
 
 
 def _dotted(node: ast.expr) -> Names:

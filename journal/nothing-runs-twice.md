@@ -1,0 +1,41 @@
+# A child runs nothing that the program has run
+
+## The problem
+
+A child [imported the program's modules, and ran its script up to the guard](import-and-compare.md). So it repeated each write there that neither an audit hook nor a list of patterns recognised, and could empty a results file (2320). Release 0.5 had no such loss. Comparing also refused ordinary programs, such as one that fits under the guard a model from above it.
+
+## The options
+
+Each of the 120 programs of `tests/copied_programs.py` ran once through `work`, with its definitions above a guard, and was compared with a plain call. Twelve were written for this change. The rest were written beside 0.5's copier or beside importing, mostly to break one of them, so they are no sample of what users write.
+
+| Way | Equal | Refused | Error | Wrong | Loss | Equal in 0.5, and not here |
+|---|--:|--:|--:|--:|--:|--:|
+| Release 0.5 | 90 | 21 | 0 | 9 | 0 | |
+| Import the script and the modules | 85 | 33 | 0 | 0 | 2 | 25 |
+| Copy the script, and import the modules | 73 | 44 | 1 | 1 | 1 | 33 |
+| Copy both, at first (118 programs) | 71 | 43 | 2 | 2 | 0 | |
+| **Copy both, with the mends below** | 80 | 40 | 0 | 0 | 0 | 19 |
+
+The third row is [two lines](nothing-runs-twice.patch), and lacks the mends, which would have raised it too. It was the first plan, and is what joblib and Ray do. But it only moves the loss: the same `SDWriter` at the top of a module still empties its file, and "make it in a module" would have been the advice for such an object. It also goes on refusing `config.update(...)` on a module's table, which 0.5's manual allows.
+
+Nothing can tell whether an import writes. A limit on file sizes does not stop a truncation, Landlock and seccomp exist only on Linux and cannot be lifted, and none of them sees a write to a remote database. So only not running it ends the loss. A loaded module now starts empty in a child, and is filled as a notebook's namespace already was. The guard, the list of patterns, the audit hook and the comparison of the program's own variables are gone.
+
+## What copying had to learn
+
+| Program | Before | Now |
+|---|---|---|
+| A metaclass or `__init_subclass__` | Refused | The hooks are taken off while the class is created, as in 0.5. |
+| `field.default is dataclasses.MISSING` | Wrong, behind that refusal | A library's object without state goes by its name. |
+| A library that is imported for its effect | Wrong, as in 0.5 | A child imports what the program imports and never names. |
+| `pickle.load` of an own class | An error | Such code reaches the script's classes and its modules' variables. |
+| A library's function that the program has replaced | Refused | The replacement is copied. |
+| A frozen dataclass that holds its instances | Refused | It gets its hash first. |
+| A variable that is deleted between two calls | Not tried | The later call deletes it. |
+| A setter that is called through `import *` | Wrong | Refused |
+
+## What it costs
+
+- A connection or a fingerprinter at the top of a module is refused again, as in 0.5, and needs `setup`. The guide's example of that was rewritten.
+- A library that is configured at the top of a module, by a call that is not taken for a setter, is missed again, as in 0.5 (531).
+- Of the 19 programs that 0.5 got right, six depend on the order of a set or of subclasses, and five change a library's insides. Two read a log's buffer, three have classes that hash or restore their own instances, two hold a connection that they can do without, and one has a dict whose keys have become equal. All are refused by name, and the changelog has the step.
+- A module that only a pickle or a text names is still imported from the disk, as in 0.5, and so is that of a named function.
