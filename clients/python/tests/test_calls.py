@@ -423,22 +423,25 @@ def test_a_librarys_disabled_warnings_refuse_no_call(with_library):
 @pytest.mark.parametrize(
     ("patch", "name"),
     [
-        ("mock.patch.object(lab, 'mean', lambda: 7)", "lab.mean"),
+        ("mock.patch.object(lab, 'mean', lambda: 7)", None),
         ("mock.patch.object(lab, 'mean', autospec=True)", "lab.mean"),
         ("mock.patch.object(lab, 'me' + 'an', return_value=7)", "lab.mean"),
         ("mock.patch.object(lab.Base, 'un' + 'it', functools.partial(lambda: 3))", "Base.unit"),
-        ("mock.patch('os.path.getsize', lambda _: 7)", "getsize"),
+        ("mock.patch('os.path.getsize', lambda _: 7)", None),
     ],
 )
-def test_a_patch_refuses_the_calls_that_are_made_while_it_lasts(with_library, patch, name):
+def test_a_patch_reaches_or_refuses_the_calls_made_while_it_lasts(with_library, patch, name):
     library = "mean = lambda: 2\nclass Base:\n    unit = lambda _: 1\nclass Scale(Base): pass\n"
     script = f"""
         import functools, lab
         from unittest import mock
         def score(): return lab.mean() * lab.Scale().unit() + os.path.getsize(os.devnull)
         assert call(score) == call(score) == 2
-        with {patch}, pytest.raises(shardline.Invalid, match="{name}.*setup="):
-            call(score)
+        with {patch}:
+            if {name is None}:
+                assert call(score) == call(score) == score() != 2
+            else:
+                pytest.raises(shardline.Invalid, call, score).match("{name}.*setup=")
         assert call(score) == 2
     """
     with_library(library, script)

@@ -234,7 +234,8 @@ def test_a_module_is_sent_without_the_parts_that_hold_the_token(secured, tmp_pat
     space = shardline.connect(address, credentials=folder / "worker.json")
     with space, space.executor(processes=1) as executor:
         assert executor.submit(lambda: helpers.RADIUS).result() == 2
-        assert token not in executor.submit(lambda: inspect.getsource(helpers)).result()
+        (tmp_path / "token_helpers.py").unlink()  # The child has only what it was sent.
+        assert type(executor.submit(lambda: inspect.getsource(helpers)).exception()) is OSError
         with pytest.raises(shardline.Invalid, match="has the client's token"):
             executor.submit(lambda: helpers.RAW.decode())
         with pytest.raises(shardline.Invalid, match=r"token_helpers\.connect"):
