@@ -345,7 +345,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is FunctionType and value.__module__ in _HELPERS:
             return NotImplemented
         if kind is CodeType:  # Unlike cloudpickle's way, this keeps the name of its file.
-            return marshal.loads, (marshal.dumps(value),)
+            data = marshal.dumps(value)
+            if self._token and self._token.encode() in data:
+                raise Invalid(f"{self._subject()} {_TOKEN}")
+            return marshal.loads, (data,)
         if is_module(value):
             return self._module(value)
         if callable(value) and (place := objects.library_name(value)):
