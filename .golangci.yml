@@ -76,6 +76,13 @@ linters:
           list-mode: lax
           deny:
             - {pkg: github.com/shardline/shardline/internal/core/cluster, desc: use topology instead}
+        machine-features:
+          files: ["**/core/shard/machine/*/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/core/shard/machine/base
+          deny:
+            - {pkg: github.com/shardline/shardline/internal/core/shard/machine, desc: ask for an interface in wiring.go}
   exclusions:
     presets: [std-error-handling]
     rules:

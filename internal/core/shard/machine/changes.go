@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -35,7 +36,7 @@ type batch struct {
 	ended    endedRecords
 	slots    []*slotRecord
 	claims   []capturedClaim
-	messages []numberedMessage
+	messages []base.NumberedMessage
 }
 
 // capturedClaim has a copy of what may change in a claim's record.
@@ -55,17 +56,8 @@ func (c capturedClaim) noteOrZero() wire.Note {
 	return *c.note
 }
 
-type numberedMessage struct {
-	postedMessage
-	position uint64
-}
-
-// recordOverhead is about the size of a stored record without its tuples.
-const recordOverhead = 64
-
-func (r *slotRecord) weight() int    { return recordOverhead + len(r.Outcome.Tuples) }
-func (c *Claim) weight() int         { return recordOverhead + len(c.Tuple) }
-func (p *postedMessage) weight() int { return recordOverhead + len(p.Message.Parcel) + len(p.Jobs) }
+func (r *slotRecord) weight() int { return base.RecordOverhead + len(r.Outcome.Tuples) }
+func (c *Claim) weight() int      { return base.RecordOverhead + len(c.Tuple) }
 
 // newSlotRecord returns an unsaved record for a slot, in the place of saved, which may be nil.
 func (m *Machine) newSlotRecord(id slotID, saved *slotRecord) *slotRecord {
@@ -100,10 +92,10 @@ func (m *Machine) unsave(claim *Claim) {
 }
 
 // noteMessageDropped is for a message that has been saved. The ledger says which messages of a pack have been dropped.
-func (m *Machine) noteMessageDropped(message numberedMessage) {
-	m.changes.obsoleteBytes += message.weight()
+func (m *Machine) noteMessageDropped(message base.NumberedMessage) {
+	m.changes.obsoleteBytes += message.Weight()
 	if m.changes.singles {
-		m.store.Delete(noSpace, message.key())
+		m.store.Delete(base.NoSpace, messageKey(&message))
 	}
 }
 
@@ -118,12 +110,12 @@ func (m *Machine) saveChanges() {
 	}
 	switch packs := c.packs; {
 	case !packing:
-		m.store.PutLater(noSpace, b.writeSingles)
+		m.store.PutLater(base.NoSpace, b.writeSingles)
 	case c.singles:
-		m.store.PutLater(noSpace, b.deleteSingles)
+		m.store.PutLater(base.NoSpace, b.deleteSingles)
 		fallthrough
 	default:
-		m.store.PutLater(noSpace, func(put putFunc) { packs.write(b, put) })
+		m.store.PutLater(base.NoSpace, func(put base.PutFunc) { packs.write(b, put) })
 	}
 	c.singles, c.ended, c.slots = !packing, endedRecords{}, nil
 }
@@ -149,28 +141,19 @@ func (m *Machine) collectBatch(whole bool) *batch {
 			b.claims = append(b.claims, claim.capture())
 		}
 	}
-	for _, box := range m.outboxes {
-		for i, message := range box.messages {
-			if position := box.delivered + 1 + uint64(i); whole || position > box.saved {
-				b.messages = append(b.messages, numberedMessage{message, position})
-			}
-		}
-		box.saved = box.delivered + uint64(len(box.messages))
-	}
+	b.messages = m.Outboxes.CollectMessages(whole)
 	return b
 }
 
 // The rest of this file runs off the loop.
-
-type putFunc = func(key string, value []byte)
 
 // sort makes the stored bytes independent of the order of hash tables, so that a simulation repeats. The claims are in order already.
 func (b *batch) sort() {
 	slices.SortFunc(b.slots, func(x, y *slotRecord) int {
 		return cmp.Or(cmp.Compare(x.Client, y.Client), cmp.Compare(x.Slot, y.Slot))
 	})
-	slices.SortFunc(b.messages, func(x, y numberedMessage) int {
-		return cmp.Or(cmp.Compare(x.Message.Shard, y.Message.Shard), cmp.Compare(x.position, y.position))
+	slices.SortFunc(b.messages, func(x, y base.NumberedMessage) int {
+		return cmp.Or(cmp.Compare(x.Message.Shard, y.Message.Shard), cmp.Compare(x.Position, y.Position))
 	})
 }
 

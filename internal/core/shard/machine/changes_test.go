@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -46,7 +47,7 @@ func newSavingRig(tb testing.TB, version uint32) *savingRig {
 		return nil
 	}))
 	r.open()
-	r.ledger.version = version
+	r.LogVersion = version
 	tb.Cleanup(func() { require.NoError(tb, r.engine.Close()) })
 	return r
 }
@@ -98,7 +99,7 @@ func (r *savingRig) claim(client, count uint64, size int) {
 	if count >= 3 {
 		outcome.Notes = []wire.Note{{Index: 2, Failures: 1}}
 	}
-	r.stamp = r.serial
+	r.Stamp = r.serial
 	r.addClaims(r.BagOf(1, wire.Waiting, outcome.Tuples), 0, &wire.Lease{Shared: true, Tries: 100}, &outcome)
 	request := &command.Request{Client: client, Seq: r.serial, Space: 1, Stamp: r.serial}
 	r.recordSlot(request, r.slots.get(slotOf(request)), &outcome)
@@ -106,7 +107,7 @@ func (r *savingRig) claim(client, count uint64, size int) {
 
 func (r *savingRig) postTo(job []byte, shards ...uint32) {
 	for _, shard := range shards {
-		r.posted(r.post(command.Message{Shard: shard, Space: 1, Parcel: r.newJob(0)})).Jobs = job
+		r.Outboxes.Posted(r.Outboxes.Post(command.Message{Shard: shard, Space: 1, Parcel: r.newJob(0)})).Jobs = job
 	}
 }
 
@@ -119,8 +120,8 @@ func (r *savingRig) change(random *rand.Rand) {
 	case choice < 1:
 		r.forget(r.serial - random.Uint64N(r.serial+1)/4)
 	case choice < 10:
-		delivered, posted := r.Outbox(shard)
-		r.trimOutbox(shard, delivered+random.Uint64N(posted-delivered+1))
+		delivered, posted := r.Outboxes.Positions(shard)
+		r.Outboxes.Trim(shard, delivered+random.Uint64N(posted-delivered+1))
 	case choice < 40 || claim == nil:
 		r.claim(1+random.Uint64N(40), 1+random.Uint64N(6), random.IntN(20_000)*(random.IntN(10)/9))
 	case choice < 44:
@@ -134,7 +135,8 @@ func (r *savingRig) change(random *rand.Rand) {
 	default:
 		r.removeClaim(claim)
 		r.postTo(claim.Tuple, shard, 3)
-		r.trimOutbox(3, r.outbox(3).delivered+random.Uint64N(2))
+		delivered, _ := r.Outboxes.Positions(3)
+		r.Outboxes.Trim(3, delivered+random.Uint64N(2))
 	}
 }
 
@@ -146,9 +148,10 @@ func (r *savingRig) state() (lines []string) {
 	for claim := range r.Claims() {
 		lines = append(lines, string(wire.Append(nil, new(claim.capture().record()))))
 	}
-	for shard, box := range r.outboxes {
-		for i := range box.messages {
-			lines = append(lines, fmt.Sprint(shard, box.delivered+uint64(i))+string(wire.Append(nil, &box.messages[i])))
+	for _, shard := range r.Outboxes.Destinations() {
+		delivered, _ := r.Outboxes.Positions(shard)
+		for i, posted := range r.Outboxes.Queued(shard) {
+			lines = append(lines, fmt.Sprint(shard, delivered+uint64(i))+string(wire.Append(nil, &posted)))
 		}
 	}
 	slices.Sort(lines)
@@ -158,7 +161,7 @@ func (r *savingRig) state() (lines []string) {
 // stored returns the size of each record whose key starts with prefix.
 func (r *savingRig) stored(prefix string) (sizes map[string]int, total int) {
 	sizes = map[string]int{}
-	r.store.Records(noSpace, prefix, func(key string, value []byte) { sizes[key], total = len(value), total+len(value) })
+	r.store.Records(base.NoSpace, prefix, func(key string, value []byte) { sizes[key], total = len(value), total+len(value) })
 	return sizes, total
 }
 
@@ -173,7 +176,7 @@ func TestARestartFindsTheStateAsItWasAtTheLastCheckpoint(t *testing.T) {
 		var saved []string
 		for round := range 60 {
 			if round >= 15 {
-				r.ledger.version = wire.Version2
+				r.LogVersion = wire.Version2
 			}
 			changeSome()
 			captured := r.state()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/tallies"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -48,17 +49,14 @@ func (m *Machine) Claimed(bag store.BagKey) (count int) {
 // ClaimedBags yields the bags that have claims in force, in no fixed order.
 func (m *Machine) ClaimedBags() iter.Seq[store.BagKey] { return maps.Keys(m.claims.bags) }
 
-// Finished yields how many jobs were finished from each bag, in no fixed order.
-func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m.ledger.finished) }
-
 func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, haul *command.Outcome) {
-	m.noteClaimed(bag)
+	m.Caps.NoteClaimed(bag)
 	m.claims.add(haul.Secret, m.originOf(client), bag, lease, int(haul.Count), haul.Tuples)
 	for _, note := range haul.Notes {
 		claim := m.claims.get(haul.Secret + uint64(note.Index))
 		note.Index = 0
 		m.claims.setNote(claim, note)
-		m.departures.add(bag, &note, -1)
+		m.Groups.NoteDeparture(bag, &note, -1)
 		m.saves.Taken(bag.Space(), &note, -1)
 	}
 	for _, some := range m.comebacks {
@@ -74,7 +72,7 @@ func (m *Machine) removeClaim(claim *Claim) {
 	}
 	m.endPutsOf(claim.Secret(), false)
 	if claim.note != nil {
-		m.departures.add(claim.Bag(), claim.note, 1)
+		m.Groups.NoteDeparture(claim.Bag(), claim.note, 1)
 		m.saves.Taken(claim.Bag().Space(), claim.note, 1)
 	}
 	m.claims.remove(claim)
@@ -106,7 +104,7 @@ func (m *Machine) dropClaims(space uint64) {
 // hasMostClaims reports whether a space may claim no more on this shard. The home of a wide bag has over a million of
 // its jobs, which may all be claimed, so only its leader's memory bounds those.
 func (m *Machine) hasMostClaims(space uint64) bool {
-	return m.claims.count >= limits.ShardClaims && m.Epoch(space) == 0 && (m.Version() < wire.Version2 || m.claims.totalIn(space).count >= limits.SpaceClaims)
+	return m.claims.count >= limits.ShardClaims && m.Spans.Epoch(space) == 0 && (m.Version() < wire.Version2 || m.claims.totalIn(space).count >= limits.SpaceClaims)
 }
 
 // ClaimedBytes is about the memory that the claims hold, with their jobs, notes and timers. Replicas may differ in it.
@@ -246,14 +244,27 @@ func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note, delay
 	m.removeClaim(claim)
 	var seq uint64
 	if delayMillis > 0 {
-		bag, seq = m.insertDelayed(bag, 1, claim.Tuple, delayMillis, comebacks)
+		bag, seq = m.Delays.Insert(bag, 1, claim.Tuple, delayMillis, comebacks)
 	} else {
 		seq = m.insert(bag, 1, claim.Tuple)
 		if comebacks > 0 {
-			m.returned.add(bag, returnedSpan{seq, seq + 1, comebacks})
+			m.Returned.Mark(bag, seq, seq+1, comebacks)
 		}
 	}
 	if note != (wire.Note{}) {
 		m.putNote(bag, seq, betweenClaims(note))
 	}
+}
+
+// mostComebacks is how many times in a row a job goes ahead of its bag. The next time it goes
+// to the back, so that jobs which keep coming back cannot starve the others.
+const mostComebacks = 16
+
+// handBackAhead ends a claim, and has its job served before the rest of its bag.
+func (m *Machine) handBackAhead(claim *Claim, note wire.Note, delayMillis uint64) {
+	var comebacks uint8
+	if m.Version() >= wire.Version2 && claim.comebacks < mostComebacks && len(claim.Bag()) <= tallies.KeyBytes {
+		comebacks = claim.comebacks + 1
+	}
+	m.handBack(claim, claim.Bag(), note, delayMillis, comebacks)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
 )
 
@@ -17,16 +18,16 @@ type Contents struct {
 
 // Contents returns those that the replica will have once these entries are applied.
 func (m *Machine) Contents(unapplied [][]byte) Contents {
-	all := Contents{WideBags: m.homeBags(), Spaces: m.Spaces()}
-	for _, part := range m.partRecords() {
+	all := Contents{WideBags: m.Spans.HomeBags(), Spaces: m.Spaces()}
+	for _, part := range m.Spans.PartRecords() {
 		key := store.BagKey(part.Bag)
 		all.WideBags = append(all.WideBags, command.Bag{Space: key.Space(), Signature: key.Signature()})
 	}
-	for _, key := range m.CappedBags() {
-		all.Caps = append(all.Caps, command.SetCap{Bag: command.Bag{Space: key.Space(), Signature: key.Signature()}, Cap: m.Cap(key)})
+	for _, key := range m.Caps.CappedBags() {
+		all.Caps = append(all.Caps, command.SetCap{Bag: command.Bag{Space: key.Space(), Signature: key.Signature()}, Cap: m.Caps.Cap(key)})
 	}
 	for _, entry := range unapplied {
-		for _, rest := splitEntry(entry); len(rest) > 0; {
+		for _, rest := base.SplitEntry(entry); len(rest) > 0; {
 			var c command.Logged
 			rest = m.decodeOver(&c, rest)
 			if !m.Dropped(command.OwnSpace(command.SpaceOf(c.Command))) {

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/shard/machine/groups"
+	"github.com/shardline/shardline/internal/core/shard/machine/outbox"
+	"github.com/shardline/shardline/internal/protocol/rule"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -27,7 +29,7 @@ func newGroupRig(t *testing.T) *groupRig {
 	g := &groupRig{T: t}
 	for shard := range uint32(3) {
 		g.shards = append(g.shards, newSavingRig(t, wire.Version5))
-		g.shards[shard].shard = shard
+		g.shards[shard].shard, g.shards[shard].ShardID = shard, shard
 	}
 	return g
 }
@@ -83,11 +85,11 @@ func (g *groupRig) move(from, to uint32, count int) uint64 {
 
 func (g *groupRig) deliver(from, to uint32) (hadAny bool) {
 	sender := g.shards[from]
-	delivered, posted := sender.Outbox(to)
+	delivered, posted := sender.Outboxes.Positions(to)
 	if posted > delivered {
-		g.run(to, sender.Delivery(to, delivered, math.MaxInt), nil)
+		g.run(to, sender.Outboxes.Delivery(to, delivered, math.MaxInt), nil)
 	}
-	g.run(from, &command.Arrived{To: to, Through: g.shards[to].ledger.received[from], Running: g.shards[to].RunningFrom(from)}, nil)
+	g.run(from, &command.Arrived{To: to, Through: g.shards[to].Outboxes.Received(from), Running: g.shards[to].Outboxes.RunningFrom(from)}, nil)
 	return posted > delivered
 }
 
@@ -103,14 +105,14 @@ func (g *groupRig) hasLastJob() bool {
 }
 
 func (g *groupRig) holdsWait(shard uint32) bool {
-	found, _ := new(OutboxSearch).Step(g.shards[shard].Machine, 1, tuple.MustParsePattern(g.member()), new(math.MaxInt))
+	found, _ := new(outbox.Search).Step(&g.shards[shard].Outboxes, 1, tuple.MustParsePattern(g.member()), new(math.MaxInt))
 	return found
 }
 
 // restart takes a shard back to its last checkpoint.
 func (g *groupRig) restart(shard uint32) {
 	g.shards[shard].restart()
-	g.shards[shard].shard = shard
+	g.shards[shard].shard, g.shards[shard].ShardID = shard, shard
 }
 
 func (g *groupRig) saveAndRestartAll() {
@@ -124,7 +126,8 @@ func (g *groupRig) saveAndRestartAll() {
 func (g *groupRig) recover() {
 	for _, from := range g.shards {
 		for _, to := range g.shards {
-			to.ledger.received[from.shard], _ = from.Outbox(to.shard)
+			delivered, _ := from.Outboxes.Positions(to.shard)
+			to.Outboxes.NoteReceived(from.shard, delivered)
 		}
 	}
 	for shard := range uint32(3) {
@@ -263,8 +266,9 @@ func TestAMemberThatBecomesAFloatStaysInItsGroup(t *testing.T) {
 	g.storeLastJob(1)
 	g.store(1, command.Run{Count: 1, Tuples: row, Schedule: wire.Schedule{Member: true}})
 	bag := g.shards[1].BagOf(1, wire.Waiting, row)
-	g.shards[1].widenStored(&wire.Update{Kind: wire.Add, Field: 2}, []store.BagKey{bag}, 1<<2)
-	g.shards[1].endCommand(nil, nil)
+	add := rule.Update(wire.Add, 2, tuple.Fields(row, nil))
+	add.Numbers = 1 << 2
+	g.run(1, &command.Convert{Space: 1, Home: 1, Update: add, Floats: 1 << 2, Max: 1}, nil)
 	require.Zero(t, g.shards[1].Live(bag))
 	require.False(t, g.hasLastJob())
 }
@@ -272,15 +276,15 @@ func TestAMemberThatBecomesAFloatStaysInItsGroup(t *testing.T) {
 func TestSharedNotesStayWithTheirMembers(t *testing.T) {
 	random, r := rand.New(rand.NewPCG(1, 0)), newSavingRig(t, wire.Version5)
 	job := r.tupleOf("job")
-	bag, groups := r.BagOf(1, wire.Waiting, job), map[uint64]uint64{}
+	bag, groupOf := r.BagOf(1, wire.Waiting, job), map[uint64]uint64{}
 	for round := range uint64(2000) {
 		tail := r.store.Bag(bag).Tail
 		from := tail - min(tail-1, random.Uint64N(600))
 		span := command.Span{First: from, End: from + 1 + random.Uint64N(2)*random.Uint64N(300)}
 		var got, want command.Outcome
 		r.store.Visit(bag, span.First, span.End, func(seq uint64, _ []byte) {
-			if groups[seq] > 0 {
-				want.Notes = append(want.Notes, wire.Note{Index: uint32(want.Count), Group: groups[seq]})
+			if groupOf[seq] > 0 {
+				want.Notes = append(want.Notes, wire.Note{Index: uint32(want.Count), Group: groupOf[seq]})
 			}
 			want.Count++
 		})
@@ -292,10 +296,10 @@ func TestSharedNotesStayWithTheirMembers(t *testing.T) {
 			count := 1 + random.IntN(30)
 			first := r.insert(bag, count, bytes.Repeat(job, count))
 			for i := range uint64(count) {
-				groups[first+i] = round % 3 * round
+				groupOf[first+i] = round % 3 * round
 			}
-			if groups[first] != 0 {
-				r.putRunNote(bag, command.Span{First: first, End: first + uint64(count)}, wire.Note{Group: groups[first]})
+			if groupOf[first] != 0 {
+				r.putRunNote(bag, command.Span{First: first, End: first + uint64(count)}, wire.Note{Group: groupOf[first]})
 			}
 		case choice < 60:
 			r.remove(bag, span, &got)
@@ -311,17 +315,19 @@ func TestSharedNotesStayWithTheirMembers(t *testing.T) {
 
 func TestARecountsReportsAreDeliveredInOrderAndOneAtATime(t *testing.T) {
 	g := newGroupRig(t)
-	const groups = 3 * groupsPerReport
-	for _, id := range rand.New(rand.NewPCG(1, 1)).Perm(groups) {
+	const count = 3 * groups.GroupsPerReport
+	for _, id := range rand.New(rand.NewPCG(1, 1)).Perm(count) {
 		run := command.Run{Count: 1, Tuples: g.member(), Schedule: wire.Schedule{Member: true}, FanIn: command.FanIn{ID: theGroup + uint64(id)}}
 		g.run(0, &command.Out{Request: command.Request{Space: 1}, Parcel: command.Parcel{Runs: []command.Run{run}}}, nil)
 	}
 	g.recover()
 	next := uint64(theGroup)
-	for after := uint64(1); next < theGroup+groups; after++ { // The first message tells of the stage.
-		messages := g.shards[0].Messages(0, after, math.MaxInt)
+	for after := uint64(1); next < theGroup+count; after++ { // The first message tells of the stage.
+		messages := g.shards[0].Outboxes.Messages(0, after, math.MaxInt)
 		require.Len(t, messages, 1)
-		for _, change := range reportOf(&messages[0]).Groups {
+		report, err := messages[0].GroupReport()
+		require.NoError(t, err)
+		for _, change := range report.Groups {
 			require.Equal(t, next, change.ID)
 			next++
 		}
@@ -329,9 +335,9 @@ func TestARecountsReportsAreDeliveredInOrderAndOneAtATime(t *testing.T) {
 }
 
 func TestARecountOfManyGroupsTakesStepsWhileMembersEndAndMove(t *testing.T) {
-	g, groups := newGroupRig(t), 2*recordsPerStep+100
+	g, count := newGroupRig(t), 2*groups.RecordsPerStep+100
 	last := g.shards[0].tupleOf("last")
-	for id := range uint64(groups) {
+	for id := range uint64(count) {
 		group := command.FanIn{ID: theGroup + id, Members: 1}
 		g.run(0, &command.Out{Request: command.Request{Space: 1}, Parcel: command.Parcel{Runs: []command.Run{
 			{Count: 1, Tuples: last, Schedule: wire.Schedule{DelayMillis: wire.UntilGroupEnds}, FanIn: group},
@@ -344,9 +350,9 @@ func TestARecountOfManyGroupsTakesStepsWhileMembersEndAndMove(t *testing.T) {
 	}
 	step := func() { g.run(0, &command.Recount{Base: 1, Shards: 3}, nil) }
 	g.recover()
-	require.True(t, g.shards[0].RecountNeedsStep())
+	require.True(t, g.shards[0].Groups.RecountNeedsStep())
 	// These lie on both sides of the walk's place, and the moved ones enter what it has yet to reach.
-	ended := recordsPerStep + 10
+	ended := groups.RecordsPerStep + 10
 	g.end(0, 1, ended)
 	space := g.move(0, 0, 20)
 	g.move(0, 1, 5)
@@ -355,17 +361,17 @@ func TestARecountOfManyGroupsTakesStepsWhileMembersEndAndMove(t *testing.T) {
 	g.saveAndRestartAll()
 	require.Zero(t, released())
 
-	for g.shards[0].groups.recount.isCounting() {
+	for g.shards[0].Groups.IsCountingMembers() {
 		step()
 	}
-	require.Equal(t, recordsPerStep, released(), "one entry releases no more")
-	for g.shards[0].RecountNeedsStep() {
+	require.Equal(t, groups.RecordsPerStep, released(), "one entry releases no more")
+	for g.shards[0].Groups.RecountNeedsStep() {
 		require.True(t, g.holdsWait(0))
 		step()
 	}
 	require.Equal(t, ended, released())
 	require.False(t, g.holdsWait(0))
 	g.end(0, space, 17)
-	g.end(0, 1, groups-ended-17-5)
-	require.Equal(t, groups-5, released())
+	g.end(0, 1, count-ended-17-5)
+	require.Equal(t, count-5, released())
 }

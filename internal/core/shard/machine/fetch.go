@@ -4,23 +4,21 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/updates"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
-
-// coldMark, a MessagePack true, comes before the stamp of an entry that may need the disk.
-// It changes no outcome, and spares replicas looking through the other entries.
-const coldMark = 0xc3
 
 // MarkCold asks every replica to Fetch for an entry before applying it.
 func MarkCold(entry []byte) []byte {
 	if isCold(entry) {
 		return entry
 	}
-	return slices.Insert(entry, 0, coldMark)
+	return slices.Insert(entry, 0, base.ColdMark)
 }
 
-func isCold(entry []byte) bool { return entry[0] == coldMark }
+func isCold(entry []byte) bool { return entry[0] == base.ColdMark }
 
 // Fetch reports whether applying these entries now would hold the loop for the disk. If so, it
 // reads ahead off the loop, and then calls ready.
@@ -31,7 +29,7 @@ func (m *Machine) Fetch(entries [][]byte, ready func()) bool {
 	needs := m.store.Needs()
 	var c command.Logged
 	for _, entry := range entries {
-		for _, rest := splitEntry(entry); isCold(entry) && len(rest) > 0; {
+		for _, rest := base.SplitEntry(entry); isCold(entry) && len(rest) > 0; {
 			rest = m.decodeOver(&c, rest)
 			m.addNeeds(&needs, &c)
 		}
@@ -53,11 +51,9 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 	case *command.Redirect:
 		needs.Record(c.Space, homePrefix+c.Name)
 	case *command.Try:
-		needs.Record(c.Space, tryKey(c))
+		needs.Record(c.Space, updates.TryKey(c))
 	case *command.Trim:
-		if b, bag, rest := m.nextUnranked(c); b != nil {
-			needs.Tuples(bag, rest.First, rest.First+uint64(c.Max))
-		}
+		m.Caps.AddTrimNeeds(needs, c)
 	case *command.Out:
 		if m.store.HasColdBags(c.Space) {
 			for _, run := range c.Parcel.Runs {
@@ -65,29 +61,29 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 			}
 		}
 	case *command.Take:
-		picked = m.bag(c.Space, c.Area.At(logged.Pick.Priority), logged.Pick.Signature)
+		picked = m.Bag(c.Space, c.Area.At(logged.Pick.Priority), logged.Pick.Signature)
 		for _, more := range logged.Pick.More {
 			for _, span := range more.Spans {
-				needs.Tuples(m.bag(c.Space, c.Area.At(logged.Pick.Priority), more.Signature), span.First, span.End)
+				needs.Tuples(m.Bag(c.Space, c.Area.At(logged.Pick.Priority), more.Signature), span.First, span.End)
 			}
 		}
 	case *command.Update:
 		if logged.Pick != nil {
-			picked = m.target(c.Space, c.Update.Pattern).bag.At(logged.Pick.Priority)
+			picked = m.Target(c.Space, c.Update.Pattern).Bag.At(logged.Pick.Priority)
 		}
 	case *command.Settle:
 		for i := range c.Requests {
 			needName(&c.Requests[i].Request)
 		}
 		if logged.Pick != nil {
-			picked = m.bag(c.Space(), wire.Waiting.At(logged.Pick.Priority), logged.Pick.Signature)
+			picked = m.Bag(c.Space(), wire.Waiting.At(logged.Pick.Priority), logged.Pick.Signature)
 		}
 	}
 	addValueNeeds(needs, logged.Command)
 	needName(command.RequestOf(logged.Command))
 	for _, seen := range logged.SearchHints {
 		if seen.First != 0 {
-			needs.Tuples(m.target(seen.Space, seen.Pattern).bag.At(seen.Priority), seen.First, seen.First+1)
+			needs.Tuples(m.Target(seen.Space, seen.Pattern).Bag.At(seen.Priority), seen.First, seen.First+1)
 		}
 	}
 	if logged.Pick != nil {

@@ -19,7 +19,7 @@ func (m *Machine) Verdict(c command.Command) command.Outcome {
 
 func (m *Machine) verdict(c command.Command, r *command.Request) (command.Outcome, *slotRecord) {
 	outcome, record := m.decided(r)
-	if r.Attempt > 0 || m.Epoch(r.Space) == 0 {
+	if r.Attempt > 0 || m.Spans.Epoch(r.Space) == 0 {
 		return outcome, record
 	}
 	switch c := c.(type) {
@@ -27,7 +27,7 @@ func (m *Machine) verdict(c command.Command, r *command.Request) (command.Outcom
 		if c.IfNone == command.Once { // a step of a requeue, which has no attempts
 			return outcome, record
 		}
-		if outcome.Status == command.Undecided && m.IsWide(c.Space, c.Area, c.Pattern) {
+		if outcome.Status == command.Undecided && m.Spans.IsWide(c.Space, c.Area, c.Pattern) {
 			return wide, nil
 		}
 	case *command.Out, *command.Close:
@@ -47,7 +47,7 @@ func (m *Machine) verdict(c command.Command, r *command.Request) (command.Outcom
 
 // afterAttempts is the answer to attempt 0 of a name that has a home record here. It is Undecided for any other request.
 func (m *Machine) afterAttempts(r *command.Request) command.Outcome {
-	if r.Name == "" || r.Attempt > 0 || m.Epoch(r.Space) == 0 {
+	if r.Name == "" || r.Attempt > 0 || m.Spans.Epoch(r.Space) == 0 {
 		return command.Outcome{}
 	}
 	home := m.named(homePrefix, r)
@@ -59,7 +59,7 @@ func (m *Machine) afterAttempts(r *command.Request) command.Outcome {
 
 // firstOutcome returns the outcome of a name's attempt 0, if a wide bag of the space may have run it here.
 func (m *Machine) firstOutcome(r *command.Request) command.Outcome {
-	if m.Epoch(r.Space) == 0 {
+	if m.Spans.Epoch(r.Space) == 0 {
 		return command.Outcome{}
 	}
 	outcome := m.named(namePrefix, r)

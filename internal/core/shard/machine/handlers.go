@@ -1,6 +1,8 @@
 package machine
 
-import "github.com/shardline/shardline/internal/core/shard/command"
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
 
 // handler is how a replica applies one kind of command. A Settle has several outcomes, and so no handler.
 type handler struct {
@@ -18,10 +20,10 @@ func init() {
 		command.KindOut:       recorded(m.out),
 		command.KindTake:      recorded(m.take),
 		command.KindClose:     recorded(m.close),
-		command.KindUpdate:    {isRecorded: true, apply: m.runUpdate},
+		command.KindUpdate:    {isRecorded: true, apply: func(m m, c *command.Logged) command.Outcome { return m.Updates.Run(c) }},
 		command.KindRenew:     recorded(func(m m, c *command.Renew, _ *command.Pick) command.Outcome { return m.renew(c) }),
-		command.KindClaimCopy: recorded(m.claimCopy),
 		command.KindKeep:      recorded(func(m, *command.Keep, *command.Pick) command.Outcome { return command.Outcome{} }),
+		command.KindClaimCopy: recorded(m.claimCopy),
 
 		command.KindAdvance: answered(m.advance),
 		command.KindUndo:    answered(func(m m, c *command.Undo, _ *command.Decision) command.Outcome { return m.undo(c) }),
@@ -32,53 +34,53 @@ func init() {
 			return command.Outcome{Status: command.Done, Count: m.deliver(c)}
 		}),
 
-		command.KindDelivered: plain(func(m m, c *command.Delivered) { m.trimOutbox(c.To, c.Through) }),
-		command.KindAbandon:   plain(m.abandon),
+		command.KindDelivered: plain(func(m m, c *command.Delivered) { m.Outboxes.Trim(c.To, c.Through) }),
+		command.KindAbandon:   plain(func(m m, c *command.Abandon) { m.Mover.Abandon(c) }),
 		command.KindExpire:    plain(func(m m, c *command.Expire) { m.expire(c.Charged, c.Orphans) }),
 		command.KindElapse:    plain(m.elapse),
 		command.KindAssign:    plain(m.assign),
-		command.KindPromote:   plain(m.promote),
-		command.KindMark:      plain(m.addMark),
+		command.KindPromote:   plain(func(m m, c *command.Promote) { m.Delays.Promote(c) }),
+		command.KindMark:      plain(func(m m, c *command.Mark) { m.Probes.AddMark(c) }),
 		command.KindOpenView:  plain(func(m m, c *command.OpenView) { m.OpenView(c.Name, true) }),
 		command.KindDropView:  plain(func(m m, c *command.DropView) { m.Views.Drop(c.Name) }),
 		command.KindSpill:     plain(m.spill),
 		command.KindForget:    plain(func(m m, c *command.Forget) { m.forget(c.Before) }),
 		command.KindDrop:      plain(func(m m, c *command.Drop) { m.drop(c.Space) }),
-		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields) }),
+		command.KindIndex:     plain(func(m m, c *command.Index) { m.store.WantIndex(m.Bag(c.Space, c.Area, c.Signature), c.Fields) }),
 		command.KindVersion:   plain(m.reachVersion),
 		command.KindPause:     plain(m.pause),
 		command.KindCountOn:   plain(func(m m, c *command.CountOn) { m.store.CountOn(c.Space, int(c.Bytes)) }),
 		command.KindBooking:   plain(m.book),
-		command.KindRenumber:  plain(m.renumber),
+		command.KindRenumber:  plain(func(m m, c *command.Renumber) { m.Outboxes.Renumber(c) }),
 
-		command.KindResolve: answered(m.resolve),
-		command.KindTry:     answered(m.try),
-		command.KindTried:   answered(m.tried),
-		command.KindPutOff:  plain(m.putOff),
-		command.KindArrived: plain(m.arrived),
+		command.KindResolve: answered(func(m m, c *command.Resolve, d *command.Decision) command.Outcome { return m.Updates.Resolve(c, d) }),
+		command.KindTry:     answered(func(m m, c *command.Try, d *command.Decision) command.Outcome { return m.Updates.Try(c, d) }),
+		command.KindTried:   answered(func(m m, c *command.Tried, d *command.Decision) command.Outcome { return m.Updates.Tried(c, d) }),
+		command.KindPutOff:  plain(func(m m, c *command.PutOff) { m.Updates.PutOff(c) }),
+		command.KindArrived: plain(func(m m, c *command.Arrived) { m.Outboxes.Arrived(c) }),
 
-		command.KindConvert:   answered(m.convert),
-		command.KindConverted: plain(m.converted),
+		command.KindConvert:   answered(func(m m, c *command.Convert, d *command.Decision) command.Outcome { return m.Updates.Convert(c, d) }),
+		command.KindConverted: plain(func(m m, c *command.Converted) { m.Updates.Converted(c) }),
 
-		command.KindWiden:     answered(m.widen),
-		command.KindEnlist:    plain(m.enlist),
-		command.KindUnlist:    plain(m.unlist),
-		command.KindObey:      plain(m.obey),
-		command.KindClosePart: plain(m.closePart),
-		command.KindRespan:    plain(m.respan),
+		command.KindWiden:     answered(func(m m, c *command.Widen, d *command.Decision) command.Outcome { return m.Spans.Widen(c, d) }),
+		command.KindEnlist:    plain(func(m m, c *command.Enlist) { m.Spans.Enlist(c) }),
+		command.KindUnlist:    plain(func(m m, c *command.Unlist) { m.Spans.Unlist(c) }),
+		command.KindObey:      plain(func(m m, c *command.Obey) { m.Spans.Obey(c) }),
+		command.KindClosePart: plain(func(m m, c *command.ClosePart) { m.Spans.ClosePart(c) }),
+		command.KindRespan:    plain(func(m m, c *command.Respan) { m.Spans.Respan(c) }),
 		command.KindRedirect:  answered(m.redirect),
 
-		command.KindSetCap:    plain(m.setCap),
-		command.KindBarClaims: answered(m.barClaims),
-		command.KindTrim:      plain(m.trim),
+		command.KindSetCap:    plain(func(m m, c *command.SetCap) { m.Caps.Set(c) }),
+		command.KindBarClaims: answered(func(m m, c *command.BarClaims, d *command.Decision) command.Outcome { return m.Caps.BarClaims(c, d) }),
+		command.KindTrim:      plain(func(m m, c *command.Trim) { m.Caps.Trim(c) }),
 
 		command.KindNoteStage: answered(m.noteStage),
 
-		command.KindMarkTaken:   plain(m.markTaken),
-		command.KindReportTaken: plain(m.reportTaken),
-		command.KindRecount:     plain(m.recount),
+		command.KindMarkTaken:   plain(func(m m, c *command.MarkTaken) { m.Groups.MarkTaken(c) }),
+		command.KindReportTaken: plain(func(m m, c *command.ReportTaken) { m.Groups.ReportTaken(c) }),
+		command.KindRecount:     plain(func(m m, c *command.Recount) { m.Groups.Recount(c) }),
 
-		command.KindBeginTenure: plain(m.beginTenure),
+		command.KindBeginTenure: plain(func(m m, c *command.BeginTenure) { m.Tenures.Begin(c) }),
 		command.KindBeginPut:    recorded(m.beginPut),
 		command.KindPutPiece:    recorded(m.putPiece),
 		command.KindSealPut:     recorded(m.sealPut),

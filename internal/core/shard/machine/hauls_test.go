@@ -27,11 +27,11 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 		}
 	}
 	for step := range uint64(250) {
-		r.stamp = 1e9 + step
+		r.Stamp = 1e9 + step
 		slot := random.IntN(len(latest))
 		switch choice := random.IntN(100); {
 		case choice == 0:
-			r.spill(&command.Spill{Before: r.stamp, Parts: 2})
+			r.spill(&command.Spill{Before: r.Stamp, Parts: 2})
 		case choice == 1:
 			r.checkpoint()
 			r.restart()
@@ -57,7 +57,7 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 			middle := first + random.Uint64N(uint64(count))
 			pattern, err := tuple.Append(nil, "job", tuple.Int, tuple.Bytes)
 			require.NoError(t, err)
-			take := &command.Take{Request: command.Request{Space: 1, Client: 2*uint64(slot) + 1, Seq: r.stamp, Stamp: r.stamp}}
+			take := &command.Take{Request: command.Request{Space: 1, Client: 2*uint64(slot) + 1, Seq: r.Stamp, Stamp: r.Stamp}}
 			take.Pattern = pattern
 			spans := []command.Span{{First: first, End: middle}, {First: middle, End: math.MaxUint64}}
 			logged := command.Logged{Command: take}
@@ -67,7 +67,7 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 				outcome, _ := r.Execute(&logged)
 				require.True(t, bytes.Equal(batch, outcome.Tuples))
 			} else {
-				r.Apply(command.AppendLogged(BeginEntry(nil, r.stamp), &logged, nil))
+				r.Apply(command.AppendLogged(BeginEntry(nil, r.Stamp), &logged, nil))
 			}
 		}
 		mostUnjoinedSeen = max(mostUnjoinedSeen, r.hauls.unjoined)

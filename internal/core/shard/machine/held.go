@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/tallies"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -75,7 +76,7 @@ func (m *Machine) originOf(client uint64) claimOrigin {
 	if m.Version() < wire.Version2 {
 		return claimOrigin{client: client}
 	}
-	return claimOrigin{client, m.stamp}
+	return claimOrigin{client, m.Stamp}
 }
 
 // Client is the ID of the client that made the claim, and Stamp the cluster's clock at that time.
@@ -102,7 +103,7 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 		key := bag.key.Plain()
 		if m.lengths[key] == nil {
 			// A job with a bag of its own takes no other's place.
-			if len(key) > talliedKeyBytes || len(m.lengths) >= timedBags && m.ledger.finished[key] <= 1 {
+			if len(key) > tallies.KeyBytes || len(m.lengths) >= timedBags && m.Tallies.FinishedIn(key) <= 1 {
 				return
 			}
 			if len(m.lengths) >= timedBags {
@@ -115,14 +116,14 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 	lengths := bag.lengths
 	for _, claim := range claims {
 		if claim.run.stamp != 0 {
-			lengths.add(claim.Age(m.stamp), m.stamp)
+			lengths.add(claim.Age(m.Stamp), m.Stamp)
 		}
 	}
-	lengths.fade(m.stamp)
+	lengths.fade(m.Stamp)
 }
 
 func (m *Machine) dropLeastLengths() {
-	for _, bag := range leastOfCrowded(m.lengths, func(lengths *jobLengths) uint64 { return uint64(lengths.total) }) {
+	for _, bag := range tallies.LeastOfCrowded(m.lengths, func(lengths *jobLengths) uint64 { return uint64(lengths.total) }) {
 		delete(m.lengths, bag)
 		for part := range m.EachPriority(bag) {
 			if claimed := m.claims.bag(part); claimed != nil {
@@ -177,3 +178,15 @@ func (m *Machine) AnyTakenBack() bool { return m.takenBack.recent != nil || m.ou
 
 // WasTakenBack reports whether this replica remembers that a claim was taken back.
 func (m *Machine) WasTakenBack(secret uint64) bool { return m.takenBack.has(secret) }
+
+func (m *Machine) tallyFinished(claims []*Claim) {
+	for len(claims) > 0 {
+		bag, alike := claims[0].run.bag, 1
+		for alike < len(claims) && claims[alike].run.bag == bag {
+			alike++
+		}
+		m.Tallies.CountFinished(bag.key.Plain(), uint64(alike))
+		m.timeJobs(bag, claims[:alike])
+		claims = claims[alike:]
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -53,14 +54,14 @@ func (m *Machine) uncountKept(space uint64, outcome *command.Outcome) {
 	}
 }
 
-func (m *Machine) keptCounters() (counters []spaceCounter) {
+func (m *Machine) keptCounters() (counters []base.SpaceCounter) {
 	for _, space := range slices.Sorted(maps.Keys(m.ledger.kept)) {
-		counters = append(counters, spaceCounter{space, m.ledger.kept[space]})
+		counters = append(counters, base.SpaceCounter{Space: space, Value: m.ledger.kept[space]})
 	}
 	return counters
 }
 
-func (m *Machine) loadKept(counters []spaceCounter) {
+func (m *Machine) loadKept(counters []base.SpaceCounter) {
 	m.ledger.kept = map[uint64]uint64{}
 	for _, counter := range counters {
 		m.ledger.kept[counter.Space] = counter.Value
@@ -74,7 +75,7 @@ func NameKey(name string) string { return namePrefix + name }
 func TuplesOfName(record []byte) []byte {
 	var named namedRecord
 	if record != nil {
-		decode(record, &named)
+		base.Decode(record, &named)
 	}
 	return named.Outcome.Tuples
 }

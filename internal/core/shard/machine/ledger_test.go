@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/tallies"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -40,11 +42,11 @@ func TestSavingDoesNotGoThroughThePrioritiesOfFinishedCampaigns(t *testing.T) {
 		r := newSavingRig(t, version)
 		for space := range uint64(spaces) {
 			for id := range jobs {
-				r.notePriority(r.BagOf(1+space, wire.Waiting.At(5), r.tupleOf(id, "CCO")))
+				r.NotePriority(r.BagOf(1+space, wire.Waiting.At(5), r.tupleOf(id, "CCO")))
 			}
 		}
 		r.checkpoint()
-		require.Less(t, allocatedBy(r.Save), uint64(spaces*bagBuckets), "that is a byte for each bucket")
+		require.Less(t, allocatedBy(r.Save), uint64(spaces*base.BagBuckets), "that is a byte for each bucket")
 		r.checkpoint()
 		if _, ledgerBytes := r.stored(ledgerKey); version >= wire.Version3 {
 			require.Less(t, ledgerBytes, 1000, "each checkpoint writes this anew")
@@ -59,13 +61,13 @@ func TestARestartFindsThePrioritiesOfTheLastCheckpoint(t *testing.T) {
 		changeSome := func() {
 			for range random.IntN(4) {
 				if space := 1 + random.Uint64N(4); random.IntN(12) == 0 {
-					r.dropPriorities(space)
+					r.DropPriorities(space)
 				} else {
-					r.notePriority(bagOf(space, random.IntN(8)).At(uint8(1 + random.IntN(9))))
+					r.NotePriority(bagOf(space, random.IntN(8)).At(uint8(1 + random.IntN(9))))
 				}
 			}
 		}
-		state := func() (all []Priorities) {
+		state := func() (all []base.Priorities) {
 			for i := range 32 {
 				all = append(all, r.Priorities(uint64(1+i/8), bagOf(uint64(1+i/8), i%8)))
 			}
@@ -74,7 +76,7 @@ func TestARestartFindsThePrioritiesOfTheLastCheckpoint(t *testing.T) {
 		saved := state()
 		for round := range 40 {
 			if round >= 15 {
-				r.ledger.version = wire.Version3
+				r.LogVersion = wire.Version3
 			}
 			changeSome()
 			captured := state()
@@ -166,7 +168,7 @@ func TestNotesStayWithTheirJobsWhereverTheyAreKept(t *testing.T) {
 func (r *savingRig) finishJob(space uint64, job []byte) store.BagKey {
 	r.serial++
 	bag := r.BagOf(space, wire.Waiting, job)
-	r.stamp = r.serial
+	r.Stamp = r.serial
 	r.addClaims(bag, 0, &wire.Lease{}, &command.Outcome{Count: 1, Secret: r.serial, Tuples: job})
 	claim := r.Claim(r.serial)
 	r.tallyFinished([]*Claim{claim})
@@ -184,20 +186,20 @@ func TestJobsThatBeginWithAnIDLeaveRoomToCountLaterCampaigns(t *testing.T) {
 					r.finishJob(1, r.tupleOf(id, "dock"))
 				}
 			}
-			finishWithIDs(2 * talliedBags)
-			r.ledger.version = wire.Version3
+			finishWithIDs(2 * tallies.MostBags)
+			r.LogVersion = wire.Version3
 			const done = 5
 			var bag store.BagKey
 			for n := range done {
 				bag = r.finishJob(space, r.tupleOf("job", n))
-				finishWithIDs(talliedBags)
+				finishWithIDs(tallies.MostBags)
 			}
 			require.NotEmpty(t, r.JobLengths(bag))
 			r.checkpoint()
 			r.restart()
-			finished := maps.Collect(r.Finished())
+			finished := maps.Collect(r.Tallies.Finished())
 			require.EqualValues(t, done, finished[bag])
-			require.LessOrEqual(t, len(finished), talliedBags)
+			require.LessOrEqual(t, len(finished), tallies.MostBags)
 		})
 	}
 }

@@ -19,11 +19,11 @@ func (m *Machine) picksMember(c *command.Take, pick *command.Pick) bool {
 	}
 	area := wire.Waiting.At(pick.Priority)
 	for _, more := range pick.More {
-		if m.hasMember(m.bag(c.Space, area, more.Signature), more.Spans) {
+		if m.hasMember(m.Bag(c.Space, area, more.Signature), more.Spans) {
 			return true
 		}
 	}
-	bag := m.bag(c.Space, area, pick.Signature)
+	bag := m.Bag(c.Space, area, pick.Signature)
 	if slices.ContainsFunc(pick.Spans, func(span command.Span) bool { return m.hasTuple(bag, span) }) {
 		return m.hasMember(bag, pick.Spans)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -50,7 +51,7 @@ func (m *Machine) SealedValues(space uint64) (values []wire.Value) {
 func (m *Machine) ValuesFrom(space, from uint64, most int) (values []wire.Value) {
 	m.store.RecordsFrom(space, valuePrefix, ValueKey(from), func(_ string, record []byte) bool {
 		var v wire.Value
-		decode(record, &v)
+		base.Decode(record, &v)
 		values = append(values, v)
 		return len(values) < most
 	})

@@ -35,7 +35,7 @@ func (m *Machine) claimNext(s *settling) {
 		wanted = allPicked
 	}
 	pick := s.decision.Pick
-	haul, bag := command.Outcome{Secret: pick.Secret}, m.bag(s.Space(), wire.Waiting.At(pick.Priority), pick.Signature)
+	haul, bag := command.Outcome{Secret: pick.Secret}, m.Bag(s.Space(), wire.Waiting.At(pick.Priority), pick.Signature)
 	m.takePicked(bag, s.Pattern, pick, wanted, &haul)
 	if haul.Count == 0 {
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -14,8 +15,8 @@ import (
 
 // A job that has failed, been lost, saved or is in a group has a note, kept as a record beside its tuple.
 
-func bucketOf(bag store.BagKey) bagBucket {
-	return bagBucket{bag.Space(), uint16(xxhash.Sum64String(string(bag)) % bagBuckets)}
+func bucketOf(bag store.BagKey) base.BagBucket {
+	return base.BagBucket{Space: bag.Space(), Hash: uint16(xxhash.Sum64String(string(bag)) % base.BagBuckets)}
 }
 
 // mostIndexedNotes bounds a noteIndex.
@@ -26,7 +27,7 @@ var mostIndexedNotes = threshold.Of(1<<16, 4)
 // It is not replicated, and changes no outcome.
 type noteIndex struct {
 	seqs     map[store.BagKey][]uint64 // in order
-	byBucket map[bagBucket]uint64
+	byBucket map[base.BagBucket]uint64
 	count    int
 	window   noteWindow
 }
@@ -36,7 +37,7 @@ func (x *noteIndex) add(bag store.BagKey, seq uint64) {
 		return
 	}
 	if x.seqs == nil {
-		x.seqs, x.byBucket = map[store.BagKey][]uint64{}, map[bagBucket]uint64{}
+		x.seqs, x.byBucket = map[store.BagKey][]uint64{}, map[base.BagBucket]uint64{}
 	}
 	x.seqs[bag] = append(x.seqs[bag], seq)
 	x.byBucket[bucketOf(bag)]++
@@ -56,7 +57,7 @@ func (x *noteIndex) remove(bag store.BagKey, seq uint64) {
 		x.seqs[bag] = slices.Delete(seqs, i, i+1)
 	}
 	x.count--
-	subtract(x.byBucket, bucket, 1)
+	base.Subtract(x.byBucket, bucket, 1)
 }
 
 // hasAny reports whether it knows a note in a span.
@@ -67,8 +68,8 @@ func (x *noteIndex) hasAny(bag store.BagKey, span command.Span) bool {
 }
 
 func (m *Machine) dropNotes(space uint64) {
-	inSpace := func(bucket bagBucket, _ uint64) bool { return bucket.space == space }
-	m.ledger.noted.dropSpace(space)
+	inSpace := func(bucket base.BagBucket, _ uint64) bool { return bucket.Space == space }
+	m.ledger.noted.DropSpace(space)
 	maps.DeleteFunc(m.notes.byBucket, inSpace)
 	for bag, seqs := range m.notes.seqs {
 		if bag.Space() == space {
@@ -79,7 +80,7 @@ func (m *Machine) dropNotes(space uint64) {
 }
 
 // HasNotesIn reports whether any stored job of a space has a note.
-func (m *Machine) HasNotesIn(space uint64) bool { return m.ledger.noted.bySpace[space] != nil }
+func (m *Machine) HasNotesIn(space uint64) bool { return m.ledger.noted.BySpace[space] != nil }
 
 // mayHaveNote reports false only if no tuple of the span has one.
 func (m *Machine) mayHaveNote(bag store.BagKey, span command.Span) bool {
@@ -89,14 +90,14 @@ func (m *Machine) mayHaveNote(bag store.BagKey, span command.Span) bool {
 // hasUnindexedNotes reports whether the bag's bucket has notes that only the store knows.
 func (m *Machine) hasUnindexedNotes(bag store.BagKey) bool {
 	bucket := bucketOf(bag)
-	return m.ledger.noted.get(bucket) > m.notes.byBucket[bucket]
+	return m.ledger.noted.Get(bucket) > m.notes.byBucket[bucket]
 }
 
 // HasRetries reports whether a waiting or delayed job of the bag, at any priority, has been tried.
 func (m *Machine) HasRetries(bag store.BagKey) bool {
 	for _, area := range [...]wire.Area{wire.Waiting, wire.Delayed} {
 		for part := range m.EachPriority(bag.In(area)) {
-			if bucket := bucketOf(part); m.ledger.noted.get(bucket) == m.ledger.untried.get(bucket) {
+			if bucket := bucketOf(part); m.ledger.noted.Get(bucket) == m.ledger.untried.Get(bucket) {
 				continue
 			}
 			if len(m.notes.seqs[part]) > 0 ||
@@ -128,7 +129,7 @@ func (m *Machine) visitNotes(bag store.BagKey, span command.Span, out *command.O
 
 func addNote(out *command.Outcome, index uint64, encoded []byte) {
 	var note wire.Note
-	decode(encoded, &note)
+	base.Decode(encoded, &note)
 	note.Index = uint32(index)
 	out.Notes = append(out.Notes, note)
 }
@@ -136,7 +137,7 @@ func addNote(out *command.Outcome, index uint64, encoded []byte) {
 func isUntried(note wire.Note) bool { return note.Group != 0 && note == note.Membership() }
 
 func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
-	m.store.Put(bag.Space(), numberedKey(noteStem(bag), seq), m.encode(&note))
+	m.store.Put(bag.Space(), base.NumberedKey(noteStem(bag), seq), m.Encode(&note))
 	m.countNotes(bag, seq, false, &note, 1)
 	m.notes.add(bag, seq)
 	m.notes.window.forgetIfOver(bag, seq)
@@ -151,7 +152,7 @@ func (m *Machine) takeNotes(bag store.BagKey, span command.Span, haul *command.O
 			shared = append(shared, note.Number)
 			return
 		}
-		m.store.Delete(bag.Space(), numberedKey(noteStem(bag), note.Number))
+		m.store.Delete(bag.Space(), base.NumberedKey(noteStem(bag), note.Number))
 		m.notes.remove(bag, note.Number)
 	})
 	m.leaveSharedNotes(bag, shared)
@@ -159,27 +160,19 @@ func (m *Machine) takeNotes(bag store.BagKey, span command.Span, haul *command.O
 
 // countNotes is told that more or fewer of a bag's tuples have a note, in the record that has seq's.
 func (m *Machine) countNotes(bag store.BagKey, seq uint64, isShared bool, note *wire.Note, change int) {
-	if m.groups.recount.isCounting() {
-		m.correctWalk(bag.Space(), noteKey(bag, seq, isShared), note, change)
+	if m.Groups.IsCountingMembers() {
+		m.Groups.CorrectWalk(bag.Space(), noteKey(bag, seq, isShared), note, change)
 	}
 	bucket := bucketOf(bag)
-	m.ledger.noted.set(bucket, m.ledger.noted.get(bucket)+uint64(change))
+	m.ledger.noted.Set(bucket, m.ledger.noted.Get(bucket)+uint64(change))
 	if isUntried(*note) {
-		m.ledger.untried.set(bucket, m.ledger.untried.get(bucket)+uint64(change))
+		m.ledger.untried.Set(bucket, m.ledger.untried.Get(bucket)+uint64(change))
 	}
-	m.departures.add(bag, note, -change)
+	m.Groups.NoteDeparture(bag, note, -change)
 	m.saves.Taken(bag.Space(), note, -change)
-}
-
-// subtract lowers a count, and forgets it at zero.
-func subtract[K comparable](counts map[K]uint64, key K, amount uint64) {
-	counts[key] -= amount
-	if counts[key] == 0 {
-		delete(counts, key)
-	}
 }
 
 // noteStem is how the keys of a bag's notes begin. Each ends in its tuple's number.
 func noteStem(bag store.BagKey) string {
-	return numberedKey(notePrefix, xxhash.Sum64String(string(bag)))
+	return base.NumberedKey(notePrefix, xxhash.Sum64String(string(bag)))
 }

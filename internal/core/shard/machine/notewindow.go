@@ -31,7 +31,7 @@ type storedNote struct {
 
 // notesIn returns, in order, the notes on a span's tuples, and perhaps some on tuples that have left it.
 func (m *Machine) notesIn(bag store.BagKey, span command.Span) []storedNote {
-	if m.ledger.noted.isEmpty() || !m.mayHaveNote(bag, span) {
+	if m.ledger.noted.IsEmpty() || !m.mayHaveNote(bag, span) {
 		return nil
 	}
 	w := m.notes.window

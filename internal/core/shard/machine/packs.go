@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -36,11 +37,11 @@ type packs struct {
 // packWriter runs off the loop.
 type packWriter struct {
 	*packs
-	put  putFunc
+	put  base.PutFunc
 	pack []byte
 }
 
-func (p *packs) write(b *batch, put putFunc) {
+func (p *packs) write(b *batch, put base.PutFunc) {
 	b.sort()
 	w, earlier := packWriter{packs: p, put: put}, p.count
 	switch {
@@ -56,7 +57,7 @@ func (p *packs) write(b *batch, put putFunc) {
 	w.addMessages(b.messages)
 	w.endPack()
 	for number := p.count; number < earlier; number++ {
-		put(numberedKey(packPrefix, number), nil)
+		put(base.NumberedKey(packPrefix, number), nil)
 	}
 }
 
@@ -76,7 +77,7 @@ func (w *packWriter) addClaims(claims []capturedClaim) {
 }
 
 // addMessages stores the jobs of one finish once, however many messages it posted.
-func (w *packWriter) addMessages(messages []numberedMessage) {
+func (w *packWriter) addMessages(messages []base.NumberedMessage) {
 	type identity struct {
 		start *byte
 		size  int
@@ -84,7 +85,7 @@ func (w *packWriter) addMessages(messages []numberedMessage) {
 	stored := map[identity]int{} // how many jobs entries came before each
 	for i := range messages {
 		message := &messages[i]
-		packed := packedMessage{Message: message.Message, Position: message.position, Bags: message.Bags}
+		packed := packedMessage{Message: message.Message, Position: message.Position, Bags: message.Bags}
 		if len(message.Jobs) > 0 {
 			jobs := identity{&message.Jobs[0], len(message.Jobs)}
 			if _, known := stored[jobs]; !known {
@@ -93,7 +94,7 @@ func (w *packWriter) addMessages(messages []numberedMessage) {
 			}
 			packed.JobsBack = len(stored) - stored[jobs]
 		}
-		w.add(messageEntry, &packed, message.weight())
+		w.add(messageEntry, &packed, message.Weight())
 	}
 }
 
@@ -107,7 +108,7 @@ func (w *packWriter) add(kind byte, entry msgp.Marshaler, weight int) {
 
 func (w *packWriter) endPack() {
 	if len(w.pack) > 0 {
-		w.put(numberedKey(packPrefix, w.count), bytes.Clone(w.pack))
+		w.put(base.NumberedKey(packPrefix, w.count), bytes.Clone(w.pack))
 		w.count, w.pack = w.count+1, w.pack[:0]
 	}
 }
@@ -122,7 +123,7 @@ type packReader struct {
 func (m *Machine) loadPacks() {
 	c, r := &m.changes, packReader{Machine: m}
 	c.packs = &packs{}
-	m.store.Records(noSpace, packPrefix, func(_ string, pack []byte) {
+	m.store.Records(base.NoSpace, packPrefix, func(_ string, pack []byte) {
 		c.packs.count++
 		for r.rest = pack; len(r.rest) > 0; {
 			c.packs.weight += r.loadEntry()
@@ -157,7 +158,7 @@ func (r *packReader) loadEntry() (weight int) {
 		return r.loadClaims(&record)
 	case jobsEntry:
 		jobs, rest, err := msgp.ReadBytesZC(r.rest)
-		mustDecode(err)
+		base.MustDecode(err)
 		r.jobs, r.rest = append(r.jobs, slices.Clip(jobs)), rest
 		return 0
 	case messageEntry:
@@ -169,7 +170,7 @@ func (r *packReader) loadEntry() (weight int) {
 
 func (r *packReader) decode(entry msgp.Unmarshaler) {
 	rest, err := entry.UnmarshalMsg(r.rest)
-	mustDecode(err)
+	base.MustDecode(err)
 	r.rest = rest
 }
 
@@ -190,14 +191,14 @@ func (r *packReader) unloadClaim(secret uint64) {
 func (r *packReader) loadPackedMessage() (weight int) {
 	var packed packedMessage
 	r.decode(&packed)
-	posted := postedMessage{Message: packed.Message, Bags: packed.Bags}
+	posted := base.Posted{Message: packed.Message, Bags: packed.Bags}
 	if packed.JobsBack > 0 {
 		posted.Jobs = r.jobs[len(r.jobs)-packed.JobsBack]
 	}
-	if packed.Position > r.outbox(posted.Message.Shard).delivered {
-		r.loadMessage(posted)
+	if delivered, _ := r.Outboxes.Positions(posted.Message.Shard); packed.Position > delivered {
+		r.Outboxes.LoadMessage(posted)
 	} else {
-		r.changes.obsoleteBytes += posted.weight()
+		r.changes.obsoleteBytes += posted.Weight()
 	}
-	return posted.weight()
+	return posted.Weight()
 }

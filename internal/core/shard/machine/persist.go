@@ -1,103 +1,58 @@
 package machine
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/caps"
+	"github.com/shardline/shardline/internal/core/shard/machine/groups"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Record keys. Names, homes and notes belong to their space and go when it is dropped. Package stages has the key "S".
+// These are the kernel's record keys. Names, homes and notes belong to their space and go when it is dropped.
+// Features have keys of their own, and docs/internals/formats.md lists them all.
 const (
-	noSpace          = 0
-	ledgerKey        = "L"
-	slotPrefix       = "s"
-	claimPrefix      = "c"
-	messagePrefix    = "p"
-	packPrefix       = "w"
-	namePrefix       = "n"
-	homePrefix       = "h"
-	notePrefix       = "f"
-	convertedPrefix  = "F"
-	tryPrefix        = "T"
-	capPrefix        = "K"
-	jobBagPrefix     = "J"
-	relocationPrefix = "P"
-	groupPrefix      = "G"
-	// movedMembersKey is in a space to which a move has brought members of another space's groups.
-	sharedNotesPrefix, movedMembersKey = "gn", "gm"
-	// loadsKey is in a space to which a move may have brought numbered jobs.
-	loadsKey = "M"
+	ledgerKey         = "L"
+	slotPrefix        = "s"
+	claimPrefix       = "c"
+	messagePrefix     = "p"
+	packPrefix        = "w"
+	namePrefix        = "n"
+	homePrefix        = "h"
+	notePrefix        = "f"
+	sharedNotesPrefix = "gn"
 
-	rankingIndexPrefix, rankingPagePrefix = "Qi", "Qp"
 	// These are for large values. Only the first two belong to a space.
 	valuePrefix, piecePrefix                                = "Vv", "Vs"
 	putPrefix, fencePrefix, valueBytesPrefix, lastSerialKey = "Vp", "Vf", "Vb", "Vl"
 	// These are followed by the space whose buckets they hold.
-	notedPrefix, prioritiesPrefix, replacementsPrefix, updatedPrefix, untriedPrefix = "Bn", "Bp", "Br", "Bu", "Bg"
+	notedPrefix, prioritiesPrefix, untriedPrefix = "Bn", "Bp", "Bg"
 )
 
-// ledger is the state that is always in memory, other than slots, claims and messages.
+// ledger is the kernel's state that is always in memory, other than slots and claims.
 type ledger struct {
-	version    uint32
 	floor      uint64
 	clock      uint64
 	spareClock uint32
-	dropped    map[uint64]bool
-	received   map[uint32]uint64
-	// losses are oldest first.
-	losses []lossRecord
-	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
-	finished, removed map[store.BagKey]uint64
-	// claimingPatterns and untallied stand still from version 6 on. See stages.go.
+	// claimingPatterns stands still from version 6 on. See stages.go.
 	claimingPatterns []uint64
-	// untallied has the spaces that have lost a count of finished jobs. noSpace stands for any.
-	untallied map[uint64]bool
 	// noted counts the tuples that have a note, so that most removals need not look for one.
-	noted buckets
+	noted base.Buckets
 	// untried counts those whose note only names a group.
-	untried buckets
-	reports []reportRecord
+	untried base.Buckets
 	// spilled are the generations of slot records in the store, oldest first.
 	spilled []generation
-	// priorities has a bit for each priority above 0 that a bucket's signatures have had.
-	priorities buckets
-	// replacements counts those of each bucket's signatures or shapes.
-	replacements buckets
-	replacers    replacers
-	// delayed and timers count each space's delayed tuples and their timers.
-	delayed, timers map[uint64]uint64
-	time            command.ShardTime
-	// announced are the shipments from this shard, and expected those to it. heard is the last Serial of those.
-	announced []announcedRecord
-	expected  []Expected
-	heard     uint64
-	// spans are those of the wide bags whose home this is, by space, and parts those of the other wide bags.
-	spans map[uint64]spaceSpans
-	parts map[store.BagKey]Part
 	// pauses are by space.
 	pauses map[uint64]command.Pause
 	// kept has each space's KeptBytes.
 	kept map[uint64]uint64
 	// bookings are by shard.
 	bookings map[uint32]command.Booking
-	// respanned is the Base of the last Respan.
-	respanned uint64
 	// valuesMended is the last Base of a MendValues.
 	valuesMended uint64
-	// updated has the bits of WasUpdated.
-	updated buckets
-	// moves counts each space's batches that have got another priority.
-	moves map[uint64]uint64
-	// tenures has the last instant of each recent leader, oldest first.
-	tenures []command.Instant
 }
 
 // Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
@@ -108,74 +63,84 @@ func (m *Machine) Save() {
 	m.copies.Save()
 	m.saveStages()
 	record := ledgerRecord{
-		Version:  m.ledger.version,
-		Floor:    m.ledger.floor,
-		Losses:   m.ledger.losses,
-		Marks:    m.markRecords(),
-		Returned: m.returned.records(),
-		Spilled:  slices.Clone(m.ledger.spilled),
+		Version:          m.Version(),
+		Floor:            m.ledger.floor,
+		Spilled:          slices.Clone(m.ledger.spilled),
+		ClaimingPatterns: slices.Clone(m.ledger.claimingPatterns),
+		ValuesMended:     m.ledger.valuesMended,
+		SpareClock:       m.ledger.spareClock,
 	}
-	if m.ledger.version >= wire.Version3 {
+	if m.Version() >= wire.Version3 {
 		record.Clock = m.ledger.clock
 	}
-	record.ClaimingPatterns = slices.Clone(m.ledger.claimingPatterns)
-	m.savePending(&record)
-	m.saveGroups(&record)
-	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
-	record.Replacers = m.ledger.replacers.records()
-	record.Spans, record.Parts, record.Respanned = m.spanRecords(), m.partRecords(), m.ledger.respanned
-	record.ValuesMended = m.ledger.valuesMended
-	record.Untallied = m.untalliedSpaces()
 	record.Usage, record.Pauses = m.usageRecords(), m.Pauses()
 	record.Bookings, record.Kept = m.Bookings(), m.keptCounters()
 	record.ClaimUsages = m.claimUsages()
-	m.jobBags.save(&record)
-	m.saveCaps(&record)
-	record.Moves, record.Tenures = m.moveCounters(), slices.Clone(m.ledger.tenures)
-	record.Reports = slices.Clone(m.ledger.reports)
-	for _, space := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(m.TimedSpaces(), maps.Keys(m.ledger.delayed))))) {
-		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
-	}
-	record.SpareClock = m.ledger.spareClock
-	if m.ledger.time != (command.ShardTime{}) {
-		record.Time = new(m.ledger.time)
-	}
-	record.Delivered = make([]counter, 0, len(m.outboxes))
-	for shard, box := range m.outboxes {
-		record.Delivered = append(record.Delivered, counter{shard, box.delivered})
-	}
-	dropped, received := maps.Clone(m.ledger.dropped), maps.Clone(m.ledger.received)
-	finished, removed := maps.Clone(m.ledger.finished), maps.Clone(m.ledger.removed)
+	m.saveFeatures(&record)
+	dropped, received := maps.Clone(m.DroppedSpaces), m.Outboxes.CopyReceived()
+	finished, removed := m.Tallies.Copy()
 	noted, priorities := m.saveBuckets()
-	m.store.PutLater(noSpace, func(put putFunc) {
+	m.store.PutLater(base.NoSpace, func(put base.PutFunc) {
 		record.Dropped = slices.Sorted(maps.Keys(dropped))
-		record.Finished, record.Removed = listTallies(finished), listTallies(removed)
-		record.Noted, record.Priorities = listBuckets(noted), listBuckets(priorities)
+		record.Finished, record.Removed = base.ListCounters(finished), base.ListCounters(removed)
+		record.Noted, record.Priorities = base.ListBuckets(noted), base.ListBuckets(priorities)
 		for _, shard := range slices.Sorted(maps.Keys(received)) {
-			record.Received = append(record.Received, counter{shard, received[shard]})
+			record.Received = append(record.Received, base.ShardCounter{Shard: shard, Value: received[shard]})
 		}
-		slices.SortFunc(record.Delivered, func(a, b counter) int { return cmp.Compare(a.Shard, b.Shard) })
+		slices.SortFunc(record.Delivered, func(a, b base.ShardCounter) int { return cmp.Compare(a.Shard, b.Shard) })
 		put(ledgerKey, wire.Append(nil, &record))
 	})
 }
 
+// saveFeatures has each feature save its own records, and collects its share of the ledger's.
+func (m *Machine) saveFeatures(r *ledgerRecord) {
+	r.Delivered, r.Losses, r.Running = m.Outboxes.Save()
+	r.Pending, r.Conversions, r.LastPending = m.Updates.Save()
+	g := m.Groups.Save()
+	r.Reports, r.Early, r.Taken, r.Marked, r.Recount = g.Reports, g.Early, g.Taken, g.Marked, g.Recount
+	r.Untallied = m.Tallies.UntalliedSpaces()
+	r.Spans, r.Parts, r.Respanned = m.Spans.Save()
+	c := m.Caps.Save()
+	r.Capped, r.Discarded, r.JobBags, r.Bars = c.Capped, c.Discarded, c.JobBags, c.Bars
+	r.Announced, r.Expected, r.Moves = m.Mover.Save()
+	r.Delays, r.Time = m.Delays.Save()
+	r.Replacers = m.Replaced.Save()
+	r.Tenures = m.Tenures.Save()
+	r.Marks = m.Probes.Save()
+	r.Returned = m.Returned.Save()
+}
+
+// loadFeatures begins with the outboxes, since updates and groups hold messages there.
+func (m *Machine) loadFeatures(r *ledgerRecord) {
+	m.Outboxes.Load(r.Received, r.Delivered, r.Losses, r.Running)
+	m.Updates.Load(r.Pending, r.Conversions, r.LastPending)
+	m.Groups.Load(groups.Saved{Reports: r.Reports, Early: r.Early, Taken: r.Taken, Marked: r.Marked, Recount: r.Recount})
+	m.Tallies.Load(r.Finished, r.Removed, r.Untallied)
+	m.Spans.Load(r.Spans, r.Parts, r.Respanned)
+	m.Caps.Load(caps.Saved{Capped: r.Capped, Discarded: r.Discarded, JobBags: r.JobBags, Bars: r.Bars})
+	m.Mover.Load(r.Announced, r.Expected, r.Moves)
+	m.Delays.Load(r.Delays, r.Time)
+	m.Replaced.Load(r.Replacers)
+	m.Tenures.Load(r.Tenures)
+	m.Probes.Load(r.Marks)
+	m.Returned.Load(r.Returned)
+}
+
 // saveBuckets returns the rows that belong in the ledger's record.
-func (m *Machine) saveBuckets() (noted, priorities map[uint64]*bucketRow) {
+func (m *Machine) saveBuckets() (noted, priorities map[uint64]*base.BucketRow) {
 	if m.Version() < wire.Version3 {
-		return m.ledger.noted.capture(), m.ledger.priorities.capture()
+		return m.ledger.noted.Capture(), m.UsedPriorities.Capture()
 	}
-	m.ledger.noted.saveApart(m.store, notedPrefix)
-	m.ledger.priorities.saveApart(m.store, prioritiesPrefix)
-	m.ledger.replacements.saveApart(m.store, replacementsPrefix)
-	m.ledger.updated.saveApart(m.store, updatedPrefix)
-	m.ledger.untried.saveApart(m.store, untriedPrefix)
+	m.ledger.noted.SaveApart(m.store, notedPrefix)
+	m.UsedPriorities.SaveApart(m.store, prioritiesPrefix)
+	m.ledger.untried.SaveApart(m.store, untriedPrefix)
 	return nil, nil
 }
 
 func (m *Machine) load() {
 	var record ledgerRecord
-	if value, ok := m.store.Get(noSpace, ledgerKey); ok {
-		decode(value, &record)
+	if value, ok := m.store.Get(base.NoSpace, ledgerKey); ok {
+		base.Decode(value, &record)
 	}
 	m.loadLedger(record)
 	m.loadSingles()
@@ -205,101 +170,25 @@ func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 	return weight
 }
 
-// loadMessage takes the messages of each outbox in their order.
-func (m *Machine) loadMessage(posted postedMessage) {
-	box := m.outbox(posted.Message.Shard)
-	box.messages = append(box.messages, posted)
-	box.saved = box.delivered + uint64(len(box.messages))
-}
-
 func (m *Machine) loadLedger(record ledgerRecord) {
-	m.ledger = ledger{
-		version:  wire.OrVersion1(record.Version),
-		floor:    record.Floor,
-		clock:    record.Clock,
-		losses:   record.Losses,
-		spilled:  record.Spilled,
-		dropped:  map[uint64]bool{},
-		received: map[uint32]uint64{},
-		finished: mapTallies(record.Finished),
-		removed:  mapTallies(record.Removed),
-		delayed:  map[uint64]uint64{},
-		timers:   map[uint64]uint64{},
+	m.LogVersion = wire.OrVersion1(record.Version)
+	for _, space := range record.Dropped {
+		m.DroppedSpaces[space] = true
 	}
-	m.ledger.noted.load(record.Noted, m.store, notedPrefix)
-	m.ledger.priorities.load(record.Priorities, m.store, prioritiesPrefix)
-	m.ledger.replacers = loadReplacers(record.Replacers)
-	m.ledger.replacements.load(nil, m.store, replacementsPrefix)
-	m.ledger.updated.load(nil, m.store, updatedPrefix)
-	m.ledger.untried.load(nil, m.store, untriedPrefix)
-	m.ledger.reports = record.Reports
-	m.ledger.claimingPatterns = record.ClaimingPatterns
-	m.loadPending(&record)
-	m.loadGroups(&record)
-	m.loadUntallied(record.Untallied)
-	m.loadSpans(record.Spans)
-	m.loadParts(record.Parts)
+	m.ledger = ledger{
+		floor:            record.Floor,
+		clock:            record.Clock,
+		spareClock:       record.SpareClock,
+		spilled:          record.Spilled,
+		claimingPatterns: record.ClaimingPatterns,
+		valuesMended:     record.ValuesMended,
+	}
+	m.ledger.noted.Load(record.Noted, m.store, notedPrefix)
+	m.UsedPriorities.Load(record.Priorities, m.store, prioritiesPrefix)
+	m.ledger.untried.Load(nil, m.store, untriedPrefix)
 	m.loadUsage(record.Usage)
-	m.loadCaps(&record)
-	m.loadMoves(record.Moves)
-	m.ledger.tenures = record.Tenures
 	m.loadPauses(record.Pauses)
 	m.loadBookings(record.Bookings)
 	m.loadKept(record.Kept)
-	m.jobBags.load(&record)
-	m.ledger.respanned, m.ledger.valuesMended = record.Respanned, record.ValuesMended
-	m.loadMarks(record.Marks)
-	m.ledger.announced = record.Announced
-	for _, expected := range record.Expected {
-		m.expect(expected)
-	}
-	m.returned.load(record.Returned)
-	for _, delays := range record.Delays {
-		if m.ledger.delayed[delays.Space] = delays.Tuples; delays.Timers > 0 {
-			m.ledger.timers[delays.Space] = delays.Timers
-		}
-	}
-	m.ledger.spareClock = record.SpareClock
-	if record.Time != nil {
-		m.ledger.time = *record.Time
-	}
-	for _, space := range record.Dropped {
-		m.ledger.dropped[space] = true
-	}
-	for _, received := range record.Received {
-		m.ledger.received[received.Shard] = received.Value
-	}
-	for _, delivered := range record.Delivered {
-		m.outbox(delivered.Shard).delivered = delivered.Value
-	}
-}
-
-func listTallies(tallies map[store.BagKey]uint64) (counters []bagCounter) {
-	for _, bag := range slices.Sorted(maps.Keys(tallies)) {
-		counters = append(counters, bagCounter{string(bag), tallies[bag]})
-	}
-	return counters
-}
-
-func mapTallies(counters []bagCounter) map[store.BagKey]uint64 {
-	tallies := map[store.BagKey]uint64{}
-	for _, counter := range counters {
-		tallies[store.BagKey(counter.Bag)] = counter.Value
-	}
-	return tallies
-}
-
-func numberedKey(prefix string, number uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
-}
-
-// encode returns a record in a slice of just its size, since the store keeps it.
-func (m *Machine) encode(record msgp.Marshaler) []byte {
-	m.encoded = wire.Append(m.encoded[:0], record)
-	return bytes.Clone(m.encoded)
-}
-
-func decode(value []byte, record msgp.Unmarshaler) {
-	_, err := record.UnmarshalMsg(value)
-	mustDecode(err)
+	m.loadFeatures(&record)
 }

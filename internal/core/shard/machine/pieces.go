@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -22,13 +23,13 @@ type pieces struct {
 
 func (m *Machine) loadPieces() {
 	m.pieces = pieces{map[uint32]*fenceRecord{}, map[uint64]uint64{}}
-	m.store.Records(noSpace, valueBytesPrefix, func(key string, size []byte) {
+	m.store.Records(base.NoSpace, valueBytesPrefix, func(key string, size []byte) {
 		m.pieces.bytes[binary.BigEndian.Uint64([]byte(key[len(valueBytesPrefix):]))], _ = binary.Uvarint(size)
 	})
 }
 
 func piecesOf(id command.ValueID) []byte {
-	return binary.BigEndian.AppendUint32([]byte(numberedKey(piecePrefix, id.Serial)), id.Home)
+	return binary.BigEndian.AppendUint32([]byte(base.NumberedKey(piecePrefix, id.Serial)), id.Home)
 }
 
 // PieceKey is the key of the record that says where a piece is.
@@ -39,7 +40,7 @@ func PieceKey(id command.ValueID, piece uint32) string {
 // BytesKey returns the key of the piece that such a record names.
 func BytesKey(record []byte) string {
 	var piece pieceRecord
-	decode(record, &piece)
+	base.Decode(record, &piece)
 	return store.BulkKey(piece.Number)
 }
 
@@ -47,8 +48,8 @@ func (m *Machine) fenceOf(home uint32) *fenceRecord {
 	fence := m.pieces.fences[home]
 	if fence == nil {
 		fence = new(fenceRecord)
-		if record, ok := m.store.Get(noSpace, numberedKey(fencePrefix, uint64(home))); ok {
-			decode(record, fence)
+		if record, ok := m.store.Get(base.NoSpace, base.NumberedKey(fencePrefix, uint64(home))); ok {
+			base.Decode(record, fence)
 		}
 		m.pieces.fences[home] = fence
 	}
@@ -72,7 +73,7 @@ func (m *Machine) putPiece(c *command.PutPiece, _ *command.Pick) command.Outcome
 
 func (m *Machine) storePiece(space uint64, id command.ValueID, piece uint32, data []byte) {
 	record := pieceRecord{m.store.AppendBulk(space, wire.PieceTuple(data)), uint64(len(data))}
-	m.store.Put(space, PieceKey(id, piece), m.encode(&record))
+	m.store.Put(space, PieceKey(id, piece), m.Encode(&record))
 	m.setValueBytes(space, m.ValueBytes(space)+record.Bytes)
 }
 
@@ -84,14 +85,14 @@ func (m *Machine) dropPieces(c *command.DropPieces) {
 	if c.WasOpen && !fence.stops(c.ID.Serial) {
 		fence.Closed = append(fence.Closed, c.ID.Serial)
 	}
-	m.store.Put(noSpace, numberedKey(fencePrefix, uint64(c.ID.Home)), m.encode(fence))
+	m.store.Put(base.NoSpace, base.NumberedKey(fencePrefix, uint64(c.ID.Home)), m.Encode(fence))
 }
 
 // deletePieces deletes this shard's pieces of a value.
 func (m *Machine) deletePieces(space uint64, id command.ValueID) {
 	m.store.Records(space, string(piecesOf(id)), func(key string, record []byte) {
 		var piece pieceRecord
-		decode(record, &piece)
+		base.Decode(record, &piece)
 		m.store.Delete(space, key)
 		m.store.Free(space, store.BulkKey(piece.Number))
 		m.setValueBytes(space, m.ValueBytes(space)-piece.Bytes)
@@ -102,13 +103,13 @@ func (m *Machine) deletePieces(space uint64, id command.ValueID) {
 func (m *Machine) ValueBytes(space uint64) uint64 { return m.pieces.bytes[space] }
 
 func (m *Machine) setValueBytes(space, size uint64) {
-	switch key := numberedKey(valueBytesPrefix, space); {
+	switch key := base.NumberedKey(valueBytesPrefix, space); {
 	case size > 0:
 		m.pieces.bytes[space] = size
-		m.store.Put(noSpace, key, binary.AppendUvarint(nil, size))
+		m.store.Put(base.NoSpace, key, binary.AppendUvarint(nil, size))
 	case m.ValueBytes(space) > 0:
 		delete(m.pieces.bytes, space)
-		m.store.Delete(noSpace, key)
+		m.store.Delete(base.NoSpace, key)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/previews"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -40,7 +41,7 @@ func randomEntry(t *testing.T, random *rand.Rand, m *Machine, index uint64) []by
 	logged := command.Logged{Command: &command.Out{Request: command.Request{Space: 1, Client: 1, Seq: index, Stamp: index}, Parcel: parcel}}
 	if random.IntN(2) == 0 {
 		message := command.Seal(1, &parcel)
-		logged.Command = &command.Deliver{From: 1, First: m.ledger.received[1] + 1, Messages: []command.Message{message, message}[:1+random.IntN(2)]}
+		logged.Command = &command.Deliver{From: 1, First: m.Outboxes.Received(1) + 1, Messages: []command.Message{message, message}[:1+random.IntN(2)]}
 	}
 	entry := BeginEntry(nil, index)
 	for range 1 + random.IntN(2) {
@@ -52,13 +53,13 @@ func randomEntry(t *testing.T, random *rand.Rand, m *Machine, index uint64) []by
 func TestAPreviewChangesNoTupleWheneverItEnds(t *testing.T) {
 	plain, previewing, random := newSavingRig(t, wire.Version2), newSavingRig(t, wire.Version2), rand.New(rand.NewPCG(3, 4))
 	var (
-		budget     PreviewBudget
+		budget     previews.Budget
 		background sync.WaitGroup
 		ready      int
 	)
 	preview := func(index uint64, entry []byte) {
 		const limit = 128 << 10
-		switch work := previewing.Preview(index, entry, &budget, limit); {
+		switch work := previewing.Previews.Begin(index, entry, &budget, limit); {
 		case work == nil:
 		case random.IntN(3) == 0:
 			background.Go(work)
@@ -74,10 +75,10 @@ func TestAPreviewChangesNoTupleWheneverItEnds(t *testing.T) {
 		if random.IntN(5) > 0 {
 			preview(index, entry)
 		}
-		previewing.UsePreview(index)
-		unused := len(previewing.previews.batches)
+		previewing.Previews.Use(index)
+		unused := previewing.Previews.Ready()
 		previewing.Apply(entry)
-		ready += unused - len(previewing.previews.batches)
+		ready += unused - previewing.Previews.Ready()
 		plain.Apply(entry)
 		if index%16 == 0 {
 			previewing.checkpoint()
@@ -86,7 +87,7 @@ func TestAPreviewChangesNoTupleWheneverItEnds(t *testing.T) {
 	preview(61, randomEntry(t, random, plain.Machine, 61))
 	previewing.Close()
 	background.Wait()
-	require.Zero(t, budget.held.Load())
+	require.Zero(t, budget.Held())
 	require.Greater(t, ready, 10)
 
 	previewing.checkpoint()
@@ -116,7 +117,7 @@ func TestManyColumnBlocksArePreviewedUnlessAnUpdateFollowsThem(t *testing.T) {
 		run        command.Run
 		rows       []byte
 	)
-	for job := 0; len(run.Tuples) < previewedColumnBytes; job++ {
+	for job := 0; len(run.Tuples) < previews.LeastColumnBytes; job++ {
 		start := len(rows)
 		for pose := range 22 {
 			rows = append(rows, encode("pose", 1<<40+job, pose, float64(job*22+pose)/7)...)
@@ -130,11 +131,11 @@ func TestManyColumnBlocksArePreviewedUnlessAnUpdateFollowsThem(t *testing.T) {
 		r := newSavingRig(t, wire.Version4)
 		message := command.Seal(1, &command.Parcel{Runs: []command.Run{run}, Updates: updates})
 		entry := command.AppendLogged(BeginEntry(nil, 1), &command.Logged{Command: &command.Deliver{From: 1, First: 1, Messages: []command.Message{message}}}, nil)
-		r.Preview(1, entry, new(PreviewBudget), 1<<20)()
-		r.UsePreview(1)
-		require.Len(t, r.previews.batches, 1-len(updates))
+		r.Previews.Begin(1, entry, new(previews.Budget), 1<<20)()
+		r.Previews.Use(1)
+		require.Equal(t, 1-len(updates), r.Previews.Ready())
 		r.Apply(entry)
-		require.Empty(t, r.previews.batches)
+		require.Zero(t, r.Previews.Ready())
 		got, _ := r.store.Read(r.BagOf(1, wire.Waiting, rows), 0, math.MaxUint64, nil)
 		require.True(t, bytes.Equal(rows, got))
 		require.EqualValues(t, len(updates), r.store.Bag(r.BagOf(1, wire.Waiting, best.Initial)).Live)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -38,12 +39,12 @@ type puts struct {
 func (p *putRecord) isSealed() bool { return len(p.Value.Hash) > 0 }
 
 func (m *Machine) loadPuts() {
-	last, _ := m.store.Get(noSpace, lastSerialKey)
+	last, _ := m.store.Get(base.NoSpace, lastSerialKey)
 	m.puts = puts{all: map[uint64]*putRecord{}, open: map[uint64]struct{}{}, ofClaims: map[uint64][]uint64{}}
 	m.puts.lastSerial, _ = binary.Uvarint(last)
-	m.store.Records(noSpace, putPrefix, func(_ string, value []byte) {
+	m.store.Records(base.NoSpace, putPrefix, func(_ string, value []byte) {
 		p := new(putRecord)
-		decode(value, p)
+		base.Decode(value, p)
 		m.puts.add(p)
 	})
 }
@@ -64,7 +65,7 @@ func (ps *puts) add(p *putRecord) {
 
 func (m *Machine) keepPut(p *putRecord) {
 	m.puts.add(p)
-	m.store.Put(noSpace, numberedKey(putPrefix, p.Value.Serial), m.encode(p))
+	m.store.Put(base.NoSpace, base.NumberedKey(putPrefix, p.Value.Serial), m.Encode(p))
 }
 
 // removePut leaves the list of doomed values to its caller.
@@ -72,7 +73,7 @@ func (m *Machine) removePut(p *putRecord) {
 	ps, serial := &m.puts, p.Value.Serial
 	delete(ps.all, serial)
 	delete(ps.open, serial)
-	m.store.Delete(noSpace, numberedKey(putPrefix, serial))
+	m.store.Delete(base.NoSpace, base.NumberedKey(putPrefix, serial))
 	if p.Claim == nil {
 		return
 	}
@@ -116,8 +117,8 @@ func (m *Machine) ownPuts(claim *uint64) int {
 
 func (m *Machine) nextSerial() {
 	ps := &m.puts
-	ps.lastSerial = max(ps.lastSerial+1, m.stamp*serialsPerMilli)
-	m.store.Put(noSpace, lastSerialKey, binary.AppendUvarint(nil, ps.lastSerial))
+	ps.lastSerial = max(ps.lastSerial+1, m.Stamp*serialsPerMilli)
+	m.store.Put(base.NoSpace, lastSerialKey, binary.AppendUvarint(nil, ps.lastSerial))
 }
 
 func (m *Machine) sealPut(c *command.SealPut, _ *command.Pick) command.Outcome {
@@ -145,8 +146,8 @@ func putEnded(forJob bool) command.Outcome {
 }
 
 func (m *Machine) storeValue(p *putRecord) {
-	p.Value.Stamp = m.stamp
-	m.store.Put(p.Space, ValueKey(p.Value.Serial), m.encode(&p.Value))
+	p.Value.Stamp = m.Stamp
+	m.store.Put(p.Space, ValueKey(p.Value.Serial), m.Encode(&p.Value))
 }
 
 // doom takes a put that has been removed, or one made from a stored value.
@@ -203,7 +204,7 @@ func (m *Machine) deleteValue(c *command.DeleteValue, _ *command.Pick) command.O
 func (m *Machine) liveValue(space, serial uint64) *putRecord {
 	if record, isStored := m.store.Get(space, ValueKey(serial)); isStored {
 		p := &putRecord{Space: space}
-		decode(record, &p.Value)
+		base.Decode(record, &p.Value)
 		p.Spread = spreadOf(p.Value.Size)
 		return p
 	}
@@ -283,7 +284,7 @@ func (m *Machine) DoomedValues(yield func(drop command.DropPieces, spread uint32
 }
 
 // ValueKey is the key of a stored value's record, which is a [wire.Value].
-func ValueKey(serial uint64) string { return numberedKey(valuePrefix, serial) }
+func ValueKey(serial uint64) string { return base.NumberedKey(valuePrefix, serial) }
 
 // StoredValues returns the records of up to `most` values from a serial on, end to end.
 func (m *Machine) StoredValues(space, from uint64, most int) (records []byte) {

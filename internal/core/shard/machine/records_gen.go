@@ -3,741 +3,21 @@
 package machine
 
 import (
-	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/caps"
+	"github.com/shardline/shardline/internal/core/shard/machine/delays"
+	"github.com/shardline/shardline/internal/core/shard/machine/groups"
+	"github.com/shardline/shardline/internal/core/shard/machine/moves"
+	"github.com/shardline/shardline/internal/core/shard/machine/outbox"
+	"github.com/shardline/shardline/internal/core/shard/machine/probes"
+	"github.com/shardline/shardline/internal/core/shard/machine/replacements"
+	"github.com/shardline/shardline/internal/core/shard/machine/returned"
+	"github.com/shardline/shardline/internal/core/shard/machine/spans"
+	"github.com/shardline/shardline/internal/core/shard/machine/updates"
 )
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Conversion) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint64(o, z.Number)
-	o = msgp.AppendUint64(o, z.Space)
-	o, err = z.Update.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Update")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Floats)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, z.Message.From)
-	o = msgp.AppendUint64(o, z.Message.Number)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Conversion) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	bts, err = z.Update.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Update")
-		return
-	}
-	z.Floats, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floats")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Message")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Message.From, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Message", "From")
-		return
-	}
-	z.Message.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Message", "Number")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Conversion) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Update.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Pending) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendUint64(o, z.Number)
-	o, err = z.Update.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Update")
-		return
-	}
-	if z.Request == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Request.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Request")
-			return
-		}
-	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, z.Message.From)
-	o = msgp.AppendUint64(o, z.Message.Number)
-	o = msgp.AppendUint64(o, z.Try)
-	o = msgp.AppendUint32(o, z.Shard)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Pending) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	bts, err = z.Update.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Update")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Request = nil
-	} else {
-		if z.Request == nil {
-			z.Request = new(command.Request)
-		}
-		bts, err = z.Request.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Request")
-			return
-		}
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Message")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Message.From, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Message", "From")
-		return
-	}
-	z.Message.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Message", "Number")
-		return
-	}
-	z.Try, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Try")
-		return
-	}
-	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Pending) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Update.Msgsize()
-	if z.Request == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Request.Msgsize()
-	}
-	s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Relocation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendBytes(o, z.Signature)
-	o = msgp.AppendUint8(o, z.From)
-	o = msgp.AppendUint8(o, z.To)
-	o = msgp.AppendUint64(o, z.First)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Steps)))
-	for za0001 := range z.Steps {
-		o = msgp.AppendInt64(o, z.Steps[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Relocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Signature, bts, err = msgp.ReadBytesBytes(bts, z.Signature)
-	if err != nil {
-		err = msgp.WrapError(err, "Signature")
-		return
-	}
-	z.From, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.To, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	z.First, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Steps")
-		return
-	}
-	if cap(z.Steps) >= int(zb0002) {
-		z.Steps = (z.Steps)[:zb0002]
-	} else {
-		z.Steps = make([]int64, zb0002)
-	}
-	for za0001 := range z.Steps {
-		z.Steps[za0001], bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Steps", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Relocation) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Steps) * (msgp.Int64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Running) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Receipt.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Receipt")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendInt(o, z.Bytes)
-	o = msgp.AppendBytes(o, z.Jobs)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
-	for za0001 := range z.Bags {
-		o = msgp.AppendString(o, z.Bags[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Running) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Receipt.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Receipt")
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Jobs, bts, err = msgp.ReadBytesBytes(bts, z.Jobs)
-	if err != nil {
-		err = msgp.WrapError(err, "Jobs")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bags")
-		return
-	}
-	if cap(z.Bags) >= int(zb0002) {
-		z.Bags = (z.Bags)[:zb0002]
-	} else {
-		z.Bags = make([]string, zb0002)
-	}
-	for za0001 := range z.Bags {
-		z.Bags[za0001], bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bags", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Running) Msgsize() (s int) {
-	s = 1 + z.Receipt.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.BytesPrefixSize + len(z.Jobs) + msgp.ArrayHeaderSize
-	for za0001 := range z.Bags {
-		s += msgp.StringPrefixSize + len(z.Bags[za0001])
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *announcedRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Shipment)
-	o = msgp.AppendUint64(o, z.Space)
-	o, err = z.To.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *announcedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Shipment, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shipment")
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	bts, err = z.To.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *announcedRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.To.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z bagCounter) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Bag)
-	o = msgp.AppendUint64(o, z.Value)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *bagCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Bag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bag")
-		return
-	}
-	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z bagCounter) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z barRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "b"
-	o = append(o, 0x83, 0xa1, 0x62)
-	o = msgp.AppendString(o, z.Bag)
-	// string "s"
-	o = append(o, 0xa1, 0x73)
-	o = msgp.AppendUint64(o, z.After)
-	// string "a"
-	o = append(o, 0xa1, 0x61)
-	o = msgp.AppendUint64(o, z.Attempt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *barRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "b":
-			z.Bag, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Bag")
-				return
-			}
-		case "s":
-			z.After, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After")
-				return
-			}
-		case "a":
-			z.Attempt, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Attempt")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z barRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.StringPrefixSize + len(z.Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *bucketRow) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
-	for za0001 := range z.Hashes {
-		o = msgp.AppendUint16(o, z.Hashes[za0001])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
-	for za0002 := range z.Values {
-		o = msgp.AppendUint64(o, z.Values[za0002])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *bucketRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hashes")
-		return
-	}
-	if cap(z.Hashes) >= int(zb0002) {
-		z.Hashes = (z.Hashes)[:zb0002]
-	} else {
-		z.Hashes = make([]uint16, zb0002)
-	}
-	for za0001 := range z.Hashes {
-		z.Hashes[za0001], bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hashes", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Values")
-		return
-	}
-	if cap(z.Values) >= int(zb0003) {
-		z.Values = (z.Values)[:zb0003]
-	} else {
-		z.Values = make([]uint64, zb0003)
-	}
-	for za0002 := range z.Values {
-		z.Values[za0002], bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Values", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *bucketRow) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Uint64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z bucketValue) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendUint16(o, z.Hash)
-	o = msgp.AppendUint64(o, z.Value)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *bucketValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Hash, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
-	}
-	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z bucketValue) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *capRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Cap.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Cap")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unranked)))
-	for za0001 := range z.Unranked {
-		o, err = z.Unranked[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Unranked", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranked)))
-	for za0002 := range z.Ranked {
-		o = msgp.AppendUint64(o, z.Ranked[za0002])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *capRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Cap.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cap")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Unranked")
-		return
-	}
-	if cap(z.Unranked) >= int(zb0002) {
-		z.Unranked = (z.Unranked)[:zb0002]
-	} else {
-		z.Unranked = make([]command.Span, zb0002)
-	}
-	for za0001 := range z.Unranked {
-		bts, err = z.Unranked[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unranked", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ranked")
-		return
-	}
-	if cap(z.Ranked) >= int(zb0003) {
-		z.Ranked = (z.Ranked)[:zb0003]
-	} else {
-		z.Ranked = make([]uint64, zb0003)
-	}
-	for za0002 := range z.Ranked {
-		z.Ranked[za0002], bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ranked", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *capRecord) Msgsize() (s int) {
-	s = 1 + z.Cap.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Unranked {
-		s += z.Unranked[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Ranked) * (msgp.Uint64Size))
-	return
-}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
@@ -950,178 +230,6 @@ func (z *claimRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z counter) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, z.Shard)
-	o = msgp.AppendUint64(o, z.Value)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *counter) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
-	}
-	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z counter) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z delayCounter) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendUint64(o, z.Tuples)
-	o = msgp.AppendUint64(o, z.Timers)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *delayCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Tuples, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tuples")
-		return
-	}
-	z.Timers, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Timers")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z delayCounter) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *earlyRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendUint64(o, z.Group)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
-	for za0001 := range z.Messages {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Messages[za0001].From)
-		o = msgp.AppendUint64(o, z.Messages[za0001].Number)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *earlyRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Group, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Group")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Messages")
-		return
-	}
-	if cap(z.Messages) >= int(zb0002) {
-		z.Messages = (z.Messages)[:zb0002]
-	} else {
-		z.Messages = make([]messageID, zb0002)
-	}
-	for za0001 := range z.Messages {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Messages", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		z.Messages[za0001].From, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Messages", za0001, "From")
-			return
-		}
-		z.Messages[za0001].Number, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Messages", za0001, "Number")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *earlyRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Messages) * (13 + msgp.Uint32Size + msgp.Uint64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *endedRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1214,60 +322,6 @@ func (z *endedRecords) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *expectedRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint32(o, z.From)
-	o = msgp.AppendUint64(o, z.Shipment)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendBytes(o, z.Pattern)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *expectedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.From, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.Shipment, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shipment")
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Pattern, bts, err = msgp.ReadBytesBytes(bts, z.Pattern)
-	if err != nil {
-		err = msgp.WrapError(err, "Pattern")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *expectedRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *generation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1324,140 +378,6 @@ func (z *generation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *generation) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z groupRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Left)
-	o = msgp.AppendString(o, z.Bag)
-	o = msgp.AppendUint64(o, z.Seq)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *groupRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Left, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Left")
-		return
-	}
-	z.Bag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bag")
-		return
-	}
-	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z groupRecord) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.StringPrefixSize + len(z.Bag) + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *jobBagsRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "s"
-	o = append(o, 0x83, 0xa1, 0x73)
-	o = msgp.AppendUint64(o, z.Space)
-	// string "p"
-	o = append(o, 0xa1, 0x70)
-	o = msgp.AppendString(o, z.Shape)
-	// string "h"
-	o = append(o, 0xa1, 0x68)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
-	for za0001 := range z.Hashes {
-		o = msgp.AppendUint64(o, z.Hashes[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *jobBagsRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "s":
-			z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Space")
-				return
-			}
-		case "p":
-			z.Shape, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shape")
-				return
-			}
-		case "h":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Hashes")
-				return
-			}
-			if cap(z.Hashes) >= int(zb0002) {
-				z.Hashes = (z.Hashes)[:zb0002]
-			} else {
-				z.Hashes = make([]uint64, zb0002)
-			}
-			for za0001 := range z.Hashes {
-				z.Hashes[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Hashes", za0001)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *jobBagsRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.Shape) + 2 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint64Size))
 	return
 }
 
@@ -1646,38 +566,41 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa1, 0x72)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Received)))
 		for za0002 := range z.Received {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendUint32(o, z.Received[za0002].Shard)
-			o = msgp.AppendUint64(o, z.Received[za0002].Value)
+			o, err = z.Received[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Received", za0002)
+				return
+			}
 		}
 		// string "d"
 		o = append(o, 0xa1, 0x64)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Delivered)))
 		for za0003 := range z.Delivered {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendUint32(o, z.Delivered[za0003].Shard)
-			o = msgp.AppendUint64(o, z.Delivered[za0003].Value)
+			o, err = z.Delivered[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Delivered", za0003)
+				return
+			}
 		}
 		// string "j"
 		o = append(o, 0xa1, 0x6a)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
 		for za0004 := range z.Finished {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendString(o, z.Finished[za0004].Bag)
-			o = msgp.AppendUint64(o, z.Finished[za0004].Value)
+			o, err = z.Finished[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Finished", za0004)
+				return
+			}
 		}
 		// string "n"
 		o = append(o, 0xa1, 0x6e)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Noted)))
 		for za0005 := range z.Noted {
-			// array header, size 3
-			o = append(o, 0x93)
-			o = msgp.AppendUint64(o, z.Noted[za0005].Space)
-			o = msgp.AppendUint16(o, z.Noted[za0005].Hash)
-			o = msgp.AppendUint64(o, z.Noted[za0005].Value)
+			o, err = z.Noted[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Noted", za0005)
+				return
+			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "v"
@@ -1689,10 +612,11 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
 			for za0006 := range z.Removed {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Removed[za0006].Bag)
-				o = msgp.AppendUint64(o, z.Removed[za0006].Value)
+				o, err = z.Removed[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0006)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
@@ -1712,16 +636,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Returned)))
 			for za0008 := range z.Returned {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Returned[za0008].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Returned[za0008].Spans)))
-				for za0009 := range z.Returned[za0008].Spans {
-					// array header, size 3
-					o = append(o, 0x93)
-					o = msgp.AppendUint64(o, z.Returned[za0008].Spans[za0009].First)
-					o = msgp.AppendUint64(o, z.Returned[za0008].Spans[za0009].End)
-					o = msgp.AppendUint8(o, z.Returned[za0008].Spans[za0009].Comebacks)
+				o, err = z.Returned[za0008].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Returned", za0008)
+					return
 				}
 			}
 		}
@@ -1729,10 +647,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spilled)))
-			for za0010 := range z.Spilled {
-				o, err = z.Spilled[za0010].MarshalMsg(o)
+			for za0009 := range z.Spilled {
+				o, err = z.Spilled[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Spilled", za0010)
+					err = msgp.WrapError(err, "Spilled", za0009)
 					return
 				}
 			}
@@ -1741,24 +659,24 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Priorities)))
-			for za0011 := range z.Priorities {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint64(o, z.Priorities[za0011].Space)
-				o = msgp.AppendUint16(o, z.Priorities[za0011].Hash)
-				o = msgp.AppendUint64(o, z.Priorities[za0011].Value)
+			for za0010 := range z.Priorities {
+				o, err = z.Priorities[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Priorities", za0010)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Delays)))
-			for za0012 := range z.Delays {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint64(o, z.Delays[za0012].Space)
-				o = msgp.AppendUint64(o, z.Delays[za0012].Tuples)
-				o = msgp.AppendUint64(o, z.Delays[za0012].Timers)
+			for za0011 := range z.Delays {
+				o, err = z.Delays[za0011].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Delays", za0011)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
@@ -1788,44 +706,39 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Replacers)))
-			for za0013 := range z.Replacers {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendString(o, z.Replacers[za0013].Bag)
-				o = msgp.AppendString(o, z.Replacers[za0013].Pattern)
-				o = msgp.AppendUint64(o, z.Replacers[za0013].Times)
+			for za0012 := range z.Replacers {
+				o, err = z.Replacers[za0012].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacers", za0012)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "cp"
 			o = append(o, 0xa2, 0x63, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClaimingPatterns)))
-			for za0014 := range z.ClaimingPatterns {
-				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0014])
+			for za0013 := range z.ClaimingPatterns {
+				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0013])
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "ut"
 			o = append(o, 0xa2, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Untallied)))
-			for za0015 := range z.Untallied {
-				o = msgp.AppendUint64(o, z.Untallied[za0015])
+			for za0014 := range z.Untallied {
+				o = msgp.AppendUint64(o, z.Untallied[za0014])
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "ls"
 			o = append(o, 0xa2, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
-			for za0016 := range z.Losses {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Losses[za0016].Term)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Losses[za0016].Posted)))
-				for za0017 := range z.Losses[za0016].Posted {
-					// array header, size 2
-					o = append(o, 0x92)
-					o = msgp.AppendUint32(o, z.Losses[za0016].Posted[za0017].Shard)
-					o = msgp.AppendUint64(o, z.Losses[za0016].Posted[za0017].Value)
+			for za0015 := range z.Losses {
+				o, err = z.Losses[za0015].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Losses", za0015)
+					return
 				}
 			}
 		}
@@ -1833,14 +746,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "an"
 			o = append(o, 0xa2, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
-			for za0018 := range z.Announced {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint64(o, z.Announced[za0018].Shipment)
-				o = msgp.AppendUint64(o, z.Announced[za0018].Space)
-				o, err = z.Announced[za0018].To.MarshalMsg(o)
+			for za0016 := range z.Announced {
+				o, err = z.Announced[za0016].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0018, "To")
+					err = msgp.WrapError(err, "Announced", za0016)
 					return
 				}
 			}
@@ -1849,10 +758,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expected)))
-			for za0019 := range z.Expected {
-				o, err = z.Expected[za0019].MarshalMsg(o)
+			for za0017 := range z.Expected {
+				o, err = z.Expected[za0017].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expected", za0019)
+					err = msgp.WrapError(err, "Expected", za0017)
 					return
 				}
 			}
@@ -1861,10 +770,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "sp"
 			o = append(o, 0xa2, 0x73, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-			for za0020 := range z.Spans {
-				o, err = z.Spans[za0020].MarshalMsg(o)
+			for za0018 := range z.Spans {
+				o, err = z.Spans[za0018].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0020)
+					err = msgp.WrapError(err, "Spans", za0018)
 					return
 				}
 			}
@@ -1873,10 +782,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "pt"
 			o = append(o, 0xa2, 0x70, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
-			for za0021 := range z.Parts {
-				o, err = z.Parts[za0021].MarshalMsg(o)
+			for za0019 := range z.Parts {
+				o, err = z.Parts[za0019].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Parts", za0021)
+					err = msgp.WrapError(err, "Parts", za0019)
 					return
 				}
 			}
@@ -1895,21 +804,11 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "gr"
 			o = append(o, 0xa2, 0x67, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
-			for za0022 := range z.Reports {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.Reports[za0022].Posted.MarshalMsg(o)
+			for za0020 := range z.Reports {
+				o, err = z.Reports[za0020].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0022, "Posted")
+					err = msgp.WrapError(err, "Reports", za0020)
 					return
-				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Reports[za0022].After)))
-				for za0023 := range z.Reports[za0022].After {
-					o, err = z.Reports[za0022].After[za0023].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Reports", za0022, "After", za0023)
-						return
-					}
 				}
 			}
 		}
@@ -1917,10 +816,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ge"
 			o = append(o, 0xa2, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Early)))
-			for za0024 := range z.Early {
-				o, err = z.Early[za0024].MarshalMsg(o)
+			for za0021 := range z.Early {
+				o, err = z.Early[za0021].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Early", za0024)
+					err = msgp.WrapError(err, "Early", za0021)
 					return
 				}
 			}
@@ -1929,10 +828,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "gt"
 			o = append(o, 0xa2, 0x67, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
-			for za0025 := range z.Taken {
-				o, err = z.Taken[za0025].MarshalMsg(o)
+			for za0022 := range z.Taken {
+				o, err = z.Taken[za0022].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Taken", za0025)
+					err = msgp.WrapError(err, "Taken", za0022)
 					return
 				}
 			}
@@ -1941,11 +840,12 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "gu"
 			o = append(o, 0xa2, 0x67, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Marked)))
-			for za0026 := range z.Marked {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Marked[za0026].client)
-				o = msgp.AppendUint32(o, z.Marked[za0026].slot)
+			for za0023 := range z.Marked {
+				o, err = z.Marked[za0023].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Marked", za0023)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
@@ -1965,17 +865,11 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-			for za0027 := range z.Pending {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Pending[za0027].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Pending[za0027].Updates)))
-				for za0028 := range z.Pending[za0027].Updates {
-					o, err = z.Pending[za0027].Updates[za0028].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0027, "Updates", za0028)
-						return
-					}
+			for za0024 := range z.Pending {
+				o, err = z.Pending[za0024].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0024)
+					return
 				}
 			}
 		}
@@ -1988,10 +882,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "cv"
 			o = append(o, 0xa2, 0x63, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Conversions)))
-			for za0029 := range z.Conversions {
-				o, err = z.Conversions[za0029].MarshalMsg(o)
+			for za0025 := range z.Conversions {
+				o, err = z.Conversions[za0025].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Conversions", za0029)
+					err = msgp.WrapError(err, "Conversions", za0025)
 					return
 				}
 			}
@@ -2000,10 +894,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "rn"
 			o = append(o, 0xa2, 0x72, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Running)))
-			for za0030 := range z.Running {
-				o, err = z.Running[za0030].MarshalMsg(o)
+			for za0026 := range z.Running {
+				o, err = z.Running[za0026].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0030)
+					err = msgp.WrapError(err, "Running", za0026)
 					return
 				}
 			}
@@ -2012,40 +906,42 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "cb"
 			o = append(o, 0xa2, 0x63, 0x62)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Capped)))
-			for za0031 := range z.Capped {
-				o = msgp.AppendString(o, z.Capped[za0031])
+			for za0027 := range z.Capped {
+				o = msgp.AppendString(o, z.Capped[za0027])
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "cd"
 			o = append(o, 0xa2, 0x63, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Discarded)))
-			for za0032 := range z.Discarded {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.Discarded[za0032].Bag)
-				o = msgp.AppendUint64(o, z.Discarded[za0032].Value)
+			for za0028 := range z.Discarded {
+				o, err = z.Discarded[za0028].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Discarded", za0028)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "rk"
 			o = append(o, 0xa2, 0x72, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Moves)))
-			for za0033 := range z.Moves {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Moves[za0033].Space)
-				o = msgp.AppendUint64(o, z.Moves[za0033].Value)
+			for za0029 := range z.Moves {
+				o, err = z.Moves[za0029].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0029)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "tn"
 			o = append(o, 0xa2, 0x74, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Tenures)))
-			for za0034 := range z.Tenures {
-				o, err = z.Tenures[za0034].MarshalMsg(o)
+			for za0030 := range z.Tenures {
+				o, err = z.Tenures[za0030].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0034)
+					err = msgp.WrapError(err, "Tenures", za0030)
 					return
 				}
 			}
@@ -2054,10 +950,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ps"
 			o = append(o, 0xa2, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-			for za0035 := range z.Pauses {
-				o, err = z.Pauses[za0035].MarshalMsg(o)
+			for za0031 := range z.Pauses {
+				o, err = z.Pauses[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0035)
+					err = msgp.WrapError(err, "Pauses", za0031)
 					return
 				}
 			}
@@ -2066,10 +962,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "us"
 			o = append(o, 0xa2, 0x75, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0036 := range z.Usage {
-				o, err = z.Usage[za0036].MarshalMsg(o)
+			for za0032 := range z.Usage {
+				o, err = z.Usage[za0032].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0036)
+					err = msgp.WrapError(err, "Usage", za0032)
 					return
 				}
 			}
@@ -2078,10 +974,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "bk"
 			o = append(o, 0xa2, 0x62, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Bookings)))
-			for za0037 := range z.Bookings {
-				o, err = z.Bookings[za0037].MarshalMsg(o)
+			for za0033 := range z.Bookings {
+				o, err = z.Bookings[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0037)
+					err = msgp.WrapError(err, "Bookings", za0033)
 					return
 				}
 			}
@@ -2090,10 +986,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "jb"
 			o = append(o, 0xa2, 0x6a, 0x62)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.JobBags)))
-			for za0038 := range z.JobBags {
-				o, err = z.JobBags[za0038].MarshalMsg(o)
+			for za0034 := range z.JobBags {
+				o, err = z.JobBags[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0038)
+					err = msgp.WrapError(err, "JobBags", za0034)
 					return
 				}
 			}
@@ -2102,17 +998,12 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "bc"
 			o = append(o, 0xa2, 0x62, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
-			for za0039 := range z.Bars {
-				// map header, size 3
-				// string "b"
-				o = append(o, 0x83, 0xa1, 0x62)
-				o = msgp.AppendString(o, z.Bars[za0039].Bag)
-				// string "s"
-				o = append(o, 0xa1, 0x73)
-				o = msgp.AppendUint64(o, z.Bars[za0039].After)
-				// string "a"
-				o = append(o, 0xa1, 0x61)
-				o = msgp.AppendUint64(o, z.Bars[za0039].Attempt)
+			for za0035 := range z.Bars {
+				o, err = z.Bars[za0035].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Bars", za0035)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
@@ -2124,11 +1015,12 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ka"
 			o = append(o, 0xa2, 0x6b, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
-			for za0040 := range z.Kept {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Kept[za0040].Space)
-				o = msgp.AppendUint64(o, z.Kept[za0040].Value)
+			for za0036 := range z.Kept {
+				o, err = z.Kept[za0036].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Kept", za0036)
+					return
+				}
 			}
 		}
 	}
@@ -2188,134 +1080,69 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Received) >= int(zb0003) {
 				z.Received = (z.Received)[:zb0003]
 			} else {
-				z.Received = make([]counter, zb0003)
+				z.Received = make([]base.ShardCounter, zb0003)
 			}
 			for za0002 := range z.Received {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Received[za0002].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Received", za0002)
 					return
 				}
-				if zb0004 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-					return
-				}
-				z.Received[za0002].Shard, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Received", za0002, "Shard")
-					return
-				}
-				z.Received[za0002].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Received", za0002, "Value")
-					return
-				}
 			}
 		case "d":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Delivered")
 				return
 			}
-			if cap(z.Delivered) >= int(zb0005) {
-				z.Delivered = (z.Delivered)[:zb0005]
+			if cap(z.Delivered) >= int(zb0004) {
+				z.Delivered = (z.Delivered)[:zb0004]
 			} else {
-				z.Delivered = make([]counter, zb0005)
+				z.Delivered = make([]base.ShardCounter, zb0004)
 			}
 			for za0003 := range z.Delivered {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Delivered[za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Delivered", za0003)
 					return
 				}
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-					return
-				}
-				z.Delivered[za0003].Shard, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Delivered", za0003, "Shard")
-					return
-				}
-				z.Delivered[za0003].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Delivered", za0003, "Value")
-					return
-				}
 			}
 		case "j":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Finished")
 				return
 			}
-			if cap(z.Finished) >= int(zb0007) {
-				z.Finished = (z.Finished)[:zb0007]
+			if cap(z.Finished) >= int(zb0005) {
+				z.Finished = (z.Finished)[:zb0005]
 			} else {
-				z.Finished = make([]bagCounter, zb0007)
+				z.Finished = make([]base.BagCounter, zb0005)
 			}
 			for za0004 := range z.Finished {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Finished[za0004].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Finished", za0004)
 					return
 				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
-					return
-				}
-				z.Finished[za0004].Bag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Finished", za0004, "Bag")
-					return
-				}
-				z.Finished[za0004].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Finished", za0004, "Value")
-					return
-				}
 			}
 		case "n":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Noted")
 				return
 			}
-			if cap(z.Noted) >= int(zb0009) {
-				z.Noted = (z.Noted)[:zb0009]
+			if cap(z.Noted) >= int(zb0006) {
+				z.Noted = (z.Noted)[:zb0006]
 			} else {
-				z.Noted = make([]bucketValue, zb0009)
+				z.Noted = make([]base.BucketValue, zb0006)
 			}
 			for za0005 := range z.Noted {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Noted[za0005].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Noted", za0005)
-					return
-				}
-				if zb0010 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0010}
-					return
-				}
-				z.Noted[za0005].Space, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Noted", za0005, "Space")
-					return
-				}
-				z.Noted[za0005].Hash, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Noted", za0005, "Hash")
-					return
-				}
-				z.Noted[za0005].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Noted", za0005, "Value")
 					return
 				}
 			}
@@ -2326,50 +1153,35 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "t":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Removed")
 				return
 			}
-			if cap(z.Removed) >= int(zb0011) {
-				z.Removed = (z.Removed)[:zb0011]
+			if cap(z.Removed) >= int(zb0007) {
+				z.Removed = (z.Removed)[:zb0007]
 			} else {
-				z.Removed = make([]bagCounter, zb0011)
+				z.Removed = make([]base.BagCounter, zb0007)
 			}
 			for za0006 := range z.Removed {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Removed[za0006].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Removed", za0006)
 					return
 				}
-				if zb0012 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0012}
-					return
-				}
-				z.Removed[za0006].Bag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Removed", za0006, "Bag")
-					return
-				}
-				z.Removed[za0006].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Removed", za0006, "Value")
-					return
-				}
 			}
 		case "m":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Marks")
 				return
 			}
-			if cap(z.Marks) >= int(zb0013) {
-				z.Marks = (z.Marks)[:zb0013]
+			if cap(z.Marks) >= int(zb0008) {
+				z.Marks = (z.Marks)[:zb0008]
 			} else {
-				z.Marks = make([]markRecord, zb0013)
+				z.Marks = make([]probes.MarkRecord, zb0008)
 			}
 			for za0007 := range z.Marks {
 				bts, err = z.Marks[za0007].UnmarshalMsg(bts)
@@ -2379,166 +1191,78 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "a":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Returned")
 				return
 			}
-			if cap(z.Returned) >= int(zb0014) {
-				z.Returned = (z.Returned)[:zb0014]
+			if cap(z.Returned) >= int(zb0009) {
+				z.Returned = (z.Returned)[:zb0009]
 			} else {
-				z.Returned = make([]returnedRecord, zb0014)
+				z.Returned = make([]returned.Record, zb0009)
 			}
 			for za0008 := range z.Returned {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Returned[za0008].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Returned", za0008)
 					return
 				}
-				if zb0015 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0015}
-					return
-				}
-				z.Returned[za0008].Bag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Returned", za0008, "Bag")
-					return
-				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Returned", za0008, "Spans")
-					return
-				}
-				if cap(z.Returned[za0008].Spans) >= int(zb0016) {
-					z.Returned[za0008].Spans = (z.Returned[za0008].Spans)[:zb0016]
-				} else {
-					z.Returned[za0008].Spans = make([]returnedSpan, zb0016)
-				}
-				for za0009 := range z.Returned[za0008].Spans {
-					var zb0017 uint32
-					zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Returned", za0008, "Spans", za0009)
-						return
-					}
-					if zb0017 != 3 {
-						err = msgp.ArrayError{Wanted: 3, Got: zb0017}
-						return
-					}
-					z.Returned[za0008].Spans[za0009].First, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Returned", za0008, "Spans", za0009, "First")
-						return
-					}
-					z.Returned[za0008].Spans[za0009].End, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Returned", za0008, "Spans", za0009, "End")
-						return
-					}
-					z.Returned[za0008].Spans[za0009].Comebacks, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Returned", za0008, "Spans", za0009, "Comebacks")
-						return
-					}
-				}
 			}
 		case "g":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spilled")
 				return
 			}
-			if cap(z.Spilled) >= int(zb0018) {
-				z.Spilled = (z.Spilled)[:zb0018]
+			if cap(z.Spilled) >= int(zb0010) {
+				z.Spilled = (z.Spilled)[:zb0010]
 			} else {
-				z.Spilled = make([]generation, zb0018)
+				z.Spilled = make([]generation, zb0010)
 			}
-			for za0010 := range z.Spilled {
-				bts, err = z.Spilled[za0010].UnmarshalMsg(bts)
+			for za0009 := range z.Spilled {
+				bts, err = z.Spilled[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Spilled", za0010)
+					err = msgp.WrapError(err, "Spilled", za0009)
 					return
 				}
 			}
 		case "p":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Priorities")
 				return
 			}
-			if cap(z.Priorities) >= int(zb0019) {
-				z.Priorities = (z.Priorities)[:zb0019]
+			if cap(z.Priorities) >= int(zb0011) {
+				z.Priorities = (z.Priorities)[:zb0011]
 			} else {
-				z.Priorities = make([]bucketValue, zb0019)
+				z.Priorities = make([]base.BucketValue, zb0011)
 			}
-			for za0011 := range z.Priorities {
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0010 := range z.Priorities {
+				bts, err = z.Priorities[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Priorities", za0011)
-					return
-				}
-				if zb0020 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0020}
-					return
-				}
-				z.Priorities[za0011].Space, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Priorities", za0011, "Space")
-					return
-				}
-				z.Priorities[za0011].Hash, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Priorities", za0011, "Hash")
-					return
-				}
-				z.Priorities[za0011].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Priorities", za0011, "Value")
+					err = msgp.WrapError(err, "Priorities", za0010)
 					return
 				}
 			}
 		case "l":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Delays")
 				return
 			}
-			if cap(z.Delays) >= int(zb0021) {
-				z.Delays = (z.Delays)[:zb0021]
+			if cap(z.Delays) >= int(zb0012) {
+				z.Delays = (z.Delays)[:zb0012]
 			} else {
-				z.Delays = make([]delayCounter, zb0021)
+				z.Delays = make([]delays.DelayCounter, zb0012)
 			}
-			for za0012 := range z.Delays {
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0011 := range z.Delays {
+				bts, err = z.Delays[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Delays", za0012)
-					return
-				}
-				if zb0022 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0022}
-					return
-				}
-				z.Delays[za0012].Space, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Delays", za0012, "Space")
-					return
-				}
-				z.Delays[za0012].Tuples, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Delays", za0012, "Tuples")
-					return
-				}
-				z.Delays[za0012].Timers, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Delays", za0012, "Timers")
+					err = msgp.WrapError(err, "Delays", za0011)
 					return
 				}
 			}
@@ -2572,237 +1296,154 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "rp":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Replacers")
 				return
 			}
-			if cap(z.Replacers) >= int(zb0023) {
-				z.Replacers = (z.Replacers)[:zb0023]
+			if cap(z.Replacers) >= int(zb0013) {
+				z.Replacers = (z.Replacers)[:zb0013]
 			} else {
-				z.Replacers = make([]replacerRecord, zb0023)
+				z.Replacers = make([]replacements.ReplacerRecord, zb0013)
 			}
-			for za0013 := range z.Replacers {
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0012 := range z.Replacers {
+				bts, err = z.Replacers[za0012].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Replacers", za0013)
-					return
-				}
-				if zb0024 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0024}
-					return
-				}
-				z.Replacers[za0013].Bag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replacers", za0013, "Bag")
-					return
-				}
-				z.Replacers[za0013].Pattern, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replacers", za0013, "Pattern")
-					return
-				}
-				z.Replacers[za0013].Times, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replacers", za0013, "Times")
+					err = msgp.WrapError(err, "Replacers", za0012)
 					return
 				}
 			}
 		case "cp":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClaimingPatterns")
 				return
 			}
-			if cap(z.ClaimingPatterns) >= int(zb0025) {
-				z.ClaimingPatterns = (z.ClaimingPatterns)[:zb0025]
+			if cap(z.ClaimingPatterns) >= int(zb0014) {
+				z.ClaimingPatterns = (z.ClaimingPatterns)[:zb0014]
 			} else {
-				z.ClaimingPatterns = make([]uint64, zb0025)
+				z.ClaimingPatterns = make([]uint64, zb0014)
 			}
-			for za0014 := range z.ClaimingPatterns {
-				z.ClaimingPatterns[za0014], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0013 := range z.ClaimingPatterns {
+				z.ClaimingPatterns[za0013], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClaimingPatterns", za0014)
+					err = msgp.WrapError(err, "ClaimingPatterns", za0013)
 					return
 				}
 			}
 		case "ut":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Untallied")
 				return
 			}
-			if cap(z.Untallied) >= int(zb0026) {
-				z.Untallied = (z.Untallied)[:zb0026]
+			if cap(z.Untallied) >= int(zb0015) {
+				z.Untallied = (z.Untallied)[:zb0015]
 			} else {
-				z.Untallied = make([]uint64, zb0026)
+				z.Untallied = make([]uint64, zb0015)
 			}
-			for za0015 := range z.Untallied {
-				z.Untallied[za0015], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0014 := range z.Untallied {
+				z.Untallied[za0014], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Untallied", za0015)
+					err = msgp.WrapError(err, "Untallied", za0014)
 					return
 				}
 			}
 		case "ls":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Losses")
 				return
 			}
-			if cap(z.Losses) >= int(zb0027) {
-				z.Losses = (z.Losses)[:zb0027]
+			if cap(z.Losses) >= int(zb0016) {
+				z.Losses = (z.Losses)[:zb0016]
 			} else {
-				z.Losses = make([]lossRecord, zb0027)
+				z.Losses = make([]outbox.LossRecord, zb0016)
 			}
-			for za0016 := range z.Losses {
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0015 := range z.Losses {
+				bts, err = z.Losses[za0015].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Losses", za0016)
+					err = msgp.WrapError(err, "Losses", za0015)
 					return
-				}
-				if zb0028 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0028}
-					return
-				}
-				z.Losses[za0016].Term, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Losses", za0016, "Term")
-					return
-				}
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Losses", za0016, "Posted")
-					return
-				}
-				if cap(z.Losses[za0016].Posted) >= int(zb0029) {
-					z.Losses[za0016].Posted = (z.Losses[za0016].Posted)[:zb0029]
-				} else {
-					z.Losses[za0016].Posted = make([]counter, zb0029)
-				}
-				for za0017 := range z.Losses[za0016].Posted {
-					var zb0030 uint32
-					zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Losses", za0016, "Posted", za0017)
-						return
-					}
-					if zb0030 != 2 {
-						err = msgp.ArrayError{Wanted: 2, Got: zb0030}
-						return
-					}
-					z.Losses[za0016].Posted[za0017].Shard, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Losses", za0016, "Posted", za0017, "Shard")
-						return
-					}
-					z.Losses[za0016].Posted[za0017].Value, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Losses", za0016, "Posted", za0017, "Value")
-						return
-					}
 				}
 			}
 		case "an":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Announced")
 				return
 			}
-			if cap(z.Announced) >= int(zb0031) {
-				z.Announced = (z.Announced)[:zb0031]
+			if cap(z.Announced) >= int(zb0017) {
+				z.Announced = (z.Announced)[:zb0017]
 			} else {
-				z.Announced = make([]announcedRecord, zb0031)
+				z.Announced = make([]moves.AnnouncedRecord, zb0017)
 			}
-			for za0018 := range z.Announced {
-				var zb0032 uint32
-				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0016 := range z.Announced {
+				bts, err = z.Announced[za0016].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0018)
-					return
-				}
-				if zb0032 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0032}
-					return
-				}
-				z.Announced[za0018].Shipment, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0018, "Shipment")
-					return
-				}
-				z.Announced[za0018].Space, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0018, "Space")
-					return
-				}
-				bts, err = z.Announced[za0018].To.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0018, "To")
+					err = msgp.WrapError(err, "Announced", za0016)
 					return
 				}
 			}
 		case "ex":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expected")
 				return
 			}
-			if cap(z.Expected) >= int(zb0033) {
-				z.Expected = (z.Expected)[:zb0033]
+			if cap(z.Expected) >= int(zb0018) {
+				z.Expected = (z.Expected)[:zb0018]
 			} else {
-				z.Expected = make([]expectedRecord, zb0033)
+				z.Expected = make([]moves.ExpectedRecord, zb0018)
 			}
-			for za0019 := range z.Expected {
-				bts, err = z.Expected[za0019].UnmarshalMsg(bts)
+			for za0017 := range z.Expected {
+				bts, err = z.Expected[za0017].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expected", za0019)
+					err = msgp.WrapError(err, "Expected", za0017)
 					return
 				}
 			}
 		case "sp":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if cap(z.Spans) >= int(zb0034) {
-				z.Spans = (z.Spans)[:zb0034]
+			if cap(z.Spans) >= int(zb0019) {
+				z.Spans = (z.Spans)[:zb0019]
 			} else {
-				z.Spans = make([]spansRecord, zb0034)
+				z.Spans = make([]spans.SpaceRecord, zb0019)
 			}
-			for za0020 := range z.Spans {
-				bts, err = z.Spans[za0020].UnmarshalMsg(bts)
+			for za0018 := range z.Spans {
+				bts, err = z.Spans[za0018].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0020)
+					err = msgp.WrapError(err, "Spans", za0018)
 					return
 				}
 			}
 		case "pt":
-			var zb0035 uint32
-			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Parts")
 				return
 			}
-			if cap(z.Parts) >= int(zb0035) {
-				z.Parts = (z.Parts)[:zb0035]
+			if cap(z.Parts) >= int(zb0020) {
+				z.Parts = (z.Parts)[:zb0020]
 			} else {
-				z.Parts = make([]partRecord, zb0035)
+				z.Parts = make([]spans.PartRecord, zb0020)
 			}
-			for za0021 := range z.Parts {
-				bts, err = z.Parts[za0021].UnmarshalMsg(bts)
+			for za0019 := range z.Parts {
+				bts, err = z.Parts[za0019].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Parts", za0021)
+					err = msgp.WrapError(err, "Parts", za0019)
 					return
 				}
 			}
@@ -2819,121 +1460,78 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "gr":
-			var zb0036 uint32
-			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reports")
 				return
 			}
-			if cap(z.Reports) >= int(zb0036) {
-				z.Reports = (z.Reports)[:zb0036]
+			if cap(z.Reports) >= int(zb0021) {
+				z.Reports = (z.Reports)[:zb0021]
 			} else {
-				z.Reports = make([]reportRecord, zb0036)
+				z.Reports = make([]groups.ReportRecord, zb0021)
 			}
-			for za0022 := range z.Reports {
-				var zb0037 uint32
-				zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0020 := range z.Reports {
+				bts, err = z.Reports[za0020].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0022)
+					err = msgp.WrapError(err, "Reports", za0020)
 					return
-				}
-				if zb0037 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0037}
-					return
-				}
-				bts, err = z.Reports[za0022].Posted.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0022, "Posted")
-					return
-				}
-				var zb0038 uint32
-				zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Reports", za0022, "After")
-					return
-				}
-				if cap(z.Reports[za0022].After) >= int(zb0038) {
-					z.Reports[za0022].After = (z.Reports[za0022].After)[:zb0038]
-				} else {
-					z.Reports[za0022].After = make([]command.Receipt, zb0038)
-				}
-				for za0023 := range z.Reports[za0022].After {
-					bts, err = z.Reports[za0022].After[za0023].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Reports", za0022, "After", za0023)
-						return
-					}
 				}
 			}
 		case "ge":
-			var zb0039 uint32
-			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Early")
 				return
 			}
-			if cap(z.Early) >= int(zb0039) {
-				z.Early = (z.Early)[:zb0039]
+			if cap(z.Early) >= int(zb0022) {
+				z.Early = (z.Early)[:zb0022]
 			} else {
-				z.Early = make([]earlyRecord, zb0039)
+				z.Early = make([]groups.EarlyRecord, zb0022)
 			}
-			for za0024 := range z.Early {
-				bts, err = z.Early[za0024].UnmarshalMsg(bts)
+			for za0021 := range z.Early {
+				bts, err = z.Early[za0021].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Early", za0024)
+					err = msgp.WrapError(err, "Early", za0021)
 					return
 				}
 			}
 		case "gt":
-			var zb0040 uint32
-			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Taken")
 				return
 			}
-			if cap(z.Taken) >= int(zb0040) {
-				z.Taken = (z.Taken)[:zb0040]
+			if cap(z.Taken) >= int(zb0023) {
+				z.Taken = (z.Taken)[:zb0023]
 			} else {
-				z.Taken = make([]takenRecord, zb0040)
+				z.Taken = make([]groups.TakenRecord, zb0023)
 			}
-			for za0025 := range z.Taken {
-				bts, err = z.Taken[za0025].UnmarshalMsg(bts)
+			for za0022 := range z.Taken {
+				bts, err = z.Taken[za0022].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Taken", za0025)
+					err = msgp.WrapError(err, "Taken", za0022)
 					return
 				}
 			}
 		case "gu":
-			var zb0041 uint32
-			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Marked")
 				return
 			}
-			if cap(z.Marked) >= int(zb0041) {
-				z.Marked = (z.Marked)[:zb0041]
+			if cap(z.Marked) >= int(zb0024) {
+				z.Marked = (z.Marked)[:zb0024]
 			} else {
-				z.Marked = make([]slotID, zb0041)
+				z.Marked = make([]groups.Taker, zb0024)
 			}
-			for za0026 := range z.Marked {
-				var zb0042 uint32
-				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0023 := range z.Marked {
+				bts, err = z.Marked[za0023].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Marked", za0026)
-					return
-				}
-				if zb0042 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0042}
-					return
-				}
-				z.Marked[za0026].client, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Marked", za0026, "client")
-					return
-				}
-				z.Marked[za0026].slot, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Marked", za0026, "slot")
+					err = msgp.WrapError(err, "Marked", za0023)
 					return
 				}
 			}
@@ -2946,7 +1544,7 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Recount = nil
 			} else {
 				if z.Recount == nil {
-					z.Recount = new(recountRecord)
+					z.Recount = new(groups.RecountRecord)
 				}
 				bts, err = z.Recount.UnmarshalMsg(bts)
 				if err != nil {
@@ -2955,50 +1553,22 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "pu":
-			var zb0043 uint32
-			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pending")
 				return
 			}
-			if cap(z.Pending) >= int(zb0043) {
-				z.Pending = (z.Pending)[:zb0043]
+			if cap(z.Pending) >= int(zb0025) {
+				z.Pending = (z.Pending)[:zb0025]
 			} else {
-				z.Pending = make([]pendingRecord, zb0043)
+				z.Pending = make([]updates.PendingRecord, zb0025)
 			}
-			for za0027 := range z.Pending {
-				var zb0044 uint32
-				zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0024 := range z.Pending {
+				bts, err = z.Pending[za0024].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0027)
+					err = msgp.WrapError(err, "Pending", za0024)
 					return
-				}
-				if zb0044 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0044}
-					return
-				}
-				z.Pending[za0027].Bag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0027, "Bag")
-					return
-				}
-				var zb0045 uint32
-				zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pending", za0027, "Updates")
-					return
-				}
-				if cap(z.Pending[za0027].Updates) >= int(zb0045) {
-					z.Pending[za0027].Updates = (z.Pending[za0027].Updates)[:zb0045]
-				} else {
-					z.Pending[za0027].Updates = make([]Pending, zb0045)
-				}
-				for za0028 := range z.Pending[za0027].Updates {
-					bts, err = z.Pending[za0027].Updates[za0028].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Pending", za0027, "Updates", za0028)
-						return
-					}
 				}
 			}
 		case "lp":
@@ -3008,277 +1578,212 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "cv":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Conversions")
 				return
 			}
-			if cap(z.Conversions) >= int(zb0046) {
-				z.Conversions = (z.Conversions)[:zb0046]
+			if cap(z.Conversions) >= int(zb0026) {
+				z.Conversions = (z.Conversions)[:zb0026]
 			} else {
-				z.Conversions = make([]Conversion, zb0046)
+				z.Conversions = make([]updates.Conversion, zb0026)
 			}
-			for za0029 := range z.Conversions {
-				bts, err = z.Conversions[za0029].UnmarshalMsg(bts)
+			for za0025 := range z.Conversions {
+				bts, err = z.Conversions[za0025].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Conversions", za0029)
+					err = msgp.WrapError(err, "Conversions", za0025)
 					return
 				}
 			}
 		case "rn":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Running")
 				return
 			}
-			if cap(z.Running) >= int(zb0047) {
-				z.Running = (z.Running)[:zb0047]
+			if cap(z.Running) >= int(zb0027) {
+				z.Running = (z.Running)[:zb0027]
 			} else {
-				z.Running = make([]Running, zb0047)
+				z.Running = make([]outbox.Running, zb0027)
 			}
-			for za0030 := range z.Running {
-				bts, err = z.Running[za0030].UnmarshalMsg(bts)
+			for za0026 := range z.Running {
+				bts, err = z.Running[za0026].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Running", za0030)
+					err = msgp.WrapError(err, "Running", za0026)
 					return
 				}
 			}
 		case "cb":
-			var zb0048 uint32
-			zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Capped")
 				return
 			}
-			if cap(z.Capped) >= int(zb0048) {
-				z.Capped = (z.Capped)[:zb0048]
+			if cap(z.Capped) >= int(zb0028) {
+				z.Capped = (z.Capped)[:zb0028]
 			} else {
-				z.Capped = make([]string, zb0048)
+				z.Capped = make([]string, zb0028)
 			}
-			for za0031 := range z.Capped {
-				z.Capped[za0031], bts, err = msgp.ReadStringBytes(bts)
+			for za0027 := range z.Capped {
+				z.Capped[za0027], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Capped", za0031)
+					err = msgp.WrapError(err, "Capped", za0027)
 					return
 				}
 			}
 		case "cd":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Discarded")
 				return
 			}
-			if cap(z.Discarded) >= int(zb0049) {
-				z.Discarded = (z.Discarded)[:zb0049]
+			if cap(z.Discarded) >= int(zb0029) {
+				z.Discarded = (z.Discarded)[:zb0029]
 			} else {
-				z.Discarded = make([]bagCounter, zb0049)
+				z.Discarded = make([]base.BagCounter, zb0029)
 			}
-			for za0032 := range z.Discarded {
-				var zb0050 uint32
-				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0028 := range z.Discarded {
+				bts, err = z.Discarded[za0028].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Discarded", za0032)
-					return
-				}
-				if zb0050 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0050}
-					return
-				}
-				z.Discarded[za0032].Bag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Discarded", za0032, "Bag")
-					return
-				}
-				z.Discarded[za0032].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Discarded", za0032, "Value")
+					err = msgp.WrapError(err, "Discarded", za0028)
 					return
 				}
 			}
 		case "rk":
-			var zb0051 uint32
-			zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
-			if cap(z.Moves) >= int(zb0051) {
-				z.Moves = (z.Moves)[:zb0051]
+			if cap(z.Moves) >= int(zb0030) {
+				z.Moves = (z.Moves)[:zb0030]
 			} else {
-				z.Moves = make([]spaceCounter, zb0051)
+				z.Moves = make([]base.SpaceCounter, zb0030)
 			}
-			for za0033 := range z.Moves {
-				var zb0052 uint32
-				zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0029 := range z.Moves {
+				bts, err = z.Moves[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0033)
-					return
-				}
-				if zb0052 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0052}
-					return
-				}
-				z.Moves[za0033].Space, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0033, "Space")
-					return
-				}
-				z.Moves[za0033].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Moves", za0033, "Value")
+					err = msgp.WrapError(err, "Moves", za0029)
 					return
 				}
 			}
 		case "tn":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tenures")
 				return
 			}
-			if cap(z.Tenures) >= int(zb0053) {
-				z.Tenures = (z.Tenures)[:zb0053]
+			if cap(z.Tenures) >= int(zb0031) {
+				z.Tenures = (z.Tenures)[:zb0031]
 			} else {
-				z.Tenures = make([]command.Instant, zb0053)
+				z.Tenures = make([]command.Instant, zb0031)
 			}
-			for za0034 := range z.Tenures {
-				bts, err = z.Tenures[za0034].UnmarshalMsg(bts)
+			for za0030 := range z.Tenures {
+				bts, err = z.Tenures[za0030].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tenures", za0034)
+					err = msgp.WrapError(err, "Tenures", za0030)
 					return
 				}
 			}
 		case "ps":
-			var zb0054 uint32
-			zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses")
 				return
 			}
-			if cap(z.Pauses) >= int(zb0054) {
-				z.Pauses = (z.Pauses)[:zb0054]
+			if cap(z.Pauses) >= int(zb0032) {
+				z.Pauses = (z.Pauses)[:zb0032]
 			} else {
-				z.Pauses = make([]command.Pause, zb0054)
+				z.Pauses = make([]command.Pause, zb0032)
 			}
-			for za0035 := range z.Pauses {
-				bts, err = z.Pauses[za0035].UnmarshalMsg(bts)
+			for za0031 := range z.Pauses {
+				bts, err = z.Pauses[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0035)
+					err = msgp.WrapError(err, "Pauses", za0031)
 					return
 				}
 			}
 		case "us":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Usage")
 				return
 			}
-			if cap(z.Usage) >= int(zb0055) {
-				z.Usage = (z.Usage)[:zb0055]
+			if cap(z.Usage) >= int(zb0033) {
+				z.Usage = (z.Usage)[:zb0033]
 			} else {
-				z.Usage = make([]usageRecord, zb0055)
+				z.Usage = make([]usageRecord, zb0033)
 			}
-			for za0036 := range z.Usage {
-				bts, err = z.Usage[za0036].UnmarshalMsg(bts)
+			for za0032 := range z.Usage {
+				bts, err = z.Usage[za0032].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0036)
+					err = msgp.WrapError(err, "Usage", za0032)
 					return
 				}
 			}
 		case "bk":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bookings")
 				return
 			}
-			if cap(z.Bookings) >= int(zb0056) {
-				z.Bookings = (z.Bookings)[:zb0056]
+			if cap(z.Bookings) >= int(zb0034) {
+				z.Bookings = (z.Bookings)[:zb0034]
 			} else {
-				z.Bookings = make([]command.Booking, zb0056)
+				z.Bookings = make([]command.Booking, zb0034)
 			}
-			for za0037 := range z.Bookings {
-				bts, err = z.Bookings[za0037].UnmarshalMsg(bts)
+			for za0033 := range z.Bookings {
+				bts, err = z.Bookings[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bookings", za0037)
+					err = msgp.WrapError(err, "Bookings", za0033)
 					return
 				}
 			}
 		case "jb":
-			var zb0057 uint32
-			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "JobBags")
 				return
 			}
-			if cap(z.JobBags) >= int(zb0057) {
-				z.JobBags = (z.JobBags)[:zb0057]
+			if cap(z.JobBags) >= int(zb0035) {
+				z.JobBags = (z.JobBags)[:zb0035]
 			} else {
-				z.JobBags = make([]jobBagsRecord, zb0057)
+				z.JobBags = make([]caps.JobBagsRecord, zb0035)
 			}
-			for za0038 := range z.JobBags {
-				bts, err = z.JobBags[za0038].UnmarshalMsg(bts)
+			for za0034 := range z.JobBags {
+				bts, err = z.JobBags[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "JobBags", za0038)
+					err = msgp.WrapError(err, "JobBags", za0034)
 					return
 				}
 			}
 		case "bc":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bars")
 				return
 			}
-			if cap(z.Bars) >= int(zb0058) {
-				z.Bars = (z.Bars)[:zb0058]
+			if cap(z.Bars) >= int(zb0036) {
+				z.Bars = (z.Bars)[:zb0036]
 			} else {
-				z.Bars = make([]barRecord, zb0058)
+				z.Bars = make([]caps.BarRecord, zb0036)
 			}
-			for za0039 := range z.Bars {
-				var zb0059 uint32
-				zb0059, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0035 := range z.Bars {
+				bts, err = z.Bars[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Bars", za0039)
+					err = msgp.WrapError(err, "Bars", za0035)
 					return
-				}
-				for zb0059 > 0 {
-					zb0059--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Bars", za0039)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "b":
-						z.Bars[za0039].Bag, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0039, "Bag")
-							return
-						}
-					case "s":
-						z.Bars[za0039].After, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0039, "After")
-							return
-						}
-					case "a":
-						z.Bars[za0039].Attempt, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0039, "Attempt")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Bars", za0039)
-							return
-						}
-					}
 				}
 			}
 		case "cu":
@@ -3288,36 +1793,21 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "ka":
-			var zb0060 uint32
-			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Kept")
 				return
 			}
-			if cap(z.Kept) >= int(zb0060) {
-				z.Kept = (z.Kept)[:zb0060]
+			if cap(z.Kept) >= int(zb0037) {
+				z.Kept = (z.Kept)[:zb0037]
 			} else {
-				z.Kept = make([]spaceCounter, zb0060)
+				z.Kept = make([]base.SpaceCounter, zb0037)
 			}
-			for za0040 := range z.Kept {
-				var zb0061 uint32
-				zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0036 := range z.Kept {
+				bts, err = z.Kept[za0036].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0040)
-					return
-				}
-				if zb0061 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0061}
-					return
-				}
-				z.Kept[za0040].Space, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0040, "Space")
-					return
-				}
-				z.Kept[za0040].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Kept", za0040, "Value")
+					err = msgp.WrapError(err, "Kept", za0036)
 					return
 				}
 			}
@@ -3335,13 +1825,25 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ledgerRecord) Msgsize() (s int) {
-	s = 3 + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Dropped) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Received) * (13 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Delivered) * (13 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize
-	for za0004 := range z.Finished {
-		s += 1 + msgp.StringPrefixSize + len(z.Finished[za0004].Bag) + msgp.Uint64Size
+	s = 3 + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Dropped) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Received {
+		s += z.Received[za0002].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Noted) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize
+	s += 2 + msgp.ArrayHeaderSize
+	for za0003 := range z.Delivered {
+		s += z.Delivered[za0003].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0004 := range z.Finished {
+		s += z.Finished[za0004].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0005 := range z.Noted {
+		s += z.Noted[za0005].Msgsize()
+	}
+	s += 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize
 	for za0006 := range z.Removed {
-		s += 1 + msgp.StringPrefixSize + len(z.Removed[za0006].Bag) + msgp.Uint64Size
+		s += z.Removed[za0006].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
 	for za0007 := range z.Marks {
@@ -3349,301 +1851,124 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	}
 	s += 2 + msgp.ArrayHeaderSize
 	for za0008 := range z.Returned {
-		s += 1 + msgp.StringPrefixSize + len(z.Returned[za0008].Bag) + msgp.ArrayHeaderSize + (len(z.Returned[za0008].Spans) * (21 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size))
+		s += z.Returned[za0008].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0010 := range z.Spilled {
-		s += z.Spilled[za0010].Msgsize()
+	for za0009 := range z.Spilled {
+		s += z.Spilled[za0009].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Priorities) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Delays) * (21 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + 2
+	s += 2 + msgp.ArrayHeaderSize
+	for za0010 := range z.Priorities {
+		s += z.Priorities[za0010].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0011 := range z.Delays {
+		s += z.Delays[za0011].Msgsize()
+	}
+	s += 2
 	if z.Time == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Time.Msgsize()
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.Uint32Size + 3 + msgp.ArrayHeaderSize
-	for za0013 := range z.Replacers {
-		s += 1 + msgp.StringPrefixSize + len(z.Replacers[za0013].Bag) + msgp.StringPrefixSize + len(z.Replacers[za0013].Pattern) + msgp.Uint64Size
+	for za0012 := range z.Replacers {
+		s += z.Replacers[za0012].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.ClaimingPatterns) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize + (len(z.Untallied) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0016 := range z.Losses {
-		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Losses[za0016].Posted) * (13 + msgp.Uint32Size + msgp.Uint64Size))
+	for za0015 := range z.Losses {
+		s += z.Losses[za0015].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0018 := range z.Announced {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Announced[za0018].To.Msgsize()
+	for za0016 := range z.Announced {
+		s += z.Announced[za0016].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0019 := range z.Expected {
-		s += z.Expected[za0019].Msgsize()
+	for za0017 := range z.Expected {
+		s += z.Expected[za0017].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0020 := range z.Spans {
-		s += z.Spans[za0020].Msgsize()
+	for za0018 := range z.Spans {
+		s += z.Spans[za0018].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0021 := range z.Parts {
-		s += z.Parts[za0021].Msgsize()
+	for za0019 := range z.Parts {
+		s += z.Parts[za0019].Msgsize()
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0022 := range z.Reports {
-		s += 1 + z.Reports[za0022].Posted.Msgsize() + msgp.ArrayHeaderSize
-		for za0023 := range z.Reports[za0022].After {
-			s += z.Reports[za0022].After[za0023].Msgsize()
-		}
+	for za0020 := range z.Reports {
+		s += z.Reports[za0020].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0024 := range z.Early {
-		s += z.Early[za0024].Msgsize()
+	for za0021 := range z.Early {
+		s += z.Early[za0021].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0025 := range z.Taken {
-		s += z.Taken[za0025].Msgsize()
+	for za0022 := range z.Taken {
+		s += z.Taken[za0022].Msgsize()
 	}
-	s += 3 + msgp.ArrayHeaderSize + (len(z.Marked) * (13 + msgp.Uint64Size + msgp.Uint32Size)) + 3
+	s += 3 + msgp.ArrayHeaderSize
+	for za0023 := range z.Marked {
+		s += z.Marked[za0023].Msgsize()
+	}
+	s += 3
 	if z.Recount == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Recount.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0027 := range z.Pending {
-		s += 1 + msgp.StringPrefixSize + len(z.Pending[za0027].Bag) + msgp.ArrayHeaderSize
-		for za0028 := range z.Pending[za0027].Updates {
-			s += z.Pending[za0027].Updates[za0028].Msgsize()
-		}
+	for za0024 := range z.Pending {
+		s += z.Pending[za0024].Msgsize()
 	}
 	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
-	for za0029 := range z.Conversions {
-		s += z.Conversions[za0029].Msgsize()
+	for za0025 := range z.Conversions {
+		s += z.Conversions[za0025].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0030 := range z.Running {
-		s += z.Running[za0030].Msgsize()
+	for za0026 := range z.Running {
+		s += z.Running[za0026].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0031 := range z.Capped {
-		s += msgp.StringPrefixSize + len(z.Capped[za0031])
+	for za0027 := range z.Capped {
+		s += msgp.StringPrefixSize + len(z.Capped[za0027])
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0032 := range z.Discarded {
-		s += 1 + msgp.StringPrefixSize + len(z.Discarded[za0032].Bag) + msgp.Uint64Size
-	}
-	s += 3 + msgp.ArrayHeaderSize + (len(z.Moves) * (13 + msgp.Uint64Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0034 := range z.Tenures {
-		s += z.Tenures[za0034].Msgsize()
+	for za0028 := range z.Discarded {
+		s += z.Discarded[za0028].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0035 := range z.Pauses {
-		s += z.Pauses[za0035].Msgsize()
+	for za0029 := range z.Moves {
+		s += z.Moves[za0029].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0036 := range z.Usage {
-		s += z.Usage[za0036].Msgsize()
+	for za0030 := range z.Tenures {
+		s += z.Tenures[za0030].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0037 := range z.Bookings {
-		s += z.Bookings[za0037].Msgsize()
+	for za0031 := range z.Pauses {
+		s += z.Pauses[za0031].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0038 := range z.JobBags {
-		s += z.JobBags[za0038].Msgsize()
+	for za0032 := range z.Usage {
+		s += z.Usage[za0032].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0039 := range z.Bars {
-		s += 1 + 2 + msgp.StringPrefixSize + len(z.Bars[za0039].Bag) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	for za0033 := range z.Bookings {
+		s += z.Bookings[za0033].Msgsize()
 	}
-	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize + (len(z.Kept) * (13 + msgp.Uint64Size + msgp.Uint64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *lossRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Posted)))
-	for za0001 := range z.Posted {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Posted[za0001].Shard)
-		o = msgp.AppendUint64(o, z.Posted[za0001].Value)
+	s += 3 + msgp.ArrayHeaderSize
+	for za0034 := range z.JobBags {
+		s += z.JobBags[za0034].Msgsize()
 	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *lossRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
+	s += 3 + msgp.ArrayHeaderSize
+	for za0035 := range z.Bars {
+		s += z.Bars[za0035].Msgsize()
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
+	s += 3 + msgp.BytesPrefixSize + len(z.ClaimUsages) + 3 + msgp.ArrayHeaderSize
+	for za0036 := range z.Kept {
+		s += z.Kept[za0036].Msgsize()
 	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Posted")
-		return
-	}
-	if cap(z.Posted) >= int(zb0002) {
-		z.Posted = (z.Posted)[:zb0002]
-	} else {
-		z.Posted = make([]counter, zb0002)
-	}
-	for za0001 := range z.Posted {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Posted", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		z.Posted[za0001].Shard, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Posted", za0001, "Shard")
-			return
-		}
-		z.Posted[za0001].Value, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Posted", za0001, "Value")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *lossRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Posted) * (13 + msgp.Uint32Size + msgp.Uint64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *markRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint64(o, z.Token)
-	o = msgp.AppendUint64(o, z.Former)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendUint64(o, z.Stamp)
-	o = msgp.AppendUint8(o, z.Area)
-	o = msgp.AppendBytes(o, z.Pattern)
-	o = msgp.AppendInt(o, z.Budget)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *markRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.Token, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
-	}
-	z.Former, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Former")
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
-		return
-	}
-	z.Area, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Area")
-		return
-	}
-	z.Pattern, bts, err = msgp.ReadBytesBytes(bts, z.Pattern)
-	if err != nil {
-		err = msgp.WrapError(err, "Pattern")
-		return
-	}
-	z.Budget, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Budget")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *markRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z messageID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, z.From)
-	o = msgp.AppendUint64(o, z.Number)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *messageID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.From, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z messageID) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -3767,693 +2092,6 @@ func (z *packedMessage) Msgsize() (s int) {
 	for za0001 := range z.Bags {
 		s += msgp.StringPrefixSize + len(z.Bags[za0001])
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *partRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendString(o, z.Bag)
-	o = msgp.AppendUint32(o, z.Home)
-	o = msgp.AppendUint8(o, z.Order)
-	o = msgp.AppendUint64(o, z.Epoch)
-	o = msgp.AppendBool(o, z.IsClosed)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *partRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Bag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bag")
-		return
-	}
-	z.Home, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Home")
-		return
-	}
-	z.Order, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Order")
-		return
-	}
-	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	z.IsClosed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsClosed")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *partRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *pendingRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Bag)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
-	for za0001 := range z.Updates {
-		o, err = z.Updates[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *pendingRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Bag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bag")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Updates")
-		return
-	}
-	if cap(z.Updates) >= int(zb0002) {
-		z.Updates = (z.Updates)[:zb0002]
-	} else {
-		z.Updates = make([]Pending, zb0002)
-	}
-	for za0001 := range z.Updates {
-		bts, err = z.Updates[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *pendingRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.ArrayHeaderSize
-	for za0001 := range z.Updates {
-		s += z.Updates[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *postedMessage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
-	_ = zb0001Mask
-	if z.Bags == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "l"
-		o = append(o, 0xa1, 0x6c)
-		o, err = z.Message.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Message")
-			return
-		}
-		// string "j"
-		o = append(o, 0xa1, 0x6a)
-		o = msgp.AppendBytes(o, z.Jobs)
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "b"
-			o = append(o, 0xa1, 0x62)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
-			for za0001 := range z.Bags {
-				o = msgp.AppendString(o, z.Bags[za0001])
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *postedMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "l":
-			bts, err = z.Message.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Message")
-				return
-			}
-		case "j":
-			z.Jobs, bts, err = msgp.ReadBytesBytes(bts, z.Jobs)
-			if err != nil {
-				err = msgp.WrapError(err, "Jobs")
-				return
-			}
-		case "b":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Bags")
-				return
-			}
-			if cap(z.Bags) >= int(zb0002) {
-				z.Bags = (z.Bags)[:zb0002]
-			} else {
-				z.Bags = make([]string, zb0002)
-			}
-			for za0001 := range z.Bags {
-				z.Bags[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Bags", za0001)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *postedMessage) Msgsize() (s int) {
-	s = 1 + 2 + z.Message.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Jobs) + 2 + msgp.ArrayHeaderSize
-	for za0001 := range z.Bags {
-		s += msgp.StringPrefixSize + len(z.Bags[za0001])
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z recordCursor) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendString(o, z.Key)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *recordCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z recordCursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *recountRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint64(o, z.Logged)
-	o = msgp.AppendUint64(o, z.Base)
-	o = msgp.AppendUint8(o, z.Stage)
-	o = msgp.AppendBytes(o, z.Stages)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Spaces)))
-	for za0001 := range z.Spaces {
-		o = msgp.AppendUint64(o, z.Spaces[za0001])
-	}
-	o = msgp.AppendBool(o, z.Walks)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Next.Space)
-	o = msgp.AppendString(o, z.Next.Key)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *recountRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.Logged, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Logged")
-		return
-	}
-	z.Base, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Base")
-		return
-	}
-	z.Stage, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stage")
-		return
-	}
-	z.Stages, bts, err = msgp.ReadBytesBytes(bts, z.Stages)
-	if err != nil {
-		err = msgp.WrapError(err, "Stages")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Spaces")
-		return
-	}
-	if cap(z.Spaces) >= int(zb0002) {
-		z.Spaces = (z.Spaces)[:zb0002]
-	} else {
-		z.Spaces = make([]uint64, zb0002)
-	}
-	for za0001 := range z.Spaces {
-		z.Spaces[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spaces", za0001)
-			return
-		}
-	}
-	z.Walks, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Walks")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next")
-		return
-	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	z.Next.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next", "Space")
-		return
-	}
-	z.Next.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next", "Key")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *recountRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Stages) + msgp.ArrayHeaderSize + (len(z.Spaces) * (msgp.Uint64Size)) + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Next.Key)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *relocationRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
-	for za0001 := range z.Bags {
-		o, err = z.Bags[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Bags", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *relocationRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bags")
-		return
-	}
-	if cap(z.Bags) >= int(zb0002) {
-		z.Bags = (z.Bags)[:zb0002]
-	} else {
-		z.Bags = make([]Relocation, zb0002)
-	}
-	for za0001 := range z.Bags {
-		bts, err = z.Bags[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bags", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *relocationRecord) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Bags {
-		s += z.Bags[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z replacerRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Bag)
-	o = msgp.AppendString(o, z.Pattern)
-	o = msgp.AppendUint64(o, z.Times)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *replacerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Bag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bag")
-		return
-	}
-	z.Pattern, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pattern")
-		return
-	}
-	z.Times, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Times")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z replacerRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.StringPrefixSize + len(z.Pattern) + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *reportRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Posted.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Posted")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.After)))
-	for za0001 := range z.After {
-		o, err = z.After[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "After", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *reportRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Posted.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Posted")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	if cap(z.After) >= int(zb0002) {
-		z.After = (z.After)[:zb0002]
-	} else {
-		z.After = make([]command.Receipt, zb0002)
-	}
-	for za0001 := range z.After {
-		bts, err = z.After[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "After", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *reportRecord) Msgsize() (s int) {
-	s = 1 + z.Posted.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.After {
-		s += z.After[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *returnedRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Bag)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0001 := range z.Spans {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Spans[za0001].First)
-		o = msgp.AppendUint64(o, z.Spans[za0001].End)
-		o = msgp.AppendUint8(o, z.Spans[za0001].Comebacks)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *returnedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Bag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bag")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Spans")
-		return
-	}
-	if cap(z.Spans) >= int(zb0002) {
-		z.Spans = (z.Spans)[:zb0002]
-	} else {
-		z.Spans = make([]returnedSpan, zb0002)
-	}
-	for za0001 := range z.Spans {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Spans[za0001].First, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001, "First")
-			return
-		}
-		z.Spans[za0001].End, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001, "End")
-			return
-		}
-		z.Spans[za0001].Comebacks, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001, "Comebacks")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *returnedRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.ArrayHeaderSize + (len(z.Spans) * (21 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z returnedSpan) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.First)
-	o = msgp.AppendUint64(o, z.End)
-	o = msgp.AppendUint8(o, z.Comebacks)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *returnedSpan) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.First, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	z.End, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "End")
-		return
-	}
-	z.Comebacks, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Comebacks")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z returnedSpan) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 
@@ -4728,273 +2366,6 @@ func (z *slotRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *slotRecord) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Outcome.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z spaceCounter) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendUint64(o, z.Value)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *spaceCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z spaceCounter) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *spansRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendUint64(o, z.Epoch)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
-	for za0001 := range z.Bags {
-		o, err = z.Bags[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Bags", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *spansRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bags")
-		return
-	}
-	if cap(z.Bags) >= int(zb0002) {
-		z.Bags = (z.Bags)[:zb0002]
-	} else {
-		z.Bags = make([]command.WideBag, zb0002)
-	}
-	for za0001 := range z.Bags {
-		bts, err = z.Bags[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bags", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *spansRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Bags {
-		s += z.Bags[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *takenRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Slot.client)
-	o = msgp.AppendUint32(o, z.Slot.slot)
-	o = msgp.AppendUint64(o, z.Seq)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
-	for za0001 := range z.Reports {
-		o, err = z.Reports[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Reports", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *takenRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Slot")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Slot.client, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Slot", "client")
-		return
-	}
-	z.Slot.slot, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Slot", "slot")
-		return
-	}
-	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reports")
-		return
-	}
-	if cap(z.Reports) >= int(zb0003) {
-		z.Reports = (z.Reports)[:zb0003]
-	} else {
-		z.Reports = make([]postedMessage, zb0003)
-	}
-	for za0001 := range z.Reports {
-		bts, err = z.Reports[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reports", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *takenRecord) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Reports {
-		s += z.Reports[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *tryRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Number)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
-	for za0001 := range z.Outcomes {
-		o, err = z.Outcomes[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Outcomes", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *tryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Outcomes")
-		return
-	}
-	if cap(z.Outcomes) >= int(zb0002) {
-		z.Outcomes = (z.Outcomes)[:zb0002]
-	} else {
-		z.Outcomes = make([]command.Outcome, zb0002)
-	}
-	for za0001 := range z.Outcomes {
-		bts, err = z.Outcomes[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outcomes", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *tryRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Outcomes {
-		s += z.Outcomes[za0001].Msgsize()
-	}
 	return
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/outbox"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -52,7 +53,7 @@ func TestOneExpiryEndsTheGroupsOfSeveralSpaces(t *testing.T) {
 func TestMembersThatACapDropsAsTheyArriveHaveEnded(t *testing.T) {
 	r := newSavingRig(t, wire.Version4)
 	bag := r.BagOf(1, wire.Waiting, r.tupleOf("member", 0))
-	r.setCap(&command.SetCap{Bag: command.Bag{Space: 1, Signature: bag.Signature()}, Cap: command.Cap{Serial: 1, Keep: 2, Field: 1}})
+	r.Caps.Set(&command.SetCap{Bag: command.Bag{Space: 1, Signature: bag.Signature()}, Cap: command.Cap{Serial: 1, Keep: 2, Field: 1}})
 	r.storeGroup(1, r.shard, "member", 10)
 	require.False(t, r.hasLastJob(1))
 	r.remove(bag, command.Span{End: math.MaxUint64}, &command.Outcome{})
@@ -68,7 +69,7 @@ func TestAWaitSeesTheReportOfAMemberThatIsParkedBesideAFinish(t *testing.T) {
 	r.removeClaim(finished)
 	r.endCommand([]*Claim{finished}, nil)
 	for _, name := range []string{"parked", "finished"} {
-		found, _ := new(OutboxSearch).Step(r.Machine, 1, tuple.MustParsePattern(r.tupleOf(name, 0)), new(math.MaxInt))
+		found, _ := new(outbox.Search).Step(&r.Outboxes, 1, tuple.MustParsePattern(r.tupleOf(name, 0)), new(math.MaxInt))
 		require.True(t, found, name)
 	}
 }

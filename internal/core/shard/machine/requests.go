@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/groups"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -55,7 +57,7 @@ func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 	case record == nil || c.Seq > record.Seq:
 		return command.Outcome{}, record
 	case c.Space != record.Space:
-		return mismatch(), nil
+		return base.Mismatch(), nil
 	case c.Attempt < record.Attempt:
 		return command.Outcome{Status: command.Missed}, nil
 	case c.Attempt > record.Attempt && record.Outcome.Status == command.Missed:
@@ -92,8 +94,8 @@ func (m *Machine) runOnce(logged *command.Logged) command.Outcome {
 	if outcome.Status != command.Undecided {
 		return outcome
 	}
-	if p := m.pendingCopy(c); p != nil {
-		return m.runBesidePending(p, logged, record)
+	if m.Updates.IsPending(c) {
+		return m.Updates.RunBesidePending(logged, func() command.Outcome { return m.runAndRecord(logged, c, record) })
 	}
 	return m.runAndRecord(logged, c, record)
 }
@@ -142,14 +144,14 @@ func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *co
 	if record != nil && !record.spilled {
 		m.dropAnswer(record)
 	}
-	m.freeReports(slotOf(c))
+	m.Groups.FreeReports(groups.Taker{Client: c.Client, Slot: c.Slot})
 	m.answerBytes += outcome.RowBytes()
 	if record == nil || !record.unsaved {
 		record = m.newSlotRecord(slotOf(c), record)
 	}
 	record.Seq, record.Attempt, record.Space, record.Outcome = c.Seq, c.Attempt, c.Space, *outcome
 	record.Stamp = max(record.Stamp, c.Stamp)
-	record.Seen = max(record.Stamp, m.stamp)
+	record.Seen = max(record.Stamp, m.Stamp)
 	return record
 }
 
@@ -254,10 +256,10 @@ func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 		return named
 	case len(named.Tuples) > 0:
 		m.uncountKept(c.Space, &named)
-		m.freeReports(takerOf(c))
+		m.Groups.FreeReports(groups.TakerOf(c))
 		refusal := namedRecord{m.namedRecord(namePrefix, c).Digest, acknowledged()}
 		refusal.Outcome.IsCopy = named.IsCopy
-		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&refusal))
+		m.store.Shrink(c.Space, namePrefix+c.Name, m.Encode(&refusal))
 	case named.Status == command.Undecided || named.Status == command.Missed:
 		if later := m.afterAttempts(c); later.Status != command.Undecided {
 			return later
@@ -299,17 +301,38 @@ func (m *Machine) namedRecord(prefix string, c *command.Request) (record namedRe
 	if !ok {
 		return record
 	}
-	decode(value, &record)
+	base.Decode(value, &record)
 	if record.Digest != c.Digest && (c.Digest != command.AnyCopy || !m.leadsToCopy(prefix, &record.Outcome)) {
-		record.Outcome = mismatch()
+		record.Outcome = base.Mismatch()
 	}
 	return record
 }
 
 func (m *Machine) putNamed(prefix string, c *command.Request, outcome *command.Outcome) {
-	m.store.Put(c.Space, prefix+c.Name, m.encode(&namedRecord{c.Digest, *outcome}))
+	m.store.Put(c.Space, prefix+c.Name, m.Encode(&namedRecord{c.Digest, *outcome}))
 }
 
-func mismatch() command.Outcome {
-	return command.Refuse(errcode.New(errcode.IDMismatch, "this request ID was already used with other arguments"))
+// recordUpdate keeps the outcome of an update that was pending.
+func (m *Machine) recordUpdate(c *command.Request, outcome command.Outcome) {
+	// A name is recorded even if its client has gone on to its slot's next request.
+	earlier, slot := m.decided(c)
+	if earlier.Status == command.Undecided {
+		m.recordWithTrace(c, slot, &outcome, command.KindUpdate)
+	} else if c.Name != "" && m.named(namePrefix, c).Status == command.Undecided && !outcome.LeavesNameOpen() {
+		m.countCopy(c, &outcome)
+		m.record(c, nil, &outcome)
+	}
+}
+
+// hasNumberedBatches reports whether a load has stored any in a space on this shard.
+func (m *Machine) hasNumberedBatches(space uint64) bool {
+	return m.store.HasRecord(space, namePrefix+wire.NumberedBatchesFrom, namePrefix+wire.NumberedBatchesEnd)
+}
+
+// AnswerBytes is the size of the answer in memory that an unnamed request's own would replace.
+func (m *Machine) AnswerBytes(c *command.Request) int {
+	if record := m.slots.get(slotOf(c)); record != nil {
+		return record.answerBytes()
+	}
+	return 0
 }

@@ -4,15 +4,17 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/moves"
 )
 
 // WithoutNeedOfRoom returns the part of a delivery that a shard with a full disk should log, or nil.
 // Groups' reports, disposals and a recount's stages store no tuple, and last jobs that may free the disk wait for them.
 // A part that would change nothing is left out, since its sender repeats it at every tick.
 func (m *Machine) WithoutNeedOfRoom(c *command.Deliver) *command.Deliver {
-	next := m.ledger.received[c.From] + 1
+	next := m.Outboxes.Received(c.From) + 1
 	switch {
-	case m.OnlyEndsShipments(c), c.Skips() && c.First > next:
+	case m.Mover.OnlyEndsShipments(c), c.Skips() && c.First > next:
 		return c
 	case c.First > next:
 		return nil
@@ -31,16 +33,16 @@ func (m *Machine) WithoutNeedOfRoom(c *command.Deliver) *command.Deliver {
 
 // needsNoRoom holds for the announcement of a shipment only if a later message withdraws it.
 func (m *Machine) needsNoRoom(message *command.Message, later []command.Message) bool {
-	if message.IsGroupReport() || message.IsRecount() || message.IsDisposal() || endsShipment(message) || m.Dropped(message.Space) {
+	if message.IsGroupReport() || message.IsRecount() || message.IsDisposal() || moves.EndsShipment(message) || m.Dropped(message.Space) {
 		return true
 	}
 	return message.IsAnnouncement() && slices.ContainsFunc(later, func(end command.Message) bool {
-		return end.IsAnnouncement() && stageOf(&end) == command.Withdrawn && shipmentOf(&end) == shipmentOf(message)
+		return end.IsAnnouncement() && moves.StageOf(&end) == command.Withdrawn && shipmentOf(&end) == shipmentOf(message)
 	})
 }
 
 func shipmentOf(message *command.Message) uint64 {
 	announcement, err := message.Announcement()
-	mustDecode(err)
+	base.MustDecode(err)
 	return announcement.Shipment
 }

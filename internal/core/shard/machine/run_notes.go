@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -28,7 +29,7 @@ func (m *Machine) putRunNote(bag store.BagKey, span command.Span, note wire.Note
 		}
 		return
 	}
-	encoded := m.encode(&note)
+	encoded := m.Encode(&note)
 	for first := span.First; first < span.End; {
 		end := min(span.End, first-first%noteBlock+noteBlock)
 		m.changeBlock(bag, first, func(block *sharedNotes) {
@@ -45,12 +46,12 @@ func (m *Machine) changeBlock(bag store.BagKey, seq uint64, change func(*sharedN
 	var block sharedNotes
 	key := noteKey(bag, seq, true)
 	if value, ok := m.store.Get(bag.Space(), key); ok {
-		decode(value, &block)
+		base.Decode(value, &block)
 	}
 	if change(&block); len(block.Runs) == 0 {
 		m.store.Delete(bag.Space(), key)
 	} else {
-		m.store.Put(bag.Space(), key, m.encode(&block))
+		m.store.Put(bag.Space(), key, m.Encode(&block))
 	}
 }
 
@@ -75,12 +76,12 @@ func (m *Machine) readNotes(bag store.BagKey, span command.Span) (notes []stored
 	for _, record := range m.store.Numbered(bag.Space(), noteStem(bag), span.First, span.End) {
 		notes = append(notes, storedNote{NumberedRecord: record})
 	}
-	if span.First >= span.End || m.ledger.untried.get(bucketOf(bag)) == 0 {
+	if span.First >= span.End || m.ledger.untried.Get(bucketOf(bag)) == 0 {
 		return notes
 	}
 	for _, record := range m.store.Numbered(bag.Space(), sharedStem(bag), span.First/noteBlock, (span.End-1)/noteBlock+1) {
 		var block sharedNotes
-		decode(record.Value, &block)
+		base.Decode(record.Value, &block)
 		for _, run := range block.Runs {
 			for seq := max(run.First, span.First); seq < min(run.End, span.End); seq++ {
 				notes = append(notes, storedNote{store.NumberedRecord{Number: seq, Value: run.Note}, true})
@@ -104,11 +105,11 @@ func eachNoteOfRecord(key string, value []byte, visit func(note *wire.Note, coun
 	block := sharedNotes{Runs: []sharedNote{{Left: 1, Note: value}}}
 	if strings.HasPrefix(key, sharedNotesPrefix) {
 		block = sharedNotes{}
-		decode(value, &block)
+		base.Decode(value, &block)
 	}
 	for _, run := range block.Runs {
 		var note wire.Note
-		decode(run.Note, &note)
+		base.Decode(run.Note, &note)
 		visit(&note, int(run.Left))
 	}
 }
@@ -116,7 +117,32 @@ func eachNoteOfRecord(key string, value []byte, visit func(note *wire.Note, coun
 // noteKey is that of the record which has a tuple's note.
 func noteKey(bag store.BagKey, seq uint64, isShared bool) string {
 	if isShared {
-		return numberedKey(sharedStem(bag), seq/noteBlock)
+		return base.NumberedKey(sharedStem(bag), seq/noteBlock)
 	}
-	return numberedKey(noteStem(bag), seq)
+	return base.NumberedKey(noteStem(bag), seq)
+}
+
+// eachClaimedNote visits the notes of the claimed jobs, in the order of their secrets.
+func (m *Machine) eachClaimedNote(visit func(space uint64, note *wire.Note, count int)) {
+	var secrets []uint64
+	for claim := range m.Claims() {
+		if claim.note != nil {
+			secrets = append(secrets, claim.Secret())
+		}
+	}
+	slices.Sort(secrets)
+	for _, secret := range secrets {
+		claim := m.Claim(secret)
+		visit(claim.Bag().Space(), claim.note, 1)
+	}
+}
+
+// notePrefixes are in order.
+var notePrefixes = []string{notePrefix, sharedNotesPrefix}
+
+// walkNotes is WalkRecords for the records of notes.
+func (m *Machine) walkNotes(next *base.RecordCursor, most int, visit func(space uint64, note *wire.Note, count int)) (ended bool) {
+	return m.WalkRecords(next, notePrefixes, most, func(space uint64, key string, value []byte) {
+		eachNoteOfRecord(key, value, func(note *wire.Note, count int) { visit(space, note, count) })
+	})
 }

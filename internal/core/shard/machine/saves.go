@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/shard/saves"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -44,7 +45,7 @@ func (m *Machine) storeSave(space uint64, save *command.Save) (refusal command.S
 	case note.Saved != nil && int(note.Saved.Kept)+len(sealed) > limits.JobValues:
 		refusal = command.SaveKeepsTooMany
 	default:
-		state := saves.State{Inline: save.State, Serial: save.Serial, RanMillis: save.RanMillis, Stamp: m.stamp}
+		state := saves.State{Inline: save.State, Serial: save.Serial, RanMillis: save.RanMillis, Stamp: m.Stamp}
 		if put != nil {
 			state.Value = new(m.storeForSave(put))
 		}
@@ -124,18 +125,16 @@ func (m *Machine) failPreempted(claim *Claim, reason string, delayMillis uint64)
 	return m.fail(claim, reason, delayMillis)
 }
 
-// keptNotes returns what a requeue or a move to another space leaves of notes: the jobs' groups, and perhaps their saves.
-func keptNotes(notes []wire.Note, keepsSaves bool) (kept []wire.Note) {
-	for _, note := range notes {
-		fresh := note.Membership()
-		if keepsSaves {
-			fresh.Saved = note.Saved
-		}
-		if fresh.Group != 0 || fresh.Saved != nil {
-			kept = append(kept, fresh)
+// dropLuggage ends the saves that a move has sent to a space which is gone.
+func (m *Machine) dropLuggage(message *command.Message) {
+	if message.IsPacked() {
+		return
+	}
+	for _, run := range m.OpenMessage(message).Runs {
+		if run.Luggage != nil {
+			m.saves.Discard(run.Luggage)
 		}
 	}
-	return kept
 }
 
 // luggageBytes bounds the saves that one batch of a move takes to another space.
@@ -148,7 +147,7 @@ func (m *Machine) boundLuggage(c *command.Take, pick *command.Pick) {
 	}
 	room := luggageBytes
 	cut := func(signature []byte, spans []command.Span) []command.Span {
-		bag := m.bag(c.Space, c.Area.At(pick.Priority), signature)
+		bag := m.Bag(c.Space, c.Area.At(pick.Priority), signature)
 		for i, span := range spans {
 			var seen command.Outcome
 			m.visitNotes(bag, span, &seen, func(note storedNote) {
@@ -173,7 +172,7 @@ func (m *Machine) boundLuggage(c *command.Take, pick *command.Pick) {
 func (m *Machine) storeWithLuggage(bag store.BagKey, run *command.Run) {
 	var note wire.Note
 	if run.FanIn.ID != 0 {
-		note = m.admitMembers(bag, run)
+		note = m.Groups.AdmitMembers(bag, run)
 	}
 	note.Saved = m.saves.Unpack(bag.Space(), run.Luggage)
 	m.putNote(bag, m.insert(bag, 1, run.Tuples), note)
@@ -191,7 +190,7 @@ func (m *Machine) endSaves(finished []*Claim) {
 
 func (m *Machine) dispose(message *command.Message) {
 	values, err := message.Disposal()
-	mustDecode(err)
+	base.MustDecode(err)
 	valuesOfSaves{m}.DeleteValues(values)
 }
 
@@ -226,7 +225,7 @@ func (m valuesOfSaves) DeleteValues(values []command.OwnedValue) {
 	}
 	for _, home := range slices.Sorted(maps.Keys(elsewhere)) {
 		for some := range slices.Chunk(elsewhere[home], valuesPerDisposal) {
-			m.postUnawaited(postedMessage{Message: some.Message(home)})
+			m.Outboxes.PostUnawaited(base.Posted{Message: some.Message(home)})
 		}
 	}
 }

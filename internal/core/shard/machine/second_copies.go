@@ -73,7 +73,7 @@ func (m *Machine) holderOf(claim *Claim) *Claim {
 // unpair is for a claim that is being removed. A holder takes its copy with it.
 func (m *Machine) unpair(claim *Claim) {
 	if pair := m.copies.Of(claim.Secret()); claim.IsCopy() {
-		pair.Copy, pair.HasSaved, pair.Ended, pair.Copier, pair.EndedAt = 0, false, pair.Ended+1, claim.client, m.stamp
+		pair.Copy, pair.HasSaved, pair.Ended, pair.Copier, pair.EndedAt = 0, false, pair.Ended+1, claim.client, m.Stamp
 		m.copies.Put(pair)
 		return
 	}
@@ -91,7 +91,7 @@ func (m *Machine) promoteCopy(second *Claim, note wire.Note) {
 	if note != (wire.Note{}) {
 		m.claims.setNote(second, betweenClaims(note))
 		m.unsave(second)
-		m.departures.add(second.Bag(), &note, -1)
+		m.Groups.NoteDeparture(second.Bag(), &note, -1)
 		m.saves.Taken(second.Bag().Space(), &note, -1)
 	}
 	m.removeClaim(holder)
@@ -147,10 +147,10 @@ func (m *Machine) winJob(claim *Claim) {
 	if !claim.run.lease.SecondCopies {
 		return
 	}
-	run := m.describe(claim, m.stamp)
+	run := m.describe(claim, m.Stamp)
 	var other *straggler.Job
 	if loser := m.otherClaim(claim); loser != nil {
-		other = new(m.describe(loser, m.stamp))
+		other = new(m.describe(loser, m.Stamp))
 		m.outrun.add(loser.Secret())
 		m.endOneOfTwo(loser)
 	}
@@ -162,7 +162,7 @@ func (m *Machine) winJob(claim *Claim) {
 }
 
 func (m *Machine) noteInRecords(bag store.BagKey, change func(*straggler.Record)) {
-	m.copies.Note(bag, m.ledger.finished[bag.Plain()] > 1, change)
+	m.copies.Note(bag, m.Tallies.FinishedIn(bag.Plain()) > 1, change)
 }
 
 // describe returns the times of one run.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -65,7 +65,7 @@ func (m *Machine) settle(c *command.Settle, d *command.Decision) []command.Outco
 		s.outcomes, s.runs = append(s.outcomes, outcome), append(s.runs, run)
 	}
 	m.storeEffects(s)
-	if d.Pick != nil && !m.hasMostClaims(c.Space()) && !m.picksCapped(c.Space(), d.Pick) {
+	if d.Pick != nil && !m.hasMostClaims(c.Space()) && !m.Caps.PicksCapped(c.Space(), d.Pick) {
 		m.claimNext(s)
 	}
 	return s.outcomes
@@ -93,7 +93,7 @@ func (s *settling) hasEffects(r *command.Settlement) bool {
 
 func (m *Machine) endGroups(s *settling, r *command.Settlement) command.Outcome {
 	if s.decision.DiskFull && s.hasEffects(r) {
-		return m.diskFull()
+		return m.DiskFull()
 	}
 	outcome, secrets := command.Outcome{Status: command.Done, Unsaved: m.storeSaves(s)}, s.Claims[s.claim:]
 	for i := range r.Groups {
@@ -163,16 +163,16 @@ func (m *Machine) postMessages(s *settling) []command.Receipt {
 	}
 	s.isPosted, s.receipts = true, slices.Grow(s.receipts, len(s.Messages))
 	for _, message := range s.Messages {
-		s.receipts = append(s.receipts, m.post(message))
+		s.receipts = append(s.receipts, m.Outboxes.Post(message))
 	}
 	for i, message := range s.Local {
 		if m.Diverts(&message) {
 			_, message.Parcel = message.Beside()
-			s.receipts, s.diverted = append(s.receipts, m.post(message)), append(s.diverted, i)
+			s.receipts, s.diverted = append(s.receipts, m.Outboxes.Post(message)), append(s.diverted, i)
 		}
 	}
-	if m.pending.origin = (messageID{}); m.UpdatesWideBag(s.Settle) {
-		s.receipts = append(s.receipts, m.postToSelf(s.Space()))
+	if m.Updates.SetOrigin(base.MessageID{}); m.Updates.UpdatesWideBag(s.Settle) {
+		s.receipts = append(s.receipts, m.Updates.PostToSelf(s.Space()))
 	}
 	return s.receipts
 }
@@ -183,7 +183,7 @@ func (m *Machine) BagsPosted(c *command.Settle, shard uint32, runs int) (bags []
 		if message.Shard != shard {
 			continue
 		}
-		parcel := m.open(&message)
+		parcel := m.OpenMessage(&message)
 		for _, run := range parcel.Runs[:min(runs, len(parcel.Runs))] {
 			if bag := m.BagOf(message.Space, wire.Waiting, run.Tuples); !slices.Contains(bags, bag) {
 				bags = append(bags, bag)
@@ -196,7 +196,7 @@ func (m *Machine) BagsPosted(c *command.Settle, shard uint32, runs int) (bags []
 // Diverts reports whether a Settle's Local message is for a wide bag that has no open part here.
 func (m *Machine) Diverts(local *command.Message) bool {
 	signature, _ := local.Beside()
-	return signature != nil && !m.IsOpen(local.Space, signature)
+	return signature != nil && !m.Spans.IsOpen(local.Space, signature)
 }
 
 func (m *Machine) storeEffects(s *settling) {
@@ -217,7 +217,7 @@ func (m *Machine) storeEffects(s *settling) {
 	if len(s.receipts) > 0 {
 		jobs, bags := listJobs(s.finished)
 		for _, receipt := range s.receipts {
-			posted := m.posted(receipt)
+			posted := m.Outboxes.Posted(receipt)
 			posted.Jobs, posted.Bags = jobs, bags
 		}
 	}
@@ -238,7 +238,7 @@ func (m *Machine) cutEffects(s *settling) []command.Message {
 		postedShares = append(postedShares, localShares[i])
 	}
 	for i, shares := range postedShares {
-		m.cut(&m.posted(s.receipts[i]).Message, shares, s.leftOut)
+		m.cut(&m.Outboxes.Posted(s.receipts[i]).Message, shares, s.leftOut)
 	}
 	local := slices.Clone(s.Local)
 	for i := range local {
@@ -250,7 +250,7 @@ func (m *Machine) cutEffects(s *settling) []command.Message {
 // cut does not compress a message again, so that its bytes do not depend on a replica's build.
 func (m *Machine) cut(message *command.Message, shares []command.Share, leftOut []bool) {
 	if slices.ContainsFunc(shares, func(share command.Share) bool { return leftOut[share.Group] }) {
-		message.Parcel = m.encode(new(m.open(message).Without(shares, leftOut)))
+		message.Parcel = m.Encode(new(m.OpenMessage(message).Without(shares, leftOut)))
 	}
 }
 
@@ -280,12 +280,40 @@ func listJobs(claims []*Claim) (jobs []byte, bags []string) {
 	return jobs, nil
 }
 
-// hasJob reports whether a match may be among the jobs whose effects the message holds.
-func (p *postedMessage) hasJob(pattern *tuple.Pattern) bool {
-	for rest := p.Jobs; len(rest) > 0; _, rest = tuple.Cut(rest) {
-		if pattern.Matches(rest) {
-			return true
+// finishedClaims are those whose jobs the present command has finished.
+type finishedClaims []*Claim
+
+func (claims finishedClaims) Jobs() (jobs []byte, bags []string) { return listJobs(claims) }
+
+func (claims finishedClaims) Members() (count int) {
+	for _, claim := range claims {
+		if claim.note != nil && claim.note.Group != 0 {
+			count++
 		}
 	}
-	return slices.ContainsFunc(p.Bags, func(bag string) bool { return pattern.Admits(store.BagKey(bag).Signature()) })
+	return count
+}
+
+// ReportsTo reports whether a Settle may finish a member whose last job is on a shard.
+func (m *Machine) ReportsTo(shard uint32, c *command.Settle) bool {
+	finishes := func(group command.Group) bool { return group.Ending == wire.EndFinish }
+	return slices.ContainsFunc(c.Groups, finishes) && slices.ContainsFunc(c.Claims, func(secret uint64) bool {
+		claim := m.Claim(secret)
+		return claim != nil && claim.note != nil && claim.note.Group != 0 && claim.note.GroupShard == shard
+	})
+}
+
+// awaitConversions makes the requests of a Settle wait for the conversions that it has begun.
+func (m *Machine) awaitConversions(s *settling) {
+	for receipt, ok := m.Updates.PostForConversion(); ok; receipt, ok = m.Updates.PostForConversion() {
+		s.receipts = append(slices.Clip(s.receipts), receipt)
+		for r := range s.outcomes {
+			if s.runs[r].ran && s.outcomes[r].Status == command.Done {
+				s.outcomes[r].Receipts = s.receipts
+				m.amendRecord(&s.Requests[r].Request, s.runs[r].record, &s.outcomes[r])
+			} else if s.outcomes[r].Status == command.Done { // It may be a copy of an earlier request of this Settle.
+				s.outcomes[r].Receipts = slices.Concat(s.outcomes[r].Receipts, s.receipts)
+			}
+		}
+	}
 }

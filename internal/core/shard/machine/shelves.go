@@ -33,7 +33,7 @@ func (m *Machine) shelve(g *generation, record *slotRecord) *slotRecord {
 	if m.Version() < wire.Version3 || len(record.Outcome.Tuples) < shelvedBytes {
 		return record
 	}
-	m.store.Put(g.shelf(record.Space), record.id().key(), m.encode(record))
+	m.store.Put(g.shelf(record.Space), record.id().key(), m.Encode(record))
 	m.store.Put(g.space(), string(binary.BigEndian.AppendUint64([]byte(shelfPrefix), record.Space)), nil)
 	rest := *record
 	rest.Outcome = command.Outcome{Status: command.Done}

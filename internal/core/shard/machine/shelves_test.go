@@ -13,7 +13,7 @@ import (
 func TestTheTuplesInRecordsLeaveTheDiskWithTheirSpaceOrTheirAcknowledgement(t *testing.T) {
 	const now, answerBytes = 1e9, 100_000
 	r := newSavingRig(t, wire.Version3)
-	r.stamp = now
+	r.Stamp = now
 	take := func(client, space uint64) *command.Request {
 		request := &command.Request{Space: space, Client: client, Seq: 1, Stamp: now}
 		r.record(request, nil, &command.Outcome{Status: command.Done, Count: 1, Tuples: r.newJob(answerBytes)})

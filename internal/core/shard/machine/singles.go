@@ -3,76 +3,77 @@ package machine
 import (
 	"encoding/binary"
 
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // At cluster version 1, each slot, claim and message is a single record of the store, as release 0.1 reads it.
 
 func (id slotID) key() string {
-	return numberedKey(slotPrefix, id.client) + string(binary.BigEndian.AppendUint32(nil, id.slot))
+	return base.NumberedKey(slotPrefix, id.client) + string(binary.BigEndian.AppendUint32(nil, id.slot))
 }
 
-func (l *numberedMessage) key() string {
-	return numberedKey(string(binary.BigEndian.AppendUint32([]byte(messagePrefix), l.Message.Shard)), l.position)
+func messageKey(l *base.NumberedMessage) string {
+	return base.NumberedKey(string(binary.BigEndian.AppendUint32([]byte(messagePrefix), l.Message.Shard)), l.Position)
 }
 
 // writeSingles runs off the loop.
-func (b *batch) writeSingles(put putFunc) {
+func (b *batch) writeSingles(put base.PutFunc) {
 	b.deleteEnded(put)
 	for _, record := range b.slots {
 		put(record.id().key(), wire.Append(nil, record))
 	}
 	for _, c := range b.claims {
-		put(numberedKey(claimPrefix, c.claim.Secret()), wire.Append(nil, new(c.record())))
+		put(base.NumberedKey(claimPrefix, c.claim.Secret()), wire.Append(nil, new(c.record())))
 	}
 	for i := range b.messages {
-		put(b.messages[i].key(), wire.Append(nil, &b.messages[i].postedMessage))
+		put(messageKey(&b.messages[i]), wire.Append(nil, &b.messages[i].Posted))
 	}
 }
 
 // deleteSingles runs off the loop, for the whole batch with which packs take over.
-func (b *batch) deleteSingles(put putFunc) {
+func (b *batch) deleteSingles(put base.PutFunc) {
 	b.deleteEnded(put)
 	for _, record := range b.slots {
 		put(record.id().key(), nil)
 	}
 	for _, c := range b.claims {
-		put(numberedKey(claimPrefix, c.claim.Secret()), nil)
+		put(base.NumberedKey(claimPrefix, c.claim.Secret()), nil)
 	}
 	for i := range b.messages {
-		put(b.messages[i].key(), nil)
+		put(messageKey(&b.messages[i]), nil)
 	}
 }
 
-func (b *batch) deleteEnded(put putFunc) {
+func (b *batch) deleteEnded(put base.PutFunc) {
 	for _, id := range b.ended.Slots {
 		put(id.key(), nil)
 	}
 	for _, secret := range b.ended.Claims {
-		put(numberedKey(claimPrefix, secret), nil)
+		put(base.NumberedKey(claimPrefix, secret), nil)
 	}
 }
 
 func (m *Machine) loadSingles() {
 	each := func(prefix string, load func(key string, value []byte)) {
-		m.store.Records(noSpace, prefix, func(key string, value []byte) {
+		m.store.Records(base.NoSpace, prefix, func(key string, value []byte) {
 			m.changes.singles = true
 			load(key, value)
 		})
 	}
 	each(slotPrefix, func(_ string, value []byte) {
 		record := &slotRecord{}
-		decode(value, record)
+		base.Decode(value, record)
 		m.slots.put(record.id(), record)
 	})
 	each(claimPrefix, func(_ string, value []byte) {
 		var record claimRecord
-		decode(value, &record)
+		base.Decode(value, &record)
 		m.loadClaims(&record)
 	})
 	each(messagePrefix, func(_ string, value []byte) {
-		var posted postedMessage
-		decode(value, &posted)
-		m.loadMessage(posted)
+		var posted base.Posted
+		base.Decode(value, &posted)
+		m.Outboxes.LoadMessage(posted)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -49,7 +50,7 @@ func (m *Machine) spill(c *command.Spill) {
 		if m.Version() >= wire.Version3 && len(record.Outcome.Tuples) >= largeAnswerBytes {
 			m.dropEarlierCopies(record)
 		}
-		m.store.Put(g.space(), record.id().key(), m.encode(m.shelve(g, record)))
+		m.store.Put(g.space(), record.id().key(), m.Encode(m.shelve(g, record)))
 		m.removeSlotRecord(record)
 	}
 }
@@ -78,8 +79,8 @@ func (m *Machine) freeShelved(id slotID) {
 // openGeneration returns the newest generation, which it first starts if that is due.
 func (m *Machine) openGeneration() *generation {
 	spilled := &m.ledger.spilled
-	if n := len(*spilled); n == 0 || m.stamp >= (*spilled)[n-1].Began+uint64(limits.CrowdedRecordAge.Milliseconds()) {
-		*spilled = append(*spilled, generation{Began: m.stamp})
+	if n := len(*spilled); n == 0 || m.Stamp >= (*spilled)[n-1].Began+uint64(limits.CrowdedRecordAge.Milliseconds()) {
+		*spilled = append(*spilled, generation{Began: m.Stamp})
 	}
 	return &(*spilled)[len(*spilled)-1]
 }
@@ -106,7 +107,7 @@ func (m *Machine) readSpilled(space uint64, id slotID) *slotRecord {
 		return nil
 	}
 	record := &slotRecord{spilled: true}
-	decode(value, record)
+	base.Decode(value, record)
 	return record
 }
 

@@ -31,7 +31,7 @@ func checkSpilledRecords(t *testing.T, version uint32) {
 	now, age := uint64(1e9), uint64(limits.CrowdedRecordAge.Milliseconds())
 	for range 400 {
 		now += random.Uint64N(age / 10)
-		r.stamp = now
+		r.Stamp = now
 		switch random.IntN(10) {
 		case 0, 1:
 			r.spill(&command.Spill{Before: now - random.Uint64N(age), Part: random.Uint32N(2), Parts: 2})
@@ -108,10 +108,10 @@ func TestTheHomeOfAWideBagTakesMoreThanAMillionClaims(t *testing.T) {
 
 func TestOnlyARequestWithoutARecordHasMissedItsSpace(t *testing.T) {
 	r := newSavingRig(t, wire.Version4)
-	r.stamp = 1000
-	ran := command.Request{Space: 1, Client: 3, Seq: 1, Stamp: r.stamp}
+	r.Stamp = 1000
+	ran := command.Request{Space: 1, Client: 3, Seq: 1, Stamp: r.Stamp}
 	next, named := ran, ran
-	next.Seq, next.Stamp, named.Slot, named.Name = 2, r.stamp+1, 1, "name"
+	next.Seq, next.Stamp, named.Slot, named.Name = 2, r.Stamp+1, 1, "name"
 	r.Execute(&command.Logged{Command: &command.Out{Request: ran}})
 	r.Execute(&command.Logged{Command: &command.Out{Request: named}})
 	require.False(t, r.MissedItsSpace(&next), "a copy may still run")

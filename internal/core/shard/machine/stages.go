@@ -1,10 +1,11 @@
 package machine
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/caps"
 	"github.com/shardline/shardline/internal/core/shard/stages"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -24,7 +25,7 @@ func (m *Machine) Past(space uint64, pattern *tuple.Pattern) uint8 {
 	switch {
 	case past == wire.PastSome || pattern.Selective() && slices.Contains(m.ledger.claimingPatterns, stages.HashPattern(space, pattern)):
 		return wire.PastSome
-	case m.ledger.untallied[noSpace] && space < firstClockSpace:
+	case m.Tallies.IsUntallied(base.NoSpace) && space < firstClockSpace:
 		return wire.PastUnknown
 	default:
 		return past
@@ -44,7 +45,7 @@ func (m *Machine) noteLeaving(bag store.BagKey) {
 // noteMatched is for a pattern that has just taken or claimed a tuple of a bag.
 func (m *Machine) noteMatched(bag store.BagKey, pattern []byte, by stages.Witness) {
 	if space := bag.Space(); bag.Area() != wire.Loading && m.stages.HasRoom(space, by) {
-		m.stages.NotePattern(space, m.target(space, pattern).pattern, by)
+		m.stages.NotePattern(space, m.Target(space, pattern).Pattern, by)
 	}
 }
 
@@ -56,14 +57,14 @@ func (m *Machine) noteStage(c *command.NoteStage, _ *command.Decision) command.O
 		return command.Refuse(err)
 	}
 	if c.HasBegun {
-		m.stages.NotePattern(c.Space, m.target(c.Space, c.Pattern).pattern, stages.ByWait)
+		m.stages.NotePattern(c.Space, m.Target(c.Space, c.Pattern).Pattern, stages.ByWait)
 	}
 	return command.Outcome{Status: command.Done}
 }
 
 // HasOpenJobs reports whether a space has a tuple here that is not parked, or a message on its way from here.
 func (m *Machine) HasOpenJobs(space uint64) bool {
-	if m.claims.totalIn(space).count > 0 || m.HasDelayed(space) {
+	if m.claims.totalIn(space).count > 0 || m.Delays.HasDelayed(space) {
 		return true
 	}
 	for priority := range uint8(limits.Priority + 1) {
@@ -72,7 +73,7 @@ func (m *Machine) HasOpenJobs(space uint64) bool {
 		}
 	}
 	_, isLoading := m.store.NextBag(space, wire.Loading, nil, "")
-	return isLoading || slices.ContainsFunc(m.Destinations(), func(shard uint32) bool { return m.PostedBytes(shard, space, 0) > 0 })
+	return isLoading || slices.ContainsFunc(m.Outboxes.Destinations(), func(shard uint32) bool { return m.Outboxes.PostedBytes(shard, space, 0) > 0 })
 }
 
 func (m *Machine) saveStages() {
@@ -93,21 +94,19 @@ func (m *Machine) loadStages() {
 func (m *Machine) inheritStages() {
 	m.stages = stages.Open(m.store)
 	bags := slices.Collect(m.ClaimedBags())
-	bags = slices.AppendSeq(slices.AppendSeq(bags, maps.Keys(m.ledger.finished)), maps.Keys(m.ledger.removed))
+	bags = append(bags, m.Tallies.Keys()...)
 	slices.Sort(bags)
 	for _, bag := range bags {
 		m.stages.NoteBag(bag)
-		if len(m.ledger.removed) > talliedRemovals/2 { // A full table has lost a quarter, and kept no trace of that.
+		if m.Tallies.MayHaveLostRemovals() {
 			m.stages.NoteLoss(bag.Space())
 		}
 	}
-	var claimed ledgerRecord
-	m.jobBags.save(&claimed)
-	for _, family := range claimed.JobBags {
-		m.stages.NoteHashes(family.Space, family.Shape, family.Hashes, len(family.Hashes) < markedBags)
+	for _, family := range m.Caps.ClaimedBagMarks() {
+		m.stages.NoteHashes(family.Space, family.Shape, family.Hashes, len(family.Hashes) < caps.MarkedBags)
 	}
-	for space := range m.ledger.untallied {
-		if space != noSpace && !m.Dropped(space) {
+	for space := range m.Tallies.AllUntallied() {
+		if space != base.NoSpace && !m.Dropped(space) {
 			m.stages.NoteLoss(space)
 		}
 	}
@@ -121,7 +120,7 @@ func (m *Machine) noteClaimingPattern(space uint64, encoded []byte) {
 	if m.Version() < wire.Version3 || m.Version() >= wire.Version6 {
 		return
 	}
-	hashes, pattern := m.ledger.claimingPatterns, m.target(space, encoded).pattern
+	hashes, pattern := m.ledger.claimingPatterns, m.Target(space, encoded).Pattern
 	if hash := stages.HashPattern(space, pattern); pattern.Selective() && !slices.Contains(hashes, hash) {
 		m.ledger.claimingPatterns = append(hashes[max(len(hashes)+1-claimingPatterns, 0):], hash)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/tallies"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -104,7 +105,7 @@ func TestRandomHistoriesGetTheModelsAnswerOrARefusal(t *testing.T) {
 }
 
 func TestACrowdOfBagsLeavesOtherPastsAlone(t *testing.T) {
-	r, long := newSavingRig(t, wire.Version6), strings.Repeat("long", talliedKeyBytes)
+	r, long := newSavingRig(t, wire.Version6), strings.Repeat("long", tallies.KeyBytes)
 	pass := func(isClaim bool, name string, field any) {
 		r.pass(1, r.tupleOf(name, field), r.tupleOf(name, tuple.Any), isClaim)
 	}
@@ -158,6 +159,6 @@ func TestOpenJobsAreThoseThatAreNotParked(t *testing.T) {
 	require.False(t, r.HasOpenJobs(5))
 	r.addClaims(r.BagOf(5, wire.Waiting, job), 0, &wire.Lease{}, &command.Outcome{Count: 1, Secret: 99, Tuples: job})
 	require.True(t, r.HasOpenJobs(5))
-	r.insertDelayed(r.BagOf(6, wire.Waiting, job), 1, job, 1000, 0)
+	r.Delays.Insert(r.BagOf(6, wire.Waiting, job), 1, job, 1000, 0)
 	require.True(t, r.HasOpenJobs(6))
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/caps"
 	"github.com/shardline/shardline/internal/core/shard/stages"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -20,8 +22,8 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return command.Refuse(errcode.New(errcode.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
-	if c.Lease != nil && m.picksCapped(c.Space, pick) {
-		return command.Refuse(errCappedJobs)
+	if c.Lease != nil && m.Caps.PicksCapped(c.Space, pick) {
+		return command.Refuse(caps.ErrCappedJobs)
 	}
 	if m.picksMember(c, pick) {
 		return command.Refuse(command.ErrTakesMember)
@@ -30,7 +32,7 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return command.SpaceDropped()
 	}
 	if c.Move != nil && pick.Secret != 0 {
-		return m.ship(c, *pick)
+		return m.Mover.Ship(c, *pick)
 	}
 	if c.Lease == nil && !c.Requeue && c.Move == nil && pick.Bytes >= largeHaulBytes {
 		m.hauls.current = new(store.Haul)
@@ -42,7 +44,7 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		})
 		join(&haul, &part)
 	}
-	m.recordRelocations(c.Space)
+	m.Mover.RecordRelocations(c.Space)
 	if haul.Count > 0 {
 		return haul
 	}
@@ -70,25 +72,26 @@ func join(haul, part *command.Outcome) {
 }
 
 func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outcome {
-	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
+	haul, bag := command.Outcome{Status: command.Done}, m.Bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
 	if c.Move != nil && c.Move.Space == c.Space {
 		m.replacedBy = c.Pattern
-		m.beginRelocating()
+		m.Mover.BeginRelocating()
 	}
 	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
-	m.replacedBy, m.relocating.isRemoving = nil, false
+	m.replacedBy = nil
+	m.Mover.EndRelocating()
 	if haul.Count > 0 && c.Lease == nil {
 		m.noteMatched(bag, c.Pattern, stages.ByTake)
 	}
 	switch {
 	case haul.Count == 0:
 	case c.Move.Discards():
-		m.tallyRemoval(bag, haul.Count)
+		m.Tallies.TallyRemoval(bag, haul.Count)
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Move != nil:
-		return m.move(bag, c.Move, &haul)
+		return m.Mover.Move(bag, c.Move, haul)
 	case c.Requeue:
-		haul.Notes = keptNotes(haul.Notes, !c.Afresh)
+		haul.Notes = base.KeptNotes(haul.Notes, !c.Afresh)
 		m.insertHaul(bag.In(wire.Waiting), &haul)
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Lease != nil:
@@ -97,8 +100,8 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 		m.noteMatched(bag, c.Pattern, stages.ByClaim)
 		m.noteClaimingPattern(c.Space, c.Pattern)
 	default:
-		m.tallyRemoval(bag, haul.Count)
-		m.noteTaker(c)
+		m.Tallies.TallyRemoval(bag, haul.Count)
+		m.Groups.NoteTaker(c)
 	}
 	return haul
 }
@@ -131,13 +134,13 @@ func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pic
 
 // standIn finds the match that a pick names in place of its tuples, unless that may pass over a higher priority.
 func (m *Machine) standIn(bag store.BagKey, pattern []byte, pick *command.Pick) (seq uint64, found bool) {
-	parsed := m.target(bag.Space(), pattern).pattern
+	parsed := m.Target(bag.Space(), pattern).Pattern
 	// A leader that names tuples has found no free match of a higher priority, and a later one may be passed over.
 	isForemost := len(pick.Spans) > 0 && m.Version() >= wire.Version3
 	if !isForemost && m.MayBeOutranked(bag, parsed) || m.isLongSearch(bag, parsed, pick) {
 		return 0, false
 	}
-	return m.firstMatch(bag, parsed, pick.From)
+	return m.FirstMatch(bag, parsed, pick.From)
 }
 
 // From version 3 on, no take whose pick has gone searches more than about this at apply.
@@ -161,20 +164,10 @@ func (m *Machine) isLongSearch(bag store.BagKey, pattern *tuple.Pattern, pick *c
 	return ahead > fallbackTuples || ahead*uint64(pick.Bytes)/max(picked, 1) > fallbackBytes
 }
 
-// firstMatch searches without a budget, so that all replicas find the same tuple.
-func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint64) (seq uint64, found bool) {
-	budget := math.MaxInt
-	m.store.Find(bag, pattern, from, &budget, func(at uint64, _ []byte) bool {
-		seq, found = at, true
-		return false
-	})
-	return seq, found
-}
-
 // remove moves a span's tuples, and the notes on them, to haul. A large take's tuples go to m.hauls.current.
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
 	m.removing(bag, span)
-	m.unbeaten.update.Pattern = nil
+	m.Updates.NoteBagChanged()
 	m.takeNotes(bag, span, haul)
 	var count int
 	if large := m.hauls.current; large != nil {
@@ -185,11 +178,11 @@ func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outc
 	if count > 0 {
 		m.noteLeaving(bag)
 	}
-	if times := m.returned.remove(bag, span); times > 0 {
+	if times := m.Returned.Remove(bag, span); times > 0 {
 		m.comebacks = append(m.comebacks, comeback{haul.Count, haul.Count + uint64(count), times})
 	}
 	if bag.Area() == wire.Delayed {
-		subtract(m.ledger.delayed, bag.Space(), uint64(count))
+		m.Delays.NoteRemoved(bag.Space(), count)
 	}
 	haul.Count, haul.Priority = haul.Count+uint64(count), bag.Priority()
 }
@@ -217,4 +210,10 @@ func (m *Machine) CopyMixed(bag store.BagKey, span command.Span, page *command.O
 	page.Tuples, count, saved = m.store.ReadMixed(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)
 	return saved
+}
+
+// comeback says that some tuples of a haul had been returned, and how many times in a row.
+type comeback struct {
+	first, end uint64
+	times      uint8
 }

@@ -30,13 +30,18 @@ func TestReplicasApplyAlikeWithSmallThresholds(t *testing.T) {
 		require.Equal(t, r.tupleOf("hot", 1, 0), haul.Tuples)
 	})
 	t.Run("returned jobs are listed", func(t *testing.T) {
-		require.Equal(t, 100, returnedWith(100).spans)
+		r := newSavingRig(t, wire.Version3)
+		for i := range uint64(100) {
+			r.Returned.Mark("bag", 10*i, 10*i+3, 1)
+		}
+		_, isListed := r.Returned.Next("bag", 990)
+		require.True(t, isListed)
 	})
 	t.Run("a dropped space does not prolong a small record", func(t *testing.T) {
 		r := newSavingRig(t, wire.Version3)
-		r.stamp = 1000
+		r.Stamp = 1000
 		r.record(&command.Request{Space: 1, Client: 1, Seq: 1, Stamp: 1000}, nil, &command.Outcome{Status: command.Done, Count: 1, Tuples: r.newJob(100)})
-		r.stamp = 3000
+		r.Stamp = 3000
 		r.drop(1)
 		r.forget(2000)
 		require.EqualValues(t, 1000, r.Floor())

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine/base"
+	"github.com/shardline/shardline/internal/core/shard/machine/groups"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -28,7 +30,7 @@ func (m *Machine) undo(c *command.Undo) command.Outcome {
 	outcome = command.Outcome{Status: command.Done}
 	if record != nil && record.Seq+1 == c.Seq {
 		if record.Space != c.Space {
-			return mismatch()
+			return base.Mismatch()
 		}
 		if m.ClosedPartOf(c) != "" {
 			return command.Outcome{}
@@ -57,19 +59,19 @@ func (m *Machine) undoNamed(c *command.Undo) command.Outcome {
 		if later := m.afterAttempts(&c.Request); later.Status != command.Undecided {
 			return later
 		}
-		return mismatch()
+		return base.Mismatch()
 	case len(taken.Tuples) == 0:
 		return taken
 	case taken.IsCopy || taken.Secret != 0:
-		return mismatch()
+		return base.Mismatch()
 	case m.ClosedPartOf(c) != "":
 		return command.Outcome{}
 	}
 	m.uncountKept(c.Space, &taken)
 	taken.Tuples = slices.Clone(taken.Rows())
 	count := m.restore(c.Space, &taken, 0)
-	m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, command.Outcome{Status: command.None}}))
-	m.freeReports(takerOf(&c.Request))
+	m.store.Shrink(c.Space, namePrefix+c.Name, m.Encode(&namedRecord{c.Digest, command.Outcome{Status: command.None}}))
+	m.Groups.FreeReports(groups.TakerOf(&c.Request))
 	return command.Outcome{Status: command.Done, Count: count}
 }
 
@@ -89,11 +91,11 @@ func (m *Machine) rowsToUndo(c *command.Undo) []byte {
 
 // ClosedPartOf returns a bag whose part here has closed, and to which an undo would return a tuple, or "".
 func (m *Machine) ClosedPartOf(c *command.Undo) store.BagKey {
-	if len(m.ledger.parts) == 0 {
+	if !m.Spans.HasParts() {
 		return ""
 	}
 	for index, rest := uint32(0), m.rowsToUndo(c); len(rest) > 0; index++ {
-		if bag := m.BagOf(c.Space, wire.Waiting, rest); index >= c.Kept && m.ledger.parts[bag].IsClosed {
+		if bag := m.BagOf(c.Space, wire.Waiting, rest); index >= c.Kept && m.Spans.Part(c.Space, bag.Signature()).IsClosed {
 			return bag
 		}
 		_, rest = tuple.Cut(rest)
@@ -131,12 +133,8 @@ func (m *Machine) restore(space uint64, taken *command.Outcome, kept uint32) (re
 			}
 		}
 		m.insertHaul(bag, &run)
-		m.untallyRemoval(bag, run.Count)
+		m.Tallies.UntallyRemoval(bag, run.Count)
 		restored += run.Count
 	}
 	return restored
-}
-
-func (m *Machine) untallyRemoval(bag store.BagKey, count uint64) {
-	subtract(m.ledger.removed, bag.At(0), min(count, m.ledger.removed[bag.At(0)]))
 }

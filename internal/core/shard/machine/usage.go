@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -41,16 +42,16 @@ func (m *Machine) SpacesWithValues() []uint64 {
 
 // reachVersion counts all tuples anew at version 4, since no earlier checkpoint has their size.
 func (m *Machine) reachVersion(c *command.Version) {
-	if m.ledger.version < wire.Version4 && c.Number >= wire.Version4 {
+	if m.LogVersion < wire.Version4 && c.Number >= wire.Version4 {
 		m.loadUsage(nil)
 	}
-	reaches5 := m.ledger.version < wire.Version5 && c.Number >= wire.Version5
-	reaches6 := m.ledger.version < wire.Version6 && c.Number >= wire.Version6
-	if m.ledger.version = max(m.ledger.version, c.Number); reaches5 {
+	reaches5 := m.LogVersion < wire.Version5 && c.Number >= wire.Version5
+	reaches6 := m.LogVersion < wire.Version6 && c.Number >= wire.Version6
+	if m.LogVersion = max(m.LogVersion, c.Number); reaches5 {
 		m.noteEarlierClaims()
 	}
 	if c.Number >= wire.Version6 {
-		m.freeAllReports()
+		m.Groups.FreeAllReports()
 	}
 	if reaches6 {
 		m.inheritStages()
@@ -77,14 +78,67 @@ func (m *Machine) loadUsage(records []usageRecord) {
 	}
 }
 
-// PostedBytes is the size of a space's messages in the outbox for a shard, after a position.
-func (m *Machine) PostedBytes(shard uint32, space, after uint64) (bytes int64) {
-	box := m.outbox(shard)
-	messages := box.messages[min(after-min(after, box.delivered), uint64(len(box.messages))):]
-	for i := range messages {
-		if message := &messages[i].Message; message.Space == space {
-			bytes += int64(message.Size())
+// BagVersion returns the version of a bag with all its priorities, or zero for "". An insert raises
+// a tail for good, even if its bag was empty, and between inserts the tuples only become fewer.
+func (m *Machine) BagVersion(bag store.BagKey) (version command.BagVersion) {
+	if bag == "" {
+		return version
+	}
+	version.Tail = m.Outboxes.LastLoss()
+	for part := range m.EachPriority(bag) {
+		info := m.store.Bag(part)
+		version = command.BagVersion{Tail: version.Tail + info.Tail, Live: version.Live + info.Live}
+	}
+	return version
+}
+
+// Size counts a bag's tuples on this shard, but for the parked ones.
+func (m *Machine) Size(bag store.BagKey) (count uint64) {
+	for bag := range m.EachPriority(bag) {
+		count += m.store.Bag(bag).Live
+		if m.Delays.HasDelayed(bag.Space()) {
+			count += m.store.Bag(bag.In(wire.Delayed)).Live
+		}
+		if claimed := m.claims.bag(bag); claimed != nil {
+			count += uint64(claimed.count)
 		}
 	}
-	return bytes
+	return count
+}
+
+// IsEmpty reports whether this shard has none of a bag's tuples, be they waiting, delayed, claimed or parked.
+func (m *Machine) IsEmpty(bag store.BagKey) bool {
+	return m.Size(bag) == 0 && m.Live(bag.In(wire.Parked)) == 0
+}
+
+// HasDrained reports whether this shard holds none of a bag's tuples, and has no message on its way that a wait for
+// them or their move would ask about. Any message without jobs may be a move's.
+func (m *Machine) HasDrained(bag store.BagKey) bool {
+	if !m.IsEmpty(bag) {
+		return false
+	}
+	pattern := tuple.MustParsePattern(bag.Signature().Pattern())
+	return !m.Outboxes.MayBeAwaited(bag.Space(), pattern) && !m.Groups.HoldsReportOf(bag.Space(), pattern)
+}
+
+// showsJobs reports whether a bag has jobs that are claimed, finished, parked or to be tried again.
+func (m *Machine) showsJobs(bag store.BagKey) bool {
+	return m.Claimed(bag) > 0 || m.Tallies.FinishedIn(bag) > 0 || m.Live(bag.In(wire.Parked)) > 0 || m.HasRetries(bag)
+}
+
+// noteEarlierClaims goes in order, so that all replicas have the same marks in their ledgers.
+func (m *Machine) noteEarlierClaims() {
+	var bags []store.BagKey
+	for bag := range m.ClaimedBags() {
+		if m.Claimed(bag.Plain()) > 0 {
+			bags = append(bags, bag)
+		}
+	}
+	for bag := range m.Tallies.Finished() {
+		bags = append(bags, bag)
+	}
+	slices.Sort(bags)
+	for _, bag := range bags {
+		m.Caps.NoteClaimed(bag)
+	}
 }

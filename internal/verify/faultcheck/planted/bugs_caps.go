@@ -1,6 +1,6 @@
 package planted
 
-const capsFile = "internal/core/shard/machine/caps.go"
+const capsFile = machineDir + "caps/caps.go"
 
 var capDropsOneTooMany = []edit{{capsFile, "for b.ranked.count() > int(b.Keep) {", "for b.ranked.count() > int(b.Keep)-1 {"}}
 
@@ -19,12 +19,12 @@ var capBugs = []Bug{
 	},
 	{
 		Name:  "orders-carry-no-cap",
-		edits: []edit{{machineDir + "spans.go", "Cap: m.Cap(key)}", "Cap: m.Cap(key + \"?\")}"}},
+		edits: []edit{{machineDir + "spans/spans.go", "Cap: st.caps.Cap(key)}", "Cap: st.caps.Cap(key + \"?\")}"}},
 		test:  goTest{leaderTests, "TestPartsGetTheirHomesCap", "Not equal"},
 	},
 	{
 		Name:  "top-misses-dropped-tuples",
-		edits: []edit{{"internal/core/shard/machine/replacements.go", " || m.caps.isDropping", ""}},
+		edits: []edit{{machineDir + "removal.go", " || m.Caps.IsDroppingLosers()", ""}},
 		test:  goTest{leaderTests, "TestTopIsExactWhileBetterTuplesPushItsMatchesOut", "it has"},
 	},
 	{

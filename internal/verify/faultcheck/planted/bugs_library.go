@@ -64,7 +64,7 @@ var libraryBugs = []Bug{
 	},
 	{
 		Name:  "killer-charges-its-neighbours",
-		edits: []edit{{claimsFile, "case claim.Lease().Shared:", "case false:"}},
+		edits: []edit{{claimsFile, "case claim.Lease().Shared,", "case false,"}},
 		test:  inSimulatedLoops("was charged for the company that it kept"),
 	},
 	{

@@ -14,7 +14,7 @@ var machineBugs = []Bug{
 			{"internal/core/shard/machine/machine.go", "type Machine struct {", "type Machine struct {\nnames map[string][]byte"},
 			{"internal/core/shard/machine/machine.go", "m.load()", "m.load()\nm.names = map[string][]byte{}"},
 			{"internal/core/shard/machine/requests.go", "m.store.Get(c.Space, prefix+c.Name)", "m.names[prefix+c.Name]"},
-			{"internal/core/shard/machine/requests.go", "m.store.Put(c.Space, prefix+c.Name, m.encode(&namedRecord{c.Digest, *outcome}))", "m.names[prefix+c.Name] = m.encode(&namedRecord{c.Digest, *outcome})"},
+			{machineDir + "requests.go", "m.store.Put(c.Space, prefix+c.Name, m.Encode(&namedRecord{c.Digest, *outcome}))", "m.names[prefix+c.Name] = m.Encode(&namedRecord{c.Digest, *outcome})"},
 		},
 		faults: "rolling-restart", flags: []string{"--workloads=bags,histories,wake"}, breaks: repeated,
 	},
@@ -30,22 +30,22 @@ var machineBugs = []Bug{
 	},
 	{
 		Name:  "sum-splits-between-int-and-float",
-		edits: []edit{{"internal/core/shard/machine/update.go", "case u.Numbers != 0:", "case false:"}},
+		edits: []edit{{machineDir + "updates/update.go", "case u.Numbers != 0:", "case false:"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "tuples of ints and floats should be"},
 	},
 	{
 		Name:   "outbox-delivers-twice",
-		edits:  []edit{{"internal/core/shard/machine/outbox.go", "if c.First+uint64(i) != received+1 {", "if received = min(received, c.First+uint64(i)-1); c.First+uint64(i) != received+1 {"}},
+		edits:  []edit{{machineDir + "delivery.go", "if c.First+uint64(i) != received+1 {", "if received = min(received, c.First+uint64(i)-1); c.First+uint64(i) != received+1 {"}},
 		faults: "failovers", flags: []string{"--workloads=campaign,contests"}, breaks: repeated,
 	},
 	{
 		Name:   "wait-ignores-deliveries",
-		edits:  []edit{{"internal/core/shard/machine/outboxsearch.go", "posted.Message.Space == space && ", "false && "}},
+		edits:  []edit{{"internal/core/shard/machine/outbox/search.go", "posted.Message.Space == space && ", "false && "}},
 		faults: "delay,slow-links", flags: []string{"--workloads=campaign,contests"}, breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{
 		Name:   "acknowledged-take-runs-again",
-		edits:  []edit{{"internal/core/shard/machine/requests.go", "m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&refusal))", "_ = refusal\nm.store.Delete(c.Space, namePrefix+c.Name)"}},
+		edits:  []edit{{machineDir + "requests.go", "m.store.Shrink(c.Space, namePrefix+c.Name, m.Encode(&refusal))", "_ = refusal\nm.store.Delete(c.Space, namePrefix+c.Name)"}},
 		faults: "", flags: []string{"--workloads=drains"}, breaks: []verdict.Promise{verdict.OneAnswer},
 	},
 }

@@ -19,7 +19,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "promotion-forgets-failures",
-		edits: []edit{{"internal/core/shard/machine/delays.go", "m.putNote(bag, seq, note)", "_ = seq"}},
+		edits: []edit{{"internal/core/shard/machine/removal.go", "m.putNote(bag, seq, note)", "_ = seq"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAShardBehavesLikeTheModel", "Not equal"},
 	},
 	{
@@ -34,7 +34,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "copy-ignores-a-higher-priority",
-		edits: []edit{{"internal/core/shard/machine/priorities.go", "info := m.store.Bag(part)", "info := m.store.Bag(part)\nif part.Priority() > 0 {\ncontinue\n}"}},
+		edits: []edit{{machineDir + "usage.go", "info := m.store.Bag(part)", "info := m.store.Bag(part)\nif part.Priority() > 0 {\ncontinue\n}"}},
 		test:  goTest{"./internal/core/shard/leader", "TestABagsVersionCoversAllItsPriorities", "Should not be"},
 	},
 	{
@@ -44,7 +44,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "wait-misses-a-newly-delayed-tuple",
-		edits: []edit{{"internal/core/shard/machine/marks.go", " || area == wire.Delayed", ""}},
+		edits: []edit{{machineDir + "probes/marks.go", " || area == wire.Delayed", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestAWaitHearsOfATupleThatIsDelayedAfterItBegan", "Not equal"},
 	},
 	{
@@ -54,27 +54,27 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "tuple-falls-due-early",
-		edits: []edit{{"internal/core/shard/machine/delays.go", "(c.At.Now+t.delay)/timerStep", "(c.At.Now+t.delay/2)/timerStep"}},
+		edits: []edit{{machineDir + "delays/delays.go", "(c.At.Now+t.delay)/timerStep", "(c.At.Now+t.delay/2)/timerStep"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "fell due early"},
 	},
 	{
 		Name:  "group-ends-before-its-results",
-		edits: []edit{{machineDir + "reports.go", "case len(after) == 0:", "case true:"}},
+		edits: []edit{{machineDir + "groups/reports.go", "case len(after) == 0:", "case true:"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "came before its results"},
 	},
 	{
 		Name:  "requeued-member-leaves-its-group",
-		edits: []edit{{machineDir + "take.go", "haul.Notes = onlyMemberships(haul.Notes)", "haul.Notes = onlyMemberships(nil)"}},
+		edits: []edit{{machineDir + "take.go", "haul.Notes = base.KeptNotes(haul.Notes,", "haul.Notes = base.KeptNotes(nil,"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
 	},
 	{
 		Name:  "moved-member-leaves-its-group",
-		edits: []edit{{machineDir + "move.go", "onlyMemberships(haul.Notes)", "onlyMemberships(nil)"}},
+		edits: []edit{{machineDir + "moves/move.go", "base.KeptNotes(haul.Notes,", "base.KeptNotes(nil,"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
 	},
 	{
 		Name:  "taken-member-is-reported-before-its-undo",
-		edits: []edit{{machineDir + "take.go", "m.noteTaker(c)", ""}},
+		edits: []edit{{machineDir + "take.go", "m.Groups.NoteTaker(c)", ""}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "last job came early"},
 	},
 	{
@@ -94,17 +94,17 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "groups-are-not-counted-again",
-		edits: []edit{{machineDir + "recount.go", "r.isUnderWay() || m.knowsOfGroups()", "false"}},
+		edits: []edit{{machineDir + "groups/recount.go", "r.isUnderWay() || st.knowsOfGroups()", "false"}},
 		test:  goTest{"./internal/verify/sim", "TestLastJobsWaitForJustTheirMembersAfterARecovery", "a group's last job"},
 	},
 	{
 		Name:  "move-loses-priorities",
-		edits: []edit{{"internal/core/shard/machine/move.go", "runs[shard][i].Schedule.Priority = priority", "_ = i"}},
+		edits: []edit{{machineDir + "moves/move.go", "runs[shard][i].Schedule.Priority = priority", "_ = i"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "priorities were not kept"},
 	},
 	{
 		Name:  "move-is-answered-before-its-tuples-arrive",
-		edits: []edit{{"internal/core/shard/machine/move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"}},
+		edits: []edit{{machineDir + "moves/move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAMoveIsAnsweredOnlyOnceItsTuplesHaveArrived", "Not equal"},
 	},
 	{

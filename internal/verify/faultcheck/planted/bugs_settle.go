@@ -11,7 +11,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "refused-group-posts-its-results",
-		edits: []edit{{"internal/core/shard/machine/settle.go", "m.cut(&m.posted(s.receipts[i]).Message, shares, s.leftOut)", "_, _ = i, shares"}},
+		edits: []edit{{machineDir + "settle.go", "m.cut(&m.Outboxes.Posted(s.receipts[i]).Message, shares, s.leftOut)", "_, _ = i, shares"}},
 		test:  goTest{"./internal/core/shard/leader", "TestARefusalInTheMiddleOfABatchCutsOutOnlyItsOwnEffects", "Not equal"},
 	},
 	{
@@ -46,7 +46,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "returned-job-starves-the-bag",
-		edits: []edit{{"internal/core/shard/machine/returned.go", "claim.comebacks < mostComebacks && ", ""}},
+		edits: []edit{{machineDir + "claims.go", "claim.comebacks < mostComebacks && ", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestAJobThatKeepsComingBackDoesNotStarveTheBag", "is not less than"},
 	},
 	{
@@ -56,7 +56,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "version-ignores-removals",
-		edits: []edit{{"internal/core/shard/machine/priorities.go", ", Live: version.Live + info.Live", ""}},
+		edits: []edit{{machineDir + "usage.go", ", Live: version.Live + info.Live", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestABagsVersionChangesWithItsTuplesAndNeverRepeats", "should not contain"},
 	},
 }

@@ -40,7 +40,7 @@ var sharingBugs = []Bug{
 	},
 	{
 		Name:  "claims-leave-no-mark",
-		edits: []edit{{machineDir + "claims.go", "m.noteClaimed(bag)", ""}},
+		edits: []edit{{machineDir + "claims.go", "m.Caps.NoteClaimed(bag)", ""}},
 		test:  goTest{"./internal/verify/sim", "TestCappedBags", "a bag of jobs has got a cap"},
 	},
 	{

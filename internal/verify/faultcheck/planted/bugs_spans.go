@@ -8,8 +8,8 @@ func leaderTest(name string) goTest { return goTest{"./" + leaderDir, name, "---
 
 // Neither of these doubles an out by itself, because a Redirect has guards of its own.
 var (
-	noFirstOutcome  = edit{machineDir + "first_attempts.go", "\tif m.Epoch(r.Space) == 0 {\n\t\treturn command.Outcome{}", "\tif true {\n\t\treturn command.Outcome{}"}
-	noLaterAttempts = edit{machineDir + "first_attempts.go", `if r.Name == "" || r.Attempt > 0 || m.Epoch(r.Space) == 0 {`, "if true {"}
+	noFirstOutcome  = edit{machineDir + "first_attempts.go", "\tif m.Spans.Epoch(r.Space) == 0 {\n\t\treturn command.Outcome{}", "\tif true {\n\t\treturn command.Outcome{}"}
+	noLaterAttempts = edit{machineDir + "first_attempts.go", `if r.Name == "" || r.Attempt > 0 || m.Spans.Epoch(r.Space) == 0 {`, "if true {"}
 )
 
 // spanBugs are the broken variants of models/wide_*.pml that a shard could have.
@@ -17,59 +17,59 @@ var spanBugs = []Bug{
 	{
 		Name: "part-obeys-a-stale-order",
 		edits: []edit{
-			{machineDir + "parts.go", " && c.Epoch > m.Part(c.Space, c.Signature).Epoch", ""},
+			{machineDir + "spans/parts.go", " && c.Epoch > st.Part(c.Space, c.Signature).Epoch", ""},
 			{leaderDir + "parts.go", "if asked.Epoch > l.machine.Part", "if asked.Epoch != l.machine.Part"},
 		},
 		test: leaderTest("TestOnlyAnOpenPartWithRoomStoresAnOut"),
 	},
 	{
 		Name:  "stale-closing-unlists-a-part",
-		edits: []edit{{machineDir + "spans.go", "found && span.Parts[i].Epoch == c.Epoch", "found"}},
+		edits: []edit{{machineDir + "spans/spans.go", "found && span.Parts[i].Epoch == c.Epoch", "found"}},
 		test:  wideSimulation("which its span lacks"),
 	},
 	{
 		Name:  "part-closes-beside-claims",
-		edits: []edit{{machineDir + "parts.go", "count += uint64(claimed.count)", "_ = claimed"}},
+		edits: []edit{{machineDir + "usage.go", "count += uint64(claimed.count)", "_ = claimed"}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
 		Name:  "part-closes-beside-delayed-tuples",
-		edits: []edit{{machineDir + "parts.go", "if m.HasDelayed(bag.Space()) {", "if false {"}},
+		edits: []edit{{machineDir + "usage.go", "if m.Delays.HasDelayed(bag.Space()) {", "if false {"}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
 		Name:  "part-closes-beside-parked-jobs",
-		edits: []edit{{machineDir + "parts.go", " && m.Live(bag.In(wire.Parked)) == 0", ""}},
+		edits: []edit{{machineDir + "usage.go", " && m.Live(bag.In(wire.Parked)) == 0", ""}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
 		Name:  "part-closes-while-it-owes",
-		edits: []edit{{machineDir + "parts.go", "for i := range box.messages {", "for i := range box.messages[:0] {"}},
+		edits: []edit{{machineDir + "outbox/outbox.go", "for i := range box.messages {", "for i := range box.messages[:0] {"}},
 		test:  leaderTest("TestAPartClosesOnlyWhenItsJobsAndTheirResultsHaveGone"),
 	},
 	{
 		Name:  "closed-part-stores-an-out",
-		edits: []edit{{machineDir + "parts.go", "c.Parcel.SpreadRun().Tuples)].Order == command.Open", "c.Parcel.Runs[0].Tuples)].Epoch != 0"}},
+		edits: []edit{{machineDir + "spans/parts.go", "c.Parcel.SpreadRun().Tuples)].Order == command.Open", "c.Parcel.Runs[0].Tuples)].Epoch != 0"}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
 		Name:  "closed-part-stores-results",
-		edits: []edit{{machineDir + "settle.go", "!m.IsOpen(local.Space, signature)", "m.Part(local.Space, signature).Epoch == 0"}},
+		edits: []edit{{machineDir + "settle.go", "!m.Spans.IsOpen(local.Space, signature)", "m.Spans.Part(local.Space, signature).Epoch == 0"}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
 		Name:  "closed-part-stores-a-move",
-		edits: []edit{{machineDir + "move.go", "if m.IsOpen(to.Space, signature) {", "if m.Part(to.Space, signature).Epoch != 0 {"}},
+		edits: []edit{{machineDir + "moves/move.go", "if st.spans.IsOpen(to.Space, signature) {", "if st.spans.(interface{ HasHadPart(store.BagKey) bool }).HasHadPart(st.Bag(to.Space, wire.Waiting, signature)) {"}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
 		Name:  "undo-fills-a-closed-part",
-		edits: []edit{{machineDir + "undo.go", "index >= c.Kept && m.ledger.parts[bag].IsClosed", "false"}},
+		edits: []edit{{machineDir + "undo.go", "index >= c.Kept && m.Spans.Part(c.Space, bag.Signature()).IsClosed", "false"}},
 		test:  wideSimulation("outside its span"),
 	},
 	{
 		Name:  "wide-comes-before-the-record",
-		edits: []edit{{machineDir + "first_attempts.go", "outcome.Status == command.Undecided && m.IsWide(", "m.IsWide("}},
+		edits: []edit{{machineDir + "first_attempts.go", "outcome.Status == command.Undecided && m.Spans.IsWide(", "m.Spans.IsWide("}},
 		test:  wideSimulation("requests are stuck"),
 	},
 	{
@@ -109,22 +109,22 @@ var spanBugs = []Bug{
 	},
 	{
 		Name:  "update-trusts-a-stale-span",
-		edits: []edit{{machineDir + "resolve.go", "return span.GrewAt > finding.Epoch", "return false"}},
+		edits: []edit{{machineDir + "updates/resolve.go", "return span.GrewAt > finding.Epoch", "return false"}},
 		test:  leaderTest("TestNothingIsCreatedWhileAMatchMovesAbout"),
 	},
 	{
 		Name:  "sum-is-sought-in-one-bag",
-		edits: []edit{{machineDir + "wide_numbers.go", "if s.Numbers == 0 {", "if true {"}},
+		edits: []edit{{machineDir + "updates/wide_numbers.go", "if s.Numbers == 0 {", "if true {"}},
 		test:  goTest{"./internal/verify/sim", "TestSumsInWideBags", "tuples of ints and floats should be"},
 	},
 	{
 		Name:  "sum-becomes-a-float-outside-the-span",
-		edits: []edit{{machineDir + "wide_numbers.go", "case to != from &&", "case false &&"}},
+		edits: []edit{{machineDir + "updates/wide_numbers.go", "case to != from &&", "case false &&"}},
 		test:  goTest{"./internal/verify/sim", "TestSumsInWideBags", "outside its span"},
 	},
 	{
 		Name:  "first-float-skips-the-parts",
-		edits: []edit{{machineDir + "conversions.go", "range span.Parts {", "range span.Parts[:0] {"}},
+		edits: []edit{{machineDir + "updates/conversions.go", "range span.Parts {", "range span.Parts[:0] {"}},
 		test:  goTest{"./internal/verify/sim", "TestSumsInWideBags", "a first float has left an int"},
 	},
 	{
@@ -135,19 +135,19 @@ var spanBugs = []Bug{
 	{
 		Name: "cancel-ends-a-sent-update",
 		edits: []edit{
-			{machineDir + "pending.go", "case p.IsSent() || logged", "case logged"},
+			{machineDir + "updates/pending.go", "case p.IsSent() || logged", "case logged"},
 			{leaderDir + "pending.go", "(isUpdate || l.machine.IsSent(c.Request()))", "isUpdate"},
 		},
 		test: wideSimulation("the books do not balance"),
 	},
 	{
 		Name:  "part-repeats-a-try",
-		edits: []edit{{machineDir + "resolve.go", "case c.Number > last:", "default:"}},
+		edits: []edit{{machineDir + "updates/resolve.go", "case c.Number > last:", "default:"}},
 		test:  wideSimulation("the books do not balance"),
 	},
 	{
 		Name:  "delivery-ignores-pending-updates",
-		edits: []edit{{machineDir + "running.go", "if count.updates > 0 {", "if count.updates < 0 {"}},
+		edits: []edit{{machineDir + "outbox/running.go", "if count.updates > 0 {", "if count.updates < 0 {"}},
 		test:  wideSimulation("a read of the turns"),
 	},
 	{

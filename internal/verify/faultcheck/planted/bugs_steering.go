@@ -23,17 +23,17 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "unpacked-results-lose-their-priority",
-		edits: []edit{{machineDir + "preview.go", "precutRun{run.Schedule.Priority,", "precutRun{runs[0].Schedule.Priority,"}},
+		edits: []edit{{machineDir + "previews/preview.go", "precutRun{run.Schedule.Priority,", "precutRun{runs[0].Schedule.Priority,"}},
 		flags: []string{"--workloads=ladders", "--small-thresholds"}, breaks: []verdict.Promise{verdict.InOrder, verdict.Linearizable},
 	},
 	{
 		Name:  "unpacked-results-skip-their-delay",
-		edits: []edit{{machineDir + "preview.go", "slices.ContainsFunc(runs, needsRecords)", "false"}},
+		edits: []edit{{machineDir + "previews/preview.go", "slices.ContainsFunc(runs, needsRecords)", "false"}},
 		flags: []string{"--workloads=delays"}, breaks: early,
 	},
 	{
 		Name:  "tuple-falls-due-a-step-early",
-		edits: []edit{{machineDir + "delays.go", "/timerStep + 1) * timerStep", "/timerStep - 1) * timerStep"}},
+		edits: []edit{{machineDir + "delays/delays.go", "/timerStep + 1) * timerStep", "/timerStep - 1) * timerStep"}},
 		flags: []string{"--workloads=delays"}, breaks: early,
 	},
 	{
@@ -43,7 +43,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "group-ends-one-member-early",
-		edits: []edit{{machineDir + "fanin.go", "group.Left > 0", "group.Left > 1"}},
+		edits: []edit{{machineDir + "groups/fanin.go", "group.Left > 0", "group.Left > 1"}},
 		flags: []string{"--workloads=groups"}, breaks: early,
 	},
 	{
@@ -53,13 +53,13 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "move-loses-priorities-under-load",
-		edits: []edit{{machineDir + "move.go", "runs[shard][i].Schedule.Priority = priority", "_ = i"}},
+		edits: []edit{{machineDir + "moves/move.go", "runs[shard][i].Schedule.Priority = priority", "_ = i"}},
 		flags: []string{"--workloads=moves"}, breaks: outOfOrder,
 	},
 	{
 		Name: "move-ends-before-its-tuples-arrive-under-load",
 		edits: []edit{
-			{machineDir + "move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
+			{machineDir + "moves/move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
 			{leaderDir + "shipments.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
 			{leaderDir + "steps.go", "if next.IsDone && s.take.Ships() {", "if false {"},
 		},
@@ -102,7 +102,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "set-keeps-the-old-value",
-		edits: []edit{{machineDir + "update.go", "case wire.Set:\n\t\tchanged = true", "case wire.Set:"}},
+		edits: []edit{{machineDir + "updates/update.go", "case wire.Set:\n\t\tchanged = true", "case wire.Set:"}},
 		flags: []string{"--workloads=settings"}, breaks: notLinearizable,
 	},
 	{

@@ -16,6 +16,6 @@ var valueBugs = []Bug{
 	{Name: "failed-try-keeps-its-values", edits: anyEndingStores, test: piecesLeftBehind},
 	{Name: "late-piece-is-stored", edits: []edit{{piecesFile, "if m.fenceOf(c.ID.Home).stops(c.ID.Serial) {", "if false {"}}, test: piecesLeftBehind},
 	{Name: "drop-fences-open-puts", edits: []edit{{putsFile, "floor = min(floor, serial)", "floor = max(floor, serial)"}}, test: valuesFail("given up early")},
-	{Name: "restart-forgets-puts", edits: []edit{{putsFile, "decode(value, p)\n\t\tm.puts.add(p)", "decode(value, p)"}}, test: valuesFail("given up early")},
+	{Name: "restart-forgets-puts", edits: []edit{{putsFile, "base.Decode(value, p)\n\t\tm.puts.add(p)", "base.Decode(value, p)"}}, test: valuesFail("given up early")},
 	{Name: "snapshot-lacks-pieces", edits: []edit{{"internal/core/store/snapshot.go", "kindBlock, kindBulk}", "kindBlock}"}}, test: valuesFail("has lost a piece")},
 }

@@ -6,7 +6,7 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 var steadyOnly = []string{"--workloads=steady", "--ops=8000", "--shards=16", "--small-thresholds"}
 
 var (
-	scanMissesReplaced = []edit{{"internal/core/shard/machine/replacements.go", "m.Views.Replacing(bag, span)", ""}}
+	scanMissesReplaced = []edit{{machineDir + "removal.go", "m.Views.Replacing(bag, span)", ""}}
 	countKeepsWhatLeft = []edit{{"internal/core/shard/leader/count.go", "if passed := n.passedIn(bag, span); passed > 0 {", "if passed := n.passedIn(bag, span); false {"}}
 	topMissesReplaced  = []edit{{"internal/core/shard/leader/top.go", "if !areReplaced ||", "if true ||"}}
 	wrongAnswer        = []verdict.Promise{verdict.Linearizable}

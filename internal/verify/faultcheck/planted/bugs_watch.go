@@ -20,7 +20,7 @@ var watchBugs = []Bug{
 	},
 	{
 		Name:  "watch-goes-on-in-another-history",
-		edits: []edit{{"internal/core/shard/machine/tenures.go", "tenures[n-1].Entries--", ""}},
+		edits: []edit{{machineDir + "tenures/tenures.go", "tenures[n-1].Entries--", ""}},
 		test:  goTest{leaderTests, "TestOnlyAPositionThatHasSeenLostEntriesIsRefused", "Not equal"},
 	},
 }

@@ -1,0 +1,15 @@
+package replacements
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// These records and keys are part of the stored format.
+
+//msgp:tuple ReplacerRecord
+
+type ReplacerRecord struct {
+	Bag, Pattern string
+	Times        uint64
+}
+
+// replacementsPrefix begins the key of a space's buckets.
+const replacementsPrefix = "Br"

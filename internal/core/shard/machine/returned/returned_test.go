@@ -1,0 +1,29 @@
+package returned
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// returnedWith adds spans of three jobs to one bag. They begin at the multiples of ten.
+func returnedWith(spans int) *State {
+	r := &State{}
+	for i := range uint64(spans) {
+		r.add("bag", returnedSpan{10 * i, 10*i + 3, 1})
+	}
+	return r
+}
+
+func TestAFullListOfReturnedJobsDoesNotGrow(t *testing.T) {
+	r := returnedWith(returnedSpans + 1)
+	require.EqualValues(t, returnedSpans, r.spans)
+	r.Remove("bag", command.Span{First: 11, End: 12})
+	require.Equal(t, []returnedSpan{{0, 3, 1}, {10, 11, 1}, {20, 23, 1}}, r.byBag["bag"][:3], "a split has no room for its second part")
+	r.Remove("bag", command.Span{First: 0, End: 3})
+	r.Remove("bag", command.Span{First: 21, End: 22})
+	require.Equal(t, []returnedSpan{{10, 11, 1}, {20, 21, 1}, {22, 23, 1}}, r.byBag["bag"][:3])
+	require.EqualValues(t, returnedSpans, r.spans)
+}
